@@ -22,7 +22,7 @@ use std::time::Instant;
 
 use filter::Filter;
 use job::Job;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::error::{Error, Result};
 use crate::procfs::{
@@ -217,9 +217,21 @@ impl Writers {
         if thread.is_ring_worker
             && let Some(fate) = self.processes.fate(thread.process)
         {
+            // Closes from before the first unsaved change through a ring say nothing about it.
+            if self.ring_users.is_empty()
+                && let Some(mut closers) = self.closers_so_far()
+            {
+                *closers = Closers::default();
+            }
             self.ring_users.insert(thread.process, fate);
             self.has_new_ring_user = true;
         }
+    }
+
+    fn closers_so_far(&self) -> Option<MutexGuard<'_, Closers>> {
+        let closers = self.closers.as_ref()?;
+        self.processes.note_closes();
+        Some(closers.lock())
     }
 
     /// Whether to try for [`Writers::closers`] before the answer to an open or a write. A log is saved whoever closes it.
@@ -295,6 +307,11 @@ impl Writers {
         }
     }
 
+    /// Closes the pidfds of a draft that has ended. The rest stays until the kernel forgets its inode.
+    pub fn end(&mut self) {
+        self.ring_users.clear();
+    }
+
     /// Judges the close of one descriptor that was opened with `mode`. `is_dirty` says whether anything is unsaved.
     pub fn flushed_by(&mut self, thread: Pid, mode: Mode, is_dirty: bool) -> Decision {
         self.was_used = true;
@@ -333,6 +350,9 @@ impl Writers {
     fn killed(&mut self, dead: &Thread, writer: Writer) -> Decision {
         if self.is_log() {
             return Decision::Save;
+        }
+        if let Some(mut closers) = self.closers_so_far() {
+            closers.killed.push(dead.process);
         }
         let mut common_ancestors: Vec<_> = self.lineage(dead.parent).collect();
         let mut had_written = writer.has_unsaved_writes;
@@ -464,12 +484,11 @@ impl Writers {
     /// if no flush has followed its last write.
     pub fn released_by(&mut self, thread: Pid, has_changes: bool) {
         let mut deaths = self.ring_users.values().map(|it| it.was_killed());
-        let went_with_killed = match &self.closers {
+        let went_with_killed = match self.closers_so_far() {
             None => deaths.any(|it| it) && self.processes.is_kernels(thread),
             // They do not say which open each has closed, so any doubt saves the draft.
             Some(closers) => {
-                self.processes.note_closes();
-                let Closers { include_kernel, include_process } = *closers.lock();
+                let Closers { include_kernel, include_process, .. } = *closers;
                 include_kernel && !include_process && deaths.len() > 0 && deaths.all(|it| it)
             }
         };

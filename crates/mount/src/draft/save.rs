@@ -469,6 +469,7 @@ impl Draft {
         // Only the end of the mount leaves anyone to be told.
         work.failure = Some(Error(libc::ENOTCONN));
         self.leave_table();
+        self.writers.lock().end();
         work.body.reset(None);
         work.upload.restart(0);
         if let Some(claim) = work.claim.take() {

@@ -25,11 +25,13 @@ const EVENT_WORDS: usize = 14;
 const PID_WORD: usize = 5;
 const NODE_WORD: usize = 11;
 
-/// Who has ended the opens to write of one inode, since it has been watched.
+/// Who has ended the opens to write of one inode, since it has been watched or this was reset.
 #[derive(Default)]
 pub struct Closers {
     pub include_kernel: bool,
     pub include_process: bool,
+    /// The processes whose deaths a flush has shown. What they drop from then on is no close.
+    pub killed: Vec<Pid>,
 }
 
 /// One mount's fanotify group.
@@ -112,11 +114,12 @@ impl CloseEvents {
             let word = |at: usize| u32::from_ne_bytes(event.as_chunks().0[at]);
             let node = u64::from(word(NODE_WORD)) << 32 | u64::from(word(NODE_WORD + 1));
             let Some(closers) = by_node.get(&node).and_then(Weak::upgrade) else { continue };
+            let closer = word(PID_WORD);
             // The kernel's threads are outside any pid namespace but the first.
-            match word(PID_WORD) == 0 || is_kernel_thread(word(PID_WORD)) {
-                true => closers.lock().include_kernel = true,
-                false => closers.lock().include_process = true,
-            }
+            let is_kernel = closer == 0 || is_kernel_thread(closer);
+            let mut closers = closers.lock();
+            closers.include_kernel |= is_kernel;
+            closers.include_process |= !is_kernel && !closers.killed.contains(&closer);
         }
     }
 }
