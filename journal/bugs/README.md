@@ -37,3 +37,4 @@ The mounts were in the primary. Elsewhere an open to write takes another round t
 
 The wire is now `tidewater/6`, and a metadata directory's format 12. A disk's format is 5, for the proofs of 895. None of these works with the one before, and there is no conversion.
 The fixes of 916 and 1005 changed the wire and the metadata format again, under the same numbers, since neither had been released.
+A save has also gained a flag for 1028, under the same numbers.

@@ -69,9 +69,11 @@ pub fn changed_access(
     Ok(Access { mode, uid, gid })
 }
 
-/// The permissions of a file after `user` has written to it: it no longer runs with its owner's rights.
-pub fn after_write(old: Access, user: &User) -> Access {
-    if user.is_root() { old } else { Access { mode: without_privileges(old.mode), ..old } }
+/// The permissions of a file after `user` has saved it: it no longer runs with its owner's rights, unless only root
+/// has written. Others can write through a descriptor that root has `opened`.
+pub fn after_write(old: Access, user: &User, opened: Option<Opened>) -> Access {
+    let is_roots = user.is_root() && !opened.is_some_and(|it| it.has_unprivileged_write);
+    if is_roots { old } else { Access { mode: without_privileges(old.mode), ..old } }
 }
 
 /// The permissions with which the file `found` in `dir` may take bytes that `user` wrote for the one that was
@@ -105,7 +107,7 @@ pub fn widens(old: Access, new: Access) -> bool {
 }
 
 /// `mode` without the bits that let a program run as its owner or its group.
-pub fn without_privileges(mode: u16) -> u16 {
+fn without_privileges(mode: u16) -> u16 {
     mode & !(if mode & GROUP_RUNS == 0 { SET_UID } else { SET_UID | SET_GID })
 }
 
@@ -136,8 +138,13 @@ fn bytes_go_into_another_file_only_if_nobody_gains_by_it() {
     let (alice, team) = (User { uid: 1, gid: 9, groups: Vec::new() }, 9);
     let check = |meant, (mode, uid, gid), dir, expected: Option<u16>| {
         let access = Access { mode: meant, uid: alice.uid, gid: team };
-        let opened =
-            Opened { inode: crate::InodeNumber(1), access, is_shared: false, access_changes: None };
+        let opened = Opened {
+            inode: crate::InodeNumber(1),
+            access,
+            is_shared: false,
+            has_unprivileged_write: false,
+            access_changes: None,
+        };
         let (found, dir) = (Access { mode, uid, gid }, Access { mode: dir, uid: 0, gid: team });
         let result = in_place_of(opened, found, dir, &alice, Access::READ);
         assert_eq!(result.ok().map(|it| it.mode), expected, "{meant:o} into {found:?}");

@@ -375,6 +375,8 @@ pub struct Opened {
     pub access: Access,
     /// Whether other users have opened it by those permissions. Any other file must then have the very same.
     pub is_shared: bool,
+    /// Whether a user other than root has changed the bytes. Even root's save then clears the set-id bits.
+    pub has_unprivileged_write: bool,
     /// What it had when its writer asked for the save's [`Change`], if it was listed then. An attribute that has been
     /// set since stays as it is.
     pub access_changes: Option<AccessChanges>,

@@ -6,7 +6,7 @@
 //! The save then leaves alone whatever another has set in the meantime.
 
 use tidewater_client::{Change, InodeNumber, No, Opened, Time, XattrChange, Xattrs};
-use tidewater_protocol::permissions::{changed_access, widens, without_privileges};
+use tidewater_protocol::permissions::{changed_access, widens};
 use tidewater_protocol::{Access, Entry, File};
 
 use super::outline::opened;
@@ -48,32 +48,13 @@ impl Draft {
         {
             let mut outline = self.outline.lock();
             outline.show(caller, change)?;
+            outline.keep_set_id_of(change);
             outline.defer(&later);
         }
         if later != Change::default() {
             self.writers.lock().deferred_by(caller.thread);
         }
         Ok(())
-    }
-
-    /// Comes before `caller` changes its bytes. Root's save would keep the set-id bits, which another user's write clears.
-    pub async fn drop_privileges_for(&self, caller: &Caller) -> Result<()> {
-        let change = || {
-            let Outline { stat, client, .. } = &*self.outline.lock();
-            let mode = without_privileges(stat.access.mode);
-            let is_due = client.user().is_root() && mode != stat.access.mode;
-            is_due.then_some(Change { mode: Some(mode), ..Change::default() })
-        };
-        if caller.is_trusted() || change().is_none() {
-            return Ok(());
-        }
-        // The other bits must be the newest.
-        let work = self.work.lock().await;
-        self.saved_access().await?;
-        drop(work);
-        let Some(change) = change() else { return Ok(()) };
-        let opener = self.outline.lock().client.clone();
-        self.change(&Caller::new(caller.thread, &self.desk, opener, None), &change).await
     }
 
     /// If `change` would open bytes that the draft replaces to more users, the part of it that need not wait for the save.
@@ -151,7 +132,8 @@ impl Draft {
     /// Makes the file that it now follows the one that was opened. This is for an open that has shown no other.
     pub fn open_anew(&self) {
         let mut outline = self.outline.lock();
-        outline.opened = Opened { is_shared: outline.opened.is_shared, ..opened(&outline.stat) };
+        let Opened { is_shared, has_unprivileged_write, .. } = outline.opened;
+        outline.opened = Opened { is_shared, has_unprivileged_write, ..opened(&outline.stat) };
     }
 
     pub fn xattrs(&self) -> Xattrs {

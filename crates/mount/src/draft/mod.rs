@@ -48,6 +48,7 @@ use tidewater_protocol::Entry;
 use upload::Upload;
 
 use crate::attributes::Attributes;
+use crate::caller::Caller;
 use crate::close::{Writers, require_seen};
 use crate::error::{Error, Result};
 use crate::fs::Handle;
@@ -248,8 +249,8 @@ impl Draft {
     }
 
     /// Opens it for writing, with the flags of `open`.
-    pub async fn open(&self, thread: Pid, flags: i32) -> Result<()> {
-        let mut work = self.work.lock().await;
+    pub async fn open(&self, caller: &Caller, flags: i32) -> Result<()> {
+        let (thread, mut work) = (caller.thread, self.work.lock().await);
         if flags & libc::O_TRUNC != 0 && work.failure.is_none() {
             // A truncation must know which version it comes after.
             self.settle_first(&mut work).await?;
@@ -264,7 +265,7 @@ impl Draft {
         let (mut outline, appends) = (self.outline.lock(), flags & libc::O_APPEND != 0);
         (outline.is_reopened, outline.appends) = (true, outline.appends || appends);
         if flags & libc::O_TRUNC != 0 {
-            outline.emptied();
+            outline.emptied(caller);
             work.is_outdated = false;
             work.body.reset(None);
             work.lines.forget();
@@ -293,12 +294,12 @@ impl Draft {
     /// Writes at `offset`, or at the end if there is none.
     pub async fn write(
         &self,
-        thread: Pid,
+        caller: &Caller,
         handle: Handle,
         offset: Option<u64>,
         bytes: Bytes,
     ) -> Result<()> {
-        let len = bytes.len() as u64;
+        let (thread, len) = (caller.thread, bytes.len() as u64);
         let long = match offset {
             None => self.long_writes.resume(&*self.desk.processes, thread, len).await,
             Some(_) => None,
@@ -327,6 +328,7 @@ impl Draft {
         };
         let written = written.await;
         self.outline.lock().modified(
+            caller,
             offset,
             written.map_or(size, |()| size.max(offset + len)),
             appends,
@@ -386,8 +388,8 @@ impl Draft {
     }
 
     /// Gives it the size that `new_size` makes of the present one.
-    pub async fn resize(&self, thread: Pid, new_size: impl FnOnce(u64) -> u64) -> Result<()> {
-        let mut work = self.work.lock().await;
+    pub async fn resize(&self, caller: &Caller, new_size: impl FnOnce(u64) -> u64) -> Result<()> {
+        let (thread, mut work) = (caller.thread, self.work.lock().await);
         work.require_sound()?;
         let (old, size) = (self.size(), new_size(self.size()));
         // The size that it asks for may be another's unsaved change, which its close must then save.
@@ -403,7 +405,7 @@ impl Draft {
             work.body.resize(size).await?;
             work.upload.touch(size);
             work.lines.forget();
-            self.outline.lock().modified(size.min(old), size, false);
+            self.outline.lock().modified(caller, size.min(old), size, false);
         }
         Ok(())
     }

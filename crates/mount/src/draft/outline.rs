@@ -267,8 +267,8 @@ impl Outline {
     }
 
     /// Notes an open with `O_TRUNC`.
-    pub fn emptied(&mut self) {
-        self.modified(0, 0, false);
+    pub fn emptied(&mut self, caller: &Caller) {
+        self.modified(caller, 0, 0, false);
         self.unsaved = Some(Unsaved { from: 0, only_appends: false, overwrites: true });
         (self.truncated, self.is_overwrite, self.truncates_exactly) = (self.seen, true, false);
         self.counted_at_truncation = self.counted;
@@ -319,15 +319,32 @@ impl Outline {
             Some(Unsaved { from: self.saved_len, only_appends: true, overwrites: false });
     }
 
-    /// Notes that the bytes `from` an offset on may have changed, and that there are now `size`.
-    pub fn modified(&mut self, from: u64, size: u64, is_append: bool) {
+    /// Notes that `caller` may have changed the bytes `from` an offset on, and that there are now `size`.
+    pub fn modified(&mut self, caller: &Caller, from: u64, size: u64, is_append: bool) {
         let now = self.client.date();
         (self.stat.size, self.stat.ctime, self.stat.times.mtime_ns) = (size, now, now.0);
-        self.stat.access = after_write(self.stat.access, self.client.user());
+        let had_one = self.is_dirty() && self.opened.has_unprivileged_write;
+        self.opened.has_unprivileged_write = had_one || !caller.is_trusted();
+        self.stat.access = self.after_save(self.stat.access);
         self.pending.mtime = None;
         self.pending.mode = self.pending.mode.and(Some(self.stat.access.mode));
         let change = Unsaved { from, only_appends: is_append, overwrites: false };
         self.unsaved = Some(change.and(self.unsaved));
+    }
+
+    /// What a save of its bytes makes of `access`.
+    fn after_save(&self, access: Access) -> Access {
+        after_write(access, self.client.user(), Some(self.opened))
+    }
+
+    /// Notes that `change` has been made through the draft. Set-id bits that it names are meant for the draft's bytes,
+    /// whoever wrote those.
+    pub fn keep_set_id_of(&mut self, change: &Change) {
+        let Access { uid, gid, .. } = self.stat.access;
+        let named = change.mode.map(|mode| Access { mode, uid, gid });
+        if named.is_some_and(|it| self.after_save(it) != it) {
+            self.opened.has_unprivileged_write = false;
+        }
     }
 
     /// Shows a change of attributes that `caller` may make.
@@ -351,7 +368,7 @@ impl Outline {
         }
         self.access_as_of = Some(time);
         if !self.pending.touches_access() {
-            let written = after_write(file.access, self.client.user());
+            let written = self.after_save(file.access);
             self.stat.access = if self.is_dirty() { written } else { file.access };
         }
         if self.opened.inode == file.inode().number() {
@@ -366,7 +383,7 @@ impl Outline {
         };
         let (was, left) = (self.pending, asked_at.left_of(self.pending, file.access_changes));
         if left != was {
-            let Access { mode, uid, gid } = after_write(file.access, self.client.user());
+            let Access { mode, uid, gid } = self.after_save(file.access);
             self.stat.access = Access {
                 mode: left.mode.unwrap_or(mode),
                 uid: left.uid.unwrap_or(uid),
@@ -437,7 +454,7 @@ impl Outline {
         if !self.has_unsaved_bytes() && !has_attributes {
             self.unsaved = None;
         }
-        self.stat.access = file.access;
+        self.stat.access = if self.is_dirty() { self.after_save(file.access) } else { file.access };
         self.follow(Origin::Saved(Version { size: 0, ..file.version() }));
     }
 
@@ -467,5 +484,11 @@ impl Outline {
 
 pub fn opened(stat: &Stat) -> Opened {
     let inode = stat.inode().expect("a file has an inode number");
-    Opened { inode, access: stat.access, is_shared: false, access_changes: None }
+    Opened {
+        inode,
+        access: stat.access,
+        is_shared: false,
+        has_unprivileged_write: false,
+        access_changes: None,
+    }
 }

@@ -24,7 +24,7 @@ use crate::error::Error;
 use crate::inodes::Place;
 
 /// Rises with each change to [`Note`], or to what it holds.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Note {

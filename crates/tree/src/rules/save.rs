@@ -80,7 +80,7 @@ impl Case<'_> {
             Some(Entry::File(old)) if old.contents.kind() == Kind::File => old,
             _ => return self.save(at, new, Onto::Replace),
         };
-        let kept = after_write(old.access, self.user).mode & at_most;
+        let kept = after_write(old.access, self.user, new.opened).mode & at_most;
         let narrows = old.access.mode & !at_most != 0;
         let may_keep =
             old.access.is_owned_by(self.user) || (!narrows && self.may_write(old).is_ok());
@@ -167,7 +167,7 @@ impl Case<'_> {
 
     fn rewritten(&self, old: &File, new: &NewFile) -> Result<File, No> {
         let (inherited, contents) = (Some(old.inode()), self.contents(new)?);
-        Ok(File { id: new.id, inherited, contents, tail: None, ..self.written(old) })
+        Ok(File { id: new.id, inherited, contents, tail: None, ..self.written(old, new) })
     }
 
     fn appended(
@@ -196,7 +196,7 @@ impl Case<'_> {
             .checked_add(extent.size())
             .and_then(|size| i64::try_from(size).ok())
             .ok_or(No::TooLarge)?;
-        let (key, mut file) = (drawn.random(), self.written(old));
+        let (key, mut file) = (drawn.random(), self.written(old, new));
         let before = old.tail.unwrap_or_else(|| {
             // The history keeps the entry of every version, so bytes that lived there move to the tail.
             let moved = match &mut file.contents {
@@ -215,9 +215,9 @@ impl Case<'_> {
     }
 
     /// `old`, with what any write does to its attributes.
-    fn written(&self, old: &File) -> File {
+    fn written(&self, old: &File, new: &NewFile) -> File {
         let times = Times { atime_ns: old.times.atime_ns, ..times_at(self.date) };
-        File { access: after_write(old.access, self.user), times, ..old.clone() }
+        File { access: after_write(old.access, self.user, new.opened), times, ..old.clone() }
     }
 
     fn contents(&self, new: &NewFile) -> Result<Contents, No> {

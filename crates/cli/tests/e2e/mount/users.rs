@@ -388,3 +388,56 @@ fn another_users_write_to_a_file_that_root_has_open_clears_its_set_id_bits() {
         "#,
     );
 }
+
+#[test]
+fn another_users_write_clears_set_id_bits_that_roots_draft_has_not_seen() {
+    if !is_root() {
+        return;
+    }
+    Machine::new().python(
+        r#"
+        def eve(change):
+            if (child := os.fork()) == 0:
+                try:
+                    os.setuid(1003), change(), os._exit(0)
+                finally:
+                    os._exit(1)
+            assert os.waitpid(child, 0)[1] == 0
+
+        steps = {
+            "write": lambda: eve(lambda: os.write(fd, b"eve's")),
+            "truncate": lambda: eve(lambda: os.ftruncate(fd, 1)),
+            "allocate": lambda: eve(lambda: os.posix_fallocate(fd, 0, 99)),
+            "root": lambda: os.write(fd, b"root's"),
+            "sync": lambda: os.fsync(fd),
+            "chown-there": lambda: os.chown(f"b/{name}", 0, 0),
+            "set-there": lambda: os.chmod(f"b/{name}", 0o6755),
+            "set-here": lambda: os.fchmod(fd, 0o6755),
+            "plain-here": lambda: os.fchmod(fd, 0o755),
+        }
+        cases = {
+            "set-there write": 0o755,
+            "set-there truncate": 0o755,
+            "set-there allocate": 0o755,
+            "chown-there set-there root write root": 0o755,
+            "root plain-here set-there write": 0o755,
+            "root set-here write": 0o755,
+            "write set-here write": 0o755,
+            "write sync set-there write": 0o755,
+            "set-there root": 0o6755,
+            "write set-here": 0o6755,
+            "write set-here root": 0o6755,
+            "write sync set-there root": 0o6755,
+        }
+        for case, mode in cases.items():
+            for flags in 0, os.O_TRUNC, os.O_APPEND:
+                name = f"{case} {flags}"
+                write(f"a/{name}", b"old")
+                fd = os.open(f"a/{name}", os.O_WRONLY | flags)
+                for step in case.split():
+                    steps[step]()
+                os.close(fd)
+                assert os.stat(f"b/{name}").st_mode & 0o7777 == mode, name
+        "#,
+    );
+}
