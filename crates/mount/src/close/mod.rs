@@ -453,14 +453,24 @@ impl Writers {
 
     /// The same for a process that is not waiting for an answer, and so may enter `exec` meanwhile.
     fn other_may_still_write(&self, process: Pid) -> bool {
-        let (processes, file) = (self.processes.clone(), self.file);
-        let look = move || processes.has_open(process, file, &WRITING);
-        unless_in_exec(&*self.processes, process, look) != Some(Some(false))
+        self.other_has_open(process) != Some(false)
     }
 
-    /// Whether the thread's process is known to have such a descriptor.
+    fn other_has_open(&self, thread: Pid) -> Option<bool> {
+        let (processes, file) = (self.processes.clone(), self.file);
+        let look = move || processes.has_open(thread, file, &WRITING);
+        unless_in_exec(&*self.processes, thread, look)?
+    }
+
+    /// Whether the thread's process is known to have such a descriptor. It may be a lock's holder, for whom another unlocks.
     pub fn can_surely_write(&self, thread: Pid) -> bool {
-        self.processes.has_open(thread, self.file, &WRITING) == Some(true)
+        // The second look is at a process in `exec`, for which it does not wait.
+        let again = || {
+            self.processes
+                .is_in_exec(thread)
+                .then(|| self.processes.has_open(thread, self.file, &WRITING))?
+        };
+        self.other_has_open(thread).or_else(again) == Some(true)
     }
 
     /// The writers that may still have the draft open, and have nothing unsaved in it.

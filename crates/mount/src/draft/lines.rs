@@ -12,7 +12,7 @@ use super::spool::Spool;
 use super::{Draft, Work};
 use crate::error::{Error, Result};
 use crate::fs::Handle;
-use crate::procfs::{Life, Pid, Thread};
+use crate::procfs::{Life, Pid, Thread, unless_in_exec};
 
 /// A thread in `exec` does not show its system call until its close has been answered. A guess, far above the
 /// time that any other takes.
@@ -245,13 +245,15 @@ impl Draft {
     /// Whether the result of the thread's close reaches anybody. Nothing if that cannot be seen.
     async fn hears_of_close(&self, thread: Pid) -> Option<bool> {
         let closer = self.desk.processes.thread(thread);
-        if closer.is_some_and(|it| it.life != Life::Running || it.is_in_exec)
-            || self.desk.processes.is_shell(thread)
-        {
+        if closer.is_some_and(|it| it.life != Life::Running || it.is_in_exec) {
             return Some(false);
         }
-        let window = self.desk.processes.window(thread)?;
-        let look = self.desk.client.env().blocking(move || Some(!window.closes_in_passing()?));
+        let (processes, own) = (self.desk.processes.clone(), self.desk.processes.clone());
+        let hears =
+            move || Some(!own.is_shell(thread) && !own.window(thread)?.closes_in_passing()?);
+        // It may be a lock's holder, for whom another unlocks, and so may enter `exec` meanwhile.
+        let look = move || unless_in_exec(&*processes, thread, hears).unwrap_or(Some(false));
+        let look = self.desk.client.env().blocking(look);
         tokio::time::timeout(EXEC_AFTER, look).await.unwrap_or(Some(false))
     }
 

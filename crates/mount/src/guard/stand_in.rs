@@ -68,6 +68,7 @@ pub fn spawn(connection: OwnedFd, last_read: &LastRead) -> io::Result<Child> {
     // This flag came with the same kernel as the notification.
     let can_resend = pidfd_open(getpid(), PidfdFlags::from_bits_retain(libc::PIDFD_THREAD)).is_ok();
     let last_read = if can_resend { None } else { Some(last_read.share()?) };
+    let parent = std::process::id();
     let (mut command, mut buffer) = (Command::new("tidewater-mount-guard"), vec![0; BUFFER_BYTES]);
     // The pipe breaks when the mount's last thread has ended.
     command
@@ -86,7 +87,7 @@ pub fn spawn(connection: OwnedFd, last_read: &LastRead) -> io::Result<Child> {
                 (3..open_max).for_each(|it| _ = libc::close(it as i32));
             }
             let [connection, process] = [0, 2].map(|it| BorrowedFd::borrow_raw(it));
-            let _ = await_death(process)
+            let _ = await_death(process, parent)
                 .map(|()| fail_requests(connection, process, last_read, &mut buffer));
             libc::_exit(0)
         })
@@ -94,15 +95,25 @@ pub fn spawn(connection: OwnedFd, last_read: &LastRead) -> io::Result<Child> {
     command.spawn()
 }
 
-/// Waits until the thread that made this process has ended, or the whole `mount`.
-fn await_death(mount: BorrowedFd) -> io::Result<()> {
+/// Waits until the thread that made this process has ended, or the whole `mount`, whose id is `parent`.
+fn await_death(mount: BorrowedFd, parent: u32) -> io::Result<()> {
     let signals = SigSet::from(SIGUSR1);
     signals.thread_block()?;
     let death = SignalFd::new(&signals)?;
     set_parent_process_death_signal(Some(Signal::USR1))?;
     let mut ready = [death.as_fd(), mount].map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
-    while poll(&mut ready, None) == Err(Errno::INTR) {}
-    Ok(())
+    loop {
+        match poll(&mut ready, None) {
+            Err(Errno::INTR) => continue,
+            polled => polled?,
+        };
+        // Anybody may send the signal, but only the kernel does so in the mount's name.
+        if !ready[1].revents().is_empty()
+            || death.read_signal()?.is_some_and(|it| it.ssi_pid == parent)
+        {
+            return Ok(());
+        }
+    }
 }
 
 /// Ends with the `mount`, or with its connection.

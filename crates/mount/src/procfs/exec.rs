@@ -29,8 +29,7 @@ pub fn unless_in_exec<T: Send + 'static>(
     let told = start(look)?;
     loop {
         match told.recv_timeout(SUSPECT_AFTER) {
-            Err(RecvTimeoutError::Timeout)
-                if processes.thread(id).is_none_or(|it| !it.is_in_exec) => {}
+            Err(RecvTimeoutError::Timeout) if !processes.is_in_exec(id) => {}
             outcome => return outcome.ok(),
         }
     }
@@ -65,7 +64,8 @@ impl FdInfo {
 }
 
 fn has_open(thread: Pid, (device, file): (String, Numbers), modes: &[Mode]) -> Option<bool> {
-    let mounts = read_text(&format!("/proc/{thread}/mountinfo")).ok()?;
+    let mounts = read_text(&format!("/proc/{thread}/mountinfo")).ok()?
+        + &read_text("/proc/self/mountinfo").ok()?;
     let device_of = |mount: String| {
         mounts
             .lines()
@@ -73,19 +73,18 @@ fn has_open(thread: Pid, (device, file): (String, Numbers), modes: &[Mode]) -> O
             .find_map(|mut it| (it.next()? == mount).then(|| it.nth(1))?)
     };
     let mut entries = read_dir(format!("/proc/{thread}/fd")).ok()?;
-    let mut is_certain = true;
     for entry in entries.by_ref().take(MAX_DESCRIPTORS) {
         let descriptor = entry.ok()?.file_name().to_str()?.parse().ok()?;
         if !Descriptor::of(thread, descriptor).writes_with(modes).ok()? {
             continue;
         }
         let info = read_text(&format!("/proc/{thread}/fdinfo/{descriptor}")).ok()?;
-        if file.contains(&number(&info, "ino:")?) {
-            match device_of(field(&info, "mnt_id:")?.to_owned()) {
-                Some(found) if found == device => return Some(true),
-                found => is_certain &= found.is_some(),
-            }
+        // A sandbox hides the mounts that its descriptors came from. A wrong yes only leaves the save to the release.
+        if file.contains(&number(&info, "ino:")?)
+            && device_of(field(&info, "mnt_id:")?.to_owned()).is_none_or(|it| it == device)
+        {
+            return Some(true);
         }
     }
-    (is_certain && entries.next().is_none()).then_some(false)
+    entries.next().is_none().then_some(false)
 }

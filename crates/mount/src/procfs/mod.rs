@@ -96,6 +96,11 @@ pub trait Processes: Send + Sync {
     /// Nothing if the thread is gone, is in a pid namespace that the mount cannot see, or cannot be looked at now.
     fn thread(&self, id: Pid) -> Option<Thread>;
 
+    /// [`Thread::is_in_exec`], by a look that never waits.
+    fn is_in_exec(&self, id: Pid) -> bool {
+        self.thread(id).is_some_and(|it| it.is_in_exec)
+    }
+
     /// False if the thread is seen to be gone, or to be another process's.
     fn is_in(&self, thread: Pid, process: Pid) -> bool;
 
@@ -152,7 +157,7 @@ pub trait Processes: Send + Sync {
         false
     }
 
-    /// Whether the thread is seen to run a shell, which drops the error of every close.
+    /// Whether the thread is seen to run a shell, which drops the error of every close. This may wait for an `exec`.
     fn is_shell(&self, _thread: Pid) -> bool {
         false
     }

@@ -74,7 +74,9 @@ impl Processes for Procfs {
     fn thread(&self, id: Pid) -> Option<Thread> {
         let status = read_text(&format!("/proc/{id}/status")).ok()?;
         let groups = field(&status, "Groups:")?.split_ascii_whitespace();
-        let (life, code) = self.life(id, &status)?;
+        let Some((life, code)) = self.life(id, &status) else {
+            return self.is_in_exec(id).then(|| self.thread(id))?;
+        };
         Some(Thread {
             id,
             process: number(&status, "Tgid:")?,
@@ -84,10 +86,13 @@ impl Processes for Procfs {
             has_succeeded: code == Some(0),
             fatal_signal: code.map(|it| (it & SIGNAL_BITS).cast_signed()).filter(|&it| it != 0),
             has_siblings: number::<u32>(&status, "Threads:")? > 1,
-            // Its new memory has no program in it yet.
-            is_in_exec: field(&status, "VmExe:") == Some("0 kB"),
+            is_in_exec: is_in_exec(&status),
             is_ring_worker: field(&status, "Name:")?.starts_with("iou-wrk-"),
         })
+    }
+
+    fn is_in_exec(&self, id: Pid) -> bool {
+        read_text(&format!("/proc/{id}/status")).is_ok_and(|it| is_in_exec(&it))
     }
 
     fn is_in(&self, thread: Pid, process: Pid) -> bool {
@@ -124,9 +129,10 @@ impl Processes for Procfs {
     }
 
     fn bypass_cache(&self, process: Pid, node: u64) {
-        let Some(device) = self.device.get() else { return };
+        let Some(device) = self.device.get().cloned() else { return };
         let numbers = self.descriptors_of(process, node);
-        if let Err(error) = super::uncached::bypass_cache(process, &numbers, (device, node)) {
+        let borrow = move || super::uncached::bypass_cache(process, &numbers, (&device, node));
+        if let Some(Err(error)) = unless_in_exec(self, process, borrow) {
             tracing::debug!(process, %error, "a lock's holder may be served another reader's pages");
         }
     }
@@ -249,12 +255,18 @@ impl Procfs {
             let is_doomed = pending & (1 << (libc::SIGKILL - 1)) != 0;
             return Some((if is_doomed { Life::Doomed } else { Life::Running }, None));
         }
-        let stat = read_text(&format!("/proc/{thread}/stat")).ok()?;
+        let look =
+            move || Some((read_text(&format!("/proc/{thread}/stat")).ok()?, can_trace(thread)));
+        // Another thread's `exec` ends the first, and takes over its id.
+        let may_be_replaced =
+            number(status, "Tgid:") == Some(thread) && number(status, "Threads:") != Some(1);
+        let (stat, can_trace) =
+            if may_be_replaced { unless_in_exec(self, thread, look)? } else { look() }?;
         let fields: Vec<_> = stat.rsplit_once(')')?.1.split_ascii_whitespace().collect();
         let value = |position: usize| fields.get(position)?.parse::<u32>().ok();
         let (code, flags) = (value(EXIT_CODE_FIELD)?, value(FLAGS_FIELD)?);
         // A mount that may not trace the thread is shown 0. The flags do tell for a process of one thread.
-        let is_hidden = code == 0 && !self.can_trace(thread);
+        let is_hidden = code == 0 && !can_trace;
         let is_killed = match (code & SIGNAL_BITS).cast_signed() {
             0 => is_hidden && flags & PF_SIGNALED != 0,
             // In `tee file | head` this is how `tee` is meant to end, and the file has all that it is to have.
@@ -272,6 +284,11 @@ impl Procfs {
 
 fn wchan(thread: Pid) -> Option<String> {
     read_text(&format!("/proc/{thread}/wchan")).ok()
+}
+
+/// Its new memory has no program in it yet.
+fn is_in_exec(status: &str) -> bool {
+    field(status, "VmExe:") == Some("0 kB")
 }
 
 fn can_trace(thread: Pid) -> bool {
