@@ -6,6 +6,6 @@
 
 **Fix.** A courier asks all disks once more before it says that a span is whole, and so does the node that brings back a lost span. An audit now asks the disks itself, and goes to the courier only if one lacks its block.
 
-**Test.** `and_if_the_other_disks_get_their_blocks_only_afterwards`. The same case for a lost span has no test.
+**Test.** `and_if_the_other_disks_get_their_blocks_only_afterwards`. For a lost span, `a_lost_span_whose_first_blocks_are_lost_again_is_fetched_again`, which the later fix of [1055](1055-a-lost-span-was-lost-again.md) is also meant to cover.
 
 **Cost.** One more `ConfirmBlock` for each block that is copied, within the region: three calls to a disk in place of two. That has not been timed.

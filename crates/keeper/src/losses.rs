@@ -14,7 +14,7 @@ use tidewater_protocol::fetch::claim;
 use tidewater_protocol::losses::{ListLosses, ListRecords, Losses, ReportLosses, Suspicion};
 use tidewater_protocol::upkeep::{Task, Upkeep};
 use tidewater_protocol::volume::DiskAt;
-use tidewater_protocol::{FileId, GroupId, NodeKind, RegionId, ShardId, Timed, VolumeId};
+use tidewater_protocol::{FileId, GroupId, NodeKind, RegionId, ShardId, Time, Timed, VolumeId};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::Lane;
@@ -34,6 +34,8 @@ const SHARDS_AT_ONCE: usize = 64;
 /// What an audit finds of one span.
 enum Found {
     NoLoss,
+    /// It is whole, but had to be fetched from another region.
+    Fetched,
     /// It can be read, but a disk lacks its block, or does not answer.
     Incomplete,
     /// It cannot be read without disks that do not answer.
@@ -104,6 +106,11 @@ impl Keeper {
         for span in &report.cleared.incomplete {
             report.restarted.entry(span.volume).or_insert(span.file.born());
         }
+        // Disks can lose a span again before its return is logged, and this report would overrule that news.
+        // So the same entry has its volume audited.
+        let saved = self.records(report.cleared.spans.iter().map(|it| it.file).collect()).await?;
+        let back = report.cleared.spans.iter().filter(|span| saved.contains_key(&span.file));
+        report.restarted.extend(back.map(|span| (span.volume, Time::ZERO)));
         report.lost_everywhere = Some(beyond_repair).filter(|it| *it != lost_everywhere);
         // Other regions find this out too, but only when they next try to copy the files.
         _ = self.report_found(report.cleared.spans.iter().map(|span| span.file).collect()).await;
@@ -214,7 +221,11 @@ impl Keeper {
             let mut looks = stream::iter(spans).map(look).buffer_unordered(SPANS_AT_ONCE);
             while let Some((span, found)) = looks.next().await {
                 match (found?, suspect[&span.volume].born_from) {
-                    (Found::NoLoss, _) => {}
+                    // The next audit after a restart would skip these new blocks, unless it follows one of all records.
+                    (Found::Fetched, Some(_)) if self.is_too_old_to_be_open(span.file) => {
+                        report.suspect.insert(span.volume);
+                    }
+                    (Found::NoLoss | Found::Fetched, _) => {}
                     // It is tried again as a lost span. If it is beyond repair, listing it would lead to audits without end.
                     (Found::Incomplete, _) if lost.contains(&span) => {}
                     // The oldest span is enough to have the others looked for again.
@@ -236,11 +247,15 @@ impl Keeper {
         }
     }
 
+    fn is_too_old_to_be_open(&self, file: FileId) -> bool {
+        self.client.now().since(file.born()) > self.longest_open()
+    }
+
     /// Has the span made whole if it can be, and says whether it can then be read.
     async fn look_for(&self, span: SpanId, origin: RegionId) -> Result<Found, Setback> {
-        let is_whole = self.holding(span, self.region).await.is_whole();
-        if is_whole || self.send_for(span, origin).await.is_ok() {
-            return Ok(Found::NoLoss);
+        let before = self.holding(span, self.region).await;
+        if before.is_whole() || self.send_for(span, origin).await.is_ok() {
+            return Ok(if before.may_be_readable(span) { Found::NoLoss } else { Found::Fetched });
         }
         let holding = self.holding(span, self.region).await;
         // Its file may have been purged since the page was read.

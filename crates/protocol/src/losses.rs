@@ -6,7 +6,8 @@
 //! tell. If all of its disks were merely restarted, only the records of young files are looked at, unless old
 //! ones were copied or got back lately.
 //!
-//! A lost span is not given up. It is tried again until it is back, or its file is purged.
+//! A lost span is not given up. It is tried again until it is back, or its file is purged. Once it is back its
+//! volume is audited, since the disks may have lost it again before that was logged.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -4,8 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Node, PATIENCE, Shape};
 use tidewater_lab::sim::{Death, Files, Route, Side, Trouble};
+use tidewater_protocol::fetch::claim;
 use tidewater_protocol::volume::RegionHealth;
 use tidewater_protocol::{Method, NodeKind, RegionId};
 
@@ -363,6 +365,153 @@ fn old_files_that_an_audit_fetched_in_the_last_moment_are_fetched_again() {
         pass_s(2).await;
         let fetching = async {
             shelf.world.mend(hindrance);
+            until_health(shelf, WEST, is_sound).await
+        };
+        lose_unnoticed(shelf, &west, fetching).await?;
+        pass_s(10).await;
+        sync_the_west(shelf).await
+    });
+}
+
+/// Has the west lose all of its copies while it cannot reach the east's disks, until they are called lost.
+async fn lose_the_west(shelf: &Shelf<'_>, older: &[Files]) -> Outcome {
+    shelf.until_copied(WEST).await?;
+    pass_s(60).await;
+    shelf.nodes(EAST).iter().for_each(|node| node.machine.stop(Death::Kill));
+    swap_disks(shelf, &shelf.nodes(WEST), older);
+    until_health(shelf, WEST, |it| it.lost_spans > 0).await?;
+    until_health(shelf, WEST, |it| (it.degraded_volumes, it.suspect_volumes) == (0, 0)).await
+}
+
+/// The node of the west that follows up its losses, and the others.
+fn by_role(shelf: &Shelf<'_>) -> (Node, Vec<Node>) {
+    let mut nodes = shelf.nodes(WEST);
+    nodes.sort_by_key(|node| claim(node.id, 0));
+    (nodes.pop().expect("the west has storage nodes"), nodes)
+}
+
+/// Brings back a lost span. The disks that get their blocks first lose them again before the last two have theirs.
+/// Returns whether this seed's volumes allow that.
+async fn lose_the_first_blocks_of_a_lost_span(shelf: &Shelf<'_>) -> Result<bool, Violation> {
+    let older = snapshot(shelf, &shelf.nodes(WEST));
+    shelf.client(EAST).put("/coded", contents(2)).await.map_err(violation)?;
+    shelf.until_copied(WEST).await?;
+    let (follower, mut holders) = by_role(shelf);
+    holders.retain(|node| !shelf.disk(node).blocks().is_empty());
+    if holders.len() < 6 {
+        // The follower has a block, in which the other disks would see what they lack.
+        return Ok(false);
+    }
+    lose_the_west(shelf, &older).await?;
+
+    let (slow, fast) = holders.split_at(holders.len() - 4);
+    let route = Route::one_way(side(&[follower]), side(slow));
+    let delay = shelf.world.afflict(route, Trouble::Narrow { bytes_per_s: 20_000 });
+    let have_blocks = || fast.iter().all(|node| !shelf.disk(node).blocks().is_empty());
+    let fetching = async {
+        shelf.nodes(EAST).iter().for_each(Node::start);
+        shelf.until("the first blocks have arrived", have_blocks).await?;
+        pass_s(1).await;
+        Ok(())
+    };
+    lose_unnoticed(shelf, fast, fetching).await?;
+    shelf.world.mend(delay);
+    Ok(true)
+}
+
+async fn expect_one_lost_span(shelf: &Shelf<'_>) -> Outcome {
+    pass_s(60).await;
+    let health = shelf.client(WEST).space().await.map_err(violation)?;
+    assert_eq!(health.lost_spans, 1, "with {} blocks", shelf.blocks(WEST).len());
+    Ok(())
+}
+
+#[test]
+fn a_lost_span_whose_first_blocks_are_lost_again_is_fetched_again() {
+    check(0..8, without_scrub(shape(2, 12)), async |shelf| {
+        lose_the_first_blocks_of_a_lost_span(shelf).await?;
+        pass_s(60).await;
+        sync_the_west(shelf).await
+    });
+}
+
+#[test]
+fn and_it_stays_lost_until_then() {
+    check(0..8, without_scrub(shape(2, 12)), async |shelf| {
+        if !lose_the_first_blocks_of_a_lost_span(shelf).await? {
+            return Ok(());
+        }
+        shelf.nodes(EAST).iter().for_each(|node| node.machine.stop(Death::Kill));
+        expect_one_lost_span(shelf).await
+    });
+}
+
+#[test]
+fn lost_spans_that_are_lost_again_before_their_return_is_logged_are_fetched_again() {
+    check(0..8, impatient(without_scrub(shape(2, 4))), async |shelf| {
+        let older = snapshot(shelf, &shelf.nodes(WEST));
+        try_join_all((0..60).map(|_| shelf.add(EAST, 1))).await?;
+        lose_the_west(shelf, &older).await?;
+        pass_s(60).await;
+        shelf.add(WEST, 12).await?;
+
+        // The node that brings them back keeps running, and tells their shards before it tells the registry.
+        let (_, others) = by_role(shelf);
+        let delay = shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::Upkeep));
+        let fetching = async {
+            shelf.nodes(EAST).iter().for_each(Node::start);
+            shelf.until("all is back", || shelf.blocks(WEST) == shelf.blocks(EAST)).await?;
+            pass_s(1).await;
+            Ok(())
+        };
+        lose_unnoticed(shelf, &others, fetching).await?;
+        pass_s(10).await;
+        shelf.world.mend(delay);
+        pass_s(60).await;
+        sync_the_west(shelf).await
+    });
+}
+
+#[test]
+fn or_they_stay_lost_if_the_other_region_has_gone_meanwhile() {
+    check(0..3, without_scrub(shape(2, 6)), async |shelf| {
+        let (east, older) = (shelf.nodes(EAST), snapshot(shelf, &shelf.nodes(WEST)));
+        shelf.client(EAST).put("/coded", contents(2)).await.map_err(violation)?;
+        lose_the_west(shelf, &older).await?;
+
+        let (_, others) = by_role(shelf);
+        let delay = shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::Upkeep));
+        let fetching = async {
+            east.iter().for_each(Node::start);
+            shelf.until("it is back", || shelf.blocks(WEST).len() == 6).await?;
+            pass_s(1).await;
+            east.iter().for_each(|node| node.machine.stop(Death::Kill));
+            Ok(())
+        };
+        lose_unnoticed(shelf, &others[..3], fetching).await?;
+        pass_s(10).await;
+        shelf.world.mend(delay);
+        expect_one_lost_span(shelf).await
+    });
+}
+
+#[test]
+fn files_that_had_grown_old_when_the_audit_after_a_restart_fetched_them_are_fetched_again() {
+    check(0..3, impatient(without_scrub(shape(2, 3))), async |shelf| {
+        let west = shelf.nodes(WEST);
+        pass_s(60).await;
+        shelf.add(WEST, 1).await?;
+        let no_audit = Trouble::Censorship(Method::ListRecords);
+        let no_audit = shelf.world.afflict(Route::everywhere(), no_audit);
+        let copying = async {
+            shelf.add(EAST, 12).await?;
+            shelf.until_copied(WEST).await
+        };
+        lose_unnoticed(shelf, &west, copying).await?;
+        pass_s(60).await;
+        shelf.add(WEST, 1).await?;
+        let fetching = async {
+            shelf.world.mend(no_audit);
             until_health(shelf, WEST, is_sound).await
         };
         lose_unnoticed(shelf, &west, fetching).await?;
