@@ -34,4 +34,4 @@ Meanwhile no room is freed anywhere, and a shard that is down or has a stuck int
 **What stays lost** is what only the home had, as the runbook says of any restore: the layout of a file of over four spans, and extents that were appended in the lost time. Reading those bytes fails, and `check` names the file.
 Later appends are kept and can be read at their offsets, for which a reader now opens a file with a tail even if its record is missing. We do not guess a layout from the blocks: a span may have been written twice, and a wrong guess would erase the right copy.
 
-**Left.** A file that was saved *before* the backup and moved after it has [two names](1001-a-file-with-two-names-after-a-restore.md). And by reasoning, a record can be missed if all sets are restored, so that time goes back, and one alone then returns to the history that was given up.
+**Left.** A file that was saved *before* the backup and moved after it has [two names](1001-a-file-with-two-names-after-a-restore.md), for which the pass has since been given more to do. And by reasoning, a record can be missed if all sets are restored, so that time goes back, and one alone then returns to the history that was given up.

@@ -10,4 +10,4 @@
 
 **Cost.** One seek in the store for each append, which was not measured. The blocks of an extent that is displaced are not erased.
 
-**Left.** If a restore has left a file with two names, appends by one displace those by the other. The runbook says to copy such a file ([1001](1001-a-file-with-two-names-after-a-restore.md)).
+**Left.** If a restore has left a file with two names and one tail, appends by one displace those by the other. The runbook says to remove one name ([1001](1001-a-file-with-two-names-after-a-restore.md)).

@@ -36,4 +36,4 @@ The ranges overlap only for the main job, lookups, MB written and the short publ
 The mounts were in the primary. Elsewhere an open to write takes another round trip, and so do a shared lock and `cd`. Those were not measured.
 
 The wire is now `tidewater/6`, and a metadata directory's format 12. A disk's format is 5, for the proofs of 895. None of these works with the one before, and there is no conversion.
-The fixes of 916 and 1005 changed the wire and the metadata format again, under the same numbers, since neither had been released.
+The fixes of 916, 1001 and 1005 changed the wire and the metadata format again, under the same numbers, since neither had been released.

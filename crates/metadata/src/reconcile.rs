@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_consensus::Seats;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::reconcile::{ListSuspects, Progress, Reconcile, Step, Suspects};
-use tidewater_protocol::{Call, Failure, GroupId, ShardId, Time, call};
+use tidewater_protocol::{Call, Failure, FileId, GroupId, ShardId, Time, call};
 use tidewater_tree::shard::{Command, Output};
 use tokio::time::sleep;
 
@@ -92,7 +92,7 @@ impl Node {
         Ok(())
     }
 
-    /// Tells each of `homes` which of its files `shard` lists.
+    /// Tells each of `homes` which of its files `shard` lists, and every home which versions there own its files.
     async fn keep_files_of(
         &self,
         shard: ShardId,
@@ -104,15 +104,28 @@ impl Node {
         let mut call = ListSuspects { shard, began: began[&shard], at, homes, from, seen: at };
         loop {
             let page = self.insist(shard, &call).await.ok_or(Superseded)?;
-            let mut by_home = BTreeMap::<_, Vec<_>>::new();
-            page.files.into_iter().for_each(|it| by_home.entry(it.0.home()).or_default().push(it));
-            by_home.retain(|home, _| call.homes.contains_key(home));
-            // A home that ignores this has left the pass, and ignores its end too.
-            let keep = |(home, files)| self.take_step(home, Step::Keep(began[&home], files));
-            join_all(by_home.into_iter().map(keep)).await;
+            self.tell_homes(began, page.files, Step::Keep).await?;
+            self.tell_homes(began, page.owners, Step::Count).await?;
             let Some(next) = page.next else { return Ok(()) };
             (call.from, call.seen) = (next, page.time);
         }
+    }
+
+    /// If a home has left the pass, no shard may end it: one might then prune an owner that was not counted.
+    async fn tell_homes<T>(
+        &self,
+        began: &BTreeMap<ShardId, Time>,
+        files: Vec<(FileId, T)>,
+        step: fn(Time, Vec<(FileId, T)>) -> Step,
+    ) -> Result<(), Superseded> {
+        let mut by_home = BTreeMap::<_, Vec<_>>::new();
+        files.into_iter().for_each(|it| by_home.entry(it.0.home()).or_default().push(it));
+        let tell = async |(home, files)| {
+            let Some(&time) = began.get(&home) else { return true };
+            self.take_step(home, step(time, files)).await.began == Some(time)
+        };
+        let heeded = join_all(by_home.into_iter().map(tell)).await;
+        if heeded.contains(&false) { Err(Superseded) } else { Ok(()) }
     }
 
     async fn take_step(&self, shard: ShardId, step: Step) -> Progress {

@@ -1,17 +1,21 @@
 //! Reconciling the shards' records with their entries, after a shard may have lost writes.
 //!
 //! A file's record stays at its home, wherever its entry is moved. So a home that comes back from a
-//! backup can lack the record of a file that another shard lists. `tree/shard/reconcile.rs` has the rules.
+//! backup can lack the record of a file that another shard lists, and any shard can list a file that it
+//! had handed on. `tree/shard/reconcile.rs` has the rules.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{FileId, Layout, ShardId, Time, call};
+use crate::{DirId, FileId, Layout, Name, ShardId, Time, call};
 
 /// A file with blocks, and its layout if its entry repeats that.
 pub type ListedFile = (FileId, Option<Layout>);
+
+/// The version of an entry that owns a file: its directory, its name, and when it began.
+pub type Owner = (DirId, Name, Time);
 
 /// Logs a step on a shard's leader. The reply is the shard's state after it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +36,8 @@ pub enum Step {
     Keep(Time, Vec<ListedFile>),
     /// Every shard has been read.
     End(Time),
+    /// These records and tails of this home had these owners, at the time that the pass reads.
+    Count(Time, Vec<(FileId, Owner)>),
 }
 
 /// How far a shard is with reconciling.
@@ -43,8 +49,8 @@ pub struct Progress {
     pub began: Option<Time>,
 }
 
-/// Reads a page of the files that a shard listed or could restore at some time, and whose records
-/// may be missing. The reply is `None` if the pass is no longer under way there.
+/// Reads a page of the files that a shard listed or could restore at some time. The reply
+/// is `None` if the pass is no longer under way there.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListSuspects {
     /// The shard.
@@ -67,8 +73,10 @@ call!(ListSuspects => Option<Suspects>);
 pub struct Suspects {
     /// The replica's log time.
     pub time: Time,
-    /// The files.
+    /// The files whose records may be missing.
     pub files: Vec<ListedFile>,
+    /// The ids of the records and tails of all the files, each with its owner.
+    pub owners: Vec<(FileId, Owner)>,
     /// Where the next page begins, if there is one.
     pub next: Option<Bytes>,
 }

@@ -23,7 +23,8 @@
 //!    twice.
 //! 6. `shard::history` and `shard::files`: blocks are erased only when the version that *owns* a
 //!    file is pruned. The version that a move leaves behind owns nothing, and one that was replaced
-//!    is `held` until its replacement is in a second region.
+//!    is `held` until its replacement is in a second region. A file that lost writes have left with
+//!    two owners is never erased.
 //!
 //! Moving a directory also makes cached paths stale: see `coordinator::reach` and `shard::breaks`.
 //! `outcomes` is why a repeated request is not run twice. `table` and `key` lay all of this out in

@@ -1,4 +1,5 @@
 //! A file's home comes back from a backup without its record, while another replica set still lists the file.
+//! Or a shard comes back with the name of a file that it had handed on.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -315,19 +316,92 @@ fn no_file_is_missed_or_left_over_among_moves_and_power_cuts() {
     });
 }
 
-// Bug 1001 is open.
+/// Saves `/home/log` and appends `tail`, moves the file to `/away/log`, and takes the shard that it left back to before that.
+async fn leave_two_names(shelf: &Shelf<'_>, left: ShardId, tail: &[u8]) -> Vec<u8> {
+    let (client, bytes) = (shelf.client(EAST), vec![7; 100_000]);
+    prepare(shelf, left).await;
+    client.put("/home/log", bytes.clone()).await.unwrap();
+    append(shelf, EAST, "/home/log", tail).await;
+    let backup = back_up_at_rest(shelf, shelf.cluster.voters(left.into())).await;
+    client.rename("/home/log", "/away/log").await.unwrap();
+    shelf.cluster.until_at_rest().await.unwrap();
+    restore(shelf.cluster, backup).await;
+    [&bytes, tail].concat()
+}
+
 #[test]
-#[should_panic(expected = "the listed file was erased")]
-fn a_file_that_a_restore_has_left_with_two_names_outlives_the_old_one() {
-    check(0..1, forgetful(two_sets(1, 3)), async |shelf| {
+fn a_file_that_a_restore_has_left_with_two_names_outlives_either() {
+    for left in [FIRST, SECOND] {
+        for [removed, kept] in [["/home/log", "/away/log"], ["/away/log", "/home/log"]] {
+            check(0..2, forgetful(two_sets(1, 3)), async |shelf| {
+                let bytes = leave_two_names(shelf, left, &[8; 100_000]).await;
+                shelf.client(EAST).remove(removed).await.unwrap();
+                is_kept(shelf, kept, &bytes).await
+            });
+        }
+    }
+}
+
+#[test]
+fn a_file_with_two_names_outlives_the_same_move_and_a_power_cut() {
+    check(0..2, forgetful(two_sets(1, 3)), async |shelf| {
+        let bytes = leave_two_names(shelf, SECOND, &[]).await;
+        shelf.client(EAST).rename("/home/log", "/away/log").await.unwrap();
+        is_kept(shelf, "/away/log", &bytes).await?;
+        let voters = shelf.cluster.voters(SECOND.into());
+        cut_power(&voters);
+        voters.iter().for_each(Node::start);
+        is_kept(shelf, "/away/log", &bytes).await
+    });
+}
+
+/// The restored shard is not the file's home, and would prune the removed version by itself.
+#[test]
+fn a_file_that_was_undeleted_in_the_lost_time_outlives_its_removal() {
+    let shape = Shape { retention: Duration::from_secs(20), ..two_sets(1, 3) };
+    check(0..2, shape, async |shelf| {
         let (client, bytes) = (shelf.client(EAST), vec![7; 100_000]);
         prepare(shelf, SECOND).await;
-        client.put("/home/log", bytes.clone()).await.unwrap();
+        client.put("/away/log", bytes.clone()).await.unwrap();
+        client.rename("/away/log", "/home/log").await.unwrap();
+        client.remove("/home/log").await.unwrap();
         let backup = back_up_at_rest(shelf, shelf.cluster.voters(SECOND.into())).await;
+        client.restore("/home/log").await.unwrap();
         client.rename("/home/log", "/away/log").await.unwrap();
         shelf.cluster.until_at_rest().await?;
         restore(shelf.cluster, backup).await;
-        client.remove("/home/log").await.unwrap();
         is_kept(shelf, "/away/log", &bytes).await
     });
+}
+
+/// Appends by both names, to a file that had this `tail` at the backup.
+fn append_by_both_names(tail: &[u8]) {
+    check(0..1, forgetful(two_sets(1, 3)), async |shelf| {
+        let bytes = leave_two_names(shelf, SECOND, tail).await;
+        append(shelf, EAST, "/away/log", &[8; 5000]).await;
+        append(shelf, EAST, "/home/log", &[9; 5000]).await;
+        is_kept(shelf, "/home/log", &[&bytes[..], &[9; 5000]].concat()).await?;
+        shelf.client(EAST).remove("/home/log").await.unwrap();
+        pass_s(120).await;
+        let read = shelf.cluster.caller(EAST).await?.client.get("/away/log").await;
+        let (expected, outcome) =
+            ([&bytes[..], &[8; 5000]].concat(), read.as_ref().map(|it| it.last()));
+        assert!(
+            read.as_ref().is_ok_and(|it| *it == expected),
+            "an append was displaced: {outcome:?}"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn two_names_that_had_no_tail_each_keep_their_appends() {
+    append_by_both_names(&[]);
+}
+
+// Bug 1001 is open for these.
+#[test]
+#[should_panic(expected = "an append was displaced")]
+fn two_names_that_share_a_tail_each_keep_their_appends() {
+    append_by_both_names(b"earlier");
 }

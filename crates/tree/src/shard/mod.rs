@@ -6,7 +6,7 @@
 //! retention), `files` (records and chores), `tails` (what was appended), `leases` (locks and
 //! claims), `intents` (transactions under way) and `breaks` (which cached paths are stale).
 //! `position` says where a directory was, and `uptime` how old the history is. `reconcile` gets
-//! back the records that were lost in a restore.
+//! back the records that were lost in a restore, and finds the files that it left with two names.
 
 mod breaks;
 mod dirs;
@@ -268,6 +268,7 @@ impl Shard {
             || self.leases.any_abandoned(now)
             || tails::any_purging(state)?
             || self.files.any_deferred(state)?
+            || self.files.any_stale_owner(state)?
             || self.files.any_stale_fence(state, now)?)
     }
 
@@ -288,6 +289,7 @@ impl Shard {
         self.outcomes.prune(state, now)?;
         self.leases.prune(state, now);
         self.files.prune_fences(state, now)?;
+        self.files.prune_owners(state)?;
         self.files.purge_deferred(state, now)?;
         let has_other_regions = self.files.all_regions().count() > 1;
         let until = self.prunable(now, until);
@@ -304,7 +306,7 @@ impl Shard {
 
     /// How far the history may be pruned. Not past the safe time, since a settle may yet add to
     /// what follows that, and not as far as a removed version that a transaction is about to
-    /// restore. And not at all while a pass reads it.
+    /// restore. And not at all until a pass that is due has read it.
     fn prunable(&self, now: Time, until: Time) -> Time {
         if self.files.is_reconciling() {
             return Time::ZERO;

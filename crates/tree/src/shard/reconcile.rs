@@ -8,13 +8,17 @@
 //! then drops no version and purges no file until the pass ends. It then reads all shards as they were
 //! at one later time, when each file was in exactly one. A leap ends a shard's part in a pass, so a pass
 //! never speaks for a loss that came after it began. See journal/bugs/827-a-moved-file-loses-its-record-in-a-restore.md.
+//!
+//! A shard that has lost a move out of it lists a file that another shard owns too. So it also drops no
+//! version from its leap on, and the same pass shows each home the owners of its files: see `files/owners.rs`.
 
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::Found;
-use tidewater_protocol::reconcile::{ListSuspects, ListedFile, Progress, Step, Suspects};
-use tidewater_protocol::{Contents, Entry, File, Time};
+use tidewater_protocol::reconcile::{ListSuspects, ListedFile, Owner, Progress, Step, Suspects};
+use tidewater_protocol::{Contents, Entry, File, FileId, Time};
 use tidewater_store::{Fault, State};
 
+use super::files::owners;
 use super::{Shard, dirs, history};
 use crate::Inspection;
 
@@ -38,12 +42,14 @@ impl Shard {
             Step::Begin => {
                 self.files.set_progress(state, Progress { began: Some(now), ..progress })
             }
-            Step::Keep(began, _) | Step::End(began) if progress.began != Some(began) => {}
+            Step::Keep(began, _) | Step::Count(began, _) | Step::End(began)
+                if progress.began != Some(began) => {}
             Step::Keep(_, files) => {
                 for file in files {
                     self.files.keep_listed(state, now, file, self.intents.locks())?;
                 }
             }
+            Step::Count(began, seen) => owners::count(state, began, seen)?,
             Step::End(_) => self.files.set_progress(state, Progress::default()),
         }
         Ok(self.files.progress())
@@ -67,9 +73,19 @@ impl Shard {
             until > call.at || ending.was_restorable_at(call.at)
         })?;
         let page = page.finish(now, None);
+        let owners = page.rows.iter().filter_map(|row| owned(row, call.at)).flatten().collect();
         let files = page.rows.into_iter().filter_map(|row| suspect(row, call)).collect();
-        Ok(Some(Suspects { time: now, files, next: page.next }))
+        Ok(Some(Suspects { time: now, files, owners, next: page.next }))
     }
+}
+
+/// What a version owned `at` that time, given that it had not handed its file on by then.
+fn owned(row: &Row, at: Time) -> Option<impl Iterator<Item = (FileId, Owner)>> {
+    let Row::Entry { dir, name, found: Found { entry: Entry::File(file), since, .. }, .. } = row
+    else {
+        return None;
+    };
+    (*since <= at).then(|| file.records().map(|id| (id, (*dir, name.clone(), *since))))
 }
 
 /// No version of a file is older than its record, so an older version's record cannot have been lost.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_protocol::reconcile::{ListSuspects, ListedFile, Progress, Step};
+use tidewater_protocol::reconcile::{ListSuspects, ListedFile, Progress, Step, Suspects};
 use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::write::{Op, Removed};
 use tidewater_protocol::{FileId, ShardId, Time};
@@ -43,12 +43,16 @@ fn begin(world: &mut World) -> [Time; 2] {
 }
 
 fn suspects(world: &World, shard: usize, began: [Time; 2]) -> Option<Vec<ListedFile>> {
-    let lost_after = world.shard(0).files().progress().lost_after.unwrap();
+    page(world, shard, began).map(|page| page.files)
+}
+
+fn page(world: &World, shard: usize, began: [Time; 2]) -> Option<Suspects> {
+    let lost_after = world.shard(0).files().progress().lost_after.unwrap_or(Time::MAX);
     let (at, homes) = (began[0].max(began[1]), BTreeMap::from([(ShardId(0), lost_after)]));
     let (id, from) = (ShardId(shard as u16), Default::default());
     let call = ListSuspects { shard: id, began: began[shard], at, homes, from, seen: at };
     let Replica { state, now } = &world.shards[shard];
-    world.shard(shard).suspects(state, *now, &call).unwrap().map(|page| page.files)
+    world.shard(shard).suspects(state, *now, &call).unwrap()
 }
 
 fn has_record(world: &World, file: FileId) -> bool {
@@ -113,8 +117,9 @@ fn a_purged_file_gets_no_record_again() {
 fn nor_does_one_that_only_the_history_of_a_move_remembers() {
     let mut world = with_a_lost_record();
     world.run(mv(at(B, "f"), at(A, "f"))).unwrap();
-    world.run(Op::Remove { at: at(A, "f") }).unwrap();
-    world.on_shard(0, Command::Prune(Time::MAX));
+    world.run(mv(at(A, "f"), at(B, "f"))).unwrap();
+    world.run(Op::Remove { at: at(B, "f") }).unwrap();
+    world.on_shard(1, Command::Prune(Time::MAX));
     let began = begin(&mut world);
     assert!([0, 1].iter().all(|&shard| suspects(&world, shard, began).unwrap().is_empty()));
 }
@@ -136,4 +141,88 @@ fn a_settle_that_was_lost_counts_though_its_time_is_before_the_end_of_the_backup
     assert!(!has_record(&world, file(1)));
     let began = begin(&mut world);
     assert_eq!(suspects(&world, 1, began).unwrap().len(), 1);
+}
+
+/// Shard 1 lists file 1 as `/b/f`, and shard 0 has lost the move, so it lists `/a/f`.
+fn with_two_names() -> World {
+    let mut world = World::new();
+    world.run(save(at(A, "f"), file(1))).unwrap();
+    let (state, now) = (world.shards[0].state.clone(), world.shards[0].now);
+    world.run(mv(at(A, "f"), at(B, "f"))).unwrap();
+    world.shards[0] = Replica { state, now };
+    leap(&mut world, 0);
+    world.leap();
+    world.finish();
+    world
+}
+
+/// Tells shard 0 of the owners on `shard`.
+fn count(world: &mut World, shard: usize, began: [Time; 2]) {
+    let owners = page(world, shard, began).unwrap().owners;
+    step(world, 0, Step::Count(began[0], owners));
+}
+
+fn end_and_prune(world: &mut World, began: [Time; 2]) {
+    for shard in [1, 0] {
+        step(world, shard, Step::End(began[shard]));
+        prune_and_relay(world, shard);
+    }
+}
+
+fn prune_and_relay(world: &mut World, shard: usize) {
+    world.on_shard(shard, Command::Prune(Time::MAX));
+    let files = world.shard(shard).files().unrelayed(&world.shards[shard].state).unwrap();
+    world.on_shard(0, Command::Upkeep(Task::Purge(files.clone())));
+    world.on_shard(shard, Command::Relayed(files));
+}
+
+#[test]
+fn a_file_with_two_names_outlives_one_that_expires_before_the_pass() {
+    for (shard, dir) in [(0, A), (1, B)] {
+        let mut world = with_two_names();
+        world.run(Op::Remove { at: at(dir, "f") }).unwrap();
+        prune_and_relay(&mut world, shard);
+        let began = begin(&mut world);
+        (0..2).for_each(|shard| count(&mut world, shard, began));
+        end_and_prune(&mut world, began);
+        assert!(has_record(&world, file(1)));
+    }
+}
+
+#[test]
+fn a_shard_that_has_leapt_sends_no_purge_to_a_home_that_knows_of_no_loss() {
+    let mut world = World::new();
+    world.run(save(at(B, "f"), file(1))).unwrap();
+    let (state, now) = (world.shards[1].state.clone(), world.shards[1].now);
+    world.run(mv(at(B, "f"), at(A, "f"))).unwrap();
+    world.shards[1] = Replica { state, now };
+    leap(&mut world, 1);
+    world.leap();
+    world.finish();
+    world.run(Op::Remove { at: at(B, "f") }).unwrap();
+    prune_and_relay(&mut world, 1);
+    let began = begin(&mut world);
+    (0..2).for_each(|shard| count(&mut world, shard, began));
+    end_and_prune(&mut world, began);
+    assert!(has_record(&world, file(1)));
+}
+
+#[test]
+fn one_owner_is_not_taken_for_two_though_it_moves_and_is_seen_again() {
+    let mut world = World::new();
+    leap(&mut world, 0);
+    world.run(save(at(A, "f"), file(1))).unwrap();
+    let mut began = [Time::ZERO; 2];
+    for (from, to) in [(A, B), (B, A)] {
+        began = begin(&mut world);
+        (0..2).for_each(|shard| count(&mut world, shard, began));
+        world.run(mv(at(from, "f"), at(to, "f"))).unwrap();
+        (0..2).for_each(|shard| count(&mut world, shard, began));
+    }
+    world.run(Op::Remove { at: at(A, "f") }).unwrap();
+    end_and_prune(&mut world, began);
+    assert!(!has_record(&world, file(1)));
+    world.on_shard(0, Command::Prune(Time::MAX));
+    let Replica { state, now } = &world.shards[0];
+    assert!(!world.shard(0).needs_pruning(state, *now, Time::MAX).unwrap());
 }

@@ -2,9 +2,10 @@
 //!
 //! There are two such decisions, and each is final: a file with a record is *purged*, and an id
 //! without one is *fenced*, so that its writer can never save it. Nothing is fenced while records may
-//! be missing: see `reconcile`.
+//! be missing, and nothing is purged while it may have a second owner: see `reconcile`.
 
 mod chores;
+pub(super) mod owners;
 mod pins;
 
 use std::time::Duration;
@@ -221,8 +222,9 @@ impl Files {
         self.progress
     }
 
+    /// Whether a pass is needed or under way.
     pub(super) fn is_reconciling(&self) -> bool {
-        self.progress.began.is_some()
+        self.progress != Progress::default()
     }
 
     pub(super) fn set_progress(&mut self, state: &mut dyn State, progress: Progress) {
@@ -370,7 +372,7 @@ impl Files {
             DEFERRED.put(state, &(ONE_RUN, file), &());
             return Ok(());
         }
-        if pins::put_off_purge(state, now, file)? {
+        if owners::has_had_two(state, file)? || pins::put_off_purge(state, now, file)? {
             return Ok(());
         }
         self.counts.last_purge = now;
@@ -412,6 +414,7 @@ pub fn inspect(
         table.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))?;
     }
     pins::inspect(state, page)?;
+    owners::inspect(state, page)?;
     RECORDS.inspect(state, page, |file, Record { layout, chore }| {
         let is_here = !chores::is_queued(state, region, chore)?;
         let elsewhere =
