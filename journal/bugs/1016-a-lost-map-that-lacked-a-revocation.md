@@ -9,4 +9,6 @@ Every later change of the map was refused with "a credential that was revoked st
 
 **Test.** `a_revocation_after_a_restore_outlasts_a_lost_map`.
 
-**Cost.** None. Other changes are still undone: see [1017](1017-a-lost-map-undoes-a-later-change.md).
+Since [1017](1017-a-lost-map-undoes-a-later-change.md), it takes two restores to get here: `a_revocation_in_a_later_backup_outlasts_the_map_of_an_earlier_restore`.
+
+**Cost.** None.

@@ -1,13 +1,18 @@
-# 1017: a lost map undoes a change that was made after the restore (open)
+# 1017: a lost map undoes a change that was made after the restore
 
 **Showed.** As in [1016](1016-a-lost-map-that-lacked-a-revocation.md), but with a longer `retention` in place of the revocation. The change was confirmed. When the west returned, every node went by the shorter retention of its map.
 
 **Cause.** Maps are ordered by version alone, and a restored registry uses the lost versions again. A node that was out of reach can therefore bring a higher one.
-By reading, the registry refuses that map if a region was retired after the restore, or a node's id was given out again for another kind or region. Its leader then logs the map twice a second, and other changes are refused while they clash in the same way.
+It can also bring another map of the same version, which nothing then replaces.
 
-**Considered, and not built.**
-- The registry's own map wins. But nothing says whether it is older than the restore, and a lost map may be the only one that names the present nodes of a set that was not restored.
-- `vouch` skips many versions. That drops such a map too.
-- Each map names its ancestors, or has the term in which it was made. That would mend it, and changes the stored and the sent formats.
+**Fix.** The last six digits of a version count the changes. The digits above them come from the Raft term in which the registry took the change. Voters that may have lost entries skip to a term that is the wall clock in microseconds.
+So a change after a restore outranks every lost map, on every node and client, and pruning never takes a lost map for the current one. Until the first such change, a lost map that turns up is still adopted ([996](996-the-map-could-not-change-after-a-restore.md)).
+The registry checks the version that was offered before it raises it, so two changes that race still exclude each other.
 
-**Test.** `a_longer_retention_after_a_restore_outlasts_a_lost_map`, which is expected to fail.
+**Considered, and not built.** Applying the new changes on top of the lost map. Nodes would prune by the lost retention until the registry had merged the two, and changes can clash, as when an id was given out twice.
+
+**Test.** `a_longer_retention_after_a_restore_outlasts_a_lost_map` and `every_node_goes_by_the_change_after_the_last_restore`.
+
+**Cost.** The registry's log has a new kind of entry, `ChangeMap`. Versions have 16 digits once the map has changed after a restore, or after most voters rebooted together.
+The first change after a restore gives up the lost maps that are out of reach, with their nodes and revocations, as `vouch` gives up other lost writes. Before, that depended on which history had more changes.
+Two restores are ordered only if their terms are a second apart, which a wall clock that was set back can prevent.

@@ -47,7 +47,7 @@ impl Node {
             && let Ok(Some(revoked)) = self.read(TheRegistry, |it, _, _| Ok(if_older(it.map())))
         {
             let mut map = (*map).clone();
-            // These were revoked after the restore, and the registry takes no map without them.
+            // The backup has these from another history than the map's. The registry takes no map without them.
             if !map.revoked.is_superset(&revoked) {
                 map.revoked.extend(revoked);
                 map.version += 1;

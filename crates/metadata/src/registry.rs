@@ -215,7 +215,11 @@ impl Node {
         if self.must_forward(&context, GroupId::Registry) {
             return self.forward(GroupId::Registry, &call).await;
         }
-        match self.propose(TheRegistry, &Command::SetMap(call.0)).await? {
+        let term = match self.host.seats().borrow().get(&GroupId::Registry) {
+            Some(seat) if seat.leader == Some(self.id) => seat.term,
+            seat => return Err(Failure::NotLeader { hint: seat.and_then(|seat| seat.leader) }),
+        };
+        match self.propose(TheRegistry, &Command::ChangeMap { map: call.0, term }).await? {
             Output::MapSet(result) => Ok(result),
             other => unreachable!("a new map is answered with its result, not {other:?}"),
         }

@@ -13,7 +13,8 @@ use crate::{ClusterId, GroupId, NodeId, RegionId, Role, Serial, ShardCount};
 pub struct ClusterMap {
     /// The cluster.
     pub cluster: ClusterId,
-    /// Rises by one with each change. The map that a cluster is founded with has version 1.
+    /// Rises with each change, as a rule by one: see [`ClusterMap::version_in`]. The map that a cluster is
+    /// founded with has version 1.
     pub version: u64,
     /// How many shards there are.
     pub shards: ShardCount,
@@ -103,6 +104,24 @@ impl ClusterMap {
 
     /// The most credentials that can be revoked. Every client is sent them all.
     const MAX_REVOKED: usize = 16_384;
+
+    /// The last six digits of a version count the changes.
+    const VERSIONS_PER_EPOCH: u64 = 1_000_000;
+
+    /// How many maps lead up to the one of `version`, with that one.
+    pub fn ordinal(version: u64) -> u32 {
+        (version % ClusterMap::VERSIONS_PER_EPOCH) as u32
+    }
+
+    /// The version that this map gets if the registry's leader takes it in the Raft term `term`.
+    ///
+    /// A registry that was restored from a backup has lost maps that other nodes still have. Its changes
+    /// must outrank those. Voters that may have lost entries skip to a term that is the wall clock in
+    /// microseconds, so the version takes its upper digits from the term. Until then they are zero.
+    pub fn version_in(&self, term: u64) -> u64 {
+        let epoch = term - term % ClusterMap::VERSIONS_PER_EPOCH;
+        self.version.max(epoch.saturating_add(ClusterMap::ordinal(self.version).into()))
+    }
 
     /// The id of every region that is not retired.
     pub fn region_ids(&self) -> impl Iterator<Item = RegionId> + Clone + use<> {

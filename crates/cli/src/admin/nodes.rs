@@ -18,7 +18,7 @@ use super::{Cluster, POLL_PERIOD, deployment, disks, node_named, wait};
 use crate::exit::Exit;
 use crate::output;
 
-/// A node that is added gets this plus the version of the map that adds it, so no id comes twice.
+/// A node that is added gets this plus the ordinal of the map that adds it, so no id comes twice.
 const FIRST_ADDED_ID: u32 = 100_000;
 
 /// How long `remove` waits to learn whether a node is needed. A guess at ample time for an election, or for a
@@ -63,7 +63,7 @@ impl Add {
         if let Some(node) = map.nodes.values().find(|it| it.name == name || it.address == address) {
             bail!(Exit::no(format!("there is a node {} at {} already", node.name, node.address)));
         }
-        let id = NodeId(FIRST_ADDED_ID + map.version as u32);
+        let id = NodeId(FIRST_ADDED_ID + ClusterMap::ordinal(map.version));
         let (region, kind) = (cluster.client.region(), host.kind()?);
         map.nodes.insert(id, Node { name, region, kind, address });
         cluster.set_map(map.clone()).await?;

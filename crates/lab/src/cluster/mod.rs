@@ -172,11 +172,13 @@ impl Cluster {
         self.start_new_nodes(&map);
         let offer = async || {
             let survey = self.survey().await;
-            if survey.map_version() == map.version {
+            if ClusterMap::ordinal(survey.map_version()) == ClusterMap::ordinal(map.version) {
                 return Ok(());
             }
+            // The registry may have raised the upper digits of an earlier change's version.
+            let map = ClusterMap { version: map.version_in(survey.map_version()), ..map.clone() };
             let leader = self.node(survey.leader(GroupId::Registry).ok_or("no registry")?);
-            let reply = self.observer.call(leader.machine.name(), &SetMap(map.clone())).await;
+            let reply = self.observer.call(leader.machine.name(), &SetMap(map)).await;
             let verdict = reply.map_err(|failure| format!("the map was not taken: {failure}"))?;
             verdict.map_err(|refusal| refusal.to_string())
         };

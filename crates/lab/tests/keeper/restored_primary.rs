@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_consensus::memory::Image;
 use tidewater_lab::cluster::{Cluster, Node, Shape};
 use tidewater_lab::sim::Death;
-use tidewater_protocol::node::{BadMap, SetMap, Vouch};
+use tidewater_protocol::node::{BadMap, Hello, SetMap, Vouch};
 use tidewater_protocol::{ClusterMap, GroupId, NodeKind, Serial, ShardId};
 
 use crate::appending::append;
@@ -122,11 +122,66 @@ fn a_revocation_after_a_restore_outlasts_a_lost_map() {
     check_change_after_restore(|map| _ = map.revoked.insert(Serial(7)));
 }
 
-// Bug 1017 is open.
 #[test]
-#[should_panic(expected = "the change was undone")]
 fn a_longer_retention_after_a_restore_outlasts_a_lost_map() {
     check_change_after_restore(|map| map.retention = Duration::from_hours(1000));
+}
+
+/// The lost map has the same number of changes as the new one, and the second restore loses the first one's change.
+#[test]
+fn every_node_goes_by_the_change_after_the_last_restore() {
+    check(0..2, shape(2, 3), async |shelf| {
+        let (cluster, founding) = (shelf.cluster, shelf.cluster.map());
+        let backup = back_up(cluster, cluster.nodes(EAST, NodeKind::Meta));
+        for hours in [48, 49, 1000] {
+            let cut = cut_off(shelf, WEST);
+            if hours > 48 {
+                restore(cluster, backup.clone()).await;
+            }
+            let (admin, retention) = (cluster.operator().await?, Duration::from_hours(hours));
+            let offer = async |retention| {
+                let map = ClusterMap { version: 2, retention, ..founding.clone() };
+                admin.call_leader(GroupId::Registry, &SetMap(map)).await.unwrap()
+            };
+            assert_eq!(offer(retention).await, Ok(()));
+            assert_eq!(offer(retention).await, Ok(()), "a repeated call is refused");
+            assert!(matches!(offer(retention / 2).await, Err(BadMap::Outdated(_))));
+            shelf.world.mend(cut);
+            pass_s(20).await;
+            for node in [EAST, WEST].into_iter().flat_map(|it| cluster.nodes(it, NodeKind::Meta)) {
+                let hello = cluster.observer.call(node.machine.name(), &Hello { map_version: 0 });
+                assert_eq!(hello.await.unwrap().map.unwrap().retention, retention);
+            }
+        }
+        rebuild_the_west(cluster).await
+    });
+}
+
+/// The second backup has a revocation that the first one's history, which outranks it, has never had.
+#[test]
+fn a_revocation_in_a_later_backup_outlasts_the_map_of_an_earlier_restore() {
+    check(0..2, shape(2, 3), async |shelf| {
+        let (cluster, founding) = (shelf.cluster, shelf.cluster.map());
+        let voters = cluster.nodes(EAST, NodeKind::Meta);
+        let (earlier, cut) = (back_up(cluster, voters.clone()), cut_off(shelf, WEST));
+        cluster.set_map(ClusterMap { revoked: [Serial(7)].into(), ..cluster.map() }).await?;
+        pass_s(3).await;
+        let later = back_up(cluster, voters);
+        restore(cluster, earlier).await;
+        let admin = cluster.operator().await?;
+        let offer = async |map| admin.call_leader(GroupId::Registry, &SetMap(map)).await.unwrap();
+        let retention = Duration::from_hours(48);
+        assert_eq!(offer(ClusterMap { version: 2, retention, ..founding }).await, Ok(()));
+        shelf.world.mend(cut);
+        pass_s(20).await;
+        restore(cluster, later).await;
+        rebuild_the_west(cluster).await?;
+        admin.refresh_map().await.unwrap();
+        let map = (*admin.map()).clone();
+        assert!(map.revoked.contains(&Serial(7)) && map.retention == retention);
+        assert_eq!(offer(ClusterMap { version: map.version + 1, ..map }).await, Ok(()));
+        Ok(())
+    });
 }
 
 /// The file was moved, so its extents are in one set and its length in the other.

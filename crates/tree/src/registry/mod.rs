@@ -34,12 +34,19 @@ const CALENDAR: Cell<Calendar> = Table::new(b'C');
 /// An entry in the registry's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Replaces the map with a later version.
+    /// Replaces the map with a later version that the registry has lost.
     SetMap(ClusterMap),
     /// Changes disks and volumes.
     Amend(Vec<Amendment>),
     /// Corrects the calendar.
     BeginEra(Era),
+    /// Makes an operator's change, under the version that [`ClusterMap::version_in`] gives it.
+    ChangeMap {
+        /// The changed map, with the version after the one that it was made from.
+        map: ClusterMap,
+        /// The leader's Raft term.
+        term: u64,
+    },
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -71,7 +78,8 @@ impl Registry {
     /// Applies the next entry of the log.
     pub fn apply(&mut self, state: &mut dyn State, now: Time, command: Command) -> Output {
         match command {
-            Command::SetMap(map) => Output::MapSet(self.set_map(state, map)),
+            Command::SetMap(map) => Output::MapSet(self.set_map(state, map, 0)),
+            Command::ChangeMap { map, term } => Output::MapSet(self.set_map(state, map, term)),
             Command::Amend(amendments) => Output::Amended(
                 amendments.into_iter().map(|each| self.catalog.apply(state, now, each)).collect(),
             ),
@@ -103,16 +111,22 @@ impl Registry {
         census.tick(&self.map, &self.catalog);
     }
 
-    fn set_map(&mut self, state: &mut dyn State, map: ClusterMap) -> Result<(), BadMap> {
-        if map != self.map {
-            // It skips versions only if it was made from a map that this registry has lost.
-            if map.version <= self.map.version {
-                return Err(BadMap::Outdated(self.map.version));
-            }
-            check_successor(&self.map, &map).map_err(BadMap::Invalid)?;
-            MAP.put(state, &(), &map);
-            self.map = map;
+    fn set_map(
+        &mut self,
+        state: &mut dyn State,
+        mut map: ClusterMap,
+        term: u64,
+    ) -> Result<(), BadMap> {
+        // It skips versions only if it was made from a map that this registry has lost.
+        if map.version <= self.map.version {
+            // A call that is repeated finds its own map, though perhaps with other upper digits.
+            map.version = map.version_in(self.map.version);
+            return if map == self.map { Ok(()) } else { Err(BadMap::Outdated(self.map.version)) };
         }
+        check_successor(&self.map, &map).map_err(BadMap::Invalid)?;
+        map.version = map.version_in(term);
+        MAP.put(state, &(), &map);
+        self.map = map;
         Ok(())
     }
 }
