@@ -15,4 +15,4 @@ The registry checks the version that was offered before it raises it, so two cha
 
 **Cost.** The registry's log has a new kind of entry, `ChangeMap`. Versions have 16 digits once the map has changed after a restore, or after most voters rebooted together.
 The first change after a restore gives up the lost maps that are out of reach, with their nodes and revocations, as `vouch` gives up other lost writes. Before, that depended on which history had more changes.
-Two restores are ordered only if their terms are a second apart, which a wall clock that was set back can prevent.
+Two restores are ordered as their logs are: by the wall clock, or by a witness if that was set back. For that a leap now skips at least 2^20 terms.

@@ -35,7 +35,9 @@ use crate::payload::Payload;
 const RESURVEY_PULSES: u64 = 10;
 
 /// A leap ends at random within this many terms, which keeps two apart if the wall clock does not.
+/// It also skips at least as many, since versions of the cluster map tell terms apart only by the million.
 const LEAP_SPREAD_TERMS: u64 = 1 << 20;
+const _: () = assert!(LEAP_SPREAD_TERMS >= LEAP_TERMS);
 
 impl<M: Machine> Replica<M> {
     /// Its proof, once that can be relied on: a voter's may rest on a mark that most voters would contradict.
@@ -141,7 +143,7 @@ impl<M: Machine> Replica<M> {
     /// witnesses, if the clock has been set back.
     fn leap(&mut self, cx: &mut Context<M>) {
         let by_wall = u64::try_from(cx.wall.0 / 1000).unwrap_or(0);
-        let least = by_wall.max(self.raft.term.max(self.witnessed_term(cx)) + LEAP_TERMS);
+        let least = by_wall.max(self.raft.term.max(self.witnessed_term(cx)) + LEAP_SPREAD_TERMS);
         let term = least + cx.jitter(self.group, LEAP_SPREAD_TERMS);
         self.raft.become_follower(term, raft::INVALID_ID);
         self.collect(cx);

@@ -128,14 +128,17 @@ fn a_longer_retention_after_a_restore_outlasts_a_lost_map() {
 }
 
 /// The lost map has the same number of changes as the new one, and the second restore loses the first one's change.
+/// The wall clocks are set back in between, so only the witnesses order the two.
 #[test]
 fn every_node_goes_by_the_change_after_the_last_restore() {
-    check(0..2, shape(2, 3), async |shelf| {
+    check(0..8, shape(2, 3), async |shelf| {
         let (cluster, founding) = (shelf.cluster, shelf.cluster.map());
         let backup = back_up(cluster, cluster.nodes(EAST, NodeKind::Meta));
         for hours in [48, 49, 1000] {
             let cut = cut_off(shelf, WEST);
             if hours > 48 {
+                let error_ns = if hours == 49 { 3_600_000_000_000 } else { 0 };
+                backup.iter().for_each(|(node, _)| node.machine.set_clock_error(error_ns));
                 restore(cluster, backup.clone()).await;
             }
             let (admin, retention) = (cluster.operator().await?, Duration::from_hours(hours));
