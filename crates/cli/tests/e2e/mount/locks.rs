@@ -510,9 +510,12 @@ fn a_holder_never_reads_a_version_that_an_earlier_holder_has_replaced() {
 
 /// Deferred and immediate transactions move money between accounts and count themselves, while others read. Each
 /// mount has a parent, its forked workers, their threads, and connections that only read.
+///
+/// Those can lose a race within SQLite, on any disk. `hot_journals.py` tells that from a fault of the mount.
 #[test]
 fn sqlite_stays_whole_under_processes_and_threads_on_three_mounts() {
-    Machine::up("--regions 2 --storage-nodes 3 --shards 8 --rtt 10", &["a", "b", "c --region west"]).python(
+    Machine::up("--regions 2 --storage-nodes 3 --shards 8 --rtt 10", &["a", "b", "c --region west"]).python_with(
+        include_str!("hot_journals.py"),
         r#"
         import sqlite3
         JOURNALS = {"delete": "full", "truncate": "normal", "persist": "off"}
@@ -528,20 +531,25 @@ fn sqlite_stays_whole_under_processes_and_threads_on_three_mounts() {
             return count
 
         def transact(db, which, journal, begin):
-            at_least = commits[which]
+            at_least, times = commits[which], {}
+            mark = lambda step: times.setdefault(step, time.monotonic())
             try:
                 if begin != "read":
                     db.execute(f"pragma journal_mode = {journal}"), db.execute(f"pragma synchronous = {JOURNALS[journal]}")
                 db.execute("begin immediate" if begin == "immediate" else "begin")
+                if begin == "immediate":
+                    mark("locked")
                 count = look(db, at_least)
                 if begin != "read":
-                    db.execute("update counter set n = ?", (count + 1,)), db.execute("insert into log values (?)", (count,))
+                    mark("writing"), db.execute("update counter set n = ?", (count + 1,)), mark("locked"), mark("written")
+                    db.execute("insert into log values (?)", (count,))
                     for change in 5, -5:
                         db.execute("update accounts set money = money + ? where id = ?", (change, random.randrange(20)))
                 db.execute("commit")
             except sqlite3.OperationalError as error:
-                assert "locked" in str(error), error
-                return db.rollback()
+                assert "locked" in str(error) or note_hot_journal(journal, error), error
+                return db.rollback(), note_writer(journal, times, is_committed=False)
+            note_writer(journal, times, is_committed=True)
             with commits.get_lock():
                 commits[which] += begin != "read"
 
@@ -564,8 +572,9 @@ fn sqlite_stays_whole_under_processes_and_threads_on_three_mounts() {
                 db.execute("begin"), db.executemany("insert into accounts values (?, 0, zeroblob(900))", [(n,) for n in range(20)]), db.execute("commit")
         tidewater("--region", "west", "sync")
         end = time.monotonic() + 30
-        programs = [fork(lambda: family(mount)) for mount in "abc"] + [fork(lambda: work(mount, "ro")) for mount in "abc"]
+        programs = [fork(lambda: family(mount)) for mount in "abc"] + [fork(lambda: (watch_sqlite(), work(mount, "ro"))) for mount in "abc"]
         [join(it) for it in programs]
+        require_only_sqlites_races()
         for mount in "abc":
             for which, journal in enumerate(JOURNALS):
                 with connect(mount, journal) as db:

@@ -102,10 +102,16 @@ impl Machine {
         self.run(&[shell, "-c", &format!("{SHELL_PRELUDE}{script}")]);
     }
 
-    /// The script is indented to suit the Rust around it, so it becomes the body of a block.
     #[track_caller]
     fn python(&self, script: &str) {
-        self.run(&["python3", "-c", &format!("{}if True:{script}", include_str!("prelude.py"))]);
+        self.python_with("", script);
+    }
+
+    /// The script is indented to suit the Rust around it, so it becomes the body of a block.
+    #[track_caller]
+    fn python_with(&self, helpers: &str, script: &str) {
+        let prelude = include_str!("prelude.py");
+        self.run(&["python3", "-c", &format!("{prelude}{helpers}if True:{script}")]);
     }
 
     /// Runs a program that must succeed, and ends whatever it leaves behind.
