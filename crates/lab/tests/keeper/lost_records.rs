@@ -405,3 +405,107 @@ fn two_names_that_had_no_tail_each_keep_their_appends() {
 fn two_names_that_share_a_tail_each_keep_their_appends() {
     append_by_both_names(b"earlier");
 }
+
+async fn reboot_at_random(shelf: &Shelf<'_>, times: usize) {
+    let (cluster, world) = (shelf.cluster, shelf.world);
+    for _ in 0..times {
+        sleep(world.draw_ms(0..6000)).await;
+        let nodes = match world.draw(0..3) {
+            2 => cluster.nodes(EAST, NodeKind::Meta),
+            set => cluster.voters(ShardId(set as u16).into()),
+        };
+        cut_power(&nodes);
+        nodes.iter().for_each(Node::start);
+    }
+}
+
+/// No write is lost, so no pass may take a file for one with two owners, whatever is being done to it.
+#[test]
+fn reboots_among_all_kinds_of_change_leave_no_file_over() {
+    let care = Care { abandon_after: Duration::from_secs(12), ..Care::DEV };
+    let shape = Shape { care, retention: Duration::from_secs(1), ..two_sets(1, 3) };
+    check(0..4, shape, async |shelf| {
+        let (world, client, is_over) = (shelf.world, shelf.client(EAST), Cell::new(false));
+        prepare(shelf, FIRST).await;
+        let paths = ["/home/a", "/home/b", "/home/c", "/away/a", "/away/b", "/away/c"];
+        let any = || paths[world.draw(0..6) as usize];
+        let save = async |onto| {
+            let mut writer = client.writer(any(), onto).await?;
+            writer.write(vec![7; 20_000]).await?;
+            writer.save().await.map(drop)
+        };
+        let churn = async |_| -> Outcome {
+            while !is_over.get() {
+                match world.draw(0..10) {
+                    0 => _ = save(Onto::Replace).await,
+                    1 => _ = save(Onto::Overwrite).await,
+                    2 | 3 => _ = save(Onto::Append(None)).await,
+                    4 => _ = client.remove(any()).await,
+                    5 => _ = client.restore(any()).await,
+                    _ => _ = client.rename(any(), any()).await,
+                }
+                sleep(world.draw_ms(0..50)).await;
+            }
+            Ok(())
+        };
+        let storm = async {
+            reboot_at_random(shelf, 8).await;
+            pass_s(10).await;
+            is_over.set(true);
+            Ok(())
+        };
+        try_join(try_join_all((0..4).map(churn)), storm).await?;
+        pass_s(40).await;
+        shelf.until_sound(EAST).await?;
+        for path in paths {
+            _ = client.remove(path).await;
+        }
+        until_empty(shelf).await
+    });
+}
+
+/// One name is removed and the other wanders from the moment of the restore, while passes are broken off.
+#[test]
+fn a_file_with_two_names_outlives_either_among_moves_and_reboots() {
+    check(0..4, forgetful(two_sets(1, 3)), async |shelf| {
+        let (cluster, world, client) = (shelf.cluster, shelf.world, shelf.client(EAST));
+        let (left, is_over) = (ShardId(world.draw(0..2) as u16), Cell::new(false));
+        prepare(shelf, left).await;
+        let first = ["/home/log", "/away/first"][world.draw(0..2) as usize];
+        client.put(first, vec![7; 100_000]).await.unwrap();
+        append(shelf, EAST, first, &[7; 100_000]).await;
+        _ = client.rename(first, "/home/log").await;
+        let voters = cluster.voters(left.into());
+        let backup = back_up_at_rest(shelf, voters.clone()).await;
+        client.rename("/home/log", "/away/log").await.unwrap();
+        cluster.until_at_rest().await?;
+        roll_back(shelf, backup);
+        let which = world.draw(0..2) as usize;
+        let [removed, kept] = [which, 1 - which].map(|it| ["/home/log", "/away/log"][it]);
+        let places = [kept, "/home/other", "/away/other"];
+        let wander = async {
+            while !is_over.get() {
+                _ = client.remove(removed).await;
+                let [from, to] = [(); 2].map(|()| places[world.draw(0..3) as usize]);
+                _ = client.rename(from, to).await;
+                sleep(world.draw_ms(0..50)).await;
+            }
+            Ok(())
+        };
+        let storm = async {
+            voters.iter().for_each(Node::start);
+            vouch(cluster, &voters).await;
+            reboot_at_random(shelf, 4).await;
+            pass_s(20).await;
+            is_over.set(true);
+            Outcome::Ok(())
+        };
+        try_join(wander, storm).await?;
+        pass_s(20).await;
+        assert!(client.lookup(removed).await.is_err());
+        for from in &places[1..] {
+            _ = client.rename(*from, kept).await;
+        }
+        is_kept(shelf, kept, &[7; 200_000]).await
+    });
+}

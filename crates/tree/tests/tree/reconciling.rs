@@ -226,3 +226,26 @@ fn one_owner_is_not_taken_for_two_though_it_moves_and_is_seen_again() {
     let Replica { state, now } = &world.shards[0];
     assert!(!world.shard(0).needs_pruning(state, *now, Time::MAX).unwrap());
 }
+
+#[test]
+fn a_file_with_two_names_outlives_the_pin_of_one_that_had_expired() {
+    let mut world = World::new();
+    world.run(save(at(A, "f"), file(1))).unwrap();
+    world.run(mv(at(A, "f"), at(B, "f"))).unwrap();
+    let (state, now) = (world.shards[1].state.clone(), world.shards[1].now);
+    world.run(mv(at(B, "f"), at(A, "f"))).unwrap();
+    let removed = world.run(Op::Remove { at: at(A, "f") }).unwrap();
+    world.on_shard(0, Command::Upkeep(Task::Pin(vec![file(1)], std::time::Duration::MAX)));
+    world.on_shard(0, Command::Prune(removed));
+    world.shards[1] = Replica { state, now };
+    leap(&mut world, 1);
+    world.leap();
+    world.finish();
+    let began = begin(&mut world);
+    (0..2).for_each(|shard| count(&mut world, shard, began));
+    end_and_prune(&mut world, began);
+    assert!(has_record(&world, file(1)));
+    world.shards[0].now = world.shards[0].now + std::time::Duration::from_secs(60);
+    prune_and_relay(&mut world, 0);
+    assert!(has_record(&world, file(1)), "the listed file was purged");
+}

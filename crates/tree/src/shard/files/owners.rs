@@ -12,7 +12,7 @@ use tidewater_protocol::reconcile::Owner;
 use tidewater_protocol::{FileId, Time};
 use tidewater_store::{Fault, State};
 
-use super::{DEFERRED, Files, ONE_RUN};
+use super::{DEFERRED, Files, ONE_RUN, pins};
 use crate::Inspection;
 use crate::table::{Cell, Table, due_keys};
 
@@ -38,7 +38,7 @@ pub fn count(
             _ => {
                 FIRST_OWNERS.put(state, &id, &(began, owner));
                 // The other owner may have been pruned before the pass began.
-                DEFERRED.get(state, &(ONE_RUN, id))?.is_some()
+                DEFERRED.get(state, &(ONE_RUN, id))?.is_some() || pins::is_purge_due(state, id)?
             }
         };
         if has_another {

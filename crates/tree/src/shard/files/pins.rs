@@ -73,6 +73,11 @@ pub fn put_off_purge(state: &mut dyn State, now: Time, id: FileId) -> Result<boo
     Ok(true)
 }
 
+/// Whether `id` will be purged when its pin ends.
+pub fn is_purge_due(state: &dyn State, id: FileId) -> Result<bool, Fault> {
+    Ok(PINS.get(state, &(ONE_RUN, id))?.is_some_and(|pin| pin.purge_due.is_some()))
+}
+
 fn ended_by(
     state: &dyn State,
     time: Time,
