@@ -18,22 +18,24 @@ We also ran its 15 new tests of the mount that need no feature.
 
 ## What the fixes cost
 
-`d27304e` and `2e5e380` in turns, three runs each, on 32 otherwise idle cores with tmpfs and thin LTO: `scripts/bench` for 3 to 5 s, and `scripts/bench-mount`.
+`d27304e` and `8375e49` in turns, five runs each, on 32 otherwise idle cores with Linux 6.18, tmpfs and thin LTO: `scripts/bench` for 3 to 5 s, and `scripts/bench-mount`.
 
 | A second | Before: median (range) | After | Ratio |
 |---|---|---|---|
-| the main job | 366,829 (325,585 to 376,027) | 345,500 (338,723 to 365,873) | 0.94 |
-| lookups | 806,984 (794,253 to 842,728) | 732,736 (719,947 to 822,081) | 0.91 |
-| empty files saved | 111,633 (111,567 to 120,227) | 109,027 (108,768 to 111,327) | 0.98 |
-| MB written | 2,587 (1,487 to 2,901) | 2,265 (2,236 to 2,304) | 0.88 |
-| MB read | 6,627 (6,504 to 6,761) | 5,507 (5,023 to 5,725) | 0.83 |
-| publishes of 2 MB on a mount, one process | 102 (94 to 112) | 87 (86 to 92) | 0.85 |
-| the same, 16 | 714 (686 to 736) | 642 (625 to 650) | 0.90 |
-| publishes of 4 KiB, one process | 319 (263 to 328) | 254 (233 to 266) | 0.80 |
-| the same, 16 | 3,227 (2,952 to 3,323) | 2,388 (2,285 to 2,395) | 0.74 |
+| the main job | 367,934 (316,754 to 373,619) | 309,568 (287,576 to 316,050) | 0.84 |
+| lookups | 753,972 (719,961 to 787,160) | 733,310 (701,146 to 757,010) | 0.97 |
+| empty files saved | 115,912 (106,353 to 120,359) | 109,412 (96,964 to 113,273) | 0.94 |
+| MB written | 2,575 (2,554 to 2,714) | 2,317 (2,269 to 2,367) | 0.90 |
+| MB read | 6,663 (6,291 to 7,158) | 5,357 (4,685 to 5,518) | 0.80 |
+| publishes of 2 MB on a mount, one process | 92 (89 to 100) | 82 (78 to 86) | 0.89 |
+| the same, 16 | 662 (646 to 718) | 593 (577 to 640) | 0.90 |
+| publishes of 4 KiB, one process | 291 (285 to 307) | 241 (217 to 251) | 0.83 |
+| the same, 16 | 3,035 (2,878 to 3,069) | 2,288 (2,226 to 2,349) | 0.75 |
 
-The ranges overlap only for the main job, lookups, MB written and the short publishes of one process. We did not look for the causes. Readers now hash what they read (895), and a create claims its directory (329).
+The ranges overlap only for lookups and empty files. We did not look for the causes. Readers now hash what they read (895), and a create claims its directory (329).
 The mounts were in the primary. Elsewhere an open to write takes another round trip, and so do a shared lock and `cd`. Those were not measured.
+Two other costs are large. Outside the primary, each lookup of a caller that a writable mount may not trace waits for the primary: `ls -l` of 100 files took 26 s in place of 0.14 s, at a round trip of 100 ms (1012).
+And after most voters of a set have rebooted together, the whole tree is read and noted once, and no room is freed meanwhile (827, 1001). That was not measured.
 
 The wire is now `tidewater/6`, and a metadata directory's format 12. A disk's format is 5, for the proofs of 895. None of these works with the one before, and there is no conversion.
 The fixes of 827, 916, 1001, 1005, 1017 and 1028 changed the wire or the metadata format again, under the same numbers, since neither had been released.
