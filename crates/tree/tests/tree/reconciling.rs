@@ -249,3 +249,24 @@ fn a_file_with_two_names_outlives_the_pin_of_one_that_had_expired() {
     prune_and_relay(&mut world, 0);
     assert!(has_record(&world, file(1)), "the listed file was purged");
 }
+
+// Bug 1001 is open for this.
+#[test]
+#[should_panic(expected = "the listed file was purged")]
+fn a_file_with_two_names_outlives_a_purge_that_was_yet_to_be_relayed() {
+    let mut world = World::new();
+    world.run(save(at(A, "f"), file(1))).unwrap();
+    let (state, now) = (world.shards[0].state.clone(), world.shards[0].now);
+    world.run(mv(at(A, "f"), at(B, "f"))).unwrap();
+    let removed = world.run(Op::Remove { at: at(B, "f") }).unwrap();
+    world.on_shard(1, Command::Prune(removed));
+    world.shards[0] = Replica { state, now };
+    leap(&mut world, 0);
+    world.leap();
+    world.finish();
+    let began = begin(&mut world);
+    (0..2).for_each(|shard| count(&mut world, shard, began));
+    assert!(has_record(&world, file(1)));
+    end_and_prune(&mut world, began);
+    assert!(has_record(&world, file(1)), "the listed file was purged");
+}
