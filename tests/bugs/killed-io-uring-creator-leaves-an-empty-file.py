@@ -4,29 +4,9 @@
 Instead, on a kernel that names no thread in a RELEASE: one that has created a file as a direct descriptor of an io_uring, and has
 not written yet, leaves it empty. The mount can watch an inode's closes only once the kernel has made that inode.
 """
-import ctypes, mmap, os, struct
+import os, struct
 from rig import *
-
-libc = ctypes.CDLL(None, use_errno=True)
-
-class Ring:
-    """An io_uring that makes one call at a time."""
-    def __init__(self):
-        params = ctypes.create_string_buffer(120)
-        self.fd, self.n = libc.syscall(425, 8, params), 0
-        given(self.fd >= 0, "this kernel has no io_uring")
-        self.sq, self.cq = struct.unpack_from("7I", params, 40), struct.unpack_from("6I", params, 80)
-        self.ring, self.sqes = mmap.mmap(self.fd, 4096), mmap.mmap(self.fd, 512, offset=0x10000000)
-
-    def call(self, op, fd=0, offset=0, data=None, len=0, op_flags=0, flags=0, slot=0):
-        address = ctypes.cast(ctypes.c_char_p(data), ctypes.c_void_p).value or 0
-        self.sqes[:64] = struct.pack("BBHiqQIIQHHI16x", op, flags, 0, fd, offset, address, len, op_flags, 0, 0, 0, slot)
-        struct.pack_into("I", self.ring, self.sq[6] + 4 * (self.n % 8), 0), struct.pack_into("I", self.ring, self.sq[1], self.n + 1)
-        given(libc.syscall(426, self.fd, 1, 1, 1, None, 0) == 1, "io_uring_enter failed")
-        result = struct.unpack_from("i", self.ring, self.cq[5] + 16 * (self.n % 16) + 8)[0]
-        self.n += 1
-        struct.pack_into("I", self.ring, self.cq[0], self.n)
-        return result
+from ring import Ring, libc
 
 OPENAT, CLOSE, WRITE, FIXED_FILE, REGISTER_FILES = 18, 19, 23, 1, 2
 
