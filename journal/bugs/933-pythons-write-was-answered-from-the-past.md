@@ -11,5 +11,5 @@
 **Cost.** Outside the primary, one wait as of `sync` for each `makedirs`, `rm`, `mv`, `put`, `copy`, `pipe` and `touch`, and for each open to write unless `auto_mkdir` is off.
 In a cut those give `EROFS`. An open still succeeds then, and its close decides.
 
-**A regression.** At first `makedirs(exist_ok=True)` of a directory that the region shows gave `EROFS` in a cut too, which stopped programs that call it and then only read (P5a). It now succeeds, as on a mount:
-`test_a_directory_that_is_there_need_not_be_made_in_a_cut`. It also reads first, so that an open to write no longer waits out two timeouts when no node answers.
+For a while `makedirs(exist_ok=True)` of a directory that the region shows succeeded in a cut, which was [1076](1076-makedirs-in-a-cut-made-nothing.md).
+It reads first, so that an open to write does not wait out two timeouts when no node answers.

@@ -143,14 +143,19 @@ def test_a_region_that_is_cut_off_reads_and_refuses_writes(cluster, home, path):
         cluster.dev("heal")
 
 
-def test_a_directory_that_is_there_need_not_be_made_in_a_cut(cluster, home):
+def test_makedirs_does_not_go_by_what_a_cut_off_region_shows(cluster, fs, home):
     west = fsspec.filesystem("tidewater", region="west", timeout=3)
+    until_served(lambda: fs.makedirs(f"{home}/gone", exist_ok=True))
     until_served(west.sync)
     cluster.dev("cut", "west")
     try:
-        until_served(lambda: west.makedirs(home, exist_ok=True))
+        until_served(lambda: fs.rmdir(f"{home}/gone"))
+        assert until_served(lambda: west.isdir(f"{home}/gone"))
+        assert errno_of(lambda: west.makedirs(f"{home}/gone", exist_ok=True)) == errno.EROFS
         refused = errno_of(lambda: west.makedirs(f"{home}/new", exist_ok=True))
         assert refused in (errno.ETIMEDOUT, errno.EROFS)
+        # An open claims nothing. Its close decides.
+        west.open(f"{home}/file", "wb").discard()
     finally:
         cluster.dev("heal")
 

@@ -476,14 +476,17 @@ class TidewaterFileSystem(AbstractFileSystem):
     def makedirs(self, path: Path, exist_ok: bool = False) -> None:
         if not exist_ok:
             return self.mkdir(path)
+        self._make_dirs(path, is_checked_later=False)
+
+    def _make_dirs(self, path: Path, is_checked_later: bool) -> None:
         # Libraries call this before each file. A read is cheaper than a mkdir that says "exists".
         with before_write():
-            if not self._is_made(path):
+            if not self._is_made(path, is_checked_later):
                 name = self._strip_protocol(path)
                 self._writer_of(name).make_dir_all(name, _masked(0o777))
                 note_change()
 
-    def _is_made(self, path: Path) -> bool:
+    def _is_made(self, path: Path, is_checked_later: bool) -> bool:
         """Whether a directory is there. A no is for the primary to confirm, by making it."""
         try:
             if not self.isdir(path):
@@ -493,15 +496,15 @@ class TidewaterFileSystem(AbstractFileSystem):
         except PermissionError:
             return False
         except OSError as error:
-            # Readers call `makedirs` too, and they go on in a cut.
-            if error.errno != errno.EROFS:
+            # In a cut the region's word will do only if a write follows, which the primary decides.
+            if error.errno != errno.EROFS or not is_checked_later:
                 raise
             return True
 
     def _make_parents(self, path: Path) -> None:
         # If a file is in the way, the call that follows says so, with the right errno.
         with suppress(FileExistsError):
-            self.makedirs(self._parent(path), exist_ok=True)
+            self._make_dirs(self._parent(path), is_checked_later=True)
 
     def rmdir(self, path: Path) -> None:
         name = self._strip_protocol(path)
