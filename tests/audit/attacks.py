@@ -139,7 +139,10 @@ def garble_calls(n):
             commands = [["put", "--replace", "-", path]] * 3 + [["cat", path], ["ls", "-R", top], ["ls", "--at", "2s ago", top], ["mv", path, other], ["mkdir", path], ["rm", "-r", path]]
             commands += [["restore", path], ["ln", "-s", "a", path], ["touch", path], ["chmod", "640", path], ["sync"], ["df"]]
             data = n.random.randbytes(n.random.choice([100, 5000, 300_000]))
-            n.cluster.attempt("--cluster", relay.file, "--timeout", "1s", *n.random.choice(commands), region=region, data=data)
+            words = [BINARY, "--cluster", relay.file, "--timeout", "1s", *n.random.choice(commands)]
+            # If a frame's length was garbled, the client's pings fill it slowly, and a call does not time out while bytes arrive.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                subprocess.run(words, env=n.cluster.env(region), input=data, capture_output=True, timeout=30)
 
     threads, context = [n.world.spawn(pester, region) for region in REGIONS * 2], tls(user)
     with contextlib.ExitStack() as stack:

@@ -21,9 +21,9 @@ def salvaged(writer, path):
 
 @story
 def killed(r):
-    """A writer dies: alone, under a shell that goes on, or after an unlock. Only what it wrote under that lock is saved."""
+    """A writer dies: alone, under a shell or a parent that goes on, or after an unlock. Only what it wrote under that lock is saved."""
     witness = r.set_up(files=["f", "lock"])
-    (writer,), piece, how = r.processes(1), r.piece(60_000), r.random.choice(["alone", "shell", "shell", "unlock", "under-lock"])
+    (writer,), piece, how = r.processes(1), r.piece(60_000), r.random.choice(["alone", "shell", "shell", "child", "unlock", "under-lock"])
     arrived(writer, "lock")
     with writer.call("replace", "f", pieces=[piece], how=how, end="killed") as call:
         if how == "shell":
@@ -31,6 +31,10 @@ def killed(r):
             command = ["bash", "-c", f"ulimit -c 0; {call['how']}", writer.local("f"), sys.executable, "-SBc", WORKER, piece, str(int(death))]
             if not subprocess.run(command, cwd=Path(__file__).parent, capture_output=True).stderr.startswith(b"wrote"):
                 call.update(pieces=[], end="maybe")  # the shell's truncation is all that there is
+        elif how == "child":
+            fd = writer.open("f", os.O_WRONLY | os.O_TRUNC)
+            if writer.sys("put_and_die", fd, [piece]):
+                call["parent_told"] = writer.attempt("close", fd)
         else:
             lock = writer.open("lock", os.O_RDWR)
             if how == "under-lock":
@@ -72,6 +76,85 @@ def rotated(r):
 
     r.together([truncator, *appenders], step, 60, 0)
     witness.read("f")
+
+
+@story
+def trimmed(r):
+    """Three mounts append to a log, for a moment or without pause. A process on one of them or on a fourth empties, shortens or extends it by `ftruncate`."""
+    witness, head, done, held = r.set_up(), [r.piece(20_000), r.piece(20_000)], threading.Event(), {}
+    need(witness.replace("f", head[0])), need(witness.append("f", head[1]))
+    appenders, trimmer, until = r.processes(3), r.process(r.random.choice(r.mounts[2:4])), now() + r.random.choice([1, 1.5, 60])
+    for client in trimmer, *appenders:
+        arrived(client, "f", head)
+
+    def save(client, call, how, fd):
+        """Unless the file is of no more use, another save may take along what this one could not."""
+        end = client.attempt(how, fd)
+        call.update(end=end if end in ("ok", "ESTALE") else "maybe", said=f"{how}: {end}")
+
+    def append(client):
+        with client.call("append", "f", pieces=[r.piece(200)]) as call:
+            held[client] = held.get(client) or client.open("f", os.O_WRONLY | os.O_APPEND)
+            client.put(held[client], call["pieces"])
+            save(client, call, "fsync", held[client]) if r.random.random() < 0.7 else save(client, call, "close", held.pop(client))
+        return call if call["end"] == "ok" else {"end": "given up"}
+
+    def trim(client):
+        time.sleep(0.4)
+        how, flags = r.random.choice([("append", os.O_WRONLY | os.O_APPEND)] * 2 + [("update", os.O_RDWR)])
+        keeps, length = r.random.choice([([], 0), (head[:1], pieces.size(head[0])), (head, 200_000)])
+        with client.call("trim", "f", how=f"{how} to {length}", keeps=keeps, length=length, pieces=[r.piece(200)] * (how == "append") * r.random.randrange(2)) as call:
+            fd = client.open("f", flags)
+            time.sleep(r.random.choice([0, 0.3, 1.5]))
+            call["asked"] = now()
+            client.sys("ftruncate", fd, length)
+            call["truncated"] = now()
+            client.put(fd, call["pieces"])
+            time.sleep(r.random.choice([0, 0.3]))
+            save(client, call, "close", fd)
+        if "truncated" in call and call["said"] == "put":
+            call["end"] = "maybe"
+        time.sleep(0.3)
+        done.set()
+        return {"end": "given up"}
+
+    r.together([trimmer, *appenders], lambda client: trim(client) if client is trimmer else {"end": "given up"} if done.is_set() or now() > until else append(client), 60)
+    witness.read("f")
+
+
+@story
+def last_words(r):
+    """A process is killed right after it has written to its standard error, which is not open with O_APPEND."""
+    witness, (writer,) = r.set_up(files=["f"]), r.processes(1)
+    arrived(writer, "f")
+    fd = writer.open("f", os.O_WRONLY)
+    writer.sys("lseek", fd, 0, os.SEEK_END), writer.sys("dup2", fd, 2)
+    with writer.call("append", "f", pieces=[r.piece(1000)], end="unheard") as call:
+        writer.put(2, call["pieces"])
+        writer.leave()
+        within(10, lambda: call["pieces"][0] in witness.read("f").get("value", ()))
+    witness.read("f")
+
+
+@story
+def identical(r):
+    """A user's file is appended to and updated on several mounts. All of them show one inode number, owner and mode throughout."""
+    maker = r.set_up(files=["f"])
+    maker.sys("chown", maker.local("f"), 1001, 1002), maker.sys("chmod", maker.local("f"), 0o640)
+    due = maker.sys("identity", maker.local("f"))
+    for client in r.processes(3):
+        need(r.commands(client.region)[0].sync())
+        old = need(client.read("f"))["value"]
+        if r.random.random() < 0.5:
+            need(client.append("f", r.piece(20_000)))
+        else:
+            with client.call("update", "f", follows=old, pieces=[f"p{next(r.record.numbers)}:{pieces.size(old[0])}", *old[1:]]) as call:
+                fd = client.open("f", os.O_WRONLY)
+                client.put(fd, call["pieces"][:1])
+                client.sys("close", fd)
+            need(call)
+        for looker in client, maker:
+            r.record.saw("file-changes-its-identity", "M4", value=looker.sys("identity", looker.local("f")), due=due, round=r.name, client=looker.name)
 
 
 @story
@@ -151,13 +234,9 @@ def outlasted(r):
     r.together([witness, *readers], step, 1)
 
 
-@story
-def overtaken(r):
-    """The primary changes a name. As soon as that has returned, a client elsewhere makes a write that its region's past would refuse."""
-    mover, region = r.set_up(["stage", "full"], ["stage/f", "full/f", "g", "taken"]), r.random.choice(REGIONS[1:])
-    client = r.random.choice(r.commands(region) + r.pythons(region) + [r.process(next(mount for mount in r.mounts if mount.region == region))])
-    arrived(client, "taken")
-    client.marks["overtaken"], create = True, client.replace if isinstance(client, Process) else client.create
+def overtakings(r, mover, client):
+    """Pairs of a change in the primary, and a write by `client` that would end otherwise without that change."""
+    client.marks["overtaken"], create, fresh = True, client.replace if isinstance(client, Process) else client.create, r.piece()
     below = [lambda: client.remove("d/f"), lambda: client.mkdir("d/n"), lambda: create("d/n", r.piece()), lambda: client.replace("d/f", r.piece())]
     below += [lambda: client.rename("g", "d/g"), lambda: client.rename("d/f", "h")]
     pairs = [(lambda: mover.remove("taken"), write) for write in (lambda: create("taken", r.piece()), lambda: client.mkdir("taken"))]
@@ -168,7 +247,24 @@ def overtaken(r):
     else:
         pairs += [(lambda: mover.remove("taken"), lambda: client.ask("mkdir", "taken", "makedirs"))]
         pairs += [(lambda: mover.rename("full", "d"), lambda: client.ask("mkdir", "full", "makedirs"))]
-    change, write = r.random.choice(pairs + [(lambda: mover.rename("stage", "d"), write) for write in below])
+        pairs += [(lambda: mover.rename("full", "d"), lambda: client.ask("mkdir", "full", "mapper", how="mapper"))]
+        pairs += [(lambda: mover.rename("full", "d"), lambda: client.ask("exists", "d", "mapper", how="mapper", fresh=True))]
+        for source in "g", "new":
+            copy = lambda source=source: client.ask("replace", "copy", "cp_file", client.full(source), how="cp_file", pieces=[fresh])
+            pairs += [(lambda source=source: mover.replace(source, fresh), copy)]
+    return pairs + [(lambda: mover.rename("stage", "d"), write) for write in below]
+
+
+OVERTAKEN, MOST_OVERTAKINGS = (["stage", "full"], ["stage/f", "full/f", "g", "taken"]), 14
+
+
+@story
+def overtaken(r):
+    """The primary changes a name. As soon as that has returned, a client elsewhere makes a write that its region's past would refuse."""
+    mover, region = r.set_up(*OVERTAKEN), r.random.choice(REGIONS[1:])
+    client = r.random.choice(r.commands(region) + r.pythons(region) + [r.process(next(mount for mount in r.mounts if mount.region == region))])
+    arrived(client, "taken")
+    change, write = r.random.choice(overtakings(r, mover, client))
     need(change()), write()
     r.commands("east")[0].tree()
 

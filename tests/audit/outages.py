@@ -1,8 +1,11 @@
 """Faults that strike a client at a chosen moment: in a save, in a directory, with a file open, or on its route to one node."""
-import os, shutil, signal, subprocess, threading, time
+import contextlib, os, shutil, signal, subprocess, threading, time
 
-from clients import Process, now
+import programs
+from clients import Failed, Process, now
 from faults import PATIENCE, fault
+from finales import survives
+from jobs import MOST_OVERTAKINGS, OVERTAKEN, overtakings, salvaged
 from relay import Relay
 from rig import within
 from rounds import REGIONS, Round, arrived, need
@@ -106,6 +109,84 @@ def enter_in_a_cut(n):
     with n.cut(region):
         n.wait(0, 4), cast.act(), time.sleep(3), cast.act(), n.wait(0, 2), cast.act()
     cast.act()
+
+
+@fault(1, "P5 E3")
+def overtake_in_a_cut(n):
+    """Each case of the round `overtaken`, for Python and the commands, while their region is cut off."""
+    region = n.random.choice(REGIONS[1:])
+
+    def play(r, kind, number):
+        for client in getattr(r, kind)(region):
+            pairs = overtakings(r, r.witness(), client)
+            assert len(pairs) <= MOST_OVERTAKINGS
+            for change, write in pairs[number : number + 1]:
+                r.set_up(*OVERTAKEN)
+                need(client.sync())
+                yield
+                need(change()), write()
+                r.commands("east")[0].tree()
+
+    cast = Cast(n, "overtaken", play, [(kind, number) for kind in ("pythons", "commands") for number in range(MOST_OVERTAKINGS)])
+    with n.cut(region):
+        n.wait(0, 4), cast.act()
+
+
+@fault(2, "P5a")
+def query_in_an_outage(n):
+    """The primary is paused, or a region cut off, while SQLite writers are idle or in a transaction. That region reads, with `mode=ro` or not. Then they commit."""
+    region = n.random.choice(REGIONS[1:])
+
+    def play(r, journal, filling):
+        maker, writer = programs.make_database(r), r.process(next(mount for mount in r.mounts if mount.region != region))
+        readers = [r.process(mount) for mount in r.mounts if mount.region == region]
+        need(r.commands(writer.region)[0].sync())
+        path = writer.local(programs.DATABASE)
+        writer.sys("sql", path, f"pragma journal_mode = {journal}", "pragma cache_size = 20")
+        for count in 1, 2:
+            with writer.call("commit", programs.DATABASE, id=next(r.record.numbers), how=f"{journal}, {filling}") as call:
+                if count == 1 or filling:
+                    programs.insert(writer, call, filling or 10, "begin immediate")
+                if count == 2:
+                    r.commands(region)[0].run("sync", "--contents")
+                    yield
+                    for reader, read_only in zip(readers, (True, False)):
+                        programs.look(reader, read_only=read_only, in_an_outage=True)
+                        reader.leave()
+                    yield
+                    if not filling:
+                        programs.insert(writer, call, 10, "begin immediate")
+                call["asked_to_commit"] = True
+                writer.sys("sql", path, "commit")
+            need(call)
+        programs.look(maker)
+
+    # The largest filling overflows the writer's cache, so it syncs its journal and changes the database before it commits.
+    cast = Cast(n, "sqlite", play, [(journal, filling) for journal in ("delete", "persist") for filling in (0, 10, 200_000)])
+    with n.paused(*n.named(role="meta", region="east")) if n.random.random() < 0.7 else n.cut(region):
+        n.wait(0, 4), cast.act()
+    cast.act()
+
+
+@fault(1, "D3")
+def stop_a_mount(n):
+    """A mount gets SIGTERM while a process appends to a log for as long as it can, and has an unsaved file."""
+    mount, name = n.world.mount(n.random.choice(REGIONS)), f"/stopped-{next(n.record.numbers)}"
+    with Round(n.world, "service") as r:
+        writer, lines, draft = r.process(mount), [], r.piece(60_000)
+        need(writer.mkdir(""))
+        log = writer.sys("open", f"{mount.point}{name}", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        writer.put(writer.open("f", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), [draft])
+        with contextlib.suppress(Failed):
+            for number in range(10 * PATIENCE):
+                line = r.piece(200)
+                writer.sys("put", log, [line])
+                lines.append(line)
+                mount.process.terminate() if number == 3 else time.sleep(0.1)
+        n.record.duty("D3", "mount-outlives-sigterm", within(PATIENCE, lambda: mount.process.poll() == 0), f"{mount.point.name}: {mount.process.poll()}")
+        n.record.saw("sigterm-keeps-no-unsaved-bytes", "D3", value=salvaged(writer, "f"), due=[draft])
+        survives(n, "D3", "sigterm-loses-lines", "east", name, lines)
+    mount.process.terminate()
 
 
 @fault(2, "P6a P7b S1")

@@ -65,6 +65,15 @@ def makedirs(path):
     fs.makedirs(path, exist_ok=True)
 
 
+def mapper(path):
+    fs.get_mapper(path, create=True)
+    return True
+
+
+def cp_file(path, source):
+    fs.cp_file(source, path)
+
+
 def remove(path):
     fs.rm_file(path)
 

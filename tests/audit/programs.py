@@ -11,27 +11,39 @@ ROWS = "select (select n from counter), (select group_concat(id) from (select id
 OWNER, INTRUDER = 1001, 1002
 
 
-def rows(client, *before):
-    ((count, ids),) = client.sys("sql", client.local(DATABASE), *before, ROWS)
+def rows(client, path, *before):
+    ((count, ids),) = client.sys("sql", path, *before, ROWS)
     return [count, [int(id) for id in ids.split(",")] if ids else []]
 
 
 def look(client, **fields):
+    path = f"file:{client.local(DATABASE)}?mode=ro" if fields.get("read_only") else client.local(DATABASE)
     with client.call("rows", DATABASE, **fields) as call:
-        call["saw"] = rows(client)
-        call["integrity"] = client.sys("sql", client.local(DATABASE), "pragma integrity_check")[0][0]
+        call["saw"] = rows(client, path)
+        call["integrity"] = client.sys("sql", path, "pragma integrity_check")[0][0]
     return call
 
 
-@story
-def sqlite(r):
-    """Processes on three mounts, two on one of them, commit to one database. Some roll back or are killed, and some keep their connection."""
+def insert(client, call, filling, begin):
+    """Begins the transaction of a commit, and makes its changes."""
+    call["saw"] = rows(client, client.local(DATABASE), begin)
+    count = call["saw"][0] + 1
+    client.sys("sql", client.local(DATABASE), f"insert into rows values ({count}, {call['id']}, randomblob({filling}))", f"update counter set n = {count}")
+
+
+def make_database(r):
     maker = r.set_up(["pad"])
     tables = ["create table counter as select 0 as n", "create table rows (n integer primary key, id unique, filling)"]
     maker.sys("sql", maker.local(DATABASE), "begin", *tables, "commit")
     maker.sys("hang_up", maker.local(DATABASE))
     need(maker.mkdir(READY))
-    clients = r.processes(3) + r.processes(1)
+    return maker
+
+
+@story
+def sqlite(r):
+    """Processes on three mounts, two on one of them, commit to one database. Some roll back or are killed, and some keep their connection."""
+    maker, clients = make_database(r), r.processes(3) + r.processes(1)
     clients = [client for client in clients if any(client.stat(READY)["end"] == "ok" or time.sleep(0.1) for _ in range(10))]
 
     def step(client):
@@ -41,9 +53,7 @@ def sqlite(r):
             call = look(client)
         else:
             with client.call("commit", DATABASE, id=id, how=how, end="ok" if how == "commit" else "killed") as call:
-                call["saw"] = rows(client, r.random.choice(["begin", "begin immediate"]))
-                count, filling = call["saw"][0] + 1, r.random.choice([10, 10, 20_000])
-                client.sys("sql", path, f"insert into rows values ({count}, {id}, randomblob({filling}))", f"update counter set n = {count}")
+                insert(client, call, r.random.choice([10, 10, 20_000]), r.random.choice(["begin", "begin immediate"]))
                 call["asked_to_commit"] = how == "commit"
                 client.leave() if how == "kill" else client.sys("sql", path, how)
         if call["end"] != "ok" or r.random.random() < 0.3:

@@ -14,6 +14,15 @@ def small_cluster(world, *flags):
         yield Nemesis(types.SimpleNamespace(cluster=cluster, record=world.record, seed=world.seed, replicas=3, spawn=world.spawn))
 
 
+def restore(n, voters):
+    n.kill(*voters)
+    for name in voters:
+        n.roll_back(name)
+    n.start(*voters)
+    n.admin("vouch", *voters)
+    saved(n, "/after")
+
+
 def restored_set(world):
     """One of two replica sets is restored, to before files were saved and moved. A file that is still listed outlives the search for garbage."""
     t0, directories = now(), [f"/d{number}" for number in range(8)]
@@ -24,18 +33,49 @@ def restored_set(world):
         for number, (source, target) in enumerate(itertools.permutations(directories, 2)):
             files[f"{target}/f{number}"] = saved(n, f"{source}/f{number}", size=20_000)
             n.cluster.run("mv", f"{source}/f{number}", f"{target}/f{number}")
-        n.kill(*voters)
-        for name in voters:
-            n.roll_back(name)
-        n.start(*voters)
-        n.admin("vouch", *voters)
-        saved(n, "/after")
+        restore(n, voters)
         listed = [entry["path"] for entry in n.cluster.json("ls", "-R", "/") if entry["path"] in files]
         given(listed, "the other replica set lists no file")
         n.cluster.run("admin", "set", "--abandon-after", "5s", "--scrub-period", "5s")
         time.sleep(30)
         all(survives(n, "P3", "listed-file-erased-after-a-restore", "east", path, files[path], patience=30) for path in listed)
     world.record.add("fault", name="restored-set", t0=t0, t1=now())
+
+
+def restored_logs(world):
+    """One of two replica sets is restored, to before logs were moved, so some have two names. Each name keeps the appends that are then confirmed by it."""
+    t0, directories = now(), [f"/d{number}" for number in range(6)]
+    with small_cluster(world, "--regions", 1, "--meta-nodes", 6, "--storage-nodes", 3, "--shards", 8) as n:
+        voters, moves, files = n.random.choice(n.sets["east"]), {}, {}
+
+        def append(mount, path):
+            """If it fails, nothing more is asked of that name."""
+            piece = f"p{next(n.record.numbers)}:{n.random.choice([100, 5000])}"
+            done = subprocess.run(["dd", f"of={mount}{path}", "oflag=append", "conv=notrunc,nocreat", "bs=1M", "status=none"], input=pieces.encode(piece), capture_output=True)
+            files[path] = files[path] + [piece] if done.returncode == 0 and files[path] else None
+
+        n.cluster.run("mkdir", *directories)
+        mount = n.cluster.mount("east", "--spool", n.cluster.root)
+        for number, (source, target) in enumerate(itertools.permutations(directories, 2)):
+            old, new = f"{source}/f{number}", f"{target}/f{number}"
+            files[old] = saved(n, old, size=20_000)
+            if number % 4:
+                append(mount, old)
+            moves[old], files[new] = new, files[old]
+        n.cluster.mounts[mount].terminate()
+        n.back_up(*voters)
+        for old, new in moves.items():
+            n.cluster.run("mv", old, new)
+        restore(n, voters)
+        mount, listed = n.cluster.mount("east", "--spool", n.cluster.root), [entry["path"] for entry in n.cluster.json("ls", "-R", "/") if entry["path"] in files]
+        for _ in range(2):  # at once, and when the cluster has had time to find the second names
+            for path in n.random.sample(listed, len(listed)):
+                append(mount, path)
+            time.sleep(5)
+        for path in filter(files.get, listed):
+            has_two_names = any(path in names and set(names) <= set(listed) for names in moves.items())
+            survives(n, "P1", "append-by-one-name-displaces-the-others" if has_two_names else "append-lost-after-a-restore", "east", path, files[path], patience=0)
+    world.record.add("fault", name="restored-logs", t0=t0, t1=now())
 
 
 def put_tree(n, count):
