@@ -1,5 +1,5 @@
 """Faults that strike a client at a chosen moment: in a save, in a directory, with a file open, or on its route to one node."""
-import contextlib, os, shutil, signal, subprocess, threading, time
+import contextlib, fcntl, os, shutil, signal, subprocess, threading, time
 
 import programs
 from clients import Failed, Process, now
@@ -140,6 +140,7 @@ def query_in_an_outage(n):
     def play(r, journal, filling):
         maker, writer = programs.make_database(r), r.process(next(mount for mount in r.mounts if mount.region != region))
         readers = [r.process(mount) for mount in r.mounts if mount.region == region]
+        early = r.process(next(mount for mount in r.mounts if mount.region == region))
         need(r.commands(writer.region)[0].sync())
         path = writer.local(programs.DATABASE)
         writer.sys("sql", path, f"pragma journal_mode = {journal}", "pragma cache_size = 20")
@@ -149,9 +150,14 @@ def query_in_an_outage(n):
                     programs.insert(writer, call, filling or 10, "begin immediate")
                 if count == 2:
                     r.commands(region)[0].run("sync", "--contents")
+                    if not filling:  # the calls of a query that has its lock when the outage begins
+                        fd = early.open(programs.DATABASE, os.O_RDONLY)
+                        early.sys("lockf", fd, fcntl.LOCK_SH | fcntl.LOCK_NB, *programs.SHARED_BYTES)
                     yield
+                    if not filling:
+                        early.change("getlk", programs.DATABASE, "getlk", fd, programs.RESERVED_BYTE), early.leave()
                     for reader, read_only in zip(readers, (True, False)):
-                        programs.look(reader, read_only=read_only, in_an_outage=True)
+                        programs.look(reader, read_only=read_only, in_an_outage=True, beside_a_journal=filling > 10)
                         reader.leave()
                     yield
                     if not filling:

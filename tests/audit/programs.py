@@ -8,6 +8,7 @@ from rounds import arrived, need, story
 
 DATABASE, READY = "pad/db", "pad/db-is-ready"
 ROWS = "select (select n from counter), (select group_concat(id) from (select id from rows order by n))"
+RESERVED_BYTE, SHARED_BYTES = 0x40000001, (510, 0x40000002)  # what SQLite locks to write, and the length and start of what it locks to read
 OWNER, INTRUDER = 1001, 1002
 
 
