@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Limits.** A cache has one copy for each path. So if a transaction writes a path twice and the second block raises, its end raises `FileNotFoundError`. Threads that share a cache still share its transaction.
+**Limits.** Threads that share a cache still share its transaction. For a path that is written twice, see [1100](1100-python-cache-writes-into-its-one-copy.md).

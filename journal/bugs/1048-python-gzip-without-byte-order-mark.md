@@ -8,7 +8,6 @@
 
 **Test.** `test_compressed_utf_16_has_its_byte_order_mark`.
 
-**Cost.** None.
+**Cost.** None. For the other codecs, and for none, see [1104](1104-python-utf-16-cannot-be-read-back.md).
 
-**Not changed.** An uncompressed file cannot seek, so Python leaves the mark out, as it does on a pipe.
-A forward `seek` in a gzip file that is being written still raises. If it did not, `zipfile` would take that stream for one in which it can go back.
+**Not changed.** A forward `seek` in a gzip file that is being written still raises. If it did not, `zipfile` would take that stream for one in which it can go back.

@@ -4,7 +4,7 @@
 
 **Cause.** After [933](933-pythons-write-was-answered-from-the-past.md) we let it take the region's word when it could not catch up, for programs that call it and then only read.
 
-**Fix.** It gives `EROFS`, since a right answer comes before service. Only the making of a file's parents still takes the region's word: the primary decides the write that follows.
+**Fix.** It gives `EROFS`, since a right answer comes before service. An open to write still goes on, and its close makes the parents ([1077](1077-cp-file-goes-by-the-past.md)).
 
 **Test.** `test_makedirs_does_not_go_by_what_a_cut_off_region_shows`. It replaces `test_a_directory_that_is_there_need_not_be_made_in_a_cut`, which demanded the answer that can be wrong.
 

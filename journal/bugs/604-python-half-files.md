@@ -19,3 +19,9 @@ The native stack can, since it has Arrow's `CloseFromDestructor`. That close is 
 
 **Still open:** a transaction is not atomic, which fsspec does not promise either ("semi-atomically"). A kill, an outage or another writer between two of its saves leaves the earlier files. `test_a_transaction_that_loses_a_race_saves_none_of_its_files` is expected to fail.
 No client can mend that: one that is killed or cut off can undo nothing, and readers have seen the files by then. It takes an operation of the cluster that saves any number of names, which is a new feature.
+
+A second look found no way either. Each `Op` of `tree` saves at most one name, and only the move of a directory shows many files at one instant. Three ways around that were thought through, and none was built:
+
+- **Stage the files in a directory, and move that.** It serves only files that make up one new directory, which the README's advice covers already. To swap a copy for a directory that exists drops what others save there meanwhile.
+- **Claim or lock every name first.** That narrows the race with some other writers. It does nothing about a kill or an outage, nor about a reader between two saves.
+- **Undo the earlier saves after a failure.** That would pass the test, and be no more atomic. The undoing fails in the same outage, and could take away what another writer has built on those files.

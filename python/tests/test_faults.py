@@ -160,18 +160,6 @@ def test_makedirs_does_not_go_by_what_a_cut_off_region_shows(cluster, fs, home):
         cluster.dev("heal")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1077 is open")
-def test_cp_file_does_not_go_by_what_a_cut_off_region_shows(cluster, fs, home, path):
-    west = fsspec.filesystem("tidewater", region="west", timeout=3)
-    until_served(west.sync)
-    cluster.dev("cut", "west")
-    try:
-        until_served(lambda: fs.pipe(path, b"new"))
-        assert errno_of(lambda: west.cp_file(path, f"{home}/copy")) == errno.EROFS
-    finally:
-        cluster.dev("heal")
-
-
 def test_a_job_waits_until_its_files_are_in_a_second_region(cluster, fs, home, path):
     west = fsspec.filesystem("tidewater", region="west", timeout=3)
     # It is coded on six of the seven nodes, so without two it can be read but not copied.

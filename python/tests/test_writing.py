@@ -535,7 +535,7 @@ def test_files_that_a_cache_opens_together_are_saved_whole_or_not(fs, cached, pa
     assert fs.cat(path) == cached.cat(path) == b"old" and not fs.exists(paths[0])
 
     saved, put = [], type(fs).put
-    monkeypatch.setattr(type(fs), "put", lambda *it: (put(*it), saved.append(fs.cat(path))))
+    monkeypatch.setattr(type(fs), "put", lambda *it, **kw: (put(*it, **kw), saved.append(fs.cat(path))))
     save_many(cached, [path], b"new")
     with cached.transaction:
         save_many(cached, [path], b"newer")

@@ -21,8 +21,8 @@ from ._copying import copying, depth_below_target, take_target
 from ._errors import before_write, in_steps, note_change, os_error, raise_unless_absent, unwrap
 from ._reading import FileReader
 from ._transaction import OwnTransaction, Started
-from ._unwinding import cause_of_cached_close, object_to_silence
-from ._writing import FileWriter, close_compressed_files
+from ._unwinding import is_called_by_cache
+from ._writing import CachedWriter, FileWriter, close_compressed_files, draft_in
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -84,7 +84,7 @@ class TidewaterFileSystem(AbstractFileSystem):
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
         """A URL has no host: `tidewater://a/b`, `tidewater:///a/b` and `a/b` are all `/a/b`."""
-        if isinstance(path, list):
+        if isinstance(path, list | tuple):
             return [cls._strip_protocol(each) for each in path]
         return "/" + super()._strip_protocol(path).lstrip("/")
 
@@ -99,9 +99,8 @@ class TidewaterFileSystem(AbstractFileSystem):
         Gives whether it had to catch up, so that earlier reads may be out of date.
         """
         has_moved_on = False
-        if _caught_up.get() is not self._client and path != []:
-            first = path[0] if isinstance(path, list) else path
-            has_moved_on = self._client.catch_up(self._strip_protocol(first))
+        if _caught_up.get() is not self._client and (names := self._strip_protocol(path)):
+            has_moved_on = self._client.catch_up(names[0] if isinstance(names, list) else names)
         before = _caught_up.set(self._client)
         try:
             yield has_moved_on
@@ -122,9 +121,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         return OwnTransaction.current(self) or OwnTransaction(self)
 
     def start_transaction(self) -> Started:
-        transaction = self.transaction
-        transaction.start()
-        return Started(transaction)
+        return Started(self.transaction)
 
     def end_transaction(self) -> None:
         if not (transaction := OwnTransaction.current(self)):
@@ -301,6 +298,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         cache_options: dict[str, Any] | None = None,
         cache_type: str = "readahead",
         source_mode: int | None = None,
+        uploaded_from: CachedWriter | None = None,
         **_: Any,
     ) -> FileReader | FileWriter:
         if mode == "rb":
@@ -309,13 +307,20 @@ class TidewaterFileSystem(AbstractFileSystem):
             raise os_error(errno.ENOTSUP, path, f"a file is written once, so has no mode {mode!r}")
         # This only spares the caller the work of writing. The save decides, atomically.
         with before_write():
-            if mode == "xb" and self.lexists(path):
+            if mode == "xb" and self._may_be_taken(path):
                 with self._up_to_date(path):
                     if self.lexists(path):
                         raise os_error(errno.EEXIST, path)
-        if self.auto_mkdir:
-            self._make_parents(path)
-        return FileWriter(self, path, mode, autocommit, source_mode)
+        has_parents = not self.auto_mkdir or self._make_parents(path, is_checked_later=True)
+        file = FileWriter(self, path, mode, autocommit, source_mode, uploaded_from)
+        file.may_lack_parents = not has_parents
+        return file
+
+    def _may_be_taken(self, path: str) -> bool:
+        try:
+            return self.lexists(path)
+        except PermissionError:
+            return True
 
     @in_steps
     def touch(self, path: Path, truncate: bool = True, **options: Any) -> None:
@@ -337,6 +342,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         callback: Callback = DEFAULT_CALLBACK,
         mode: str = "overwrite",
         targets: dict[str, str] | None = None,
+        uploaded_from: CachedWriter | None = None,
         **_: Any,
     ) -> None:
         if targets is not None:
@@ -347,20 +353,22 @@ class TidewaterFileSystem(AbstractFileSystem):
         with open(lpath, "rb") as source:
             stat = os.fstat(source.fileno())
             callback.set_size(stat.st_size)
-            with self._create(rpath, mode, source_mode=stat.st_mode & 0o777) as target:
+            origin = {"source_mode": stat.st_mode & 0o777, "uploaded_from": uploaded_from}
+            with self._create(rpath, mode, **origin) as target:
                 while piece := source.read(self.blocksize):
                     callback.relative_update(target.write(piece))
 
     @in_steps
     def cp_file(self, path1: Path, path2: Path, **_: Any) -> None:
-        try:
-            source = self.open(path1)
-        except IsADirectoryError:
-            return self._copy_dir(path2, self.info(path1)["mode"])
-        with source:
-            take_target(self._strip_protocol(path1), self._strip_protocol(path2))
-            with self.open(path2, "wb", source_mode=source.details["mode"]) as target:
-                shutil.copyfileobj(source, target, self.blocksize)
+        with self._up_to_date(path2):
+            try:
+                source = self.open(path1)
+            except IsADirectoryError:
+                return self._copy_dir(path2, self.info(path1)["mode"])
+            with source:
+                take_target(self._strip_protocol(path1), self._strip_protocol(path2))
+                with self.open(path2, "wb", source_mode=source.details["mode"]) as target:
+                    shutil.copyfileobj(source, target, self.blocksize)
 
     def _copy_dir(self, path: Path, source_mode: int) -> None:
         name: str = self._strip_protocol(path)
@@ -383,6 +391,8 @@ class TidewaterFileSystem(AbstractFileSystem):
     ) -> None:
         """The local copy is no more open than the original."""
         is_by_path = outfile is None and isinstance(lpath, str | os.PathLike)
+        if is_by_path and is_called_by_cache() and not self.isdir(rpath):
+            return self._get_whole(rpath, lpath, callback, options)
         if is_by_path and os.path.isfile(lpath):
             take_target(self._strip_protocol(rpath), os.path.abspath(lpath))
             _close_like(lpath, self.info(rpath)["mode"])
@@ -402,6 +412,21 @@ class TidewaterFileSystem(AbstractFileSystem):
                     raise
         super().get_file(rpath, lpath, callback, outfile, **options)
 
+    def _get_whole(self, rpath: Path, lpath: Any, callback: Callback, options: Any) -> None:
+        """A cache serves whatever is at `lpath`: to other threads meanwhile, and after a kill."""
+        take_target(self._strip_protocol(rpath), os.path.abspath(lpath))
+        os.makedirs(directory := os.path.dirname(os.path.abspath(lpath)), exist_ok=True)
+        mode, draft = self.info(rpath)["mode"] & 0o777 | 0o200, draft_in(directory)
+        file = open(draft, "xb", opener=lambda name, flags: os.open(name, flags, mode))
+        try:
+            with file:
+                super().get_file(rpath, draft, callback, file, **options)
+            os.replace(draft, lpath)
+        except BaseException:
+            with suppress(FileNotFoundError):
+                os.remove(draft)
+            raise
+
     @in_steps
     def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
         """Writes one file, or a dictionary of them."""
@@ -419,11 +444,6 @@ class TidewaterFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> None:
         """Copies local files in. No link below `rpath` is followed."""
-        if cause := cause_of_cached_close():
-            # The cache would go on serving these halves.
-            for half in lpath:
-                os.remove(half)
-            raise object_to_silence(cause, rpath[0])
         with self._up_to_date(rpath), copying(self._strip_protocol(rpath)):
             targets: dict[str, str] = {}
             super().put(lpath, rpath, recursive, callback, maxdepth, targets=targets, **options)
@@ -478,16 +498,20 @@ class TidewaterFileSystem(AbstractFileSystem):
             return self.mkdir(path)
         self._make_dirs(path, is_checked_later=False)
 
-    def _make_dirs(self, path: Path, is_checked_later: bool) -> None:
+    def _make_dirs(self, path: Path, is_checked_later: bool) -> bool:
         # Libraries call this before each file. A read is cheaper than a mkdir that says "exists".
         with before_write():
-            if not self._is_made(path, is_checked_later):
+            if (is_made := self._is_made(path, is_checked_later)) is False:
                 name = self._strip_protocol(path)
                 self._writer_of(name).make_dir_all(name, _masked(0o777))
                 note_change()
+        return is_made is not None
 
-    def _is_made(self, path: Path, is_checked_later: bool) -> bool:
-        """Whether a directory is there. A no is for the primary to confirm, by making it."""
+    def _is_made(self, path: Path, is_checked_later: bool) -> bool | None:
+        """Whether a directory is there. A no is for the primary to confirm, by making it.
+
+        None if this region shows it and is cut off, which is an error unless it `is_checked_later`.
+        """
         try:
             if not self.isdir(path):
                 return False
@@ -496,15 +520,16 @@ class TidewaterFileSystem(AbstractFileSystem):
         except PermissionError:
             return False
         except OSError as error:
-            # In a cut the region's word will do only if a write follows, which the primary decides.
             if error.errno != errno.EROFS or not is_checked_later:
                 raise
-            return True
+            return None
 
-    def _make_parents(self, path: Path) -> None:
+    def _make_parents(self, path: Path, is_checked_later: bool = False) -> bool:
+        """Returns false if that is left for later, because of a cut."""
         # If a file is in the way, the call that follows says so, with the right errno.
         with suppress(FileExistsError):
-            self._make_dirs(self._parent(path), is_checked_later=True)
+            return self._make_dirs(self._parent(path), is_checked_later)
+        return True
 
     def rmdir(self, path: Path) -> None:
         name = self._strip_protocol(path)
@@ -524,7 +549,7 @@ class TidewaterFileSystem(AbstractFileSystem):
             paths = self.expand_path(path, False, maxdepth, follow_links=False) if path != [] else []
             if recursive and maxdepth is None:
                 paths = self._tops_by_id(self._tops(paths))
-        named = self._strip_protocol(path if isinstance(path, list) else [path])
+        named = self._strip_protocol(path if isinstance(path, list | tuple) else [path])
         with copying([_before_pattern(each) for each in named]):
             for each in reversed(paths):
                 try:

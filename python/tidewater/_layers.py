@@ -1,43 +1,43 @@
 """fsspec's caches and its mapper, above a file system of ours.
 
 Several of their methods take any error for "not there", an outage too, and nothing that is raised
-gets past them. So those methods are replaced. Above any other file system they work as they did.
+gets past them. Others write by what they have read in a region that may lag.
+So those methods are replaced. Above any other file system they work as they did.
 """
 
-import os
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial, wraps
 from typing import Any
 
-from fsspec.implementations.cached import (
-    CachingFileSystem,
-    LocalTempFile,
-    SimpleCacheFileSystem,
-    WholeFileCacheFileSystem,
-)
+from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
 from fsspec.mapping import FSMap
 
-from ._errors import raise_unless_absent
-from ._transaction import CacheTransaction
-from ._writing import CachedWriter
+from ._errors import before_write, in_steps, raise_unless_absent
+from ._filesystem import TidewaterFileSystem
 
 _cached_cat = WholeFileCacheFileSystem.cat
-_cached_open_many = WholeFileCacheFileSystem.open_many
+_new_mapper = FSMap.__init__
 
 
-def _replace(ours: type, layer: type, name: str, method: Callable[..., Any]) -> None:
+def ours_below(fs: Any) -> Any:
+    """The file system of ours that `fs` is or rests on, if any."""
+    while fs is not None and not isinstance(fs, TidewaterFileSystem):
+        fs = getattr(fs, "fs", None) or getattr(fs, "sync_fs", None)
+    return fs
+
+
+def replace(layer: type, name: str, method: Callable[..., Any]) -> None:
     original = getattr(layer, name)
 
     @wraps(original)
     def either(self: Any, *arguments: Any, **options: Any) -> Any:
-        return (method if _rests_on(self.fs, ours) else original)(self, *arguments, **options)
+        return (method if ours_below(self.fs) else original)(self, *arguments, **options)
 
     setattr(layer, name, either)
 
 
-def let_outages_through(ours: type) -> None:
-    replace = partial(_replace, ours)
+def let_outages_through() -> None:
     replace(CachingFileSystem, "exists", lambda fs, path, **_: _type(fs, path) is not None)
     replace(CachingFileSystem, "isdir", lambda fs, path: _type(fs, path) == "directory")
     replace(CachingFileSystem, "isfile", lambda fs, path: _type(fs, path) == "file")
@@ -46,80 +46,33 @@ def let_outages_through(ours: type) -> None:
     replace(FSMap, "clear", _clear)
 
 
-def guard_cached_writes(ours: type) -> None:
-    def new(kind: type, fs: Any = None, *_: Any, **__: Any) -> Any:
-        return object.__new__(CachedWriter if _rests_on(fs, ours) else kind)
-
-    def transaction(original: type, fs: Any) -> Any:
-        return (CacheTransaction if _rests_on(fs, ours) else original)(fs)
-
-    setattr(LocalTempFile, "__new__", new)
-    _replace(ours, WholeFileCacheFileSystem, "open_many", _open_many)
-    _replace(ours, WholeFileCacheFileSystem, "commit_many", _commit_many)
-    _replace(ours, SimpleCacheFileSystem, "pipe_file", _pipe_file)
-    for cache in WholeFileCacheFileSystem, SimpleCacheFileSystem:
-        setattr(cache, "_open", _joining_transactions(cache._open))
-        setattr(cache, "transaction_type", staticmethod(partial(transaction, cache.transaction_type)))
+def catch_up_mappers() -> None:
+    """These change the mapping by what they have read of it. The others only call the file system."""
+    setattr(FSMap, "__init__", wraps(_new_mapper)(_init_mapper))
+    for name in "pop", "popitem", "setdefault":
+        replace(FSMap, name, partial(_caught_up, getattr(FSMap, name)))
 
 
-def _joining_transactions(original: Callable[..., Any]) -> Callable[..., Any]:
-    """Left alone, `filecache` uploads a transaction's file at its close, and `simplecache` never if its mode is `r+`."""
-
-    @wraps(original)
-    def _open(fs: Any, path: str, mode: str = "rb", **options: Any) -> Any:
-        file = original(fs, path, mode, **options)
-        if isinstance(file, CachedWriter) and fs._intrans:
-            file.autocommit = options.get("autocommit", False) or not fs.transaction.is_own()
-            if "r" in mode:
-                fs.transaction.files.append(file)
-        return file
-
-    return _open
-
-
-def _open_many(fs: Any, wanted: Any, **options: Any) -> Any:
-    """Left alone, it ignores a transaction, appends to nothing, and never uploads a file of mode `r+`."""
-    if "r" in wanted.mode:
-        if "+" in wanted.mode:
-            return [fs._open(it.path, wanted.mode, **options) for it in wanted]
-        return _cached_open_many(fs, wanted, **options)
-    for it in wanted if "a" in wanted.mode else ():
-        with suppress(FileNotFoundError):
-            fs._open(it.path, "rb").close()
-    files = _cached_open_many(fs, wanted, **options)
-    if fs._intrans and fs.transaction.is_own():
-        for file in files:
-            file.autocommit = False
-        fs.transaction.files.extend(files)
-    return files
+def _init_mapper(
+    mapper: FSMap,
+    root: str,
+    fs: Any,
+    check: bool = False,
+    create: bool = False,
+    *arguments: Any,
+    **options: Any,
+) -> None:
+    init = partial(_new_mapper, mapper, root, fs, check, create, *arguments, **options)
+    if (check or create) and (ours := ours_below(fs)):
+        with ours._up_to_date(root), before_write():
+            in_steps(init)()
+    else:
+        init()
 
 
-def _commit_many(fs: Any, files: list[CachedWriter]) -> None:
-    """Left alone, it uploads each file before its close too: without what is buffered, and whatever its mode."""
-    fs._cache_size = None
-    try:
-        for file in files:
-            file.close()
-    finally:
-        for file in files:
-            if not file.closed:
-                file.discard()
-    for file in files:
-        if file.autocommit:
-            with suppress(FileNotFoundError):
-                os.remove(file.fn)
-
-
-def _pipe_file(fs: Any, path: str, value: Any = None, mode: str = "overwrite", **_: Any) -> None:
-    """That of `simplecache` ignores the mode."""
-    with fs.open(path, "xb" if mode == "create" else "wb") as file:
-        file.write(value)
-
-
-def _rests_on(fs: Any, ours: type) -> bool:
-    while fs is not None and not isinstance(fs, ours):
-        fs = getattr(fs, "fs", None)
-    return fs is not None
+def _caught_up(method: Callable[..., Any], mapper: FSMap, *arguments: Any, **options: Any) -> Any:
+    with ours_below(mapper.fs)._up_to_date(mapper.root), before_write():
+        return in_steps(method)(mapper, *arguments, **options)
 
 
 def _type(fs: CachingFileSystem, path: str) -> Any:
@@ -149,6 +102,7 @@ def _delete(mapper: FSMap, key: str) -> None:
         raise KeyError(key) from error
 
 
+@in_steps
 def _clear(mapper: FSMap) -> None:
     with suppress(FileNotFoundError):
         mapper.fs.rm(mapper.root, True)

@@ -86,12 +86,16 @@ class OwnTransaction(Blocks):
 
 
 class Started:
-    """A transaction whose block has begun. `with` ends that block, and begins no second one that nobody would end."""
+    """Begins a block of a transaction. The first `with` ends that block, and begins no second one that nobody would end."""
 
-    def __init__(self, transaction: OwnTransaction) -> None:
-        self._transaction = transaction
+    def __init__(self, transaction: Blocks) -> None:
+        transaction.start()
+        self._transaction, self._is_entered = transaction, False
 
-    def __enter__(self) -> OwnTransaction:
+    def __enter__(self) -> Blocks:
+        if self._is_entered or not self._transaction._blocks:
+            self._transaction.start()
+        self._is_entered = True
         return self._transaction
 
     def __exit__(self, kind: object, cause: BaseException | None, *rest: object) -> None:
@@ -102,7 +106,10 @@ class Started:
 
 
 class CacheTransaction(Blocks):
-    """That of a cache above our file system. Threads share it, but a forked child could never end it."""
+    """That of a cache above our file system. It lasts as long as the cache.
+
+    Threads share it, but a forked child could never end it.
+    """
 
     def __init__(self, fs: Any) -> None:
         super().__init__(fs)
@@ -112,9 +119,6 @@ class CacheTransaction(Blocks):
         return self._process == os.getpid()
 
     def start(self) -> None:
-        if self.files and self.fs._intrans and not self._blocks:
-            # `start_transaction` has begun it, which does not call this.
-            self._blocks.append(0)
         if not (self._blocks and self.is_own()):
             self._process, self._blocks, self.files = os.getpid(), [], deque()
         self._blocks.append(len(self.files))
@@ -122,12 +126,11 @@ class CacheTransaction(Blocks):
 
     @in_steps
     def complete(self, commit: bool = True) -> None:
-        """Copies that are not uploaded leave the cache, which would go on serving them."""
         first = self._blocks.pop() if self._blocks else 0
         if commit and self._blocks:
             return
         if not self._blocks:
-            self.fs._intrans, self.fs._transaction = False, None
+            self.fs._intrans = False
         files = deque(it for it in list(self.files)[first:] if it.is_waiting() and self.is_own())
         while len(self.files) > first:
             self.files.pop()

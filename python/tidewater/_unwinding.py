@@ -24,6 +24,9 @@ _AWAITING = {"CACHE", "GET_AWAITABLE", "LOAD_CONST", "PUSH_NULL", "RESUME", "SEN
 _ARROW_DESTRUCTOR = b"_ZN5arrow2io8internal19CloseFromDestructor"
 _NATIVE_FRAMES = 256
 
+# Two of fsspec's, and one of pandas'.
+_MAKERS_OF_TEXT_WRAPPERS = {"AbstractFileSystem.open", "PickleableTextIOWrapper.__init__", "get_handle"}
+
 _LIBC = ctypes.PyDLL(None)
 
 
@@ -83,19 +86,31 @@ def _function_at(address: int) -> bytes:
     return _LIBC.dladdr(ctypes.c_void_p(address), info) and info[2] or b""
 
 
-def cause_of_cached_close() -> BaseException | None:
-    """What has cut a block short, if one of fsspec's caches is uploading that block's file all the same."""
-    is_upload = False
+def is_called_by_cache() -> bool:
+    """Whether one of fsspec's caches is fetching a file for itself."""
     for frame in callers():
         module = frame.f_globals.get("__name__", "")
-        is_upload |= frame.f_code.co_qualname == "CachedWriter.close"
-        if module == "fsspec.implementations.cached":
-            is_upload |= frame.f_code.co_name == "close"
-        elif module.partition(".")[0] not in ("tidewater", "fsspec", "pandas", "contextlib"):
+        # A call that a cache only passes on, such as a user's `get`, goes through a lambda.
+        if module == "fsspec.implementations.cached" and frame.f_code.co_name != "<lambda>":
+            return True
+        if module.partition(".")[0] not in ("tidewater", "fsspec"):
             break
-        if _is_leaving_with(frame):
+    return False
+
+
+def is_asked_by_text_wrapper() -> bool:
+    """Whether the caller's caller is making an `io.TextIOWrapper`, which has no frame of its own."""
+    asker = sys._getframe(1).f_back
+    return asker is not None and asker.f_code.co_qualname in _MAKERS_OF_TEXT_WRAPPERS
+
+
+def cause_of_cached_close() -> BaseException | None:
+    """What has cut a block short, if that is why the file of a cache is being closed."""
+    for frame in callers():
+        package = frame.f_globals.get("__name__", "").partition(".")[0]
+        if package not in ("tidewater", "fsspec", "pandas", "contextlib") or _is_leaving_with(frame):
             break
-    cause = sys.exception() if is_upload and _is_leaving_with(frame) else None
+    cause = sys.exception() if _is_leaving_with(frame) else None
     return None if cause is None or is_own_exit(cause) else cause
 
 

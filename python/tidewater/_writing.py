@@ -5,6 +5,7 @@ import io
 import os
 import sys
 import threading
+import uuid
 import warnings
 import weakref
 from collections.abc import Callable
@@ -22,6 +23,7 @@ from ._unwinding import (
     callers,
     cause_of_cached_close,
     exception_in,
+    is_asked_by_text_wrapper,
     is_finalizer,
     is_in_arrow_destructor,
     is_own_exit,
@@ -54,6 +56,8 @@ class FileWriter(AbstractBufferedFile):
     """
 
     loc: int
+    # It was opened in a cut, so the directories above it have yet to be confirmed, or made.
+    may_lack_parents = False
 
     def __init__(
         self,
@@ -62,7 +66,10 @@ class FileWriter(AbstractBufferedFile):
         mode: str,
         autocommit: bool = True,
         source_mode: int | None = None,
+        uploaded_from: "CachedWriter | None" = None,
     ) -> None:
+        # A cache may serve its file only once this one is saved, which may be at a transaction's end.
+        self.uploaded_from = uploaded_from
         client = fs._writer_of(path)
         self._writer: _native.Writer | None = client.create(path, mode == "wb", source_mode)
         self._turn, self._is_in_call = threading.RLock(), False
@@ -72,6 +79,10 @@ class FileWriter(AbstractBufferedFile):
         # A file may well be opened and closed within an `__exit__`, to report what went wrong.
         self._opened_in = unwinding_frame()
         super().__init__(fs, path, mode, autocommit=autocommit)
+
+    def seekable(self) -> bool:
+        """It is not. But Python gives UTF-16 its byte order mark only on a stream that says it is."""
+        return is_asked_by_text_wrapper()
 
     def write(self, data: "ReadableBuffer") -> int:
         return self._in_turn(self._write, data)
@@ -119,6 +130,7 @@ class FileWriter(AbstractBufferedFile):
         if self._failure:
             raise self._failure
         if writer := self._writer:
+            self._confirm_parents()
             self._send(writer)
             writer.finish()
         return writer is not None
@@ -131,6 +143,8 @@ class FileWriter(AbstractBufferedFile):
             raise self._failure
         if writer:
             self._attempt(lambda: self._save(writer))
+            if self.uploaded_from:
+                self.uploaded_from.enter_cache()
 
     def discard(self) -> None:
         """Closes the file without saving it."""
@@ -141,6 +155,8 @@ class FileWriter(AbstractBufferedFile):
         """Discards the file of a transaction. If its writer has yet to close it, that close fails."""
         if not self.closed:
             self._failure = os_error(errno.ECANCELED, self.path, "its transaction has ended")
+        if self.uploaded_from:
+            self.uploaded_from.discard()
         self.discard()
 
     def __exit__(self, _: object, cause: BaseException | None, *__: object) -> None:
@@ -187,7 +203,12 @@ class FileWriter(AbstractBufferedFile):
         if more:
             writer.write(more)
 
+    def _confirm_parents(self) -> None:
+        if self.may_lack_parents:
+            self.may_lack_parents = not self.fs._make_parents(self.path)
+
     def _save(self, writer: _native.Writer) -> None:
+        self._confirm_parents()
         self._send(writer)
         writer.save()
         note_change()
@@ -230,17 +251,40 @@ class FileWriter(AbstractBufferedFile):
 
 
 class CachedWriter(LocalTempFile):
-    """The local copy that one of fsspec's caches uploads when it is closed, unless a wrapper is only collected.
+    """A file that is written through one of fsspec's caches. Its close uploads it, unless a wrapper is only collected.
 
     A `__del__` of another kind still saves it: that is how fsspec writes an archive through a cache.
+
+    fsspec writes into the cache's one copy of the path, under its readers and other writers.
+    This writes a draft of its own, `fn`, which takes the place of that copy once it has been saved.
     """
 
-    _is_left_open = _is_discarded = _is_cancelled = False
+    _is_left_open = _is_discarded = _is_cancelled = _is_uploaded = _is_pickled = False
 
-    def __init__(self, *arguments: Any, **options: Any) -> None:
-        super().__init__(*arguments, **options)
+    def __init__(
+        self,
+        cache: Any,
+        path: str,
+        draft: str,
+        mode: str,
+        autocommit: bool,
+        options: dict[str, Any],
+        seek: int = 0,
+    ) -> None:
+        self._process = os.getpid()
         self._dying_wrapper: Callable[[], object] = lambda: None
+        super().__init__(cache, path, draft, mode, autocommit, seek)
+        self.kwargs = options | {"mode": "create"} if "x" in mode else options
+        # The copy of a private file stays private.
+        with suppress(FileNotFoundError):
+            os.chmod(draft, os.stat(draft).st_mode & (os.stat(self.cached_copy()).st_mode | 0o700))
         close_compressed_files()
+
+    def __reduce__(self) -> Any:
+        """The copy goes on with the same draft."""
+        self.fh.flush()
+        self._is_pickled, state = True, (self.autocommit, self.kwargs, self.tell())
+        return CachedWriter, (self.fs, self.path, self.fn, "r+b", *state)
 
     def close(self) -> None:
         is_collected = self._dying_wrapper() is not None or is_in_arrow_destructor()
@@ -249,9 +293,10 @@ class CachedWriter(LocalTempFile):
             return
         if self._is_cancelled:
             raise os_error(errno.ECANCELED, self.path, "it has been discarded")
-        if not (self.closed or self.autocommit) and cause_of_cached_close():
-            # The upload is refused only here, where the stack shows that a block has raised.
-            self.autocommit = True
+        if not self.closed and (cause := cause_of_cached_close()):
+            self.closed = True
+            self.discard()
+            raise object_to_silence(cause, self.path)
         super().close()
 
     def flush(self) -> None:
@@ -261,30 +306,57 @@ class CachedWriter(LocalTempFile):
 
     def is_waiting(self) -> bool:
         """Whether the end of its transaction has to upload it."""
-        return not (self.autocommit or self._is_discarded)
+        return not (self.autocommit or self._is_discarded or self._is_uploaded)
 
     def commit(self) -> None:
-        if "x" in self.mode:
-            self.kwargs["mode"] = "create"
+        if self._is_discarded:
+            raise os_error(errno.ECANCELED, self.path, "it has been discarded")
+        if self._is_uploaded:
+            return
         try:
-            super().commit()
+            self.closed = True
+            self.fh.close()
+            self.fs.put([self.fn], [self.path], uploaded_from=self, **self.kwargs)
+            self._is_uploaded = True
         except BaseException:
             self.discard()
             raise
 
+    def cached_copy(self) -> str:
+        return str(os.path.join(self.fs.storage[-1], self.fs._mapper(self.path)))
+
+    def enter_cache(self) -> None:
+        """The file has been saved, so nothing here may fail its close."""
+        with suppress(OSError):
+            os.replace(self.fn, self.cached_copy())
+        self.fs._cache_size = None
+
     def discard(self) -> None:
         """If its writer has yet to close it, that close fails."""
         self._is_discarded, self._is_cancelled = True, not self.closed
-        with suppress(FileNotFoundError):
-            super().discard()
+        self.fh.close()
+        self._remove_draft()
+
+    def _remove_draft(self) -> None:
+        if self._process == os.getpid():
+            with suppress(FileNotFoundError):
+                os.remove(self.fn)
 
     def __del__(self) -> None:
+        if "fh" not in vars(self) or self._is_pickled:
+            return
+        self._remove_draft()
         if self._is_left_open:
             self.fh.close()
             _warn_unsaved(self.path)
 
     def _dealloc_warn(self, source: object) -> None:
         self._dying_wrapper = weakref.ref(source)
+
+
+def draft_in(directory: str) -> str:
+    """A local name that nobody else uses, and that no cache serves."""
+    return os.path.join(directory, f"draft-{uuid.uuid4().hex}")
 
 
 def _is_end_of_archive() -> bool:
@@ -303,6 +375,7 @@ class Compressing(io.BufferedIOBase):
         self._file = file
         self._turn, self._process = threading.RLock(), os.getpid()
         self._is_in_call = self._is_cut_short = False
+        self._position, self._starts_file = 0, file.tell() == 0
         self._compressor = compress()
 
     def writable(self) -> bool:
@@ -310,20 +383,22 @@ class Compressing(io.BufferedIOBase):
 
     def seekable(self) -> bool:
         """Text in UTF-16 gets its byte order mark only if this is so."""
-        return bool(self._compressor.seekable())
+        return self._starts_file and (is_asked_by_text_wrapper() or self._compressor.seekable())
 
     def tell(self) -> int:
-        return self._compressor.tell()
+        return self._position
 
     def write(self, data: Any) -> int:
         with self._own_turn():
             self._check_idle()
             if self.closed:
                 raise ValueError("I/O operation on closed file")
-            memoryview(data).release()  # A wrong type spoils nothing.
+            size = memoryview(data).nbytes  # A wrong type spoils nothing.
             try:
                 self._is_in_call = True
-                return self._compressor.write(data)
+                written = self._compressor.write(data)
+                self._position += size
+                return written
             except BaseException:
                 self._is_cut_short = True
                 raise
@@ -357,7 +432,9 @@ class Compressing(io.BufferedIOBase):
     def __del__(self) -> None:
         if not (self.closed or self._file.closed):
             self._dealloc_warn(self)
-            self.close()
+            # The file of a cache may have been discarded, and takes no more bytes.
+            with suppress(ValueError):
+                self.close()
 
     def _dealloc_warn(self, source: object) -> None:
         self._file._dealloc_warn(source)

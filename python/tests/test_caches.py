@@ -1,0 +1,188 @@
+"""fsspec's caches above our file system serve and upload only what their callers have saved."""
+
+import contextlib
+import gzip
+import os
+import pickle
+import stat
+
+import fsspec
+import pandas as pd
+import pytest
+from fsspec.core import OpenFile, OpenFiles
+
+from tidewater import FileReader
+
+STACKS = ["simplecache", "filecache", "filecache simplecache", "blockcache simplecache filecache"]
+
+
+@pytest.fixture
+def path(fs, home):
+    fs.pipe_file(f"{home}/file", b"old")
+    return f"{home}/file"
+
+
+@pytest.fixture(params=STACKS)
+def cached(request, fs, tmp_path):
+    for level, name in enumerate(request.param.split()):
+        fs = fsspec.filesystem(name, fs=fs, cache_storage=str(tmp_path / str(level)))
+    return fs
+
+
+def save(fs, path, data, mode="wb"):
+    with fs.open(path, mode) as file:
+        file.write(data)
+
+
+def many(fs, paths, mode, **options):
+    return OpenFiles([OpenFile(fs, path, mode, **options) for path in paths], mode=mode, fs=fs)
+
+
+def test_a_cache_follows_the_transaction_below_it(fs, cached, path, tmp_path):
+    assert cached.cat(path) == b"old"
+    with contextlib.suppress(KeyError), fs.transaction:
+        save(cached, path, b"bad")
+        raise KeyError
+    assert fs.cat(path) == cached.cat(path) == b"old"
+    with fs.transaction:
+        save(cached, path, b"new"), save(cached, path, b"er", "ab")
+        assert (fs.cat(path), cached.cat(path)) == (b"old", b"newer")
+    assert fs.cat(path) == cached.cat(path) == b"newer"
+    assert not list(tmp_path.glob("*/draft-*"))
+
+
+def test_stacked_caches_pass_calls_on_to_our_own_methods(fs, cached, home, path):
+    fs.mkdir(f"{home}/d"), fs.symlink(home, f"{home}/d/link")
+    cached.mv(f"{home}/d", f"{home}/e")
+    assert fs.ls(f"{home}/e")[0]["islink"]
+    cached.rm(f"{home}/e", recursive=True)
+    assert fs.ls(home, detail=False) == [path]
+
+
+def test_writers_and_readers_of_one_path_do_not_share_a_file(fs, cached, path):
+    with cached.open(path) as reader:
+        first, second = cached.open(path, "wb"), cached.open(path, "wb")
+        first.write(b"the first"), second.write(b"2nd")
+        assert cached.cat(path) == b"old"
+        first.close(), second.close()
+        assert reader.read() == b"old"
+    assert fs.cat(path) == cached.cat(path) == b"2nd"
+
+
+def test_a_copy_in_the_cache_decides_no_write(fs, cached, path):
+    cached.cat(path), fs.pipe_file(path, b"another's")
+    save(cached, path, b"+", "ab")
+    assert fs.cat(path) == b"another's+"
+    cached.rm(path), save(cached, path, b"new", "xb")
+    assert fs.cat(path) == b"new"
+
+
+def test_a_transaction_of_a_cache_may_write_a_path_again(fs, cached, path):
+    with cached.transaction:
+        save(cached, path, b"1"), save(cached, path, b"2", "ab")
+        with contextlib.suppress(KeyError), cached.transaction:
+            save(cached, path, b"bad")
+            raise KeyError
+        assert (fs.cat(path), cached.cat(path)) == (b"old", b"12")
+    assert fs.cat(path) == cached.cat(path) == b"12"
+
+
+def test_a_file_that_is_to_wait_for_its_commit_does(fs, cached, path):
+    file = cached.open(path, "wb", autocommit=False)
+    file.write(b"new"), file.close()
+    assert fs.cat(path) == b"old"
+    file.commit(), file.commit()
+    assert fs.cat(path) == cached.cat(path) == b"new"
+
+
+def test_a_file_of_a_cache_goes_on_where_it_is_unpickled(fs, cached, path):
+    file = cached.open(path, "wb")
+    file.write(b"ne")
+    file = pickle.loads(pickle.dumps(file))
+    file.write(b"w"), file.close()
+    assert fs.cat(path) == b"new"
+
+
+def test_the_copy_of_a_private_file_stays_private(fs, cached, path):
+    fs.chmod(path, 0o600), cached.cat(path), save(cached, path, b"new")
+    with cached.open(path) as file:
+        assert stat.S_IMODE(os.stat(file.name).st_mode) == 0o600
+
+
+def test_a_cache_never_serves_what_it_is_still_fetching(fs, cached, path, monkeypatch):
+    read, meanwhile = FileReader.read, []
+
+    def read_later(*arguments):
+        monkeypatch.undo()
+        meanwhile.append(cached.cat(path))
+        return read(*arguments)
+
+    monkeypatch.setattr(FileReader, "read", read_later)
+    assert [cached.cat(path)] == meanwhile == [b"old"]
+
+
+def test_a_get_through_a_cache_still_writes_through_a_local_link(cached, path, tmp_path):
+    (tmp_path / "target").touch(), (tmp_path / "link").symlink_to("target")
+    cached.get(path, str(tmp_path / "link"))
+    assert (tmp_path / "target").read_bytes() == b"old"
+
+
+def test_files_that_a_cache_opens_together_are_encoded_and_compressed(fs, cached, path):
+    with many(cached, [path], "w", encoding="latin1", compression="gzip") as files:
+        files[0].write("é")
+    assert gzip.decompress(fs.cat(path)) == b"\xe9"
+    with many(cached, [path], "r", encoding="latin1", compression="gzip") as files:
+        assert files[0].read() == "é"
+
+
+@pytest.mark.parametrize("mode, compression", [("r+b", None), ("w", "gzip")])
+def test_a_cache_serves_none_of_the_files_of_a_block_that_raised(fs, cached, path, mode, compression):
+    fs.pipe_file(other := f"{path}.other", b"old")
+    with pytest.raises(KeyError), many(cached, [path, other], mode, compression=compression) as files:
+        files[1].write(b"bad" if "b" in mode else "bad"), files[1].flush()
+        raise KeyError
+    assert fs.cat(other) == cached.cat(other) == b"old"
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_a_transaction_takes_its_files_however_it_was_begun(fs, cached, path, is_cached):
+    layer = cached if is_cached else fs
+    started = layer.start_transaction()
+    save(layer, path, b"1")
+    with started:
+        pass
+    assert fs.cat(path) == b"1"
+    for transaction in started, layer.transaction:
+        for data in b"2", b"3":
+            with transaction:
+                save(layer, path, data)
+                assert fs.cat(path) != data
+            assert fs.cat(path) == data
+    layer.start_transaction()
+    with layer.transaction:
+        save(layer, path, b"4")
+    assert fs.cat(path) == b"3"
+    layer.end_transaction()
+    assert fs.cat(path) == b"4"
+
+
+@pytest.mark.parametrize("compression", [None, "gzip", "bz2", "xz", "zip"])
+def test_utf_16_can_be_read_back(fs, path, tmp_path, compression):
+    options = {"compression": compression, "encoding": "utf-16"}
+    cached = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path))
+    for opener in fs.open, cached.open, lambda *it, **options: OpenFile(fs, *it, **options):
+        with opener(path, "w", **options) as file:
+            file.write("new")
+        with fs.open(path, "r", **options) as file:
+            assert file.read() == "new"
+    # pandas has codecs of its own.
+    options["compression"] = None
+    pd.DataFrame({"a": [1]}).to_csv(f"tidewater://{path}", index=False, **options)
+    assert list(pd.read_csv(f"tidewater://{path}", **options)) == ["a"]
+
+
+def test_appended_utf_16_has_one_byte_order_mark(fs, cached, home):
+    for _ in range(2):
+        with cached.open(f"{home}/log", "a", compression="gzip", encoding="utf-16") as file:
+            file.write("a")
+    assert gzip.decompress(fs.cat(f"{home}/log")) == "aa".encode("utf-16")
