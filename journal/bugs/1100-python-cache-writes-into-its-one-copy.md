@@ -5,7 +5,7 @@
 1. After the transaction of the file system below it had failed, the cache served the file that was dropped.
 2. Two writers of one path saved a mixture of their bytes. A reader that was open lost its bytes to a writer, and a new reader got half a file, also while the cache was still fetching it.
 3. An append began from the cache's copy, and undid what others had saved since. Mode `x` said "exists" of a file that had been removed.
-4. In a transaction of `filecache`, an append undid the write before it. A file with `autocommit=False` was saved by its close.
+4. In a transaction of `filecache`, an append undid the write before it. A file with `autocommit=False` was saved by its close, and a parent's file by its forked child's.
 
 **Cause.** fsspec has one local file for each path. Downloads and writers fill it in place, and whatever is there counts as the file. The fixes of 924, 964 and 1026 removed it after each kind of failure that they knew.
 

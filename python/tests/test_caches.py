@@ -103,6 +103,19 @@ def test_a_file_of_a_cache_goes_on_where_it_is_unpickled(fs, cached, path):
     assert fs.cat(path) == b"new"
 
 
+def test_a_child_does_not_save_its_parents_file(fs, cached, path):
+    file = cached.open(path, "wb")
+    if (child := os.fork()) == 0:
+        try:
+            file.close()
+        finally:
+            os._exit(0)
+    os.waitpid(child, 0)
+    assert fs.cat(path) == b"old"
+    file.write(b"new"), file.close()
+    assert fs.cat(path) == b"new"
+
+
 def test_the_copy_of_a_private_file_stays_private(fs, cached, path):
     fs.chmod(path, 0o600), cached.cat(path), save(cached, path, b"new")
     with cached.open(path) as file:

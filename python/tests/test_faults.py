@@ -97,6 +97,30 @@ def test_a_call_that_has_changed_something_never_says_that_it_has_not(cluster, h
     assert number == errno.ETIMEDOUT or until_served(lambda: hasty.cat(f"{home}/short")) == b""
 
 
+def test_nor_does_such_a_call_through_a_cache(cluster, hasty, home):
+    def pipe(cached, files):
+        cached.pipe(files)
+
+    def in_transaction(cached, files):
+        with cached.transaction:
+            cached.pipe(files)
+
+    def together(cached, files):
+        wanted = [fsspec.core.OpenFile(cached, name, "wb") for name in files]
+        with fsspec.core.OpenFiles(wanted, mode="wb", fs=cached) as opened:
+            for file, data in zip(opened, files.values()):
+                file.write(data)
+
+    def check(name, call):
+        cached, top = fsspec.filesystem(name, fs=hasty, skip_instance_cache=True), f"{home}/{name}-{call.__name__}"
+        number = errno_of(lambda: call(cached, {f"{top}-short": b"short", f"{top}-long": bytes(100_000)}))
+        assert number == errno.ETIMEDOUT or not until_served(lambda: hasty.exists(f"{top}-short"))
+
+    cases = [("simplecache", pipe), ("filecache", pipe), ("filecache", together), ("blockcache", in_transaction)]
+    with cluster.paused("storage"), ThreadPoolExecutor(len(cases)) as pool:
+        list(pool.map(check, *zip(*cases)))
+
+
 @pytest.mark.parametrize("how", ["pipe_file", "put_file", "put"])
 def test_a_directory_that_a_call_has_made_counts_as_a_change(cluster, hasty, home, tmp_path, how):
     (local := tmp_path / "long").write_bytes(data := bytes(100_000))

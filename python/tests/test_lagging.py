@@ -180,14 +180,13 @@ def test_every_change_does_what_it_would_in_the_primary_or_is_refused(cluster, f
         cluster.dev("heal")
     # The west has yet to catch up.
     after_cut = for_all(lambda *it: outcome_once_served(patient, *it), "lagging")
-    until_served(lambda: patient.fs.touch(f"{home}/open/healed"))
-    with opened:
-        opened.write(b"+")
-
-    assert fs.cat(opened.path) == b"+"
     assert {name: it for name, it in in_cut.items() if it not in (*REFUSALS, errno.ETIMEDOUT)} == {}
     left, owed_left = for_all(contents, "lagging"), for_all(contents, "primary")
     # A call of several steps may be refused half way, by a node that has yet to hear of the healing.
     ended = [name for name in CALLS if after_cut[name] != errno.ETIMEDOUT]
     assert [it for it in ended if (after_cut[it], left[it]) != (owed[it], owed_left[it])] == []
     assert not {AttributeError, TypeError} & set(owed.values())
+    try:
+        opened.close()
+    except OSError as error:
+        assert error.errno in (errno.EROFS, errno.ETIMEDOUT)

@@ -13,8 +13,9 @@ from fsspec.implementations.cached import (
     SimpleCacheFileSystem,
     WholeFileCacheFileSystem,
 )
+from fsspec.transaction import Transaction
 
-from ._errors import before_write, os_error
+from ._errors import before_write, in_steps, os_error
 from ._layers import ours_below, replace
 from ._transaction import CacheTransaction, OwnTransaction, Started
 from ._writing import CachedWriter, draft_in
@@ -32,6 +33,9 @@ def guard_cached_writes() -> None:
     replace(WholeFileCacheFileSystem, "commit_many", _commit_many)
     replace(WholeFileCacheFileSystem, "start_transaction", lambda fs: Started(fs.transaction))
     replace(WholeFileCacheFileSystem, "end_transaction", lambda fs: fs.transaction.complete())
+    # The last is the transaction of `blockcache`.
+    for layer, name in (SimpleCacheFileSystem, "pipe"), (CachingFileSystem, "pipe"), (Transaction, "complete"):
+        replace(layer, name, in_steps(getattr(layer, name)))
     for cache in SimpleCacheFileSystem, WholeFileCacheFileSystem:
         replace(cache, "_open", partial(_open, cache._open))
         replace(cache, "_check_file", partial(_check_file, cache._check_file))
@@ -134,6 +138,7 @@ def _open_many(fs: Any, wanted: Any, **options: Any) -> Any:
     return files
 
 
+@in_steps
 def _commit_many(fs: Any, files: _Opened) -> None:
     """Left alone, it uploads each file before its close too: without what is buffered, and whatever its mode."""
     try:

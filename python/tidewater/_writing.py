@@ -293,6 +293,8 @@ class CachedWriter(LocalTempFile):
             return
         if self._is_cancelled:
             raise os_error(errno.ECANCELED, self.path, "it has been discarded")
+        if not self.closed and self._process != os.getpid():
+            raise os_error(errno.EBADF, self.path, "opened by another process")
         if not self.closed and (cause := cause_of_cached_close()):
             self.closed = True
             self.discard()
