@@ -6,7 +6,7 @@
 
 **Fix.** It acts only on a signal in the mount's name, or when the pipe breaks.
 
-**Not covered.** The guard that has `fusectl` is a shell, and cannot tell the sender. That signal makes it abort the connection, as if the mount had been sent it.
+The guard that has `fusectl` is a shell, and had the same bug: [1093](1093-stray-signal-to-the-shell-guard.md).
 
 **Test.** `stray-signal-makes-the-guard-fail-a-living-mount.py`.
 

@@ -47,10 +47,18 @@ impl Guard {
     }
 }
 
+/// Anybody may send the signal, so it looks whether the thread is gone. `$1` is a link that the thread loses before
+/// the kernel sends the signal. A signal also ends the `read`.
+const SCRIPT: &str = r#"
+trap '[ -e "$1" ] || { echo 1; exit; }; is_stray=yes' USR1
+while is_stray=; read line; [ "$is_stray" ]; do :; done"#;
+
 #[allow(unsafe_code, reason = "only the child can ask to hear of its parent's death")]
 fn spawn(abort: File) -> io::Result<Child> {
     let mut command = Command::new("/bin/sh");
-    command.args(["-c", "trap 'echo 1; exit' USR1; read line", "tidewater-mount-guard"]);
+    let thread = std::fs::read_link("/proc/thread-self").unwrap_or_default();
+    command.args(["-c", SCRIPT, "tidewater-mount-guard"]);
+    command.arg(format!("/proc/{}/root", thread.display()));
     command.stdin(Stdio::piped()).stdout(abort).stderr(Stdio::null());
     command.env_clear().current_dir("/").process_group(0);
     // SAFETY: this makes one system call, and allocates nothing.
