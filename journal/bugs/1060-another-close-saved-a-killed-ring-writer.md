@@ -11,4 +11,6 @@ And the record of closers starts again with the first unsaved change through a r
 
 **Test.** `killed-io-uring-writer-is-saved-for-another-close.py`.
 
-**Cost.** None. A mount that is not root's has no close events, and saves such a file: see [1036](1036-io-uring-deaths-that-remain.md).
+**Cost.** None. A mount that is not root's has no close events, and saves such a file: see [1036](1036-io-uring-deaths-that-were-misjudged.md).
+
+**Replaced** by the fix of [1090](1090-closed-direct-descriptor-was-given-up.md).

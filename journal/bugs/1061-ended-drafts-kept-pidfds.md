@@ -4,7 +4,7 @@
 
 **Cause.** The fix of [703](703-killed-io-uring-writer.md) takes a pidfd for each process that opens or writes through a ring. Only a save closed it. A draft that is given up stays until the kernel forgets its inode.
 
-**Fix.** The end of a draft closes its pidfds.
+**Fix.** The end of a draft closes its pidfds. Since [1090](1090-closed-direct-descriptor-was-given-up.md) they go with the open files.
 
 **Test.** `io-uring-writers-use-up-the-mounts-descriptors.py`.
 

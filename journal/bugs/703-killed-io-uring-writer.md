@@ -19,4 +19,6 @@ Not built: keeping a copy of the ring until the writer has ended. The requests o
 **Test.** The script, `io-uring-writer-is-saved-unless-it-is-killed-first.py` and `io-uring-close-and-death-are-told-apart-in-a-crowd.py`.
 
 **Cost.** A descriptor for each such writer, and an `unsafe` call. Where releases name no thread: three more `unsafe` calls, and for each draft of a ring a short-lived thread and two requests
-of the mount to itself. A kernel that gives no exit code by a pidfd saves as before. We tried Linux 7.3 and 6.18. What remains is [1036](1036-io-uring-deaths-that-remain.md).
+of the mount to itself. A kernel that gives no exit code by a pidfd saves as before. We tried Linux 7.3 and 6.18. What remained was [1036](1036-io-uring-deaths-that-were-misjudged.md).
+
+**Replaced.** This fix could lose a closed file. [1090](1090-closed-direct-descriptor-was-given-up.md) has the present one.

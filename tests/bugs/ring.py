@@ -1,6 +1,6 @@
 """For the scripts that write through an io_uring."""
-import ctypes, mmap, struct
-from rig import given
+import ctypes, mmap, os, struct
+from rig import given, promise, within
 
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -8,17 +8,56 @@ class Ring:
     """An io_uring that makes one call at a time."""
     def __init__(self):
         params = ctypes.create_string_buffer(120)
-        self.fd, self.n = libc.syscall(425, 8, params), 0
+        self.fd, self.n, self.done = libc.syscall(425, 8, params), 0, 0
         given(self.fd >= 0, "this kernel has no io_uring")
         self.sq, self.cq = struct.unpack_from("7I", params, 40), struct.unpack_from("6I", params, 80)
         self.ring, self.sqes = mmap.mmap(self.fd, 4096), mmap.mmap(self.fd, 512, offset=0x10000000)
 
-    def call(self, op, fd=0, offset=0, data=None, len=0, op_flags=0, flags=0, slot=0):
-        address = ctypes.cast(ctypes.c_char_p(data), ctypes.c_void_p).value or 0
+    def call(self, op, fd=0, offset=0, data=None, len=0, op_flags=0, flags=0, slot=0, waits=True):
+        address = data if isinstance(data, int) else ctypes.cast(ctypes.c_char_p(data), ctypes.c_void_p).value or 0
         self.sqes[:64] = struct.pack("BBHiqQIIQHHI16x", op, flags, 0, fd, offset, address, len, op_flags, 0, 0, 0, slot)
         struct.pack_into("I", self.ring, self.sq[6] + 4 * (self.n % 8), 0), struct.pack_into("I", self.ring, self.sq[1], self.n + 1)
-        given(libc.syscall(426, self.fd, 1, 1, 1, None, 0) == 1, "io_uring_enter failed")
-        result = struct.unpack_from("i", self.ring, self.cq[5] + 16 * (self.n % 16) + 8)[0]
+        given(libc.syscall(426, self.fd, 1, int(waits), 1, None, 0) == 1, "io_uring_enter failed")
         self.n += 1
-        struct.pack_into("I", self.ring, self.cq[0], self.n)
+        if not waits:
+            return None
+        result = struct.unpack_from("i", self.ring, self.cq[5] + 16 * (self.done % 16) + 8)[0]
+        self.done += 1
+        struct.pack_into("I", self.ring, self.cq[0], self.done)
         return result
+
+
+class Files(Ring):
+    """A ring with two direct descriptors, numbered from 0."""
+    OPENAT, CLOSE, WRITE, SPLICE, FIXED_FILE, REGISTER_FILES = 18, 19, 23, 30, 1, 2
+
+    def __init__(self):
+        super().__init__()
+        given(libc.syscall(427, self.fd, self.REGISTER_FILES, struct.pack("2i", -1, -1), 2) == 0, "no table of direct descriptors")
+
+    def open(self, path, flags=os.O_WRONLY, number=0):
+        given(self.call(self.OPENAT, -100, 0, bytes(path), 0o644, flags, slot=number + 1) == 0, "the open failed")
+
+    def write(self, data, number=0):
+        given(self.call(self.WRITE, number, 0, data, len(data), flags=self.FIXED_FILE) == len(data), "the write failed")
+
+    def close(self, number=0):
+        given(self.call(self.CLOSE, slot=number + 1) == 0, "the close failed")
+
+
+def killed_after(work):
+    """Has a child do `work` with its own `Files`, and then be killed."""
+    if (child := os.fork()) == 0:
+        try:
+            work(files := Files())
+            os.kill(os.getpid(), 9)
+        finally:
+            os._exit(3)
+    given(os.waitpid(child, 0)[1] == 9, "the writer failed")
+
+
+def left_of(cluster, mount, name):
+    """What a file that was `old` holds, once the mount has saved it or given it up."""
+    is_dropped = lambda: any("not saved" in line and f'/{name}"' in line for line in open(f"{mount}.log"))
+    promise(within(30, lambda: is_dropped() or cluster.run("cat", f"/{name}") != b"old"), f"one that {name} was neither saved nor given up")
+    return cluster.run("cat", f"/{name}")

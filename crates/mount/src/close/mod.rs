@@ -22,12 +22,9 @@ use std::time::Instant;
 
 use filter::Filter;
 use job::Job;
-use parking_lot::{Mutex, MutexGuard};
 
 use crate::error::{Error, Result};
-use crate::procfs::{
-    Closers, Fate, Life, Mode, Numbers, Pid, Processes, Thread, WRITING, unless_in_exec,
-};
+use crate::procfs::{Life, Mode, Numbers, Pid, Processes, Thread, WRITING, unless_in_exec};
 
 /// How many of a caller's ancestors are looked at. A guess: deeper than any real tree of processes.
 pub const MAX_ANCESTORS: usize = 64;
@@ -62,6 +59,17 @@ pub enum Remains {
     AreVoid,
 }
 
+/// The end of an open file, and what no flush has told of it.
+#[derive(Debug, Clone, Copy)]
+pub struct Release {
+    /// Whether the draft has been changed through it since its latest flush.
+    pub has_writes: bool,
+    /// The process whose `io_uring` has opened it to write, if it has never been flushed.
+    pub ring_opener: Option<Pid>,
+    /// The process that is known to have been killed with it open, as a direct descriptor.
+    pub killed: Option<Pid>,
+}
+
 /// The kernel gives no id for a caller outside the mount's pid namespace. Its death would look like
 /// a close, and half a file would be saved.
 pub fn require_seen(writer: Pid) -> Result<()> {
@@ -89,12 +97,9 @@ pub struct Writers {
     was_opened: bool,
     /// The jobs that were asleep when a process that had only inherited the file began its unsaved writes.
     sleeping_jobs: HashMap<Pid, Job>,
-    /// The processes that have made unsaved changes through an `io_uring`. They may die without a flush.
-    ring_users: HashMap<Pid, Box<dyn Fate>>,
-    /// Whether one of them has come since [`Writers::wants_closers`] was last asked.
-    has_new_ring_user: bool,
-    /// Who has closed the draft since the first of them came, on a kernel whose releases do not say.
-    pub closers: Option<Arc<Mutex<Closers>>>,
+    /// The processes that have opened it or written through an `io_uring` since the last save, and whether each has
+    /// changed it. They may close it or die without a flush.
+    ring_users: HashMap<Pid, bool>,
 }
 
 #[derive(Default, Clone, Copy)]
@@ -144,8 +149,6 @@ impl Writers {
             was_opened: false,
             sleeping_jobs: HashMap::new(),
             ring_users: HashMap::new(),
-            has_new_ring_user: false,
-            closers: None,
         }
     }
 
@@ -177,7 +180,10 @@ impl Writers {
         let Some(opener) = opener else { return Ok(()) };
         // A direct descriptor of an `io_uring` is closed without a flush.
         self.was_used |= opener.is_ring_worker;
-        self.watch_if_on_ring(&opener);
+        if opener.is_ring_worker {
+            let has_changes = self.ring_users.entry(opener.process).or_default();
+            *has_changes |= empties || flags & libc::O_CREAT != 0;
+        }
         let writer = self.by_process.entry(opener.process).or_default();
         writer.has_opened = true;
         writer.filter = if self.is_log { None } else { Filter::of(&*self.processes, &opener) };
@@ -202,7 +208,9 @@ impl Writers {
                 let Some(found) = self.admit(thread, appends)? else { return Ok(()) };
                 self.is_log = self.is_log || self.processes.is_stderr(thread, self.file);
                 self.known_threads.insert(thread, found.process);
-                self.watch_if_on_ring(&found);
+                if found.is_ring_worker {
+                    self.ring_users.insert(found.process, true);
+                }
                 found.process
             }
         };
@@ -213,33 +221,8 @@ impl Writers {
         Ok(())
     }
 
-    fn watch_if_on_ring(&mut self, thread: &Thread) {
-        if thread.is_ring_worker
-            && let Some(fate) = self.processes.fate(thread.process)
-        {
-            // Closes from before the first unsaved change through a ring say nothing about it.
-            if self.ring_users.is_empty()
-                && let Some(mut closers) = self.closers_so_far()
-            {
-                *closers = Closers::default();
-            }
-            self.ring_users.insert(thread.process, fate);
-            self.has_new_ring_user = true;
-        }
-    }
-
-    fn closers_so_far(&self) -> Option<MutexGuard<'_, Closers>> {
-        let closers = self.closers.as_ref()?;
-        self.processes.note_closes();
-        Some(closers.lock())
-    }
-
-    /// Whether to try for [`Writers::closers`] before the answer to an open or a write. A log is saved whoever closes it.
-    pub fn wants_closers(&mut self) -> bool {
-        std::mem::take(&mut self.has_new_ring_user)
-            && self.closers.is_none()
-            && !self.is_log
-            && self.processes.can_watch_closes()
+    pub fn has_ring_users(&self) -> bool {
+        !self.ring_users.is_empty()
     }
 
     /// The job that would answer for the thread, if that only inherited the file and has no unsaved writes yet.
@@ -307,11 +290,6 @@ impl Writers {
         }
     }
 
-    /// Closes the pidfds of a draft that has ended. The rest stays until the kernel forgets its inode.
-    pub fn end(&mut self) {
-        self.ring_users.clear();
-    }
-
     /// Judges the close of one descriptor that was opened with `mode`. `is_dirty` says whether anything is unsaved.
     pub fn flushed_by(&mut self, thread: Pid, mode: Mode, is_dirty: bool) -> Decision {
         self.was_used = true;
@@ -350,9 +328,6 @@ impl Writers {
     fn killed(&mut self, dead: &Thread, writer: Writer) -> Decision {
         if self.is_log() {
             return Decision::Save;
-        }
-        if let Some(mut closers) = self.closers_so_far() {
-            closers.killed.push(dead.process);
         }
         let mut common_ancestors: Vec<_> = self.lineage(dead.parent).collect();
         let mut had_written = writer.has_unsaved_writes;
@@ -489,25 +464,17 @@ impl Writers {
         })
     }
 
-    /// Notes the release of an open file. A thread that closes a direct descriptor releases it itself, and may have been
-    /// killed since. The kernel's own threads release those that are left when a ring goes. The file `has_changes`
-    /// if no flush has followed its last write.
-    pub fn released_by(&mut self, thread: Pid, has_changes: bool) {
-        let mut deaths = self.ring_users.values().map(|it| it.was_killed());
-        let went_with_killed = match self.closers_so_far() {
-            None => deaths.any(|it| it) && self.processes.is_kernels(thread),
-            // They do not say which open each has closed, so any doubt saves the draft.
-            Some(closers) => {
-                let Closers { include_kernel, include_process, .. } = *closers;
-                include_kernel && !include_process && deaths.len() > 0 && deaths.all(|it| it)
-            }
-        };
-        if went_with_killed {
+    /// Returns whether the open file has changes that no flush has judged.
+    pub fn note_release(&mut self, release: Release) -> bool {
+        let has_changed_it = |process| self.ring_users.get(&process) == Some(&true);
+        let has_changes = release.has_writes || release.ring_opener.is_some_and(has_changed_it);
+        if release.killed.is_some_and(|it| self.ring_users.contains_key(&it)) {
             self.unfinished = Some(Unfinished::ForGood);
-        } else if has_changes && !self.ring_users.is_empty() {
+        } else if has_changes && self.has_ring_users() {
             // A writer has closed it, and what the killed have left goes with that writer's bytes.
             self.unfinished = None;
         }
+        has_changes
     }
 
     /// Whether all that is unsaved was left by the killed, and nobody may declare it whole.

@@ -104,14 +104,6 @@ impl Processes for Table {
         None
     }
 
-    fn fate(&self, _: Pid) -> Option<Box<dyn Fate>> {
-        None
-    }
-
-    fn is_kernels(&self, _: Pid) -> bool {
-        false
-    }
-
     fn window(&self, _: Pid) -> Option<Window> {
         None
     }

@@ -236,7 +236,7 @@ impl Draft {
         self.outline.lock().place.clone()
     }
 
-    fn path(&self) -> String {
+    pub fn path(&self) -> String {
         self.place().map(|place| self.desk.inodes.lock().path(&place)).unwrap_or_default()
     }
 
@@ -260,7 +260,6 @@ impl Draft {
             self.see_newest().await?;
         }
         self.writers.lock().opened_by(thread, flags)?;
-        self.watch_closes().await;
         self.guard_open(&mut work, thread, flags);
         let (mut outline, appends) = (self.outline.lock(), flags & libc::O_APPEND != 0);
         (outline.is_reopened, outline.appends) = (true, outline.appends || appends);
@@ -272,16 +271,6 @@ impl Draft {
             work.upload.restart(0);
         }
         Ok(())
-    }
-
-    /// Prepares to tell the close of an `io_uring`'s direct descriptor from its writer's death.
-    async fn watch_closes(&self) {
-        if self.writers.lock().wants_closers() {
-            let (processes, ino) = (self.desk.processes.clone(), self.ino);
-            let watching = self.desk.client.env().blocking(move || processes.watch_closes(ino));
-            let closers = watching.await;
-            self.writers.lock().closers = closers;
-        }
     }
 
     fn leave_table(&self) {
@@ -315,7 +304,6 @@ impl Draft {
         self.writers.lock().note_message(thread, len);
         self.guard_write(&mut work, thread).await?;
         let admitted = self.writers.lock().written_by(thread, appends);
-        self.watch_closes().await;
         let is_log = || self.writers.lock().is_log();
         let offset = offset.map_or(size, |it| self.outline.lock().locate(it, len, is_log));
         let written = async {
@@ -395,7 +383,6 @@ impl Draft {
         // The size that it asks for may be another's unsaved change, which its close must then save.
         if size != old || self.is_dirty() {
             self.writers.lock().written_by(thread, false)?;
-            self.watch_closes().await;
         }
         if size != old {
             self.guard_change(&mut work, thread);

@@ -18,7 +18,7 @@ use super::merge::Carrying;
 use super::spool::Spool;
 use super::upload::Sending;
 use super::{Draft, Origin, Work};
-use crate::close::{Decision, Remains};
+use crate::close::{Decision, Release, Remains};
 use crate::error::{Error, Result};
 use crate::fs::Handle;
 use crate::inodes::Place;
@@ -123,11 +123,11 @@ impl Draft {
         self.sync_with(thread, &mut work).await
     }
 
-    /// An open file has been released by `thread`. If it `has_changes` that no flush has followed they are saved,
+    /// An open file has been released. If it has changes that no flush has followed they are saved,
     /// unless it went with the `io_uring` of a process that was killed. Nobody is told of a failure.
-    pub async fn close_unflushed(&self, thread: Pid, handle: Handle, has_changes: bool) {
+    pub async fn close_unflushed(&self, handle: Handle, release: Release) {
         let mut work = self.work.lock().await;
-        self.writers.lock().released_by(thread, has_changes);
+        let has_changes = self.writers.lock().note_release(release);
         if has_changes && work.last_failure.is_none() {
             let _ = self.sync_with(0, &mut work).await;
         }
@@ -180,6 +180,14 @@ impl Draft {
 
     pub fn is_log(&self) -> bool {
         self.writers.lock().is_log()
+    }
+
+    pub fn is_known_log(&self) -> bool {
+        self.writers.lock().is_known_log()
+    }
+
+    pub fn has_ring_users(&self) -> bool {
+        self.writers.lock().has_ring_users()
     }
 
     pub fn is_dirty(&self) -> bool {
@@ -469,7 +477,6 @@ impl Draft {
         // Only the end of the mount leaves anyone to be told.
         work.failure = Some(Error(libc::ENOTCONN));
         self.leave_table();
-        self.writers.lock().end();
         work.body.reset(None);
         work.upload.restart(0);
         if let Some(claim) = work.claim.take() {

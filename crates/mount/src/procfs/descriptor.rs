@@ -15,20 +15,10 @@ pub struct Descriptor(CString);
 
 /// `struct file_handle`, with room for what FUSE puts in it: the two halves of the node id, and a generation.
 #[repr(C)]
-pub struct FileHandle {
+struct FileHandle {
     bytes: u32,
     kind: i32,
     words: [u32; 3],
-}
-
-impl FileHandle {
-    /// The kernel's `FILEID_INO64_GEN`.
-    const KIND: i32 = 0x81;
-
-    pub fn of(node: u64) -> FileHandle {
-        let words = [(node >> 32) as u32, node as u32, 0];
-        FileHandle { bytes: size_of_val(&words) as u32, kind: FileHandle::KIND, words }
-    }
 }
 
 impl Descriptor {
@@ -54,6 +44,11 @@ impl Descriptor {
         matches!(self.number_on(device), Ok(Some(_))) && self.node_id() == Some(node)
     }
 
+    /// Its file's `st_ino`, on whichever device.
+    pub fn inode_number(&self) -> Option<u64> {
+        Some(statx(CWD, &self.0, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?.stx_ino)
+    }
+
     fn number_on(&self, device: &str) -> Result<Option<u64>, Errno> {
         let cached = statx(CWD, &self.0, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
         let is_there = format!("{}:{}", cached.stx_dev_major, cached.stx_dev_minor) == device;
@@ -63,7 +58,7 @@ impl Descriptor {
     /// The number by which the kernel names its inode to a FUSE mount.
     #[allow(unsafe_code, reason = "no crate that we use wraps `name_to_handle_at`")]
     pub fn node_id(&self) -> Option<u64> {
-        let mut handle = FileHandle::of(0);
+        let mut handle = FileHandle { bytes: size_of::<[u32; 3]>() as u32, kind: 0, words: [0; 3] };
         let mut mount_id: libc::c_int = 0;
         // SAFETY: the path ends with NUL, and the kernel writes one int and at most `bytes` after the handle's header.
         let result = unsafe {

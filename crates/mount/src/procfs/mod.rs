@@ -5,12 +5,12 @@
 //! that has made a request, and its ancestors, are ever looked at. The rules in `close` see nothing but
 //! this trait, so their tests need no real processes.
 
-mod closers;
 mod descriptor;
 mod exec;
 mod lineage;
 mod pidfd;
 mod real;
+mod rings;
 mod system_call;
 mod uncached;
 mod writing_call;
@@ -18,12 +18,10 @@ mod writing_call;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-
-pub use closers::{CloseEvents, Closers};
 pub use exec::unless_in_exec;
 pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
 pub use real::Procfs;
+pub use rings::Slot;
 pub use system_call::{Grip, SystemCall, Window};
 pub use writing_call::{Action, Finding, Purpose, WritingCall};
 
@@ -78,12 +76,6 @@ pub struct Traffic {
     pub written_bytes: u64,
 }
 
-/// Tells how one process has ended, even after it has left `/proc`.
-pub trait Fate: Send {
-    /// False while it lives, and if that cannot be seen.
-    fn was_killed(&self) -> bool;
-}
-
 /// A draft's node id in the kernel, which is its alone, and its `st_ino`, which all drafts of its file share.
 pub type Numbers = [u64; 2];
 
@@ -133,24 +125,10 @@ pub trait Processes: Send + Sync {
     /// How many bytes the process has read and written so far, of anything. This waits for a process that is in `exec`.
     fn traffic(&self, process: Pid) -> Option<Traffic>;
 
-    /// Keeps one of the mount's descriptors for as long as it lives.
-    fn fate(&self, process: Pid) -> Option<Box<dyn Fate>>;
-
-    /// Whether the thread behind a release is seen to be one of the kernel's own.
-    fn is_kernels(&self, thread: Pid) -> bool;
-
-    /// Whether [`Processes::watch_closes`] is needed, since releases name no thread, and is possible.
-    fn can_watch_closes(&self) -> bool {
-        false
-    }
-
-    /// Begins to record who closes the inode with that node id. This waits for the mount.
-    fn watch_closes(&self, _node: u64) -> Option<Arc<Mutex<Closers>>> {
+    /// See [`rings::Rings::watch`].
+    fn watch_slot(&self, _process: Pid, _path: &str, _is_new: bool) -> Option<Arc<Slot>> {
         None
     }
-
-    /// Brings those records up to date with the releases that have come.
-    fn note_closes(&self) {}
 
     /// Whether the thread runs a program of that name.
     fn is_named(&self, _thread: Pid, _name: &str) -> bool {

@@ -1,11 +1,13 @@
 //! How a process has ended, for one that sends the mount no request as it does.
 
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::time::Duration;
 
-use rustix::process::{PidfdFlags, pidfd_open};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::real::SIGNAL_BITS;
-use super::{Fate, Pid, Processes, Procfs};
+use super::{Pid, Processes, Procfs};
 
 /// A handle on a process, which outlasts its id.
 pub struct Pidfd {
@@ -17,6 +19,17 @@ impl Pidfd {
     pub fn of(process: Pid) -> Option<Pidfd> {
         let id = rustix::process::Pid::from_raw(process.cast_signed())?;
         Some(Pidfd { process, descriptor: pidfd_open(id, PidfdFlags::empty()).ok()? })
+    }
+
+    /// A copy of one of its descriptors, if the mount may trace it.
+    pub fn copy_of(&self, number: u32) -> Option<OwnedFd> {
+        pidfd_getfd(&self.descriptor, number.cast_signed(), PidfdGetfdFlags::empty()).ok()
+    }
+
+    /// Waits that long for all its threads to end.
+    pub fn ends_within(&self, time: Duration) -> bool {
+        let time = Timespec::try_from(time).expect("the wait is short");
+        poll(&mut [PollFd::new(&self.descriptor, PollFlags::IN)], Some(&time)) == Ok(1)
     }
 
     /// Its wait status once its parent has collected that, from Linux 6.15 on.
@@ -32,10 +45,9 @@ impl Pidfd {
         let has_code = result == 0 && info.mask & u64::from(libc::PIDFD_INFO_EXIT) != 0;
         has_code.then_some(info.exit_code.cast_unsigned())
     }
-}
 
-impl Fate for Pidfd {
-    fn was_killed(&self) -> bool {
+    /// False while it lives, and if that cannot be seen.
+    pub fn was_killed(&self) -> bool {
         // `/proc` has the answer until the descriptor does, so it is asked first.
         let listed = Procfs::default().thread(self.process).and_then(|it| it.fatal_signal);
         self.exit_code().map_or(listed.is_some(), |code| code & SIGNAL_BITS != 0)

@@ -13,14 +13,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-
 use super::descriptor::Descriptor;
 use super::exec::{FdInfo, unless_in_exec};
-use super::pidfd::Pidfd;
+use super::rings::Rings;
 use super::{
-    Activity, CloseEvents, Closers, Fate, Life, Mode, Numbers, Pid, Processes, Thread, Traffic,
-    WRITING, Window,
+    Activity, Life, Mode, Numbers, Pid, Processes, Slot, Thread, Traffic, WRITING, Window,
 };
 
 /// The bits of a wait status that hold the fatal signal.
@@ -50,24 +47,10 @@ const EXIT_CODE_FIELD: usize = 49;
 pub struct Procfs {
     /// The mount's device, as `major:minor`. Another mount of the cluster has the same inode numbers.
     pub device: OnceLock<String>,
-    /// Whether the kernel says which thread has caused a release. Older ones give 0 for all.
-    pub are_releases_named: AtomicBool,
-    /// Set where it does not, if fanotify can say so instead.
-    pub close_events: OnceLock<CloseEvents>,
+    rings: Rings,
     fdinfo: FdInfo,
     /// Whether the kernel has been seen to say where a thread sleeps.
     shows_sleep: AtomicBool,
-}
-
-impl Procfs {
-    /// Whether the thread is the mount's own, and is in [`Processes::watch_closes`].
-    pub fn is_marker(&self, thread: Pid) -> bool {
-        self.close_events.get().is_some_and(|it| it.is_marker(thread))
-    }
-}
-
-pub(super) fn is_kernel_thread(thread: Pid) -> bool {
-    read_text(&format!("/proc/{thread}/status")).is_ok_and(|it| field(&it, "Kthread:") == Some("1"))
 }
 
 impl Processes for Procfs {
@@ -185,29 +168,8 @@ impl Processes for Procfs {
         Some(Traffic { read_bytes: number(&io, "rchar:")?, written_bytes: number(&io, "wchar:")? })
     }
 
-    fn fate(&self, process: Pid) -> Option<Box<dyn Fate>> {
-        Some(Box::new(Pidfd::of(process)?))
-    }
-
-    fn is_kernels(&self, thread: Pid) -> bool {
-        // The kernel's threads are outside any pid namespace but the first.
-        if thread == 0 {
-            return self.are_releases_named.load(Relaxed);
-        }
-        is_kernel_thread(thread)
-    }
-
-    fn can_watch_closes(&self) -> bool {
-        self.close_events.get().is_some()
-    }
-
-    fn watch_closes(&self, node: u64) -> Option<Arc<Mutex<Closers>>> {
-        let watch = self.close_events.get()?.watch(self.device.get()?, node);
-        watch.inspect_err(|error| tracing::debug!(node, %error, "closes are not watched")).ok()
-    }
-
-    fn note_closes(&self) {
-        self.close_events.get().inspect(|it| it.catch_up());
+    fn watch_slot(&self, process: Pid, path: &str, is_new: bool) -> Option<Arc<Slot>> {
+        self.rings.watch(process, path, is_new)
     }
 
     fn is_named(&self, thread: Pid, name: &str) -> bool {
@@ -289,6 +251,12 @@ fn wchan(thread: Pid) -> Option<String> {
 /// Its new memory has no program in it yet.
 fn is_in_exec(status: &str) -> bool {
     field(status, "VmExe:") == Some("0 kB")
+}
+
+/// Whether the thread has let go of its memory, and not yet of its descriptors.
+pub(super) fn is_amid_exit(thread: Pid) -> bool {
+    read_text(&format!("/proc/{thread}/status"))
+        .is_ok_and(|it| field(&it, "VmExe:").is_none() && number(&it, "FDSize:") != Some(0))
 }
 
 fn can_trace(thread: Pid) -> bool {

@@ -33,7 +33,7 @@ pub fn bypass_cache(process: Pid, numbers: &[u32], (device, node): (&str, u64)) 
 }
 
 /// Runs `work`, which may send requests to the mount, on a thread that has none of the mount's descriptors.
-pub fn with_own_descriptor_table(work: impl FnOnce() -> io::Result<()> + Send) -> io::Result<()> {
+fn with_own_descriptor_table(work: impl FnOnce() -> io::Result<()> + Send) -> io::Result<()> {
     let apart = || leave_descriptor_table().and_then(|()| work());
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().spawn_scoped(scope, apart)?;
