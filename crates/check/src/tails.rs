@@ -1,7 +1,7 @@
 //! Whether what was appended to files is all there, and belongs to something.
 
 use tidewater_blocks::crc32c;
-use tidewater_protocol::{Extent, FileId, HashMap, Stored, Tail, Time};
+use tidewater_protocol::{Branch, Extent, FileId, HashMap, Stored, Tail, Time};
 
 use crate::{Place, Problem};
 
@@ -11,46 +11,80 @@ pub struct Tails(HashMap<FileId, Seen>);
 /// What the rows say of one tail.
 #[derive(Default)]
 struct Seen {
-    has_extents: bool,
-    /// How far its extents reach without a gap or a garbled one. They are read in order.
-    sound_len: u64,
+    /// By their ids.
+    branches: HashMap<u64, SeenBranch>,
     /// Whether an entry of any time mentions it, or it is being purged.
     is_owned: bool,
-    /// Where it is listed at the instant, and how long it is then.
-    listed: Option<(Place, u64)>,
-    /// Those of its stored extents that are suspects.
-    suspects: Vec<(FileId, Stored)>,
+    /// Where it is listed at the instant, and as which version.
+    listed: Vec<(Place, Tail)>,
+}
+
+struct SeenBranch {
+    branch: Branch,
+    /// How far its extents reach without a gap or a garbled one. They are read in order.
+    sound_len: u64,
+    /// Those of its stored extents that are suspects, with their ends.
+    suspects: Vec<(u64, FileId, Stored)>,
+}
+
+impl Seen {
+    /// The branches of `tail` from its last, as far as they are there, each with where `tail` leaves it.
+    fn path(&self, tail: Tail) -> impl Iterator<Item = (&SeenBranch, u64)> {
+        let last = self.branches.get(&tail.branch.id).map(|it| (it, tail.len));
+        std::iter::successors(last, |(SeenBranch { branch, .. }, _)| {
+            let parent = self.branches.get(&branch.parent)?;
+            (parent.branch.start < branch.start).then_some((parent, branch.start))
+        })
+    }
+
+    fn is_sound(&self, tail: Tail) -> bool {
+        let mut sound = self.path(tail).take_while(|(it, end)| it.sound_len >= *end);
+        sound.any(|(it, _)| it.branch.start == 0)
+    }
 }
 
 impl Tails {
     pub fn add_entry(&mut self, tail: Tail, listed_at: Option<&Place>) {
         let seen = self.0.entry(tail.id).or_default();
         seen.is_owned = true;
-        if let Some(place) = listed_at {
-            seen.listed = Some((place.clone(), tail.len));
-        }
+        seen.listed.extend(listed_at.map(|place| (place.clone(), tail)));
     }
 
     pub fn add_purge(&mut self, id: FileId) {
         self.0.entry(id).or_default().is_owned = true;
     }
 
-    pub fn add_extent(&mut self, tail: FileId, end: u64, extent: Extent, is_suspect: bool) {
-        let seen = self.0.entry(tail).or_default();
-        seen.has_extents = true;
+    pub fn add_extent(
+        &mut self,
+        tail: FileId,
+        branch: Branch,
+        end: u64,
+        extent: Extent,
+        is_suspect: bool,
+    ) {
+        let empty = SeenBranch { branch, sound_len: branch.start, suspects: Vec::new() };
+        let seen = self.0.entry(tail).or_default().branches.entry(branch.id).or_insert(empty);
         let is_garbled = matches!(&extent, Extent::Inline { bytes, crc } if crc32c(bytes) != *crc);
         if !is_garbled && seen.sound_len + extent.size() == end {
             seen.sound_len = end;
         }
         if is_suspect && let Extent::Stored(id, stored) = extent {
-            seen.suspects.push((id, stored));
+            seen.suspects.push((end, id, stored));
         }
+    }
+
+    fn listed(&self) -> impl Iterator<Item = (&Seen, &Place, Tail)> {
+        self.0.values().flat_map(|seen| seen.listed.iter().map(move |(at, tail)| (seen, at, *tail)))
     }
 
     /// The suspects among the extents of listed files.
     pub fn suspects(&self) -> impl Iterator<Item = (&Place, FileId, &Stored)> {
-        let listed = self.0.values().filter_map(|it| Some((&it.listed.as_ref()?.0, &it.suspects)));
-        listed.flat_map(|(place, all)| all.iter().map(move |(id, stored)| (place, *id, stored)))
+        self.listed().flat_map(|(seen, at, tail)| {
+            seen.path(tail).flat_map(move |(branch, len)| {
+                let own = branch.suspects.iter().filter(move |(end, ..)| *end <= len);
+                own.map(move |(_, id, stored)| (at, *id, stored))
+            })
+        })
     }
 
     /// What is wrong with the tails of the instant `time`.
@@ -59,14 +93,11 @@ impl Tails {
         time: Time,
         path_to: impl Fn(&Place) -> String,
     ) -> impl Iterator<Item = Problem> {
-        self.0.iter().filter_map(move |(&tail, seen)| match &seen.listed {
-            Some((at, len)) if seen.sound_len < *len => {
-                Some(Problem::BrokenTail { path: path_to(at) })
-            }
-            None if seen.has_extents && !seen.is_owned && tail.born() < time => {
-                Some(Problem::UnlistedTail { tail })
-            }
-            _ => None,
-        })
+        let broken = self.listed().filter(|(seen, _, tail)| !seen.is_sound(*tail));
+        let unlisted =
+            self.0.iter().filter(move |(tail, seen)| !seen.is_owned && tail.born() < time);
+        broken
+            .map(move |(_, at, _)| Problem::BrokenTail { path: path_to(at) })
+            .chain(unlisted.map(|(&tail, _)| Problem::UnlistedTail { tail }))
     }
 }

@@ -63,11 +63,11 @@ impl Tree {
                 self.owned.extend(is_suspect.then_some(file));
                 self.tails.add_purge(file);
             }
-            Row::Extent { tail, end, extent } => {
+            Row::Extent { tail, branch, end, extent } => {
                 if is_suspect && let Extent::Stored(id, _) = extent {
                     self.owned.insert(id);
                 }
-                self.tails.add_extent(tail, end, extent, is_suspect);
+                self.tails.add_extent(tail, branch, end, extent, is_suspect);
             }
         }
     }

@@ -177,11 +177,10 @@ impl Node {
                 Ok(match it.safe_time(now) >= seen {
                     false => None,
                     true if !it.files().has_tail_key(state, tail)? => Some(Err(No::NotFound)),
-                    true => Some(Ok(it.files().tail_at(state, tail.id, time.min(seen))?)),
+                    true => Some(Ok(it.files().tail_at(state, tail, time.min(seen))?)),
                 })
             });
-        // A key opens nothing that was appended later.
-        Ok(earlier.await?.map(|it| it.map(|it| if it.len < tail.len { it } else { tail })))
+        earlier.await
     }
 
     /// Unlike other reads this goes to the primary, since a lock that has yet to reach this region is held all the same.

@@ -72,10 +72,8 @@ impl Node {
         self.until_final(shard, files.iter().map(|(file, _)| file.home()), latest).await?;
         let mut tails = Vec::new();
         for (file, time) in files {
-            let tail = self.read_or_fetch(shard, |it, state, _| {
-                let id = it.files().tail_of(state, file)?;
-                id.map_or(Ok(None), |id| it.files().tail_at(state, id, time))
-            });
+            let tail =
+                self.read_or_fetch(shard, |it, state, _| it.files().tail_of(state, file, time));
             tails.push(tail.await?);
         }
         Ok(tails)

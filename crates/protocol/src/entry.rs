@@ -73,6 +73,8 @@ pub struct File {
     pub contents: Contents,
     /// What has been appended since.
     pub tail: Option<Tail>,
+    /// Whether writes may have been lost since the last append, so that the next must begin a [`Branch`](crate::Branch).
+    pub may_share_tail: bool,
     /// How many of its last bytes were saved as appends, by writers that did not care where they went.
     pub appended: u64,
     /// How many bytes have been added at its end, in all its versions.

@@ -3,10 +3,10 @@
 //! The repository's `formats/` has samples of each, and says when to raise one.
 
 /// All that nodes and clients send. The two ends agree on it in the TLS handshake, by ALPN.
-pub const WIRE: &str = "tidewater/6";
+pub const WIRE: &str = "tidewater/7";
 
 /// All that a metadata node's directory holds.
-pub const METADATA_FORMAT: u32 = 12;
+pub const METADATA_FORMAT: u32 = 13;
 
 /// Everything on a storage node's disk: its names, its checksums and its erasure code.
 pub const DISK_FORMAT: u32 = 5;

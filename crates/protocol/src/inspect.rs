@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::read::Found;
-use crate::{Access, DirId, Extent, FileId, GroupId, Layout, Name, RegionId, Time, call};
+use crate::{Access, Branch, DirId, Extent, FileId, GroupId, Layout, Name, RegionId, Time, call};
 
 /// Reads one page of the rows of a shard or of the coordinator.
 ///
@@ -42,8 +42,8 @@ pub enum Row {
     /// A file's record, and whether its blocks should be in the replica's region by now. If not,
     /// `elsewhere` has the regions that they should be in.
     Record { file: FileId, layout: Layout, is_here: bool, elsewhere: Vec<RegionId> },
-    /// The extent of a tail that ends at that offset.
-    Extent { tail: FileId, end: u64, extent: Extent },
+    /// The extent of a branch of a tail that ends at that offset.
+    Extent { tail: FileId, branch: Branch, end: u64, extent: Extent },
     /// A version of a directory.
     Dir { id: DirId, access: Access, since: Time, until: Time },
     /// A version of an entry.

@@ -37,7 +37,7 @@ pub enum Step {
     /// Every shard has been read.
     End(Time),
     /// These records and tails of this home had these owners, at the time that the pass reads.
-    Count(Time, Vec<(FileId, Owner)>),
+    Count(Time, Vec<(FileId, Option<Owner>)>),
 }
 
 /// How far a shard is with reconciling.
@@ -75,8 +75,9 @@ pub struct Suspects {
     pub time: Time,
     /// The files whose records may be missing.
     pub files: Vec<ListedFile>,
-    /// The ids of the records and tails of all the files, each with its owner.
-    pub owners: Vec<(FileId, Owner)>,
+    /// The ids of the records and tails of all the files, each with its owner. That is `None` if it has
+    /// been pruned, and the purge has yet to be relayed.
+    pub owners: Vec<(FileId, Option<Owner>)>,
     /// Where the next page begins, if there is one.
     pub next: Option<Bytes>,
 }

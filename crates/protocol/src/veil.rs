@@ -66,6 +66,7 @@ impl Found {
             file.contents = Contents::Stored(Stored { size: file.contents.size(), layout: None });
             if let Some(tail) = &mut file.tail {
                 (tail.id, tail.key) = (FileId::new(tail.id.home(), Time::ZERO, 0), 0);
+                tail.branch = crate::Branch::default();
             }
             file.xattrs = Xattrs::default();
         }

@@ -110,6 +110,22 @@ pub struct Tail {
     /// user who could read an earlier version cannot read what is appended after a `chmod`.
     #[serde(with = "postcard::fixint::le")]
     pub key: u64,
+    /// The branch that this version ends on.
+    pub branch: Branch,
+}
+
+/// A run of a tail's extents that one entry has appended. A tail begins with the default one, its *trunk*.
+///
+/// A restore can bring back an entry whose file has been appended to since, or is listed elsewhere too. So
+/// the next append by an entry that [may be such](File::may_share_tail) begins a branch, which no other knows.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branch {
+    /// Random, or 0 for the trunk.
+    pub id: u64,
+    /// The id of the branch that it continues.
+    pub parent: u64,
+    /// The offset in the tail at which it does so.
+    pub start: u64,
 }
 
 /// The bytes of one append.
@@ -147,6 +163,12 @@ impl Extent {
 }
 
 impl Tail {
+    /// Whether this can be `earlier` or have grown from it. Only the home knows what lies between two branches.
+    pub fn may_follow(self, earlier: Tail) -> bool {
+        let shared = if self.branch == earlier.branch { self.len } else { self.branch.start };
+        self.id == earlier.id && earlier.len <= shared
+    }
+
     /// Where the page after `page` begins, unless `page` reaches the end of this tail.
     pub fn goes_on_at(self, page: &[(u64, Extent)]) -> Option<u64> {
         page.last().map(|&(end, _)| end).filter(|&end| end < self.len)

@@ -49,6 +49,11 @@ impl TailReader {
         })
     }
 
+    /// Whether a longer version can have grown from this one.
+    pub fn may_grow_to(&self, file: &File) -> bool {
+        file.tail.is_some_and(|tail| tail.may_follow(self.longest.lock().value))
+    }
+
     /// Takes in a later version of the same tail.
     pub fn grow(&self, file: &File, time: Time) {
         let mut longest = self.longest.lock();

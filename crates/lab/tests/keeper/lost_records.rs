@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
+use tidewater_check::Depth;
 use tidewater_client::Onto;
 use tidewater_lab::cluster::{Node, Shape};
 use tidewater_lab::faults::{Fault, Nemesis};
@@ -399,11 +400,59 @@ fn two_names_that_had_no_tail_each_keep_their_appends() {
     append_by_both_names(&[]);
 }
 
-// Bug 1001 is open for these.
 #[test]
-#[should_panic(expected = "an append was displaced")]
 fn two_names_that_share_a_tail_each_keep_their_appends() {
     append_by_both_names(b"earlier");
+}
+
+#[test]
+fn a_reader_of_one_name_does_not_grow_into_the_other_and_check_finds_both_whole() {
+    for left in [FIRST, SECOND] {
+        check(0..1, two_sets(1, 3), async |shelf| {
+            let (client, mut bytes) =
+                (shelf.client(EAST), leave_two_names(shelf, left, b"old").await);
+            append(shelf, EAST, "/away/log", b"away").await;
+            append(shelf, EAST, "/home/log", b"home, and more").await;
+            let reader = client.open("/away/log").await.unwrap();
+            assert!(!reader.grow(&client.lookup("/home/log").await.unwrap()));
+            bytes.extend(b"away");
+            assert!(reader.read_at(0, usize::MAX).await.unwrap() == bytes);
+            let found =
+                tidewater_check::check(&shelf.cluster.operator().await?, Depth::Contents).await;
+            let kinds: Vec<_> = found.unwrap().problems.iter().map(|it| it.kind()).collect();
+            assert_eq!(kinds, ["listed-twice"]);
+            client.remove("/home/log").await.unwrap();
+            Ok(())
+        });
+    }
+}
+
+/// Each reboot makes the log leap, so the next append begins a branch.
+#[test]
+fn a_log_is_followed_across_reboots_and_erased_in_the_end() {
+    check(0..2, forgetful(two_sets(1, 3)), async |shelf| {
+        let (client, mut bytes) = (shelf.client(EAST), b"first".to_vec());
+        prepare(shelf, FIRST).await;
+        append(shelf, EAST, "/home/log", &bytes).await;
+        client.rename("/home/log", "/away/log").await.unwrap();
+        let (reader, voters) =
+            (client.open("/away/log").await.unwrap(), shelf.cluster.voters(SECOND.into()));
+        for round in 0..5 {
+            append(shelf, EAST, "/away/log", &[round; 5000]).await;
+            bytes.extend([round; 5000]);
+            if round % 2 == 0 {
+                assert!(reader.grow(&client.lookup("/away/log").await.unwrap()));
+                assert!(reader.read_at(0, usize::MAX).await.unwrap() == bytes);
+            }
+            cut_power(&voters);
+            voters.iter().for_each(Node::start);
+            pass_s(10).await;
+        }
+        drop(reader);
+        shelf.until_sound(EAST).await?;
+        client.remove("/away/log").await.unwrap();
+        until_empty(shelf).await
+    });
 }
 
 async fn reboot_at_random(shelf: &Shelf<'_>, times: usize) {

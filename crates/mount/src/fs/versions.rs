@@ -352,7 +352,7 @@ impl Inode {
         let is_longer = stat.id == Id::File(own.id)
             && file.inode() == own.inode()
             && file.size() >= own.size()
-            && own.tail.is_none_or(|own| file.tail.is_some_and(|tail| tail.id == own.id));
+            && own.tail.is_none_or(|own| file.tail.is_some_and(|tail| tail.may_follow(own)));
         is_longer.then(|| {
             // Reads must be at a time when the longer version was there.
             (self.file, self.stat.as_of) = (Some(file.into()), self.stat.as_of.max(stat.as_of));

@@ -8,8 +8,8 @@ use tidewater_protocol::permissions::{
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{AccessChanges, Change, NewContents, NewFile, Onto, Opened};
 use tidewater_protocol::{
-    Access, Contents, Entry, Extent, File, FileId, Kind, MAX_REPEATED_SPANS, No, Place, Special,
-    Stored, Tail, Times, Xattrs,
+    Access, Branch, Contents, Entry, Extent, File, FileId, Kind, MAX_REPEATED_SPANS, No, Place,
+    Special, Stored, Tail, Times, Xattrs,
 };
 
 use super::{Case, Ruling, put, times_at};
@@ -156,6 +156,7 @@ impl Case<'_> {
             access: of_new_file(self.access(at.dir.id)?, self.user, new.mode),
             times: times_at(self.date),
             tail: None,
+            may_share_tail: false,
             appended: 0,
             ever_appended: 0,
             moved_size: 0,
@@ -205,11 +206,16 @@ impl Case<'_> {
                 }
                 _ => None,
             };
-            let tail = Tail { id: drawn, len: moved.as_ref().map_or(0, Extent::size), key };
+            let len = moved.as_ref().map_or(0, Extent::size);
+            let tail = Tail { id: drawn, len, key, branch: Branch::default() };
             effects.push(Effect::BeginTail(old.id, tail, moved));
             tail
         });
-        let tail = Tail { len: before.len + extent.size(), key, ..before };
+        let mut tail = Tail { len: before.len + extent.size(), key, ..before };
+        if old.may_share_tail {
+            let id = FileId::derived(home, self.now, &key).random().max(1);
+            tail.branch = Branch { id, parent: before.branch.id, start: before.len };
+        }
         effects.push(Effect::Extend(tail, extent));
         Ok(File { tail: Some(tail), ..file })
     }
@@ -217,7 +223,8 @@ impl Case<'_> {
     /// `old`, with what any write does to its attributes.
     fn written(&self, old: &File, new: &NewFile) -> File {
         let times = Times { atime_ns: old.times.atime_ns, ..times_at(self.date) };
-        File { access: after_write(old.access, self.user, new.opened), times, ..old.clone() }
+        let access = after_write(old.access, self.user, new.opened);
+        File { access, times, may_share_tail: false, ..old.clone() }
     }
 
     fn contents(&self, new: &NewFile) -> Result<Contents, No> {

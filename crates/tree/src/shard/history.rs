@@ -275,14 +275,14 @@ pub fn removed_dir(state: &dyn State, dir: DirId) -> Result<Option<Timed<Live>>,
     REMOVED_DIRS.get(state, &dir)
 }
 
-/// The file that a removed version owns, unless it was restored or purged.
-pub fn owned(state: &dyn State, removed: &Removed) -> Result<Option<File>, Fault> {
+/// The file that a removed version owns, and when that version began, unless it was restored or purged.
+pub fn owned(state: &dyn State, removed: &Removed) -> Result<Option<(File, Time)>, Fault> {
     Ok(match PAST_ENTRIES.get(state, &key(removed))? {
         Some(Past {
-            found: Found { entry: Entry::File(file), .. },
+            found: Found { entry: Entry::File(file), since, .. },
             ending: Ending::Removed,
             ..
-        }) => Some(file),
+        }) => Some((file, since)),
         _ => None,
     })
 }

@@ -76,20 +76,23 @@ impl Intents {
         Some(held.commits_after)
     }
 
-    /// Ends an intent, and says whether it was there. If not, it has been settled before: a
+    /// Ends an intent, and says when it was logged if it was there. If not, it has been settled before: a
     /// transaction is decided only after all of its shards have voted, so a settle cannot come
     /// ahead of its intent.
-    pub fn settle(&mut self, state: &mut dyn State, txn: TxnId, commit_time: Time) -> bool {
-        let Some(held) = self.end(state, txn) else { return false };
+    pub fn settle(&mut self, state: &mut dyn State, txn: TxnId, commit_time: Time) -> Option<Time> {
+        let held = self.end(state, txn)?;
         assert!(held.commits_after < commit_time, "a transaction commits after all of its votes");
-        true
+        Some(held.since)
     }
 
-    /// Drops the intents from before `reign`. The driver has settled all of them that were decided.
-    pub fn sweep(&mut self, state: &mut dyn State, reign: Reign) {
+    /// Drops the intents from before `reign`, and says whether there were any. The driver has settled all
+    /// of them that were decided.
+    pub fn sweep(&mut self, state: &mut dyn State, reign: Reign) -> bool {
+        let before = self.len();
         while let Some(&txn) = self.open.keys().next().filter(|txn| txn.reign < reign) {
             self.end(state, txn);
         }
+        self.len() < before
     }
 
     /// The latest time by which no open transaction can commit, so that the state at that time is

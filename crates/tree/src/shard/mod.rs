@@ -7,6 +7,7 @@
 //! claims), `intents` (transactions under way) and `breaks` (which cached paths are stale).
 //! `position` says where a directory was, and `uptime` how old the history is. `reconcile` gets
 //! back the records that were lost in a restore, and finds the files that it left with two names.
+//! `sharing` keeps the appends by those names apart.
 
 mod breaks;
 mod dirs;
@@ -21,6 +22,7 @@ mod position;
 mod queries;
 mod read;
 mod reconcile;
+mod sharing;
 mod tails;
 mod uptime;
 mod write;
@@ -51,6 +53,7 @@ use leases::Leases;
 pub use position::Position;
 pub use queries::Query;
 pub use read::{Detached, Polled, Reading};
+use sharing::LastLoss;
 pub use uptime::{Moment, Uptime};
 
 const REPORTED_LEAP: Cell<u64> = Table::new(b'R');
@@ -119,6 +122,7 @@ pub struct Shard {
     leases: Leases,
     outcomes: Outcomes,
     uptime: Uptime,
+    last_loss: LastLoss,
     /// The earliest time that can still be read.
     history_begins: Time,
     reported_leap: u64,
@@ -135,6 +139,7 @@ impl Shard {
             leases: Leases::load(state)?,
             outcomes: Outcomes::load(state)?,
             uptime: Uptime::load(state)?,
+            last_loss: LastLoss::load(state)?,
             history_begins: history::begins(state)?,
             reported_leap: REPORTED_LEAP.load(state)?,
         })
@@ -174,11 +179,13 @@ impl Shard {
                 Output::Done
             }
             Command::Reconcile(step) => Output::Progress(self.reconcile(state, *now, step)?),
+            Command::Relayed(_) | Command::Release(_) if self.files.is_reconciling() => {
+                Output::Done
+            }
             Command::Relayed(files) => {
                 files.iter().for_each(|file| self.files.relayed(state, file));
                 Output::Done
             }
-            Command::Release(_) if self.files.is_reconciling() => Output::Done,
             Command::Release(versions) => {
                 self.release(state, *now, versions).map(|()| Output::Done)?
             }

@@ -11,6 +11,7 @@
 //!
 //! A shard that has lost a move out of it lists a file that another shard owns too. So it also drops no
 //! version from its leap on, and the same pass shows each home the owners of its files: see `files/owners.rs`.
+//! A purge that has yet to be relayed stands for an owner, so it too stays where it is until the pass has ended.
 
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::Found;
@@ -18,7 +19,7 @@ use tidewater_protocol::reconcile::{ListSuspects, ListedFile, Owner, Progress, S
 use tidewater_protocol::{Contents, Entry, File, FileId, Time};
 use tidewater_store::{Fault, State};
 
-use super::files::owners;
+use super::files::{self, owners};
 use super::{Shard, dirs, history};
 use crate::Inspection;
 
@@ -29,6 +30,7 @@ impl Shard {
         let whole_until = self.safe_time(time);
         let lost_after = self.files.progress().lost_after.unwrap_or(whole_until).min(whole_until);
         self.files.set_progress(state, Progress { lost_after: Some(lost_after), began: None });
+        self.last_loss.note(state, time);
     }
 
     pub(super) fn reconcile(
@@ -72,20 +74,26 @@ impl Shard {
         history::inspect_entries(state, &mut page, |until, ending| {
             until > call.at || ending.was_restorable_at(call.at)
         })?;
+        files::inspect_unrelayed(state, &mut page)?;
         let page = page.finish(now, None);
-        let owners = page.rows.iter().filter_map(|row| owned(row, call.at)).flatten().collect();
+        let mut owners: Vec<_> =
+            page.rows.iter().filter_map(|row| owned(row, call.at)).flatten().collect();
+        owners.extend(page.rows.iter().filter_map(|row| match row {
+            Row::Unrelayed(id) => Some((*id, None)),
+            _ => None,
+        }));
         let files = page.rows.into_iter().filter_map(|row| suspect(row, call)).collect();
         Ok(Some(Suspects { time: now, files, owners, next: page.next }))
     }
 }
 
 /// What a version owned `at` that time, given that it had not handed its file on by then.
-fn owned(row: &Row, at: Time) -> Option<impl Iterator<Item = (FileId, Owner)>> {
+fn owned(row: &Row, at: Time) -> Option<impl Iterator<Item = (FileId, Option<Owner>)>> {
     let Row::Entry { dir, name, found: Found { entry: Entry::File(file), since, .. }, .. } = row
     else {
         return None;
     };
-    (*since <= at).then(|| file.records().map(|id| (id, (*dir, name.clone(), *since))))
+    (*since <= at).then(|| file.records().map(|id| (id, Some((*dir, name.clone(), *since)))))
 }
 
 /// No version of a file is older than its record, so an older version's record cannot have been lost.

@@ -5,17 +5,22 @@
 //!
 //! A tail is thus its own history. Every length that a file has had can be found by its time for as long
 //! as the file is kept, so an append whose blocks are lost can be undone long after retention.
+//!
+//! Lost writes can leave two entries with one tail, or an entry with less of it than is here. So a tail
+//! is a tree of [`Branch`]es, of which each has one writer: `sharing` says when one begins. A version
+//! is the path from the trunk to its last extent. The branches are purged together.
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
-use tidewater_protocol::{Extent, FileId, Tail, Time, codec};
+use tidewater_protocol::{Branch, Extent, FileId, Tail, Time, Timed, codec};
 use tidewater_store::{Fault, State};
 
 use crate::Inspection;
 use crate::table::{PRUNE_BATCH, Table};
 
-/// Each is stored under the offset at which it ends, so a scan from any offset finds its extent first.
-const EXTENTS: Table<(FileId, u64), Appended> = Table::new(b'a');
+/// Each is stored under its tail, the id of its branch and the offset at which it ends. So a scan from
+/// any offset finds its extent first.
+const EXTENTS: Table<(FileId, u64, u64), Appended> = Table::new(b'a');
 
 #[derive(Serialize, Deserialize)]
 struct Appended {
@@ -23,6 +28,8 @@ struct Appended {
     /// The key of the version that ends with it.
     key: u64,
     time: Time,
+    /// Every extent repeats it, so that it outlasts the loss of the first.
+    branch: Branch,
 }
 
 /// The tail of each file that has one, and the reverse. A version that a file has replaced knows only
@@ -30,9 +37,9 @@ struct Appended {
 const TAIL_OF: Table<FileId, FileId> = Table::new(b't');
 const FILE_OF: Table<FileId, FileId> = Table::new(b'T');
 
-/// The tails that are being purged, each with the offset up to which it is gone. They are one run, so
-/// that looking for them seldom goes to the store.
-const PURGING: Table<(u64, FileId), u64> = Table::in_runs(b'p');
+/// The tails that are being purged, each with the branch and the offset up to which it is gone. They are
+/// one run, so that looking for them seldom goes to the store.
+const PURGING: Table<(u64, FileId), (u64, u64)> = Table::in_runs(b'p');
 const ONE_RUN: u64 = 0;
 
 /// A page of extents ends at either limit. They are those of a page of a listing, give or take.
@@ -40,34 +47,20 @@ const MAX_PAGE_EXTENTS: usize = 1024;
 const MAX_PAGE_BYTES: usize = 256 << 10;
 
 /// Begins the tail of `file`. Bytes that are `moved` here from its entry were in every version.
-pub fn begin(
-    state: &mut dyn State,
-    file: FileId,
-    tail: Tail,
-    moved: Option<Extent>,
-) -> Result<(), Fault> {
+pub fn begin(state: &mut dyn State, file: FileId, tail: Tail, moved: Option<Extent>) {
     assert_eq!(file.home(), tail.id.home(), "a tail is kept at its file's home");
     TAIL_OF.put(state, &file, &tail.id);
     FILE_OF.insert(state, &tail.id, &file);
-    moved.map_or(Ok(()), |extent| extend(state, Time::ZERO, tail, extent))
+    if let Some(extent) = moved {
+        extend(state, Time::ZERO, tail, extent);
+    }
 }
 
 /// Adds `extent`, with which `tail` ends.
-///
-/// Others are in its place only if the shard of the file's entry has lost their appends, as in a restore.
-pub fn extend(state: &mut dyn State, time: Time, tail: Tail, extent: Extent) -> Result<(), Fault> {
-    assert!((1..=tail.len).contains(&extent.size()), "an extent is a part of its tail");
-    let mut lost = Vec::new();
-    for row in after(state, tail.id, tail.len - extent.size()) {
-        let (end, other) = row?;
-        if end.saturating_sub(other.size()) >= tail.len {
-            break;
-        }
-        lost.push(end);
-    }
-    lost.into_iter().for_each(|end| EXTENTS.delete(state, &(tail.id, end)));
-    EXTENTS.insert(state, &(tail.id, tail.len), &Appended { extent, key: tail.key, time });
-    Ok(())
+pub fn extend(state: &mut dyn State, time: Time, tail: Tail, extent: Extent) {
+    let Tail { id, len, key, branch } = tail;
+    assert!((1..=len - branch.start).contains(&extent.size()), "an extent is a part of its branch");
+    EXTENTS.put(state, &(id, branch.id, len), &Appended { extent, key, time, branch });
 }
 
 /// The id of the tail of `file`, unless it has none or is purged.
@@ -75,15 +68,47 @@ pub fn of(state: &dyn State, file: FileId) -> Result<Option<FileId>, Fault> {
     TAIL_OF.get(state, &file)
 }
 
-/// The tail `id` as it was at `time`, unless it was empty. The shard's safe time must have passed
-/// `time`. This is a binary search, so it seeks at most 64 times.
-pub fn at(state: &dyn State, id: FileId, time: Time) -> Result<Option<Tail>, Fault> {
-    let (mut found, mut lengths) = (None, 0..u64::MAX);
+/// The version that `tail` had grown from by `time`, unless it was empty. The shard's safe time must
+/// have passed `time`.
+pub fn at(state: &dyn State, tail: Tail, time: Time) -> Result<Option<Tail>, Fault> {
+    let mut next = Some((tail.branch, tail.len));
+    while let Some((branch, end)) = next {
+        if let Some(found) = last_on(state, tail.id, branch.id, end, time)? {
+            return Ok(Some(found.value));
+        }
+        next = parent(state, tail.id, branch)?.map(|parent| (parent, branch.start));
+    }
+    Ok(None)
+}
+
+/// The version of the tail `id` that was the newest at `time`, on whichever branch.
+pub fn newest_at(state: &dyn State, id: FileId, time: Time) -> Result<Option<Tail>, Fault> {
+    let (mut ends, mut next) = (Vec::new(), Some(0));
+    while let Some(from) = next
+        && let Some(((_, branch, _), _)) = EXTENTS.scan(state, &id, &from).next().transpose()?
+    {
+        ends.extend(last_on(state, id, branch, u64::MAX, time)?);
+        next = branch.checked_add(1);
+    }
+    Ok(ends.into_iter().max_by_key(|it| it.time).map(|it| it.value))
+}
+
+/// The last version on one branch that is no longer than `max_len` and was there at `time`, with when
+/// it was made. This is a binary search, so it seeks at most 64 times.
+fn last_on(
+    state: &dyn State,
+    id: FileId,
+    branch: u64,
+    max_len: u64,
+    time: Time,
+) -> Result<Option<Timed<Tail>>, Fault> {
+    let (mut found, mut lengths) = (None, 0..max_len);
     while !lengths.is_empty() {
         let offset = lengths.start.midpoint(lengths.end);
-        match EXTENTS.scan(state, &id, &(offset + 1)).next().transpose()? {
-            Some(((_, len), row)) if row.time <= time => {
-                (found, lengths.start) = (Some(Tail { id, len, key: row.key }), len);
+        match after(state, id, branch, offset).next().transpose()? {
+            Some((len, row)) if row.time <= time && len <= max_len => {
+                let value = Tail { id, len, key: row.key, branch: row.branch };
+                (found, lengths.start) = (Some(Timed { time: row.time, value }), len);
             }
             _ => lengths.end = offset,
         }
@@ -91,23 +116,35 @@ pub fn at(state: &dyn State, id: FileId, time: Time) -> Result<Option<Tail>, Fau
     Ok(found)
 }
 
-/// Whether `tail` has the right key for its length, as far as that version is here.
+/// The branch that `branch` continues, unless that is not here. It starts earlier, so every walk ends.
+fn parent(state: &dyn State, tail: FileId, branch: Branch) -> Result<Option<Branch>, Fault> {
+    let first = after(state, tail, branch.parent, 0).next().transpose()?;
+    Ok(first.map(|(_, row)| row.branch).filter(|parent| parent.start < branch.start))
+}
+
+/// Whether `tail` has the right key and branch for its length, as far as that version is here.
 pub fn has_key(state: &dyn State, tail: Tail) -> Result<bool, Fault> {
-    Ok(EXTENTS.get(state, &(tail.id, tail.len))?.is_some_and(|row| row.key == tail.key))
+    let row = EXTENTS.get(state, &(tail.id, tail.branch.id, tail.len))?;
+    Ok(row.is_some_and(|row| (row.key, row.branch) == (tail.key, tail.branch)))
 }
 
 /// A page of the extents of `tail` from the one that holds `offset`, unless that is not here.
+/// It ends with that one's branch at the latest.
 pub fn page(
     state: &dyn State,
     tail: Tail,
     offset: u64,
 ) -> Result<Option<Vec<(u64, Extent)>>, Fault> {
+    let (mut branch, mut len) = (tail.branch, tail.len);
+    while offset < branch.start {
+        let Some(parent) = parent(state, tail.id, branch)? else { return Ok(None) };
+        (branch, len) = (parent, branch.start);
+    }
     let (mut page, mut bytes, mut reached) = (Vec::new(), 0, offset);
-    for row in after(state, tail.id, offset).take(MAX_PAGE_EXTENTS) {
-        let (end, extent) = row?;
+    for row in after(state, tail.id, branch.id, offset).take(MAX_PAGE_EXTENTS) {
+        let (end, Appended { extent, .. }) = row?;
         // Transactions can be resolved here out of order, which leaves a gap for a moment.
-        if end.saturating_sub(extent.size()) > reached || end > tail.len || bytes >= MAX_PAGE_BYTES
-        {
+        if end.saturating_sub(extent.size()) > reached || end > len || bytes >= MAX_PAGE_BYTES {
             break;
         }
         (bytes, reached) = (bytes + codec::size(&extent), end);
@@ -116,13 +153,15 @@ pub fn page(
     Ok((!page.is_empty()).then_some(page))
 }
 
+/// The extents of one branch that end after `offset`, with their ends.
 fn after(
     state: &dyn State,
     tail: FileId,
+    branch: u64,
     offset: u64,
-) -> impl Iterator<Item = Result<(u64, Extent), Fault>> {
-    let rows = EXTENTS.scan(state, &tail, &offset.saturating_add(1));
-    rows.map(|row| row.map(|((_, end), row)| (end, row.extent)))
+) -> impl Iterator<Item = Result<(u64, Appended), Fault>> {
+    let rows = EXTENTS.scan(state, &(tail, branch), &offset.saturating_add(1));
+    rows.map(|row| row.map(|((.., end), row)| (end, row)))
 }
 
 /// Begins to purge `tail`. A repeat is harmless, and so is an id that has no extents.
@@ -134,7 +173,7 @@ pub fn purge(state: &mut dyn State, tail: FileId) -> Result<(), Fault> {
             TAIL_OF.delete(state, &file);
         }
     }
-    PURGING.put(state, &(ONE_RUN, tail), &0);
+    PURGING.put(state, &(ONE_RUN, tail), &(0, 0));
     Ok(())
 }
 
@@ -148,15 +187,18 @@ pub fn prune(state: &mut dyn State) -> Result<Vec<FileId>, Fault> {
     while room > 0 {
         let next = PURGING.scan(state, &ONE_RUN, &()).next().transpose()?;
         let Some((key @ (_, tail), gone)) = next else { break };
-        let batch: Vec<_> = after(state, tail, gone).take(room).collect::<Result<_, _>>()?;
+        let batch: Vec<_> =
+            EXTENTS.scan(state, &tail, &gone).take(room).collect::<Result<_, _>>()?;
         match batch.last() {
-            Some((end, _)) if batch.len() == room => PURGING.put(state, &key, end),
+            Some(&((_, branch, end), _)) if batch.len() == room => {
+                PURGING.put(state, &key, &(branch, end))
+            }
             _ => PURGING.delete(state, &key),
         }
         room -= batch.len().max(1);
-        for (end, extent) in batch {
-            EXTENTS.delete(state, &(tail, end));
-            if let Extent::Stored(id, _) = extent {
+        for (key, row) in batch {
+            EXTENTS.delete(state, &key);
+            if let Extent::Stored(id, _) = row.extent {
                 stored.push(id);
             }
         }
@@ -165,8 +207,8 @@ pub fn prune(state: &mut dyn State) -> Result<Vec<FileId>, Fault> {
 }
 
 pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
-    EXTENTS.inspect(state, page, |(tail, end), Appended { extent, .. }| {
-        Ok(Some(Row::Extent { tail, end, extent }))
+    EXTENTS.inspect(state, page, |(tail, _, end), Appended { extent, branch, .. }| {
+        Ok(Some(Row::Extent { tail, branch, end, extent }))
     })?;
     PURGING.inspect(state, page, |(_, tail), _| Ok(Some(Row::Unrelayed(tail))))
 }

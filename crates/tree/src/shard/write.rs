@@ -8,7 +8,7 @@ use tidewater_protocol::lease::Leased;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Steps, Sweep, Vote};
 use tidewater_protocol::write::{Mutate, RequestId};
-use tidewater_protocol::{Date, DateOffset, DirId, No, Time, Timed, TxnId};
+use tidewater_protocol::{Date, DateOffset, DirId, Entry, No, Time, Timed, TxnId};
 use tidewater_store::{Fault, State};
 
 use super::{Output, Shard, dirs, history, tails};
@@ -104,20 +104,22 @@ impl Shard {
         steps: Steps,
     ) -> Result<Vec<Vote>, Fault> {
         let is_in_order = self.intents.admit(state, &steps);
-        for settle in steps.settles {
+        for mut settle in steps.settles {
             // A settle whose intent is gone is a repeat, and its effects were carried out the first
             // time.
-            if self.intents.settle(state, settle.txn, settle.time) {
+            if let Some(since) = self.intents.settle(state, settle.txn, settle.time) {
                 // What is logged here from now on may depend on this, so it must come later.
                 *now = settle.time.max(*now);
                 tally::count_settle(state, &settle)?;
+                self.last_loss.mark_settled(&mut settle.effects, since);
                 self.carry_out(state, settle.time, settle.offset, settle.effects)?;
             }
         }
         let mut votes = Vec::new();
         if let Some(Sweep { paths_broke, tally }) = steps.sweep {
-            if !planted::is(Bug::SkipSweep) {
-                self.intents.sweep(state, steps.reign);
+            if !planted::is(Bug::SkipSweep) && self.intents.sweep(state, steps.reign) {
+                // If the coordinator has lost the decision, other shards may have done their part.
+                self.last_loss.note(state, *now);
             }
             *now = paths_broke.max(*now);
             self.breaks.add(state, paths_broke, DirId::ROOT);
@@ -148,12 +150,21 @@ impl Shard {
         let mut facts = Vec::new();
         for lock in locks {
             facts.extend(match lock {
-                Lock::Name(dir, name) => dirs::entry(state, *dir, name)?
-                    .map(|found| Fact::Entry(*dir, name.clone(), found.entry)),
+                Lock::Name(dir, name) => dirs::entry(state, *dir, name)?.map(|mut found| {
+                    if let Entry::File(file) = &mut found.entry {
+                        self.last_loss.mark(file, found.since);
+                    }
+                    Fact::Entry(*dir, name.clone(), found.entry)
+                }),
                 Lock::Lease(inode) => self.leases.fact(Leased::File(*inode)),
                 Lock::Directory(dir) if !dirs::is_empty(state, *dir)? => Some(Fact::NotEmpty(*dir)),
                 Lock::Directory(dir) => self.leases.claims_in(*dir, now),
-                Lock::Removed(removed) => history::owned(state, removed)?.map(Fact::Restorable),
+                Lock::Removed(removed) => {
+                    history::owned(state, removed)?.map(|(mut file, since)| {
+                        self.last_loss.mark(&mut file, since);
+                        Fact::Restorable(file)
+                    })
+                }
                 Lock::Record(file) => {
                     self.files.is_spent(state, *file)?.then_some(Fact::Spent(*file))
                 }
@@ -221,8 +232,14 @@ impl Shard {
                 self.leases.end_claim(state, dir, &name);
                 dirs::amend(state, time, offset, dir, name, entry, Removed)
             }
-            Effect::BeginTail(file, tail, moved) => tails::begin(state, file, tail, moved),
-            Effect::Extend(tail, extent) => tails::extend(state, time, tail, extent),
+            Effect::BeginTail(file, tail, moved) => {
+                tails::begin(state, file, tail, moved);
+                Ok(())
+            }
+            Effect::Extend(tail, extent) => {
+                tails::extend(state, time, tail, extent);
+                Ok(())
+            }
             Effect::Lease(on, grant) => {
                 self.leases.set(state, on, grant);
                 Ok(())

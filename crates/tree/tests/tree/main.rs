@@ -1,6 +1,7 @@
 //! The state machines together, with every message delivered by hand.
 
 mod bounded;
+mod branches;
 mod history;
 mod leases;
 mod lost_writes;

@@ -10,12 +10,6 @@ use tidewater_tree::shard::{Command, Output};
 
 use crate::world::*;
 
-fn leap(world: &mut World, shard: usize) {
-    let mut machine = world.shard(shard);
-    let Replica { state, now } = &mut world.shards[shard];
-    machine.handle_leap(state, *now);
-}
-
 /// Shard 1 lists file 1 as `/b/f`, and shard 0 has lost its record.
 fn with_a_lost_record() -> World {
     let mut world = World::new();
@@ -23,7 +17,7 @@ fn with_a_lost_record() -> World {
     world.run(save(at(A, "f"), file(1))).unwrap();
     world.run(mv(at(A, "f"), at(B, "f"))).unwrap();
     world.shards[0] = Replica { state, now };
-    leap(&mut world, 0);
+    world.leap_shard(0);
     world.leap();
     world.finish();
     world
@@ -68,7 +62,7 @@ fn nothing_is_fenced_from_a_leap_to_the_end_of_a_pass_that_began_after_it() {
     let mut world = with_a_lost_record();
     let first = begin(&mut world);
     let lost_after = world.shard(0).files().progress().lost_after;
-    leap(&mut world, 0);
+    world.leap_shard(0);
     assert_eq!(step(&mut world, 0, Step::End(first[0])), Progress { lost_after, began: None });
     assert_eq!(suspects(&world, 0, first), None);
 
@@ -101,7 +95,7 @@ fn a_file_that_leaves_for_a_shard_that_has_been_read_is_found_in_the_history() {
 #[test]
 fn a_purged_file_gets_no_record_again() {
     let mut world = World::new();
-    leap(&mut world, 0);
+    world.leap_shard(0);
     world.run(save(at(A, "f"), file(1))).unwrap();
     let began = begin(&mut world);
     let keep = Step::Keep(began[0], suspects(&world, 0, began).unwrap());
@@ -135,7 +129,7 @@ fn a_settle_that_was_lost_counts_though_its_time_is_before_the_end_of_the_backup
     let (state, now) = (world.shards[0].state.clone(), world.shards[0].now);
     world.finish();
     world.shards[0] = Replica { state, now };
-    leap(&mut world, 0);
+    world.leap_shard(0);
     world.leap();
     world.finish();
     assert!(!has_record(&world, file(1)));
@@ -150,7 +144,7 @@ fn with_two_names() -> World {
     let (state, now) = (world.shards[0].state.clone(), world.shards[0].now);
     world.run(mv(at(A, "f"), at(B, "f"))).unwrap();
     world.shards[0] = Replica { state, now };
-    leap(&mut world, 0);
+    world.leap_shard(0);
     world.leap();
     world.finish();
     world
@@ -196,7 +190,7 @@ fn a_shard_that_has_leapt_sends_no_purge_to_a_home_that_knows_of_no_loss() {
     let (state, now) = (world.shards[1].state.clone(), world.shards[1].now);
     world.run(mv(at(B, "f"), at(A, "f"))).unwrap();
     world.shards[1] = Replica { state, now };
-    leap(&mut world, 1);
+    world.leap_shard(1);
     world.leap();
     world.finish();
     world.run(Op::Remove { at: at(B, "f") }).unwrap();
@@ -210,7 +204,7 @@ fn a_shard_that_has_leapt_sends_no_purge_to_a_home_that_knows_of_no_loss() {
 #[test]
 fn one_owner_is_not_taken_for_two_though_it_moves_and_is_seen_again() {
     let mut world = World::new();
-    leap(&mut world, 0);
+    world.leap_shard(0);
     world.run(save(at(A, "f"), file(1))).unwrap();
     let mut began = [Time::ZERO; 2];
     for (from, to) in [(A, B), (B, A)] {
@@ -238,7 +232,7 @@ fn a_file_with_two_names_outlives_the_pin_of_one_that_had_expired() {
     world.on_shard(0, Command::Upkeep(Task::Pin(vec![file(1)], std::time::Duration::MAX)));
     world.on_shard(0, Command::Prune(removed));
     world.shards[1] = Replica { state, now };
-    leap(&mut world, 1);
+    world.leap_shard(1);
     world.leap();
     world.finish();
     let began = begin(&mut world);
@@ -250,9 +244,7 @@ fn a_file_with_two_names_outlives_the_pin_of_one_that_had_expired() {
     assert!(has_record(&world, file(1)), "the listed file was purged");
 }
 
-// Bug 1001 is open for this.
 #[test]
-#[should_panic(expected = "the listed file was purged")]
 fn a_file_with_two_names_outlives_a_purge_that_was_yet_to_be_relayed() {
     let mut world = World::new();
     world.run(save(at(A, "f"), file(1))).unwrap();
@@ -261,7 +253,7 @@ fn a_file_with_two_names_outlives_a_purge_that_was_yet_to_be_relayed() {
     let removed = world.run(Op::Remove { at: at(B, "f") }).unwrap();
     world.on_shard(1, Command::Prune(removed));
     world.shards[0] = Replica { state, now };
-    leap(&mut world, 0);
+    world.leap_shard(0);
     world.leap();
     world.finish();
     let began = begin(&mut world);
@@ -269,4 +261,38 @@ fn a_file_with_two_names_outlives_a_purge_that_was_yet_to_be_relayed() {
     assert!(has_record(&world, file(1)));
     end_and_prune(&mut world, began);
     assert!(has_record(&world, file(1)), "the listed file was purged");
+}
+
+#[test]
+fn nor_does_it_matter_when_during_the_pass_that_purge_is_relayed() {
+    for order in [[0, 1], [1, 0]] {
+        for is_relayed in [false, true] {
+            let mut world = with_two_names();
+            let removed = world.run(Op::Remove { at: at(B, "f") }).unwrap();
+            world.on_shard(1, Command::Prune(removed));
+            let began = begin(&mut world);
+            count(&mut world, order[0], began);
+            if is_relayed {
+                world.on_shard(0, Command::Upkeep(Task::Purge(vec![file(1)])));
+                world.on_shard(1, Command::Relayed(vec![file(1)]));
+            }
+            count(&mut world, order[1], began);
+            end_and_prune(&mut world, began);
+            assert!(has_record(&world, file(1)), "{order:?}, {is_relayed}");
+        }
+    }
+}
+
+#[test]
+fn a_purge_that_a_pass_sees_at_both_ends_is_no_second_owner() {
+    let mut world = World::new();
+    world.run(save(at(B, "f"), file(1))).unwrap();
+    let removed = world.run(Op::Remove { at: at(B, "f") }).unwrap();
+    world.on_shard(1, Command::Prune(removed));
+    world.leap_shard(0);
+    let began = begin(&mut world);
+    world.on_shard(0, Command::Upkeep(Task::Purge(vec![file(1)])));
+    [0, 1, 1].into_iter().for_each(|shard| count(&mut world, shard, began));
+    end_and_prune(&mut world, began);
+    assert!(!has_record(&world, file(1)));
 }

@@ -171,6 +171,13 @@ impl World {
         std::mem::replace(&mut self.leader, Leader { driver: Some(*driver), under_way: Vec::new() })
     }
 
+    /// Tells a shard that its log has leapt.
+    pub fn leap_shard(&mut self, id: usize) {
+        let mut shard = self.shard(id);
+        let Replica { state, now } = &mut self.shards[id];
+        shard.handle_leap(state, *now);
+    }
+
     /// Begins the reign that follows a restore, and sees its sweeps through.
     pub fn leap(&mut self) {
         self.on_coordinator(coordinator::Command::BreakAllPaths);

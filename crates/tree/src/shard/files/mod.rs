@@ -149,19 +149,24 @@ impl Files {
         tails::has_key(state, tail)
     }
 
-    /// The id of the tail of `file`, unless it has none or is purged.
-    pub fn tail_of(&self, state: &dyn State, file: FileId) -> Result<Option<FileId>, Fault> {
-        tails::of(state, file)
+    /// The version of the tail of `file` that was the newest at `time`, unless it had none or is purged.
+    pub fn tail_of(
+        &self,
+        state: &dyn State,
+        file: FileId,
+        time: Time,
+    ) -> Result<Option<Tail>, Fault> {
+        tails::of(state, file)?.map_or(Ok(None), |id| tails::newest_at(state, id, time))
     }
 
-    /// The tail `id` as it was at `time`, which the safe time has passed, unless it was empty.
+    /// What `tail` was at `time`, which the safe time has passed, unless it was empty.
     pub fn tail_at(
         &self,
         state: &dyn State,
-        id: FileId,
+        tail: Tail,
         time: Time,
     ) -> Result<Option<Tail>, Fault> {
-        tails::at(state, id, time)
+        tails::at(state, tail, time)
     }
 
     /// The regions that have all of a file's blocks, as far as their chores tell, unless the file
@@ -182,8 +187,11 @@ impl Files {
         self.counts.last_purge
     }
 
-    /// A batch of the files whose purge must be relayed to their homes.
+    /// A batch of the files whose purge must be relayed to their homes. None is until a pass has read them.
     pub fn unrelayed(&self, state: &dyn State) -> Result<Vec<FileId>, Fault> {
+        if self.is_reconciling() {
+            return Ok(Vec::new());
+        }
         batch_of(&UNRELAYED, state).collect()
     }
 
@@ -404,15 +412,18 @@ fn stale_fences(state: &dyn State, now: Time) -> impl Iterator<Item = Result<Fil
     due_keys(FENCES.all(state), move |file| file.born() + FENCE_KEPT_FOR < now)
 }
 
+pub fn inspect_unrelayed(state: &dyn State, page: &mut Inspection) -> Result<(), Fault> {
+    UNRELAYED.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))
+}
+
 pub fn inspect(
     files: &Files,
     state: &dyn State,
     region: RegionId,
     page: &mut Inspection,
 ) -> Result<(), Fault> {
-    for table in [UNRELAYED, DEFERRED] {
-        table.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))?;
-    }
+    inspect_unrelayed(state, page)?;
+    DEFERRED.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))?;
     pins::inspect(state, page)?;
     owners::inspect(state, page)?;
     RECORDS.inspect(state, page, |file, Record { layout, chore }| {

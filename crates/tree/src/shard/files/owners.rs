@@ -29,13 +29,18 @@ const OWNED_TWICE: Table<FileId, ()> = Table::new(b'm');
 pub fn count(
     state: &mut dyn State,
     began: Time,
-    owners: Vec<(FileId, Owner)>,
+    owners: Vec<(FileId, Option<Owner>)>,
 ) -> Result<(), Fault> {
     DROP_FROM.put(state, &(), &Some(FileId([0; 16])));
     for (id, owner) in owners {
-        let has_another = match FIRST_OWNERS.get(state, &id)? {
-            Some((pass, first)) if pass == began => first != owner,
-            _ => {
+        let has_another = match (FIRST_OWNERS.get(state, &id)?, owner) {
+            (Some((pass, first)), owner) if pass == began => Some(first) != owner,
+            // It is as if that purge had been relayed now.
+            (_, None) => {
+                DEFERRED.put(state, &(ONE_RUN, id), &());
+                false
+            }
+            (_, Some(owner)) => {
                 FIRST_OWNERS.put(state, &id, &(began, owner));
                 // The other owner may have been pruned before the pass began.
                 DEFERRED.get(state, &(ONE_RUN, id))?.is_some() || pins::is_purge_due(state, id)?
