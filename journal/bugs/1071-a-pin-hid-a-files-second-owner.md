@@ -11,6 +11,4 @@ Then the shard that it had left was restored, with its old name. The file could 
 
 **Cost.** The pass reads one more row for each record and tail.
 
-**Not changed.** A purge that another shard had yet to relay at the restore can reach the home after the count, a round of pruning later. As 1001 says, the name that came back is then that of a file which was removed and had expired.
-The home cannot take each purge during a pass for a second owner's, since the shards end a pass one by one.
-`a_file_with_two_names_outlives_a_purge_that_was_yet_to_be_relayed` is expected to fail.
+The same review found that a purge which another shard had yet to relay could reach the home after the count. The pass now counts those too, as 1001 says.

@@ -4,10 +4,8 @@
 
 **Cause.** The extents of the lost appends were still there, and the new one overlapped them.
 
-**Fix.** An extent takes the place of any that it overlaps. Without lost writes there are none.
+**Fix.** The next append begins a branch of the tail ([1001](1001-a-file-with-two-names-after-a-restore.md)). The lost extents are purged with the file.
 
 **Test.** `appends_take_the_place_of_those_that_were_lost`.
 
-**Cost.** One seek in the store for each append, which was not measured. The blocks of an extent that is displaced are not erased.
-
-**Left.** If a restore has left a file with two names and one tail, appends by one displace those by the other. The runbook says to remove one name ([1001](1001-a-file-with-two-names-after-a-restore.md)).
+**Failed attempt.** At first an extent took the place of any that it overlapped. If a restore had left a file with two names, appends by one then displaced those by the other.
