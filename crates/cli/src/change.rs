@@ -179,6 +179,7 @@ impl Rmdir {
 ///
 /// A directory gets what it held when its removal began, even if that took several runs of `rm -r`. If part of that is
 /// past its retention, it gets the rest and the exit code is 1. If the restore is interrupted, run it again.
+/// Unless you are root, the files of other users in it come back as your copies, if you may read them.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  tidewater restore /shared/result-7\n  tidewater restore --at '3h ago' /shared/result-7"
@@ -194,11 +195,16 @@ pub struct Restore {
 
 impl Restore {
     pub async fn run(self, options: &Options) -> Result<()> {
-        let restore = async |client: &Client, path: &Path| match self.at {
-            Some(when) => client.restore_as_of(path, when.date(client)).await.map(drop),
-            None => client.restore(path).await.map(drop),
+        let command = async |client: &Client| {
+            // "10m ago" is one date for all paths, however long they take.
+            let date = self.at.map(|when| when.date(client));
+            paths::for_each(&self.paths, async |path| match date {
+                Some(date) => client.restore_as_of(path, date).await.map(drop),
+                None => client.restore(path).await.map(drop),
+            })
+            .await
         };
-        for_each(options, &self.paths, restore).await
+        options.write(command).await
     }
 }
 

@@ -1,5 +1,7 @@
 //! What each client command does, and the exit code that it ends with.
 
+use std::time::{Duration, Instant};
+
 use serde_json::json;
 use tidewater_dev::Signal;
 
@@ -102,6 +104,32 @@ fn the_past_can_be_listed_and_restored() {
     cluster.fails("restore /never", 1, "no such file");
 }
 
+/// Each path takes round trips from the west, so together they outlast the time since the switch.
+#[test]
+fn a_restore_of_many_paths_takes_them_all_from_one_instant() {
+    let cluster = Cluster::up("--regions 2 --storage-nodes 0 --shards 8 --rtt 100");
+    let (client, paths) =
+        (cluster.client("east"), Vec::from_iter((0..12).map(|it| it.to_string())));
+    let switched = cluster.block_on(async {
+        for dir in ["/good", "/bad"] {
+            client.make_dir(dir, 0o755).await.unwrap();
+            for name in &paths {
+                client.put(format!("{dir}/{name}"), dir).await.unwrap();
+            }
+        }
+        client.symlink("good", "/now").await.unwrap();
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        client.replace_with_symlink("bad", "/now").await.unwrap();
+        Instant::now()
+    });
+    let paths = Vec::from_iter(paths.iter().map(|name| format!("/now/{name}"))).join(" ");
+    let ago_ms = switched.elapsed().as_millis() + 1000;
+    cluster.ok(&format!("--region west restore --at '{ago_ms}ms ago' {paths}"));
+    // A command that is slow to start means a later instant.
+    let all = cluster.ok(&format!("cat {paths}"));
+    assert!(all == "/good".repeat(12) || all == "/bad".repeat(12), "{all}");
+}
+
 #[test]
 fn bad_names_are_a_definite_no() {
     let cluster = Cluster::small();
@@ -128,6 +156,6 @@ fn a_write_that_was_sent_to_a_paused_leader_has_an_unknown_outcome() {
     for node in cluster.dev.nodes() {
         cluster.dev.signal(&node.name, Signal::STOP).unwrap();
     }
-    let impatient = client.with_timeout(std::time::Duration::from_secs(1));
+    let impatient = client.with_timeout(Duration::from_secs(1));
     assert_eq!(cluster.block_on(impatient.put("/maybe", "")).unwrap_err().exit_code(), 74);
 }
