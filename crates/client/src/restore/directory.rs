@@ -7,9 +7,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::FutureExt;
 use tidewater_protocol::read::{Emptied, Listed};
 use tidewater_protocol::write::{Bulk, Op, Removed};
-use tidewater_protocol::{Access, DirId, Name, No, Resolved, Time, Timed};
+use tidewater_protocol::{
+    Access, DirId, Directory, Name, No, Resolved, Time, Timed, XattrChange, Xattrs,
+};
 
 use crate::error::IsNo;
 use crate::path::Path;
@@ -30,6 +33,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// What the removal of a directory took.
 struct Taken {
     access: Access,
+    xattrs: Xattrs,
     began: Time,
     entries: BTreeMap<Name, Part>,
     /// Whether it took more, at any depth, which has been pruned.
@@ -59,7 +63,7 @@ impl Taken {
         if self.access.mode & 0o1777 != UNFINISHED_MODE {
             return;
         }
-        self.access = original.access;
+        (self.access, self.xattrs) = (original.access, original.xattrs);
         self.is_partial |= original.is_partial;
         for (name, part) in original.entries {
             match (self.entries.get_mut(&name), part) {
@@ -99,13 +103,15 @@ impl Client {
     /// Finds what the removal of `dir` took, which ended at `until`. This view is of a time after that
     /// and before any restore, so each run finds the same.
     async fn survey(&self, dir: DirId, until: Time) -> Result<Taken> {
-        let access = self.at(until.previous()).stat(dir).await?.access;
-        let path = Path::new(dir)?;
+        let (path, before) = (Path::new(dir)?, self.at(until.previous()));
+        let last = Walk::new(&before, &path, Purpose::Read).stat_dir(Resolved::handle(dir)).await?;
+        let Directory { access, xattrs, .. } = last.value;
         let walk = Walk::new(self, &path, Purpose::Read);
         let page = walk.versions(Resolved::handle(dir), None).await?.value;
         let mut versions = page.entries;
         versions.sort_by_key(|(until, ..)| Reverse(*until));
-        let mut taken = Taken { access, began: until, entries: BTreeMap::new(), is_partial: false };
+        let mut taken =
+            Taken { access, xattrs, began: until, entries: BTreeMap::new(), is_partial: false };
         let mut names = BTreeSet::new();
         for (until, name, bulk, listed) in versions {
             if !names.insert(name.clone()) || !taken.includes(page.emptied, until, bulk) {
@@ -148,16 +154,26 @@ impl Client {
 
     async fn fill(&self, at: (DirId, &[u8]), taken: Taken) -> Result<Timed<DirId>> {
         let new = self.unfinished_dir(at).await?;
-        let mut files = Vec::new();
+        let (mut files, mut denials) = (Vec::new(), Vec::new());
         for (name, part) in taken.entries {
             match part {
-                Part::File(removed) => files.push(self.restore_into(new, removed)),
+                Part::File(removed) => {
+                    files.push(self.restore_into(new, removed).map(denial_in));
+                }
                 Part::Directory(child) => {
-                    unless_there(Box::pin(self.fill((new, name.as_bytes()), child)).await)?;
+                    let filled = Box::pin(self.fill((new, name.as_bytes()), child)).await;
+                    denials.push(denial_in(unless_there(filled))?);
                 }
             }
         }
-        run_steps(files, PARALLEL_RESTORES).await?;
+        denials.extend(run_steps(files, PARALLEL_RESTORES).await?);
+        if let Some(denial) = denials.into_iter().flatten().next() {
+            return Err(denial);
+        }
+        for name in taken.xattrs.names() {
+            let change = XattrChange { value: taken.xattrs.get(&name), name, expect: None };
+            self.change_xattr(new, None, change).await?;
+        }
         let access = self.change_to(taken.access);
         Ok(Timed { time: self.change(new, access).await?, value: new })
     }
@@ -181,10 +197,10 @@ impl Client {
         let restore = |to| Op::Restore { from: from.clone(), to, replace: false, last_as_of: None };
         let to = (dir, &from.name);
         let restored = self.write_file_at(&Path::new(to)?, No::Invalid, restore).await;
-        if !restored.is_no(No::NotFound) {
+        if !restored.is_no(No::NotFound) && !restored.is_no(No::NotPermitted) {
             return unless_there(restored);
         }
-        // An earlier run has restored it. If it has gone elsewhere since, this is a copy.
+        // An earlier run has restored it, or it is another user's. Unless it is there, this is a copy.
         if self.has(dir, &from.name).await.map_err(Error::before_write)? {
             return Ok(());
         }
@@ -195,4 +211,12 @@ impl Client {
 
 fn unless_there<T>(restored: Result<T>) -> Result<()> {
     if restored.is_no(No::Exists) { Ok(()) } else { restored.map(drop) }
+}
+
+/// A file that is closed to the user leaves its directory unfinished, but does not keep the rest from coming back.
+fn denial_in(restored: Result<()>) -> Result<Option<Error>> {
+    match restored {
+        Err(error) if error.is(No::AccessDenied) => Ok(Some(error)),
+        restored => restored.map(|()| None),
+    }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidewater_client::{Bulk, Client, No};
 use tidewater_lab::cluster::Shape;
+use tidewater_protocol::{Role, User, XattrChange};
 
 use crate::shelf::violation;
 use crate::{EAST, check, pass_s, shape};
@@ -49,6 +50,55 @@ fn what_an_interrupted_removal_took_comes_back_wherever_it_was_interrupted() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn directories_come_back_with_their_extended_attributes() {
+    check(0..1, shape(1, 3), async |shelf| {
+        let client = shelf.client(EAST);
+        make(client).await;
+        for dir in ["/top", "/top/a"] {
+            let change =
+                XattrChange { name: "user.of".into(), value: Some(dir.into()), expect: None };
+            client.change_xattr(dir, None, change).await.map_err(violation)?;
+        }
+        client.remove_all("/top").await.map_err(violation)?;
+        client.restore("/top").await.map_err(violation)?;
+        for dir in ["/top", "/top/a"] {
+            let xattrs = client.xattrs(dir).await.map_err(violation)?.value;
+            assert_eq!(xattrs.get(b"user.of"), Some(dir.into()));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn another_users_file_comes_back_as_a_copy_or_if_it_is_closed_keeps_no_other_away() {
+    for is_closed in [false, true] {
+        check(0..1, shape(1, 3), async |shelf| {
+            let (root, user) = (shelf.client(EAST), User { uid: 7, gid: 7, ..User::ROOT });
+            let owner = shelf.cluster.caller_as(EAST, Role::User(user.clone())).await?;
+            let owner = owner.client.as_user(user);
+            make(&owner).await;
+            root.chown("/top/a/1", Some(8), Some(8)).await.map_err(violation)?;
+            if is_closed {
+                root.chmod("/top/a/1", 0o600).await.map_err(violation)?;
+            }
+            owner.remove_all("/top").await.map_err(violation)?;
+            let restored = owner.restore("/top").await;
+            if is_closed {
+                assert!(restored.is_err_and(|error| error.is(No::AccessDenied)));
+                assert_eq!(tree(root).await, ["1", "2", "a", "b", "b/1", "b/2"]);
+                root.remove_all("/top").await.map_err(violation)?;
+                root.restore("/top").await.map_err(violation)?;
+            } else {
+                restored.map_err(violation)?;
+            }
+            assert_eq!(tree(root).await, WHOLE);
+            assert_eq!(root.get("/top/a/1").await.map_err(violation)?, "bytes");
+            Ok(())
+        });
+    }
 }
 
 #[test]
