@@ -34,7 +34,7 @@ impl Client {
     }
 
     /// Counts `write` from its start, since it may be applied even if it is dropped.
-    pub(crate) async fn counted<T>(&self, write: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn counted<T>(&self, write: impl Future<Output = Result<T>>) -> Result<T> {
         self.tallies().for_each(|writes| _ = writes.fetch_add(1, Ordering::SeqCst));
         let outcome = write.await;
         if outcome.as_ref().is_err_and(|error| !error.may_have_applied()) {

@@ -74,26 +74,39 @@ impl Admin {
 
 impl Command {
     async fn run(self, options: &Options) -> Result<()> {
-        let cluster = async || Cluster::connect(options).await;
         match self {
-            Command::Bootstrap(command) => command.run(&cluster().await?).await,
-            Command::Disks(command) => command.run(&cluster().await?).await,
-            Command::Add(command) => command.run(&cluster().await?).await,
+            Command::Bootstrap(command) => change(options, async |it| command.run(it).await).await,
+            Command::Disks(command) => change(options, async |it| command.run(it).await).await,
+            Command::Add(command) => change(options, async |it| command.run(it).await).await,
             Command::AddDisk(command) => command.run(&deployment(options)?),
-            Command::AcceptDisks(command) => command.run(&cluster().await?).await,
-            Command::Drain(command) => command.run(&cluster().await?).await,
-            Command::Replace(command) => command.run(&cluster().await?).await,
-            Command::Place(command) => command.run(&cluster().await?).await,
-            Command::Remove(command) => command.run(&cluster().await?).await,
-            Command::RetireRegion(command) => command.run(&cluster().await?).await,
-            Command::Vouch(command) => command.run(&cluster().await?).await,
-            Command::Set(command) => command.run(&cluster().await?).await,
+            Command::AcceptDisks(command) => {
+                change(options, async |it| command.run(it).await).await
+            }
+            Command::Drain(command) => change(options, async |it| command.run(it).await).await,
+            Command::Replace(command) => change(options, async |it| command.run(it).await).await,
+            Command::Place(command) => change(options, async |it| command.run(it).await).await,
+            Command::Remove(command) => change(options, async |it| command.run(it).await).await,
+            Command::RetireRegion(command) => {
+                change(options, async |it| command.run(it).await).await
+            }
+            Command::Vouch(command) => change(options, async |it| command.run(it).await).await,
+            Command::Set(command) => change(options, async |it| command.run(it).await).await,
             Command::WaitHealthy(command) => command.run(options).await,
-            Command::Credentials(command) => command.run(&cluster().await?).await,
-            Command::Revoke(command) => command.run(&cluster().await?).await,
+            Command::Credentials(command) => {
+                change(options, async |it| command.run(it).await).await
+            }
+            Command::Revoke(command) => change(options, async |it| command.run(it).await).await,
             Command::Renew(command) => command.run(&deployment(options)?),
         }
     }
+}
+
+/// Runs a command on the cluster. Once it has changed the map, it never says that it changed nothing.
+async fn change(
+    options: &Options,
+    command: impl AsyncFnOnce(&Cluster) -> Result<()>,
+) -> Result<()> {
+    options.write(async |client| command(&Cluster { client: client.clone(), options }).await).await
 }
 
 /// The cluster that is being changed.
@@ -103,10 +116,6 @@ struct Cluster<'a> {
 }
 
 impl Cluster<'_> {
-    async fn connect(options: &Options) -> Result<Cluster<'_>> {
-        Ok(Cluster { client: options.writer().await?, options })
-    }
-
     /// The newest map that any node has, to be changed and given to [`Cluster::set_map`].
     async fn next_map(&self) -> Result<ClusterMap> {
         let versions = self.client.status().await?.nodes.into_values().map(|node| node.map_version);
@@ -117,8 +126,9 @@ impl Cluster<'_> {
     /// Returns once the change is in force, or the one that got in first, so that the next command
     /// starts from it.
     async fn set_map(&self, map: ClusterMap) -> Result<()> {
-        let version = map.version;
-        let verdict = self.client.call_leader(GroupId::Registry, &SetMap(map)).await?;
+        let (version, call) = (map.version, SetMap(map));
+        let verdict =
+            self.client.counted(self.client.call_leader(GroupId::Registry, &call)).await?;
         match verdict {
             Ok(()) => self.map_of_version(version).await?,
             Err(BadMap::Outdated(newer)) => self.map_of_version(newer).await?,

@@ -6,7 +6,7 @@
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use tidewater_check::{Depth, whole_in_none};
-use tidewater_client::{Client, OVERDUE_COPY};
+use tidewater_client::{Client, Error, OVERDUE_COPY};
 use tidewater_protocol::{ClusterMap, RegionId, RegionState};
 
 use super::{Cluster, wait};
@@ -45,7 +45,12 @@ impl RetireRegion {
             cluster.set_state(region, RegionState::Retiring).await?;
             if let Err(refusal) = self.hand_over_files(cluster, region).await {
                 cluster.set_state(region, RegionState::Active).await?;
-                return Err(refusal.context(format!("{name} stays in the cluster")));
+                let refusal = refusal.context(format!("{name} stays in the cluster"));
+                // All has been undone, so a check that could not be made leaves no outcome unknown.
+                return Err(match refusal.downcast_ref() {
+                    Some(Error::RetryLater(_)) => Exit::retry_later(format!("{refusal:#}")).into(),
+                    _ => refusal,
+                });
             }
             cluster.set_state(region, RegionState::Retired).await?;
         }

@@ -303,3 +303,20 @@ fn a_command_that_was_killed_can_be_run_again_at_once() {
     add_meta(&cluster, "spare");
     cluster.fails("admin replace east-meta-1 spare", 1, "there is no node");
 }
+
+#[test]
+fn a_retirement_that_loses_the_primary_does_not_say_that_it_changed_nothing() {
+    let cluster = Cluster::up("--regions 2 --storage-nodes 3 --shards 2");
+    // With a file that cannot be copied, the command waits for its whole timeout.
+    (1..=3).for_each(|number| cluster.kill(&format!("east-storage-{number}")));
+    cluster.put("--region west /file", noise(1, 5000));
+    let mut retiring = cluster.command("admin retire-region west --timeout 3s").spawn().unwrap();
+    let mut has_begun = false;
+    eventually("it has begun or ended", || {
+        has_begun = cluster.ok("status").contains("is being retired");
+        has_begun || retiring.try_wait().unwrap().is_some()
+    });
+    (1..=2).for_each(|number| cluster.kill(&format!("east-meta-{number}")));
+    let code = retiring.wait().unwrap().code();
+    assert!(!has_begun || code != Some(69));
+}
