@@ -73,5 +73,4 @@ region's tide mark, since names and tiny files travel in the logs.
 
 ## Not solved
 
-- A held version whose directory was moved and then removed has [no path](bugs/117-held-version-without-a-directory.md) for a time before the move.
 - Nothing tells a user when the lost append was made. `restore --at` with too late a date changes nothing.

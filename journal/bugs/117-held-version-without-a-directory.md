@@ -10,4 +10,4 @@
 
 **Cost.** With several regions, the name of every removed directory outlives its retention by a round of pruning for each level below it. Store: a count for each directory with held versions. Protocol: `AreKept`.
 
-**Limit.** It takes `--at`, with a time at which the directories had that path. If one was moved and then removed, only a time between the two leads to it. For a credential of one user, see [821](821-user-cannot-reach-a-held-version.md).
+**Limit.** It takes `--at`, with a time at which the directories had that path. For one that was moved, see [1153](1153-held-version-in-a-moved-directory.md). For a credential of one user, see [821](821-user-cannot-reach-a-held-version.md).

@@ -40,7 +40,7 @@ pub struct Rows {
 #[allow(clippy::large_enum_variant, reason = "most rows are entries")]
 pub enum Row {
     /// A file's record, and whether its blocks should be in the replica's region by now. If not,
-    /// `elsewhere` has the regions that they should be in.
+    /// `elsewhere` has the regions that they should be in, unless this one has found them lost there.
     Record { file: FileId, layout: Layout, is_here: bool, elsewhere: Vec<RegionId> },
     /// The extent of a branch of a tail that ends at that offset.
     Extent { tail: FileId, branch: Branch, end: u64, extent: Extent },

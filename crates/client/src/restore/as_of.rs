@@ -5,13 +5,15 @@
 
 use tidewater_protocol::read::{FileStat, Found, GetTailAt, Listed};
 use tidewater_protocol::write::{Change, Op, Removed};
-use tidewater_protocol::{Access, Contents, Date, Entry, File, FileId, No, Resolved, Time, Timed};
+use tidewater_protocol::{
+    Access, Contents, Date, DirId, Entry, File, FileId, Name, No, Resolved, Time, Timed,
+};
 
 use crate::error::IsNo;
 use crate::path::Path;
 use crate::retry::Purpose;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Id, Onto, Result, bits_for_copy};
+use crate::{AsPath, Client, Error, Id, Onto, Result, Stat, bits_for_copy};
 
 impl Client {
     /// Gives `path` the file that it had on `date`, in place of the one that is there, and makes the
@@ -33,7 +35,13 @@ impl Client {
             Err(error)
                 if error.is(No::NotFound) && self.now().since(time) > self.map().retention =>
             {
-                self.shortened(self.present_file(&path).await?, time).await?.ok_or(error)?
+                match self.shortened(self.present_file(&path).await?, time).await? {
+                    Some(shortened) => shortened,
+                    None if self.came_with_its_directory(&path, time).await? => {
+                        self.oldest_kept(&path, time, error).await?
+                    }
+                    None => return Err(error),
+                }
             }
             old => old?,
         };
@@ -73,7 +81,7 @@ impl Client {
     ) -> Result<Timed<Found>> {
         let current = self.present_file(&path).await?;
         let removed = match self.removed_after(&self.at(time), &path, time).await {
-            Err(Error::No(..)) => self.removed_after(self, &path, time).await?,
+            Err(Error::No(..)) => self.removed_in_later_parent(&path, time).await?,
             removed => removed?,
         };
         let Some((version, listed)) = removed.into_iter().next() else {
@@ -97,6 +105,68 @@ impl Client {
             (None, found) => found?,
         };
         self.without_appends(kept, time).await
+    }
+
+    /// Whether a directory that was moved to `path` since `time` may have had its last name then.
+    async fn came_with_its_directory(&self, path: impl AsPath, time: Time) -> Result<bool> {
+        for (dir, name) in self.later_places(path, time).await? {
+            match self.at(time).lookup((dir, &name)).await {
+                Err(error) if error.is(No::NotFound) => {}
+                Ok(_) | Err(Error::No(..)) => return Ok(true),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(false)
+    }
+
+    /// Like [`Client::removed_after`], in the directory that `path` leads to now, or else in one that was
+    /// removed there since `time`.
+    async fn removed_in_later_parent(
+        &self,
+        path: impl AsPath,
+        time: Time,
+    ) -> Result<Vec<(Removed, FileStat)>> {
+        let present = self.removed_after(self, &path, time).await;
+        // An interrupted run may have made the directory again.
+        let has_none = present.is_no(No::NotFound) || present.as_ref().is_ok_and(Vec::is_empty);
+        if !has_none || self.present_file(&path).await?.is_some() {
+            return present;
+        }
+        for (dir, name) in self.later_places(&path, time).await? {
+            match self.removed_after(self, (dir, &name), time).await {
+                Ok(removed) if !removed.is_empty() => return Ok(removed),
+                Ok(_) | Err(Error::No(..)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        present
+    }
+
+    /// The last name of `path`, in each directory that is still kept of those that its other names have led
+    /// to since `time`: those that are there, and those that were removed there.
+    async fn later_places(&self, path: impl AsPath, time: Time) -> Result<Vec<(DirId, Name)>> {
+        let path = Path::new(path)?;
+        let Ok(mut names) = path.names(path.end()) else { return Ok(Vec::new()) };
+        let Some(last) = names.pop() else { return Ok(Vec::new()) };
+        let (mut dirs, walk) = (vec![path.base], Walk::new(self, &path, Purpose::Read));
+        for name in &names {
+            for dir in std::mem::take(&mut dirs) {
+                match self.stat((dir, name)).await {
+                    Ok(Stat { id: Id::Directory(there), .. }) => dirs.push(there),
+                    Ok(_) | Err(Error::No(..)) => {}
+                    Err(error) => return Err(error),
+                }
+                let removed = match walk.versions(Resolved::handle(dir), Some(name)).await {
+                    Err(Error::No(..)) => continue,
+                    removed => removed?.value.entries,
+                };
+                dirs.extend(removed.into_iter().filter_map(|(until, .., listed)| match listed {
+                    Listed::Directory(dir) if until > time => Some(dir),
+                    _ => None,
+                }));
+            }
+        }
+        Ok(dirs.into_iter().map(|dir| (dir, last.clone())).collect())
     }
 
     /// The `current` file as it was at `time`, if it has grown since.
@@ -169,7 +239,8 @@ impl Client {
         self.write_file_at(&Path::new(path)?, No::Invalid, restore).await
     }
 
-    /// Makes those of the directories above `path` that were there at `time`, and are not now.
+    /// Makes the directories above `path` that have gone. Each gets the permissions that it had at `time`, if
+    /// those are known, and is private otherwise.
     async fn remake_parents(&self, path: impl AsPath, time: Time) -> Result<()> {
         let path = Path::new(path)?;
         for component in path.components(0..path.before(path.end())) {
@@ -180,7 +251,7 @@ impl Client {
             let access = match self.at(time).lstat(at).await {
                 Ok(old) if matches!(old.id, Id::Directory(_)) => Some(old.access),
                 Ok(_) => return Err(Error::No(No::NotFound, self.seen())),
-                Err(error) if error.is(No::Pruned) => None,
+                Err(error) if error.is(No::Pruned) || error.is(No::NotFound) => None,
                 Err(error) => return Err(error),
             };
             let made = match self.make_dir(at, 0o700).await {

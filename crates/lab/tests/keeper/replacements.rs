@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewater_check::Depth;
 use tidewater_client::{Change, Client, DirId, Error, No, Onto, Result, SetTime};
 use tidewater_lab::cluster::Shape;
 use tidewater_protocol::{Failure, Role, User};
@@ -280,6 +281,42 @@ fn a_held_version_can_be_restored_after_its_directories_were_removed() {
     }
 }
 
+/// The old path leads nowhere once the move has been pruned, and the new one led nowhere at that time.
+#[test]
+fn or_by_their_last_path_after_they_were_moved() {
+    for is_removed in [false, true] {
+        check(0..2, Shape { sets: 2, ..forgetful(2) }, async |shelf| {
+            let (east, path, mut date) = (shelf.client(EAST), "/done/job/out", None);
+            east.make_dir("/stage", 0o750).await.map_err(violation)?;
+            east.make_dir("/done", 0o750).await.map_err(violation)?;
+            east.put("/stage/out", contents(5)).await.map_err(violation)?;
+            east.sync_replicated("/stage").await.map_err(violation)?;
+            lose_the_replacement(shelf, async |west| {
+                date = Some(east.date());
+                pass_s(1).await;
+                replace(west, "/stage/out", 6).await?;
+                replace(west, "/stage/out", 7).await?;
+                west.rename("/stage", "/done/job").await?;
+                if is_removed {
+                    west.rename(path, "/out").await?;
+                    west.remove_all("/done").await?;
+                }
+                Ok(())
+            })
+            .await?;
+            let never = east.restore_as_of("/done/job/never", date.unwrap()).await;
+            assert!(matches!(never, Err(Error::No(..))), "{never:?}");
+            east.restore_as_of(path, date.unwrap()).await.map_err(violation)?;
+            assert_eq!(east.get(path).await.map_err(violation)?, contents(5));
+            // Whatever a second run says, it does not undo the first.
+            _ = east.restore_as_of(path, date.unwrap()).await;
+            assert_eq!(east.get(path).await.map_err(violation)?, contents(5));
+            _ = east.remove("/out").await;
+            east.remove_all("/done").await.map(drop).map_err(violation)
+        });
+    }
+}
+
 /// Such a user is not told the ids of removed files.
 #[test]
 fn a_user_with_a_credential_of_their_own_can_restore_a_held_version() {
@@ -403,6 +440,19 @@ fn a_lost_file_does_not_fail_everybodys_sync() {
         pass_s(LONG_ENOUGH_S).await;
         assert_eq!(east.status().await.map_err(violation)?.lost_files(EAST), 0);
         Ok(())
+    });
+}
+
+#[test]
+fn a_check_of_one_region_names_a_file_that_it_has_found_lost_in_another() {
+    check(0..2, forgetful(2), async |shelf| {
+        lose_the_replacement(shelf, async |west| replace(west, "/0/0", 1).await).await?;
+        let east = shelf.client(EAST);
+        east.sync_contents().await.map_err(violation)?;
+        let admin = shelf.cluster.caller_as(EAST, Role::Admin).await?.client;
+        let findings = tidewater_check::check(&admin, Depth::Presence).await.map_err(violation)?;
+        assert_eq!(Vec::from_iter(findings.paths.values()), ["/0/0"]);
+        east.restore("/0/0").await.map(drop).map_err(violation)
     });
 }
 

@@ -61,6 +61,11 @@ pub fn is_queued(state: &dyn State, region: RegionId, number: u64) -> Result<boo
     Ok(CHORES.get(state, &(region, number))?.is_some())
 }
 
+/// Whether `region` has found that no region has the blocks that this chore is to copy.
+pub fn is_lost(state: &dyn State, region: RegionId, number: u64) -> Result<bool, Fault> {
+    Ok(CHORES.get(state, &(region, number))?.is_some_and(|it| it.kind == ChoreKind::CopyLost))
+}
+
 impl Files {
     /// The chores of `region`, from number `from` on.
     pub fn chores<'a>(

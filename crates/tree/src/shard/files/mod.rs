@@ -428,8 +428,10 @@ pub fn inspect(
     owners::inspect(state, page)?;
     RECORDS.inspect(state, page, |file, Record { layout, chore }| {
         let is_here = !chores::is_queued(state, region, chore)?;
-        let elsewhere =
-            if is_here { None } else { files.holders(state, file)? }.unwrap_or_default();
+        let elsewhere = match is_here || chores::is_lost(state, region, chore)? {
+            true => Vec::new(),
+            false => files.holders(state, file)?.unwrap_or_default(),
+        };
         Ok(Some(Row::Record { file, layout, is_here, elsewhere }))
     })
 }
