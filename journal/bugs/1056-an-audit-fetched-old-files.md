@@ -10,3 +10,5 @@
 **Test.** `files_that_had_grown_old_when_the_audit_after_a_restart_fetched_them_are_fetched_again`.
 
 **Cost.** One more reading of all records in that case, during which the volume is suspect. A power cut that loses nothing costs no more than before.
+
+[1140](1140-old-files-came-back-before-their-audit.md) has since replaced this fix.

@@ -210,18 +210,17 @@ impl Keeper {
     /// Returns whether every local disk now holds its block.
     async fn bring(&self, id: SpanId, origin: RegionId, trip: &Trip) -> bool {
         let is_wanted = |holding: &Holding| trip.borrow().urgent || holding.is_worth_filling(id);
-        let look = || {
-            self.holding_until(id, self.region, async {
-                until_urgent(trip).await;
-                sleep(DISK_PATIENCE).await;
-            })
+        let patience = || async {
+            until_urgent(trip).await;
+            sleep(DISK_PATIENCE).await;
         };
+        let look = || self.holding_until(id, self.region, patience());
         let mut holding = look().await;
         if !is_wanted(&holding) {
             return holding.is_whole();
         }
         // What is bound to fail must find that out before it takes a turn from what is not.
-        let sources = self.sources(id, origin, &holding).await;
+        let sources = self.sources(id, origin, &holding, patience).await;
         self.courier.keep_step(id, trip).await;
         let queued = Instant::now();
         let _turn = if sources.is_empty() { None } else { self.courier.turn(id, trip).await };

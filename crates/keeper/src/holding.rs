@@ -102,7 +102,14 @@ impl Keeper {
     }
 
     /// The regions to read a span from, the best first. There are none if none seems to have it.
-    pub async fn sources(&self, id: SpanId, origin: RegionId, here: &Holding) -> Vec<RegionId> {
+    /// Disks abroad are waited for as long as `patience` takes.
+    pub async fn sources<F: Future<Output = ()>>(
+        &self,
+        id: SpanId,
+        origin: RegionId,
+        here: &Holding,
+        patience: impl Fn() -> F,
+    ) -> Vec<RegionId> {
         let (needed, mut regions) = (id.geometry.data(), self.other_regions(origin));
         if here.present >= needed {
             regions.insert(0, self.region);
@@ -112,7 +119,7 @@ impl Keeper {
             let mut likely = self.heard_holders(id, region);
             if region != origin {
                 // A disk that others hear may be out of the reach of this node alone.
-                let holding = self.holding(id, region).await;
+                let holding = self.holding_until(id, region, patience()).await;
                 likely = likely.saturating_sub(holding.lacking.len()).max(holding.present);
             }
             if likely >= needed {

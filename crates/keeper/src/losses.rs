@@ -34,8 +34,6 @@ const SHARDS_AT_ONCE: usize = 64;
 /// What an audit finds of one span.
 enum Found {
     NoLoss,
-    /// It is whole, but had to be fetched from another region.
-    Fetched,
     /// It can be read, but a disk lacks its block, or does not answer.
     Incomplete,
     /// It cannot be read without disks that do not answer.
@@ -138,6 +136,7 @@ impl Keeper {
             let call = ListRecords { shard, seen: time, suspected, from: None };
             self.audit_shard(call, &suspect, &spans, &mut report).await?;
         }
+        self.report_late_audits(&report.cleared.suspect).await?;
         let is_clean = report.lost.is_empty() && report.cleared.suspect == suspect;
         self.report_losses(&report).await.map(|()| is_clean)
     }
@@ -221,11 +220,7 @@ impl Keeper {
             let mut looks = stream::iter(spans).map(look).buffer_unordered(SPANS_AT_ONCE);
             while let Some((span, found)) = looks.next().await {
                 match (found?, suspect[&span.volume].born_from) {
-                    // The next audit after a restart would skip these new blocks, unless it follows one of all records.
-                    (Found::Fetched, Some(_)) if self.is_too_old_to_be_open(span.file) => {
-                        report.suspect.insert(span.volume);
-                    }
-                    (Found::NoLoss | Found::Fetched, _) => {}
+                    (Found::NoLoss, _) => {}
                     // It is tried again as a lost span. If it is beyond repair, listing it would lead to audits without end.
                     (Found::Incomplete, _) if lost.contains(&span) => {}
                     // The oldest span is enough to have the others looked for again.
@@ -247,15 +242,11 @@ impl Keeper {
         }
     }
 
-    fn is_too_old_to_be_open(&self, file: FileId) -> bool {
-        self.client.now().since(file.born()) > self.longest_open()
-    }
-
     /// Has the span made whole if it can be, and says whether it can then be read.
     async fn look_for(&self, span: SpanId, origin: RegionId) -> Result<Found, Setback> {
-        let before = self.holding(span, self.region).await;
-        if before.is_whole() || self.send_for(span, origin).await.is_ok() {
-            return Ok(if before.may_be_readable(span) { Found::NoLoss } else { Found::Fetched });
+        let is_whole = self.holding(span, self.region).await.is_whole();
+        if is_whole || self.send_for(span, origin).await.is_ok() {
+            return Ok(Found::NoLoss);
         }
         let holding = self.holding(span, self.region).await;
         // Its file may have been purged since the page was read.

@@ -6,15 +6,19 @@
 //! after all that the disk has, and a file can be open only for so long, so old records need not be read.
 //! That holds for writers. So shards note when an old file was last copied, and the registry when a volume last
 //! got back what it had lost, and soon after either all records are read.
+//!
+//! What a restart lost is fetched again by the time its audit ends, by the audit, a reader or a repair. Those
+//! blocks are new too. So each audit reaches back a little further than it must, which covers what the one
+//! before it got back. One that ends too late for that has the registry note its volume as above.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewater_protocol::DiskId;
 use tidewater_protocol::generation::IsChecked;
-use tidewater_protocol::losses::ReportLosses;
+use tidewater_protocol::losses::{ReportLosses, Suspicion};
 use tidewater_protocol::volume::DiskAt;
+use tidewater_protocol::{DiskId, VolumeId};
 
 use crate::keeper::{Keeper, Setback};
 
@@ -24,13 +28,33 @@ impl Keeper {
         self.client.map().care.abandon_after + self.sweep_period()
     }
 
+    /// How much further than that an audit reaches back. A guess at ample time for an outage and its audit.
+    fn audit_margin(&self) -> Duration {
+        self.sweep_period()
+    }
+
+    /// Has the registry note those of the `audited` volumes whose disks got their youngest block before the
+    /// restart longer ago than the margin. This must be logged before they are cleared.
+    pub async fn report_late_audits(
+        &self,
+        audited: &BTreeMap<VolumeId, Suspicion>,
+    ) -> Result<(), Setback> {
+        let earliest = self.client.now() - (self.longest_open() + 2 * self.audit_margin());
+        let late = audited.iter().filter(|(_, it)| it.born_from.is_some_and(|it| it < earliest));
+        let mut report = ReportLosses::new(self.region);
+        // The registry notes the end of any audit of all records, and clears only the suspicion that it has.
+        report.cleared.suspect =
+            late.map(|(&volume, &it)| (volume, Suspicion { born_from: None, ..it })).collect();
+        self.report_losses(&report).await
+    }
+
     /// Reports the volumes of a disk that has been restarted in which no disk is checked.
     ///
     /// The disk counts as checked only after this. So of a volume's disks, the first to be checked has reported it.
     pub async fn report_restart(&self, disk: DiskId) -> Result<(), Setback> {
         // A writer may claim any birth.
         let latest_birth = self.storage.latest_birth_at_start(disk).min(self.client.now());
-        let born_from = latest_birth - self.longest_open();
+        let born_from = latest_birth - (self.longest_open() + self.audit_margin());
         let mut report = ReportLosses::new(self.region);
         let mut answers = BTreeMap::new();
         for (place, volume) in self.mirror.places() {

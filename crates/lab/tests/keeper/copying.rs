@@ -293,3 +293,29 @@ fn and_while_a_disk_of_their_origin_hangs() {
         });
     }
 }
+
+#[test]
+fn or_a_disk_of_the_third_region_while_their_origin_is_down() {
+    check(0..2, shape(3, 6), async |shelf| {
+        let (east, west) = (shelf.nodes(EAST), shelf.nodes(WEST));
+        west.iter().for_each(|node| node.machine.stop(Death::Kill));
+        shelf.add(EAST, 9).await?;
+        shelf.until_copied(NORTH).await?;
+        let hold = hold_copying(shelf).await;
+        east.iter().for_each(|node| node.machine.stop(Death::Kill));
+        west.iter().for_each(|node| node.start());
+        pass_s(20).await;
+        let machine = shelf.world.pick(&shelf.nodes(NORTH)).machine;
+        machine.set_disk_latency(60_000..=60_000);
+        let paths = shelf.files.borrow().clone().into_values();
+        let reads = paths.map(async |path| shelf.read(WEST, &path).await);
+        let began = shelf.world.now();
+        try_join_all(reads).await.map_err(violation)?;
+        let took = shelf.world.now() - began;
+        assert!(took < Duration::from_secs(6), "the reads took {took:?}");
+        machine.set_disk_latency(shelf.cluster.shape.disk_latency_ms.clone());
+        shelf.world.mend(hold);
+        pass_s(60).await;
+        Ok(())
+    });
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tidewater_lab::check::Violation;
 use tidewater_lab::cluster::{Node, PATIENCE, Shape};
-use tidewater_lab::sim::{Death, Files, Route, Side, Trouble};
+use tidewater_lab::sim::{Death, Files, Route, Side, Trouble, TroubleId};
 use tidewater_protocol::fetch::claim;
 use tidewater_protocol::volume::RegionHealth;
 use tidewater_protocol::{Method, NodeKind, RegionId};
@@ -517,6 +517,63 @@ fn files_that_had_grown_old_when_the_audit_after_a_restart_fetched_them_are_fetc
         lose_unnoticed(shelf, &west, fetching).await?;
         pass_s(10).await;
         sync_the_west(shelf).await
+    });
+}
+
+/// Has the west lose some copies in its last moment. Their audit is held up for `delay_s`, and `meanwhile` ends
+/// that when it likes. The disks then lose that moment too.
+async fn lose_copies_twice(
+    shelf: &Shelf<'_>,
+    delay_s: u64,
+    meanwhile: impl AsyncFn(TroubleId) -> Outcome,
+) -> Outcome {
+    let west = shelf.nodes(WEST);
+    pass_s(60).await;
+    shelf.add(WEST, 3).await?;
+    let no_audit = Trouble::Censorship(Method::ListRecords);
+    let no_audit = shelf.world.afflict(Route::everywhere(), no_audit);
+    let copying = async {
+        shelf.add(EAST, 12).await?;
+        shelf.until_copied(WEST).await
+    };
+    lose_unnoticed(shelf, &west, copying).await?;
+    pass_s(delay_s).await;
+    shelf.add(WEST, 3).await?;
+    let fetching = async {
+        meanwhile(no_audit).await?;
+        until_health(shelf, WEST, is_sound).await
+    };
+    lose_unnoticed(shelf, &west, fetching).await?;
+    pass_s(10).await;
+    sync_the_west(shelf).await
+}
+
+#[test]
+fn and_so_are_those_that_a_reader_fetched_before_the_audit_saw_them() {
+    check(0..4, impatient(without_scrub(shape(2, 3))), async |shelf| {
+        let delay_s = [5, 15, 20, 60][shelf.world.seed() as usize % 4];
+        lose_copies_twice(shelf, delay_s, async |no_audit| {
+            shelf.read_all(WEST).await?;
+            pass_s(1).await;
+            shelf.world.mend(no_audit);
+            Ok(())
+        })
+        .await
+    });
+}
+
+#[test]
+fn and_those_that_an_audit_fetched_whose_report_was_lost() {
+    check(0..2, impatient(without_scrub(shape(2, 3))), async |shelf| {
+        lose_copies_twice(shelf, 60, async |no_audit| {
+            let no_report = Trouble::Censorship(Method::ReportLosses);
+            let no_report = shelf.world.afflict(Route::everywhere(), no_report);
+            shelf.world.mend(no_audit);
+            pass_s(100).await;
+            shelf.world.mend(no_report);
+            Ok(())
+        })
+        .await
     });
 }
 
