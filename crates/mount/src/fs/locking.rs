@@ -190,9 +190,11 @@ impl FileSystem {
         let _turn = locks.turn.lock().await;
         let conflict = locks.table.lock().conflict(&wanted);
         let Some(file) = file.filter(|_| conflict.is_none()) else { return Ok(conflict) };
-        // A reader whose own lock the primary has not heard of must go on. SQLite asks this whenever there is a journal.
+        // A reader must go on, whether the outage began before its lock or after. SQLite asks this whenever there is a journal.
+        let is_readers =
+            |held: &Lock| held.is_exposed || (!held.is_exclusive && is_for_reading(&open, held));
         let is_reader =
-            locks.table.lock().any(|held| held.owner == wanted.owner && held.is_exposed);
+            locks.table.lock().any(|held| held.owner == wanted.owner && is_readers(held));
         let is_taken = async |lock: &Lock| match locks.test(caller.client(), file, lock).await {
             Err(error) if is_reader && cannot_ask(&error) => Ok(false),
             Ok(Answer::Unasked) if !is_for_reading(&open, lock) => Err(Error::OUT_OF_REACH),
