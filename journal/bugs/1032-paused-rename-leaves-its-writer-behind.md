@@ -14,4 +14,4 @@ Neither can be saved onto another file. The cluster checks the version or inode 
 
 **Cost.** After such a removal the writer's next save gives `ESTALE` and keeps its bytes in the spool, where it would otherwise return 0 and drop them. Another mount may have moved the file just before, and then 0 would hide a loss.
 To be exact, the answer to a rename or removal would have to name the inodes, which changes the wire format.
-The doubt is not in a log's note in the spool. If the mount dies too before a truncating log is saved, the next mount treats it as if another machine had changed the name.
+For a call without an answer see [1111](1111-unknown-rename-undone-by-a-writer.md), and for a mount that dies too [1112](1112-note-without-the-rename.md).

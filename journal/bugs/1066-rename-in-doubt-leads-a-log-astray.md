@@ -9,4 +9,4 @@ The log's next save gave `ESTALE`, where its lines should have followed their fi
 
 **Test.** `rename-in-an-outage-leads-a-rotated-log-astray.py`.
 
-**Cost.** None. Like the doubt itself, those names are not in a log's note in the spool. If the mount dies as well before the save, the next one keeps the lines in the spool as unsaved.
+**Cost.** None. Since [1112](1112-note-without-the-rename.md) those names are in a log's note in the spool too.

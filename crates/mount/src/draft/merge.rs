@@ -215,12 +215,12 @@ impl Draft {
 
     /// What has become of its file, which was listed at `place`. Nothing if that is too long ago to tell.
     pub(super) async fn find_file(&self, place: &Place) -> Result<Option<Located>> {
-        let (version, since, earlier) = {
+        let (version, since, others) = {
             let outline = self.outline.lock();
-            (outline.version(), outline.stat.as_of, outline.left_in_doubt.clone())
+            (outline.version(), outline.stat.as_of, outline.doubt.clone().unwrap_or_default())
         };
         let Some(Version { inode, .. }) = version else { return Ok(None) };
-        for place in std::iter::once(place).chain(&earlier) {
+        for place in std::iter::once(place).chain(&others) {
             if let Some(located) = self.desk.locate(place, since, inode).await? {
                 return Ok(Some(located));
             }

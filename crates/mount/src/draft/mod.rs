@@ -76,8 +76,6 @@ struct Work {
     upload: Upload,
     claim: Option<Claim>,
     unsettled: Option<Unsettled>,
-    /// Whether this mount has moved or removed its name since its last save, without learning whether that held its file.
-    is_name_in_doubt: bool,
     lines: Lines,
     /// Set while the call that holds it saves a log.
     waiter: Option<Waiter>,
@@ -170,7 +168,6 @@ impl Draft {
             upload,
             claim,
             unsettled,
-            is_name_in_doubt: false,
             lines,
             waiter: None,
             guards: Guards::default(),

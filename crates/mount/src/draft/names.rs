@@ -100,16 +100,35 @@ impl Draft {
         }
     }
 
-    /// A truncating save replaces whatever has its name. If that name is in doubt it must hold the draft's own file.
-    /// Any other save names the file that it follows, and the cluster checks that.
-    pub(super) async fn confirm_name(&self, work: &mut Work, place: &Place) -> Result<()> {
-        if work.is_name_in_doubt && self.outline.lock().overwrites() {
-            let found = self.look_up(place).await?.map(|found| found.value.entry);
-            if !matches!(found, Some(Entry::File(file)) if self.outline.lock().is_of(&file)) {
-                return Err(self.fail(work, Error::CONFLICT));
+    /// A truncating save replaces whatever has its name. If that name is in doubt, the draft takes the one that holds its
+    /// own file. Any other save names the file that it follows, and the cluster checks that.
+    pub(super) async fn confirm_name(&self, work: &mut Work) -> Result<()> {
+        let (place, others, own, is_listed) = {
+            let outline = self.outline.lock();
+            let doubt = outline.doubt.clone().filter(|_| outline.overwrites());
+            let Some((place, others)) = outline.place.clone().zip(doubt) else { return Ok(()) };
+            (place, others, outline.version().map(|it| it.inode.number()), outline.is_listed())
+        };
+        for name in std::iter::once(&place).chain(&others) {
+            let is_own = match self.look_up(name).await?.map(|found| found.value.entry) {
+                Some(Entry::File(file)) => Some(file.inode().number()) == own,
+                Some(Entry::Directory(_)) => false,
+                None => !is_listed,
+            };
+            if is_own {
+                if *name != place {
+                    self.move_in_doubt(name);
+                }
+                return Ok(());
             }
         }
-        Ok(())
+        Err(self.fail(work, Error::CONFLICT))
+    }
+
+    fn move_in_doubt(&self, to: &Place) {
+        let from = self.place();
+        self.move_to(to);
+        self.outline.lock().add_doubt(from);
     }
 
     /// Freezes several drafts. The fixed order keeps two renames from waiting for each other.
@@ -155,16 +174,43 @@ impl Frozen<'_> {
         self.draft.sync_with(thread, &mut self.work).await
     }
 
+    /// Makes a rename or a removal, by `change`. Meanwhile the names of the drafts are in doubt, in their notes too, and
+    /// they stay so unless it has an answer. `other_name` picks those drafts, and says where each file may go.
+    pub async fn in_doubt_during(
+        drafts: &mut [Frozen<'_>],
+        other_name: impl Fn(&Frozen) -> Option<Option<Place>>,
+        change: impl Future<Output = tidewater_client::Result<Time>>,
+    ) -> tidewater_client::Result<Time> {
+        let mut before = Vec::new();
+        for it in &mut *drafts {
+            before.push(it.draft.outline.lock().doubt.clone());
+            if let Some(other) = other_name(it) {
+                it.draft.outline.lock().add_doubt(other);
+                it.renew_note().await;
+            }
+        }
+        let outcome = change.await;
+        if !matches!(outcome, Err(tidewater_client::Error::OutcomeUnknown(_))) {
+            for (it, doubt) in drafts.iter_mut().zip(before) {
+                it.draft.outline.lock().doubt = doubt;
+                if outcome.is_err() {
+                    it.renew_note().await;
+                }
+            }
+        }
+        outcome
+    }
+
+    /// Has a log's note say what is known of its name now.
+    pub async fn renew_note(&mut self) {
+        self.draft.note_ahead(&mut self.work).await;
+    }
+
     /// Goes along with its file. In doubt it goes too, since the old name holds no file now.
     pub fn move_if_taken(&mut self, moved: Taken, to: &Place) {
         match moved {
             Taken::Known(file) if self.is_of(file) => self.draft.move_to(to),
-            Taken::Unknown if self.has_file() => {
-                let from = self.draft.place();
-                self.draft.move_to(to);
-                self.draft.outline.lock().left_in_doubt.extend(from);
-                self.work.is_name_in_doubt = true;
-            }
+            Taken::Unknown if self.has_file() => self.draft.move_in_doubt(to),
             _ => {}
         }
     }
@@ -176,7 +222,7 @@ impl Frozen<'_> {
             _ if !self.draft.is_listed() => {}
             Taken::Known(file) if self.is_of(file) => self.unlink(),
             Taken::Known(_) => {}
-            Taken::Unknown => self.work.is_name_in_doubt = true,
+            Taken::Unknown => self.draft.outline.lock().add_doubt(None),
         }
     }
 

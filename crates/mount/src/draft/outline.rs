@@ -58,8 +58,9 @@ pub struct Outline {
     pub xattrs: Xattrs,
     /// Where it is saved. Nowhere, once this mount has removed or replaced it.
     pub place: Option<Place>,
-    /// The names that it has left since its last save, with renames that may have been of another file.
-    pub left_in_doubt: Vec<Place>,
+    /// Set if this mount has asked to move or remove its name since its last save, and has not learnt what that did to
+    /// its file. These are the other names of those renames.
+    pub doubt: Option<Vec<Place>>,
     /// Whether its name has been seen to hold another file, or none.
     pub is_displaced: bool,
     pub origin: Origin,
@@ -137,7 +138,7 @@ impl Outline {
             stat,
             xattrs: Xattrs::default(),
             place: Some(place),
-            left_in_doubt: Vec::new(),
+            doubt: None,
             is_displaced: false,
             origin: Origin::Free,
             seen: None,
@@ -174,6 +175,12 @@ impl Outline {
         self.opened.access_changes = None;
         self.follow(Origin::Saved(file.version()));
         self.see(Some(file));
+    }
+
+    /// Notes that its name is in doubt, and that its file may have the `other` name.
+    pub fn add_doubt(&mut self, other: Option<Place>) {
+        let others = self.doubt.get_or_insert_default();
+        others.extend(other.filter(|it| !others.contains(it)));
     }
 
     /// Notes what a lookup has found under its name.

@@ -24,12 +24,16 @@ use crate::error::Error;
 use crate::inodes::Place;
 
 /// Rises with each change to [`Note`], or to what it holds.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
+
+/// The oldest that is still read. It lacks only the last field.
+const FORMAT_WITHOUT_DOUBT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Note {
+    format: u32,
     /// Only a mount that is alike in these takes it up.
-    left_by: (u32, ClusterId, User),
+    left_by: (ClusterId, User),
     user: User,
     place: (DirId, Name),
     access: Access,
@@ -44,6 +48,26 @@ struct Note {
     /// With what it takes of the draft: which changes, and which bytes.
     in_doubt: Option<(Mutate, Unsaved, Range<u64>)>,
     refused: Vec<Range<u64>>,
+    /// See [`Outline::doubt`].
+    doubt: Option<Vec<(DirId, Name)>>,
+}
+
+impl Note {
+    /// Fails with the reason, unless this release can read it and a spool of `len` bytes has all that it names.
+    fn read(bytes: &[u8], len: u64) -> Result<Note, String> {
+        // A note begins with its format, which is one byte so far.
+        let note = match bytes.first().copied().map(u32::from) {
+            Some(FORMAT) => codec::decode(bytes),
+            Some(FORMAT_WITHOUT_DOUBT) => {
+                codec::decode(&[bytes, &codec::encode(&None::<()>)].concat())
+            }
+            format => return Err(format!("its note has format {}", format.unwrap_or(0))),
+        };
+        let is_whole = |Note { spooled, .. }: &Note| {
+            spooled.end.checked_sub(spooled.start).is_some_and(|it| it <= len)
+        };
+        note.ok().filter(is_whole).ok_or("it is damaged".into())
+    }
 }
 
 impl Draft {
@@ -173,6 +197,7 @@ impl Draft {
             Some((writer.in_doubt()?.clone(), outline.being_saved?, attempt.from..attempt.size))
         });
         Note {
+            format: FORMAT,
             left_by: self.desk.identity(),
             user: outline.client.user().clone(),
             place: (place.dir, place.name),
@@ -186,22 +211,22 @@ impl Draft {
             unsaved: outline.unsaved,
             in_doubt,
             refused,
+            doubt: (outline.doubt.clone())
+                .map(|others| others.into_iter().map(|it| (it.dir, it.name)).collect()),
         }
     }
 }
 
 impl Desk {
-    fn identity(&self) -> (u32, ClusterId, User) {
-        (FORMAT, self.client.map().cluster, self.client.user().clone())
+    fn identity(&self) -> (ClusterId, User) {
+        (self.client.map().cluster, self.client.user().clone())
     }
 
     /// Takes up the logs that earlier mounts have left in the spool. They are saved like any other.
     pub async fn take_up_logs(self: &Arc<Desk>) {
         let identity = self.identity();
         let read = move |note: &[u8], len: u64| {
-            let note: Note = codec::decode(note).ok()?;
-            let is_whole = note.spooled.end.checked_sub(note.spooled.start)? <= len;
-            (note.left_by == identity && is_whole).then_some(note)
+            Note::read(note, len).map(|note| (note.left_by == identity).then_some(note))
         };
         for (note, spool) in self.room.take_left(read).await {
             self.take_up(note, spool).await;
@@ -227,6 +252,8 @@ impl Desk {
             being_saved: note.in_doubt.as_ref().map(|&(_, changes, _)| changes),
             saved_len: note.saved_len,
             truncated: note.truncated,
+            doubt: (note.doubt)
+                .map(|others| others.into_iter().map(|(dir, name)| Place { dir, name }).collect()),
             appends: true,
             opened: note.opened,
             pending: note.pending.0,

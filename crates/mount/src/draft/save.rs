@@ -234,8 +234,8 @@ impl Draft {
         let mut carrying = Carrying::default();
         loop {
             let Some((onto, from)) = self.outline.lock().plan() else { return Ok(()) };
+            self.confirm_name(work).await?;
             let Some(place) = self.place() else { return Ok(()) };
-            self.confirm_name(work, &place).await?;
             let streamed = work.upload.finish(self, &work.body, from).await;
             let was_streamed = streamed.is_some();
             let mut sending = match streamed {
@@ -395,7 +395,6 @@ impl Draft {
         self.desk.stats.count_save(size - from);
         self.desk.note_saved(&place, matches!(onto, Onto::Append(_)));
         self.desk.locks.note_saved(Timed { time, value: version });
-        work.is_name_in_doubt = false;
         if let Some(claim) = work.claim.take() {
             claim.saved();
         }
@@ -425,7 +424,7 @@ impl Draft {
             self.writers.lock().start_afresh();
         }
         outline.is_displaced = false;
-        outline.left_in_doubt.clear();
+        outline.doubt = None;
         outline.note_admitted();
         self.writers.lock().file[1] = version.inode.number().0;
     }

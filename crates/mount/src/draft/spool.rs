@@ -2,6 +2,7 @@
 //! to a local file without a name, which vanishes with the mount. It gets a name only if the draft ends unsaved,
 //! or is a log that is being saved or has to wait for the end of an outage.
 
+use std::collections::HashSet;
 use std::fs::{File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
@@ -11,6 +12,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, RenameFlags, linkat, renameat_with};
 use rustix::process::{Resource, getrlimit};
 use tidewater_client::Env;
@@ -61,11 +63,14 @@ pub struct Room {
     env: Env,
     directory: PathBuf,
     memory: Arc<Semaphore>,
+    /// The logs that have been reported for their notes.
+    unreadable: Mutex<HashSet<PathBuf>>,
 }
 
 impl Room {
     pub fn new(env: Env, directory: PathBuf) -> Room {
-        Room { env, directory, memory: Arc::new(Semaphore::new(MEMORY_BYTES)) }
+        let memory = Arc::new(Semaphore::new(MEMORY_BYTES));
+        Room { env, directory, memory, unreadable: Mutex::default() }
     }
 
     /// Removes the unsaved files that have been kept for long enough, those of earlier mounts too.
@@ -92,10 +97,10 @@ impl Room {
     }
 
     /// The spools that mounts of this user have left with a note, if `read` makes something of that and of their
-    /// length. A living mount has its own locked.
+    /// length. A living mount has its own locked. One that cannot be read is reported once, and stays for a mount that can.
     pub async fn take_left<T: Send + 'static>(
         self: &Arc<Room>,
-        read: impl Fn(&[u8], u64) -> Option<T> + Send + 'static,
+        read: impl Fn(&[u8], u64) -> Result<Option<T>, String> + Send + 'static,
     ) -> Vec<(T, Spool)> {
         let room = self.clone();
         let take = move |path: PathBuf| {
@@ -116,7 +121,14 @@ impl Room {
                 tracing::warn!(kept = %kept.display(), "a mount has left a log without its note");
                 return None;
             };
-            let (value, mut spool) = (read(note, len)?, Spool::new(room.clone()));
+            let report = |why: &String| {
+                if room.unreadable.lock().insert(path.clone()) {
+                    let kept = path.display();
+                    tracing::warn!(%kept, why, "a mount has left a log that this one cannot save");
+                }
+            };
+            let value = read(note, len).inspect_err(report).ok()??;
+            let mut spool = Spool::new(room.clone());
             let name =
                 Name { path, outlives: Some(Outlives::APowerCut), note: Vec::new(), is_left: true };
             (spool.file, spool.name) = (Some(file.into()), Some(name));
