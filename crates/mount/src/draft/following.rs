@@ -170,6 +170,6 @@ impl Draft {
     }
 }
 
-fn version_of(found: &Timed<Found>) -> Option<Version> {
+pub(super) fn version_of(found: &Timed<Found>) -> Option<Version> {
     if let Entry::File(file) = &found.value.entry { Some(file.version()) } else { None }
 }

@@ -5,7 +5,7 @@
 //!
 //! `outline` is what is known of it and `body` its bytes, of which `spool` keeps those that are local.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
-//! `reading`, `following`, `names`, `attributes` and `locking` are the calls that do not write bytes. `lines` and `pending` are what outages do to a log.
+//! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `lines` and `pending` are what outages do to a log.
 //! `occupancy` keeps the directory of a new file.
 
 mod attributes;
@@ -20,6 +20,7 @@ mod occupancy;
 mod outline;
 mod pending;
 mod reading;
+mod resize;
 mod save;
 mod spool;
 mod table;
@@ -40,11 +41,11 @@ pub use names::{Frozen, Taken};
 pub use outline::{Origin, Outline};
 use parking_lot::Mutex;
 use reading::Readers;
+use resize::Padding;
 use save::Unsettled;
 pub use spool::Room;
 pub use table::Desk;
 use tidewater_client::{Claim, Found, No, Stat, Timed};
-use tidewater_protocol::Entry;
 use upload::Upload;
 
 use crate::attributes::Attributes;
@@ -76,6 +77,7 @@ struct Work {
     upload: Upload,
     claim: Option<Claim>,
     unsettled: Option<Unsettled>,
+    padding: Option<Padding>,
     lines: Lines,
     /// Set while the call that holds it saves a log.
     waiter: Option<Waiter>,
@@ -168,6 +170,7 @@ impl Draft {
             upload,
             claim,
             unsettled,
+            padding: None,
             lines,
             waiter: None,
             guards: Guards::default(),
@@ -354,43 +357,5 @@ impl Draft {
             copy => copy.map(Some),
         };
         self.desk.outages.ride_out(thread, attempt).await?.ok_or(Error(libc::EROFS))
-    }
-
-    /// A truncation to the draft's own `size` leaves nothing to save. So no save would find that another has changed
-    /// the file's size since.
-    pub async fn require_true_size(&self, size: u64) -> Result<()> {
-        let _work = self.work.lock().await;
-        let Some(place) = self.place().filter(|_| size == self.size() && !self.is_dirty()) else {
-            return Ok(());
-        };
-        match self.desk.client.lookup(&place).await.map(|found| found.value.entry) {
-            Ok(Entry::File(file)) if self.outline.lock().is_of(&file) && file.size() != size => {
-                Err(Error::CONFLICT)
-            }
-            Ok(_) | Err(tidewater_client::Error::No(..)) => Ok(()),
-            Err(error) => Err(error.before_write().into()),
-        }
-    }
-
-    /// Gives it the size that `new_size` makes of the present one.
-    pub async fn resize(&self, caller: &Caller, new_size: impl FnOnce(u64) -> u64) -> Result<()> {
-        let (thread, mut work) = (caller.thread, self.work.lock().await);
-        work.require_sound()?;
-        let (old, size) = (self.size(), new_size(self.size()));
-        // The size that it asks for may be another's unsaved change, which its close must then save.
-        if size != old || self.is_dirty() {
-            self.writers.lock().written_by(thread, false)?;
-        }
-        if size != old {
-            self.guard_change(&mut work, thread);
-            if size < work.body.kept {
-                self.prepare_rewrite(&mut work.body);
-            }
-            work.body.resize(size).await?;
-            work.upload.touch(size);
-            work.lines.forget();
-            self.outline.lock().modified(caller, size.min(old), size, false);
-        }
-        Ok(())
     }
 }

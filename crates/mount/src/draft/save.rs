@@ -278,7 +278,9 @@ impl Draft {
             }
             drop(sending);
             let is_overtaken = error.is(No::Outdated) || error.is(No::Exists);
-            if is_overtaken && self.merge(onto, &mut carrying).await? {
+            if is_overtaken
+                && (self.drop_padding(work).await? || self.merge(onto, &mut carrying).await?)
+            {
                 continue;
             }
             let may_overwrite_claim = self.outline.lock().may_overwrite_claim();
