@@ -23,8 +23,8 @@ with Cluster("--regions", 2, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
         while c.attempt("stat", f"/{attempt}/log.1").returncode:
             given(time.monotonic() < deadline, "the rename does not arrive")
         c.mounts[west].kill(), c.mounts[west].wait(), job.communicate(), mover.communicate()
-        # The periodic save may have come before the rename.
-        if any(spool.glob("*.note")):
+        # The periodic save may have come before the rename, or just after.
+        if any(spool.glob("*.note")) and c.run("cat", f"/{attempt}/log.1") == b"old":
             break
     else:
         given(False, "the log is always saved before the rename")
