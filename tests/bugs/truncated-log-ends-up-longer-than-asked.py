@@ -35,19 +35,21 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 1, "--rtt", 100) 
                 wrong.append(f"{name} has {len(left)} bytes after {'success' if is_done else 'ESTALE'}")
 
     # Both calls find the file as they left it. The log of the one that is refused goes on.
-    c.run("put", "-", "/both"), c.run("sync", region="west")
-    fds = [os.open(mount / "both", LOG) for mount in (west, c.mount("west"))]
-    with ThreadPoolExecutor() as pool:
-        are_done = list(pool.map(truncates, fds, (100, 100)))
-    for fd in fds:
-        os.write(fd, b"line\n")
-    for fd in fds:
-        try:
-            os.close(fd)
-        except OSError as error:
-            wrong.append(f"after two truncations at once a close gave {error}")
-    if not any(are_done) or (left := c.run("cat", "/both")) != bytes(100) + b"line\n" * 2:
-        wrong.append(f"two truncations at once gave {are_done}, and left {len(left)} bytes")
+    second = c.mount("west")
+    for size in 2, 100:
+        c.run("put", "-", f"/both-{size}", data=b"old\n"), c.run("sync", region="west")
+        fds = [os.open(mount / f"both-{size}", os.O_RDWR | os.O_APPEND) for mount in (west, second)]
+        with ThreadPoolExecutor() as pool:
+            are_done = list(pool.map(truncates, fds, (size, size)))
+        due = b"old\n"[:size].ljust(size, b"\0")
+        promise(all(os.pread(fd, 200, 0) in (b"old\n", due) for fd in fds), "a log reads as it never was")
+        for fd in fds:
+            try:
+                os.write(fd, b"line\n"), os.close(fd)
+            except OSError as error:
+                wrong.append(f"after two truncations at once a log gave {error}")
+        if (left := c.run("cat", f"/both-{size}")) != due + b"line\n" * 2 or not any(are_done):
+            wrong.append(f"two truncations at once to {size} gave {are_done}, and left {len(left)} bytes")
 
     fd = os.open(east / "moved", LOG)
     os.fsync(fd), c.run("mv", "/moved", "/there")

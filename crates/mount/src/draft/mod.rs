@@ -41,7 +41,7 @@ pub use names::{Frozen, Taken};
 pub use outline::{Origin, Outline};
 use parking_lot::Mutex;
 use reading::Readers;
-use resize::Padding;
+use resize::Undo;
 use save::Unsettled;
 pub use spool::Room;
 pub use table::Desk;
@@ -77,7 +77,7 @@ struct Work {
     upload: Upload,
     claim: Option<Claim>,
     unsettled: Option<Unsettled>,
-    padding: Option<Padding>,
+    undo: Option<Undo>,
     lines: Lines,
     /// Set while the call that holds it saves a log.
     waiter: Option<Waiter>,
@@ -170,7 +170,7 @@ impl Draft {
             upload,
             claim,
             unsettled,
-            padding: None,
+            undo: None,
             lines,
             waiter: None,
             guards: Guards::default(),

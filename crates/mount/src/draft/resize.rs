@@ -8,15 +8,16 @@ use tidewater_client::{Located, RegionId, Version};
 
 use super::following::version_of;
 use super::outline::Unsaved;
-use super::{Draft, Work};
+use super::{Base, Draft, Work};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::inodes::Place;
+use crate::procfs::Pid;
 
-/// The zeros that a truncation has added to a log, while that call saves them.
-pub struct Padding {
-    from: u64,
-    /// What was unsaved without them.
+/// What a log was before a truncation, while that call saves it.
+pub struct Undo {
+    size: u64,
+    /// Nothing if the truncation has shortened it.
     unsaved: Option<Unsaved>,
 }
 
@@ -31,22 +32,40 @@ impl Draft {
         let file = self.writers.lock().file;
         let is_log = self.place().is_some()
             && (self.is_log() || self.desk.processes.is_stderr(thread, file));
-        if is_log {
-            self.settle_first(&mut work).await?;
-            self.require_newest().await?;
+        if !is_log || !self.prepare_log(thread, &mut work, size).await? {
+            return self.set_size(caller, &mut work, size).await;
         }
-        let padding = Padding { from: self.size(), unsaved: self.outline.lock().unsaved };
+        let undo = Undo { size: self.size(), unsaved: self.outline.lock().unsaved };
         self.set_size(caller, &mut work, size).await?;
-        if !is_log || size <= padding.from {
-            return Ok(());
-        }
-        work.padding = Some(padding);
+        work.undo = Some(undo);
         let saved = self.sync_with(thread, &mut work).await;
-        match (work.padding.take(), saved) {
+        match (work.undo.take(), saved) {
             (None, _) => Err(Error::CONFLICT),
-            // The zeros stay for a later save.
+            // The change stays for a later save.
             (Some(_), Err(Error(libc::EROFS))) => Err(Error(libc::ETIMEDOUT)),
             (Some(_), saved) => saved,
+        }
+    }
+
+    /// Comes before a log's truncation to `size`, and returns whether that call is to save it. Two machines' zeros would
+    /// add up. And if a later save of a shorter version were overtaken, the log would end for all who append to it.
+    async fn prepare_log(&self, thread: Pid, work: &mut Work, size: u64) -> Result<bool> {
+        self.settle_first(work).await?;
+        self.require_newest().await?;
+        let (old, cuts_saved_bytes) = {
+            let outline = self.outline.lock();
+            (outline.stat.size, size < outline.saved_len && !outline.overwrites())
+        };
+        if !cuts_saved_bytes {
+            return Ok(size > old);
+        }
+        // Unsaved lines could not be brought back.
+        match self.sync_with(thread, work).await {
+            Ok(()) if self.size() == old => Ok(true),
+            Ok(()) => Err(Error::CONFLICT),
+            // A full cluster must not keep a log from being emptied.
+            Err(Error(libc::ENOSPC)) => Ok(false),
+            Err(error) => Err(error),
         }
     }
 
@@ -77,18 +96,23 @@ impl Draft {
     }
 
     /// Another's save has come first. Takes back the truncation that is being saved, if any, and returns whether it has.
-    pub(super) async fn drop_padding(&self, work: &mut Work) -> Result<bool> {
-        let Some(Padding { from, unsaved }) = work.padding.take() else { return Ok(false) };
-        {
+    pub(super) async fn undo_truncation(&self, work: &mut Work, place: &Place) -> Result<bool> {
+        let Some(Undo { size, unsaved }) = work.undo.take() else { return Ok(false) };
+        let lost_base = {
             let mut outline = self.outline.lock();
-            (outline.stat.size, outline.unsaved) = (from, unsaved);
-        }
-        work.upload.touch(from);
-        let dropped = async {
-            self.renew_note(work).await?;
-            work.body.resize(from).await
+            let version = outline.version().filter(|_| outline.stat.size < size);
+            (outline.stat.size, outline.unsaved) = (size, unsaved);
+            version.map(|it| Base::saved(it, place.clone(), outline.stat.as_of))
         };
-        dropped.await.map(|()| true).map_err(|error| self.fail(work, error))
+        work.upload.touch(size);
+        let undone = async {
+            self.renew_note(work).await?;
+            if lost_base.is_some() {
+                work.body.reset(lost_base);
+            }
+            work.body.resize(size).await
+        };
+        undone.await.map(|()| true).map_err(|error| self.fail(work, error))
     }
 
     /// Fails if the file has another length than the draft.

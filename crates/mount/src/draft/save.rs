@@ -279,7 +279,8 @@ impl Draft {
             drop(sending);
             let is_overtaken = error.is(No::Outdated) || error.is(No::Exists);
             if is_overtaken
-                && (self.drop_padding(work).await? || self.merge(onto, &mut carrying).await?)
+                && (self.undo_truncation(work, &attempt.place).await?
+                    || self.merge(onto, &mut carrying).await?)
             {
                 continue;
             }
