@@ -9,4 +9,4 @@ and the renamed file kept the bytes that had been truncated.
 
 **Test.** `log-is-saved-under-its-old-name-after-a-crash.py`.
 
-**Cost.** The note's format is now 3. Format 2 is still read, but the release before cannot read 3. A rename or removal of a log with unsaved lines writes its note twice more.
+**Cost.** The note's format is now 3, and no other is read ([1113](1113-unreadable-note-passed-over.md)). A rename or removal of a log with unsaved lines writes its note twice more.

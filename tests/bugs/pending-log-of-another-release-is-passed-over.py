@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Owed (E6, O11): a mount saves the logs that the release before it has left. It reports one whose note it cannot read, and leaves that as it is.
+"""Owed (E6, O11): a mount reports a pending log whose note it cannot read, and leaves that as it is.
 
 Instead it said nothing, and the lines lay in the spool for good.
 """
@@ -23,13 +23,13 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
     notes = list(spool.glob("*.note"))
     given(len(notes) == 3, f"the mount has left {len(notes)} notes")
 
-    # After its first line a note has its format. Format 3 has added one field, which is a single byte here.
-    changes = [lambda it: b"\1" + it[1:], lambda it: it[:20], lambda it: b"\2" + it[1 : -1 if it[0] == 3 else None]]
+    # After its first line a note has its format. The third stays as it is.
+    changes = [lambda it: b"\1" + it[1:], lambda it: it[:20]]
     for note, change in zip(notes, changes):
         boot, rest = note.read_bytes().split(b"\n", 1)
         note.write_bytes(boot + b"\n" + change(rest))
     second = c.mount("east", "--spool", spool)
-    promise(within(60, lambda: not notes[2].exists()), "the log with a note of format 2 is not saved")
+    promise(within(60, lambda: not notes[2].exists()), "the log with a sound note is not saved")
     promise(b"".join(c.run("cat", f"/{name}") for name in "abc") == b"lines", "its lines are lost")
     for note in notes[:2]:
         promise(within(10, lambda: note.stem in Path(f"{second}.log").read_text()), "a log that cannot be saved is not reported")

@@ -26,9 +26,6 @@ use crate::inodes::Place;
 /// Rises with each change to [`Note`], or to what it holds.
 const FORMAT: u32 = 3;
 
-/// The oldest that is still read. It lacks only the last field.
-const FORMAT_WITHOUT_DOUBT: u32 = 2;
-
 #[derive(Serialize, Deserialize)]
 struct Note {
     format: u32,
@@ -56,17 +53,13 @@ impl Note {
     /// Fails with the reason, unless this release can read it and a spool of `len` bytes has all that it names.
     fn read(bytes: &[u8], len: u64) -> Result<Note, String> {
         // A note begins with its format, which is one byte so far.
-        let note = match bytes.first().copied().map(u32::from) {
-            Some(FORMAT) => codec::decode(bytes),
-            Some(FORMAT_WITHOUT_DOUBT) => {
-                codec::decode(&[bytes, &codec::encode(&None::<()>)].concat())
-            }
-            format => return Err(format!("its note has format {}", format.unwrap_or(0))),
-        };
+        if let Some(format) = bytes.first().filter(|&&it| u32::from(it) != FORMAT) {
+            return Err(format!("its note has format {format}"));
+        }
         let is_whole = |Note { spooled, .. }: &Note| {
             spooled.end.checked_sub(spooled.start).is_some_and(|it| it <= len)
         };
-        note.ok().filter(is_whole).ok_or("it is damaged".into())
+        codec::decode(bytes).ok().filter(is_whole).ok_or("it is damaged".into())
     }
 }
 
