@@ -3,10 +3,13 @@
 **Shows.** What [1036](1036-io-uring-deaths-that-were-misjudged.md) has left. The mount gives a file up only if it has seen it in the table of the dead process's `io_uring`. It saves in these cases:
 
 - It cannot read the table: `killed-io-uring-writer-is-saved-by-a-mount-that-may-not-trace-it.py`. That is so for a mount that is not root's under Yama, for a ring that has no descriptor, and on kernels before Linux 6.15.
-- It cannot be sure of the slot: `killed-io-uring-writers-that-share-a-ring-leave-half-a-file.py`. A second process has written through it, or the table's path does not end in the file's path within the mount,
-  after a rename or through a bind mount of a subdirectory.
+- It has no room to follow one more ring ([1181](1181-rings-used-up-descriptors.md)).
+- The table's path does not single the file out: after a rename above it or a lazy unmount, as at the mount's `SIGTERM`, through a bind mount of a subdirectory, or for a name that ends in ` (deleted)` or a carriage return.
+  [1180](1180-namesake-in-a-rings-table.md) has two more.
 
 **Tried.** The fix of [703](703-killed-io-uring-writer.md) went by who sends the `RELEASE`, which needs no table. It lost closed files ([1090](1090-closed-direct-descriptor-was-given-up.md)), and a closed file comes first.
+A mount that may not trace can read a living writer's table, but needs the ring to outlast the death, and opening `/proc/PID/fd/N` of a ring gives `ENXIO`.
+Following each process that shares a ring was built, and works: [1182](1182-killed-writers-that-shared-a-ring.md).
 
-**Why no fix.** A close with a request under way, followed by a kill, sends the mount the same requests from the same threads as a kill alone. Only the table differs. So the first case has no fix.
-In the second, a table names its files only by path, and a wrong guess would lose a closed file. Following each process that writes through a shared ring is possible, and was not built.
+**Why no fix.** A close with a request under way, followed by a kill, sends the mount the same requests from the same threads as a kill alone. Only the table differs. So without the table there is no fix.
+And a table names its files only by path, with no device or inode. A looser match would take another file for a closed one, and lose that, as 1180 did.

@@ -6,8 +6,8 @@ libc = ctypes.CDLL(None, use_errno=True)
 
 class Ring:
     """An io_uring that makes one call at a time."""
-    def __init__(self):
-        params = ctypes.create_string_buffer(120)
+    def __init__(self, setup_flags=0):
+        params = ctypes.create_string_buffer(struct.pack("8xI", setup_flags), 120)
         self.fd, self.n, self.done = libc.syscall(425, 8, params), 0, 0
         given(self.fd >= 0, "this kernel has no io_uring")
         self.sq, self.cq = struct.unpack_from("7I", params, 40), struct.unpack_from("6I", params, 80)
@@ -31,8 +31,8 @@ class Files(Ring):
     """A ring with two direct descriptors, numbered from 0."""
     OPENAT, CLOSE, WRITE, SPLICE, FIXED_FILE, REGISTER_FILES = 18, 19, 23, 30, 1, 2
 
-    def __init__(self):
-        super().__init__()
+    def __init__(self, setup_flags=0):
+        super().__init__(setup_flags)
         given(libc.syscall(427, self.fd, self.REGISTER_FILES, struct.pack("2i", -1, -1), 2) == 0, "no table of direct descriptors")
 
     def open(self, path, flags=os.O_WRONLY, number=0):
@@ -45,11 +45,11 @@ class Files(Ring):
         given(self.call(self.CLOSE, slot=number + 1) == 0, "the close failed")
 
 
-def killed_after(work):
+def killed_after(work, setup_flags=0):
     """Has a child do `work` with its own `Files`, and then be killed."""
     if (child := os.fork()) == 0:
         try:
-            work(files := Files())
+            work(files := Files(setup_flags))
             os.kill(os.getpid(), 9)
         finally:
             os._exit(3)

@@ -60,14 +60,14 @@ pub enum Remains {
 }
 
 /// The end of an open file, and what no flush has told of it.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug)]
 pub struct Release {
     /// Whether the draft has been changed through it since its latest flush.
     pub has_writes: bool,
     /// The process whose `io_uring` has opened it to write, if it has never been flushed.
     pub ring_opener: Option<Pid>,
-    /// The process that is known to have been killed with it open, as a direct descriptor.
-    pub killed: Option<Pid>,
+    /// The processes that have used it, if all are known to have been killed with it open, as a direct descriptor.
+    pub killed: Vec<Pid>,
 }
 
 /// The kernel gives no id for a caller outside the mount's pid namespace. Its death would look like
@@ -468,7 +468,7 @@ impl Writers {
     pub fn note_release(&mut self, release: Release) -> bool {
         let has_changed_it = |process| self.ring_users.get(&process) == Some(&true);
         let has_changes = release.has_writes || release.ring_opener.is_some_and(has_changed_it);
-        if release.killed.is_some_and(|it| self.ring_users.contains_key(&it)) {
+        if release.killed.iter().any(|it| self.ring_users.contains_key(it)) {
             self.unfinished = Some(Unfinished::ForGood);
         } else if has_changes && self.has_ring_users() {
             // A writer has closed it, and what the killed have left goes with that writer's bytes.

@@ -236,7 +236,7 @@ impl Draft {
         self.outline.lock().place.clone()
     }
 
-    pub fn path(&self) -> String {
+    fn path(&self) -> String {
         self.place().map(|place| self.desk.inodes.lock().path(&place)).unwrap_or_default()
     }
 

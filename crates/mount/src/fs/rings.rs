@@ -5,7 +5,9 @@ use std::sync::Arc;
 use super::files::Open;
 use super::{FileSystem, Handle, OpenFile};
 use crate::close::Release;
-use crate::procfs::{Pid, Slot};
+use crate::draft::Draft;
+use crate::inodes::Ino;
+use crate::procfs::{Pid, Slot, Sought};
 
 /// What has happened to an open file since its latest flush.
 #[derive(Default)]
@@ -15,7 +17,8 @@ pub struct Unflushed {
     has_writes: bool,
     /// Whether a write has looked for its slot.
     was_sought: bool,
-    slot: Option<Arc<Slot>>,
+    /// One for each process that has opened it or written through it, or else none. Any of them may close it.
+    slots: Vec<Arc<Slot>>,
 }
 
 impl Unflushed {
@@ -28,10 +31,11 @@ impl Unflushed {
     }
 
     pub fn at_release(self, can_write: bool) -> Release {
+        let are_all_killed = self.slots.iter().all(|it| it.was_open_at_kill());
         Release {
             has_writes: self.has_writes,
             ring_opener: self.ring_opener.filter(|_| can_write),
-            killed: self.slot.filter(|it| it.was_open_at_kill()).map(|it| it.process),
+            killed: self.slots.iter().filter(|_| are_all_killed).map(|it| it.process).collect(),
         }
     }
 }
@@ -41,38 +45,67 @@ impl FileSystem {
     pub async fn watch_ring_open(&self, handle: Handle) {
         let Ok(open) = self.files.get(handle) else { return };
         let Some(process) = open.unflushed.lock().ring_opener else { return };
-        let slot = self.find_slot(&open, process, true).await;
-        open.unflushed.lock().slot = slot.filter(|_| matches!(open.file, OpenFile::Writing(_)));
+        let slot = self.find_slot(handle, &open, process, true).await;
+        open.unflushed
+            .lock()
+            .slots
+            .extend(slot.filter(|_| matches!(open.file, OpenFile::Writing(_))));
     }
 
     /// Comes before the answer to a write, or to a change of size.
     pub(super) async fn watch_ring_write(&self, thread: Pid, handle: Handle) {
         let Ok(open) = self.files.get(handle) else { return };
-        let (processes, opened) = (&self.desk.processes, open.unflushed.lock().slot.clone());
+        let (processes, slots) = (&self.desk.processes, open.unflushed.lock().slots.clone());
+        let find_worker = || processes.thread(thread).filter(|it| it.is_ring_worker);
         // A second process may close it after the first has died.
-        if let Some(slot) = opened.as_ref().filter(|it| !processes.is_in(thread, it.process)) {
-            return slot.doubt();
+        if !slots.is_empty() && !slots.iter().any(|it| processes.is_in(thread, it.process)) {
+            let slot = match find_worker().filter(|_| !slots[0].is_in_doubt()) {
+                Some(worker) => self.find_slot(handle, &open, worker.process, false).await,
+                None => None,
+            };
+            return slot
+                .map_or_else(|| slots[0].doubt(), |it| open.unflushed.lock().slots.push(it));
         }
-        if !open.draft().is_some_and(|it| it.has_ring_users())
+        if slots.len() > 1
+            || !open.draft().is_some_and(|it| it.has_ring_users())
             || std::mem::replace(&mut open.unflushed.lock().was_sought, true)
         {
             return;
         }
-        let Some(worker) = processes.thread(thread).filter(|it| it.is_ring_worker) else { return };
-        let slot = match opened {
+        let Some(worker) = find_worker() else { return };
+        let slot = match slots.into_iter().next() {
             Some(slot) => self.client.env().blocking(move || slot.confirm().then_some(slot)).await,
-            None => self.find_slot(&open, worker.process, false).await,
+            None => self.find_slot(handle, &open, worker.process, false).await,
         };
-        open.unflushed.lock().slot = slot;
+        open.unflushed.lock().slots = Vec::from_iter(slot);
     }
 
     /// A log needs none, since it is saved whatever ends it.
-    async fn find_slot(&self, open: &Open, process: Pid, is_new: bool) -> Option<Arc<Slot>> {
-        let path = open.draft().filter(|it| !it.is_known_log())?.path();
-        if path.is_empty() {
-            return None;
-        }
-        let processes = self.desk.processes.clone();
-        self.client.env().blocking(move || processes.watch_slot(process, &path, is_new)).await
+    async fn find_slot(
+        &self,
+        handle: Handle,
+        open: &Open,
+        process: Pid,
+        is_new: bool,
+    ) -> Option<Arc<Slot>> {
+        let place = open.draft().filter(|it| !it.is_known_log())?.place()?;
+        let path = self.desk.inodes.lock().path(&place);
+        let (files, desk, opener) = (Arc::downgrade(&self.files), self.desk.clone(), open.process);
+        let count_twins = Box::new(move || {
+            let other = |own, it: &Open| {
+                let is_other = own != handle && [process, opener].contains(&it.process);
+                is_other.then(|| (it.ino, it.draft().cloned()))
+            };
+            let place_of = |(ino, draft): (Ino, Option<Arc<Draft>>)| match draft {
+                Some(draft) => draft.place(),
+                None => desk.inodes.lock().get(ino).ok()?.place.clone(),
+            };
+            let others = files.upgrade().map(|it| it.pick(other)).unwrap_or_default();
+            others.into_iter().filter_map(place_of).filter(|it| *it == place).count()
+        });
+        let mount_point = self.directory.to_string_lossy().into_owned();
+        let (processes, file) =
+            (self.desk.processes.clone(), Sought { mount_point, path, count_twins });
+        self.client.env().blocking(move || processes.watch_slot(process, file, is_new)).await
     }
 }

@@ -21,7 +21,7 @@ use std::time::Duration;
 pub use exec::unless_in_exec;
 pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
 pub use real::Procfs;
-pub use rings::Slot;
+pub use rings::{Slot, Sought};
 pub use system_call::{Grip, SystemCall, Window};
 pub use writing_call::{Action, Finding, Purpose, WritingCall};
 
@@ -126,7 +126,7 @@ pub trait Processes: Send + Sync {
     fn traffic(&self, process: Pid) -> Option<Traffic>;
 
     /// See [`rings::Rings::watch`].
-    fn watch_slot(&self, _process: Pid, _path: &str, _is_new: bool) -> Option<Arc<Slot>> {
+    fn watch_slot(&self, _process: Pid, _file: Sought, _is_new: bool) -> Option<Arc<Slot>> {
         None
     }
 

@@ -4,7 +4,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, Resource, getrlimit, pidfd_getfd, pidfd_open};
 
 use super::real::SIGNAL_BITS;
 use super::{Pid, Processes, Procfs};
@@ -15,15 +15,25 @@ pub struct Pidfd {
     descriptor: OwnedFd,
 }
 
+/// Rings may take a quarter of the mount's descriptors, a guess. The lowest that is free is given out, so its number tells.
+fn is_spare(descriptor: &OwnedFd) -> bool {
+    getrlimit(Resource::Nofile).current.is_none_or(|it| (descriptor.as_raw_fd() as u64) < it / 4)
+}
+
 impl Pidfd {
     pub fn of(process: Pid) -> Option<Pidfd> {
         let id = rustix::process::Pid::from_raw(process.cast_signed())?;
-        Some(Pidfd { process, descriptor: pidfd_open(id, PidfdFlags::empty()).ok()? })
+        Some(Pidfd {
+            process,
+            descriptor: pidfd_open(id, PidfdFlags::empty()).ok().filter(is_spare)?,
+        })
     }
 
     /// A copy of one of its descriptors, if the mount may trace it.
     pub fn copy_of(&self, number: u32) -> Option<OwnedFd> {
-        pidfd_getfd(&self.descriptor, number.cast_signed(), PidfdGetfdFlags::empty()).ok()
+        pidfd_getfd(&self.descriptor, number.cast_signed(), PidfdGetfdFlags::empty())
+            .ok()
+            .filter(is_spare)
     }
 
     /// Waits that long for all its threads to end.

@@ -17,7 +17,7 @@ use super::descriptor::Descriptor;
 use super::exec::{FdInfo, unless_in_exec};
 use super::rings::Rings;
 use super::{
-    Activity, Life, Mode, Numbers, Pid, Processes, Slot, Thread, Traffic, WRITING, Window,
+    Activity, Life, Mode, Numbers, Pid, Processes, Slot, Sought, Thread, Traffic, WRITING, Window,
 };
 
 /// The bits of a wait status that hold the fatal signal.
@@ -168,8 +168,8 @@ impl Processes for Procfs {
         Some(Traffic { read_bytes: number(&io, "rchar:")?, written_bytes: number(&io, "wchar:")? })
     }
 
-    fn watch_slot(&self, process: Pid, path: &str, is_new: bool) -> Option<Arc<Slot>> {
-        self.rings.watch(process, path, is_new)
+    fn watch_slot(&self, process: Pid, file: Sought, is_new: bool) -> Option<Arc<Slot>> {
+        self.rings.watch(process, file, is_new)
     }
 
     fn is_named(&self, thread: Pid, name: &str) -> bool {

@@ -25,11 +25,14 @@ use super::real::{MAX_DESCRIPTORS, is_amid_exit, read_text};
 /// How long a ring may outlive its program's close. The kernel itself takes about as long to end one.
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
-/// How long a table is waited for while its ring is locked. A guess: longer than a thread waits for a core.
+/// How long a locked ring's table is waited for, or the release of a dead process's file. A guess: longer than a thread waits for a core.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// How many of the mount's descriptors one process's rings may take. A guess.
 const MAX_RINGS: usize = 64;
+
+/// How many processes are followed at a time, by a thread each. A guess: more than a machine has cores.
+const MAX_PROCESSES: usize = 1024;
 
 /// A ring's inode number, and a line of its table: the number of a slot and the path of its file.
 type Entry = (u64, String);
@@ -51,12 +54,24 @@ struct Tables {
     is_unreadable: bool,
 }
 
+/// An open file, which a table shows only by its path.
+pub struct Sought {
+    pub mount_point: String,
+    /// Its path within the mount.
+    pub path: String,
+    /// Counts the process's other opens of that path which the kernel has not released.
+    pub count_twins: Box<dyn Fn() -> usize + Send + Sync>,
+}
+
 /// Where one open file is in the tables of one process. The copies of its rings are dropped with the last of these.
 pub struct Slot {
     pub process: Pid,
     tables: Arc<Mutex<Tables>>,
     /// The file's path within the mount, as a table spells it.
     path: String,
+    /// How its line ends if it was opened through the mount point itself.
+    full_path: String,
+    count_twins: Box<dyn Fn() -> usize + Send + Sync>,
     /// A table shows only paths. These had the same before the file was opened.
     namesakes: HashSet<Entry>,
     /// The entries that may be the file's. All must stay. There are none until its open has returned.
@@ -66,13 +81,13 @@ pub struct Slot {
 }
 
 impl Rings {
-    /// Watches the file at `path`, for which a ring's worker in `process` is waiting. If it waits for the open,
+    /// Watches a file for which a ring's worker in `process` is waiting. If it waits for the open,
     /// the file `is_new` to the tables. This may wait for [`PATIENCE`].
-    pub fn watch(&self, process: Pid, path: &str, is_new: bool) -> Option<Arc<Slot>> {
+    pub fn watch(&self, process: Pid, file: Sought, is_new: bool) -> Option<Arc<Slot>> {
         let shared = self.tables_of(process)?;
         let mut tables = shared.lock();
         tables.copy_rings();
-        let (all, path) = (tables.read()?, escape(path));
+        let (all, path) = (tables.read()?, escape(&file.path));
         if tables.copies.is_empty() {
             return None;
         }
@@ -82,7 +97,9 @@ impl Rings {
         let slot = Arc::new(Slot {
             process,
             tables: shared.clone(),
+            full_path: format!(": {}{path}", escape(&file.mount_point)),
             path,
+            count_twins: file.count_twins,
             namesakes,
             entries: Mutex::new(entries),
             may_be_closed: AtomicBool::new(false),
@@ -101,6 +118,10 @@ impl Rings {
         {
             return Some(tables);
         }
+        by_process.retain(|_, it| it.1.strong_count() > 0);
+        if by_process.len() >= MAX_PROCESSES {
+            return None;
+        }
         let (pidfd, (copies, slots, is_unreadable)) =
             (Arc::new(Pidfd::of(process)?), Default::default());
         let tables = Arc::new(Mutex::new(Tables {
@@ -111,7 +132,6 @@ impl Rings {
             is_unreadable,
         }));
         let followed = Arc::downgrade(&tables);
-        by_process.retain(|_, it| it.1.strong_count() > 0);
         by_process.insert(process, (Arc::downgrade(&pidfd), followed.clone()));
         let thread = std::thread::Builder::new().name("rings".into());
         thread.spawn(move || follow(&pidfd, &followed)).ok()?;
@@ -183,9 +203,14 @@ impl Tables {
 
     /// The process has ended, with all its threads. The verdicts must be there before the rings end, and send their releases.
     fn judge(&mut self) {
-        if self.pidfd.was_killed() && self.read().is_some() {
-            for slot in self.slots.iter().filter_map(Weak::upgrade) {
-                slot.outlived_killed_process.store(!slot.entries.lock().is_empty(), SeqCst);
+        if let Some(all) = self.pidfd.was_killed().then(|| self.read()).flatten() {
+            // The releases of its plain descriptors may still be on their way. This counts looks, since the mount may be stopped.
+            for _ in 0..PATIENCE.div_duration_f32(LOOK_EVERY) as usize {
+                self.slots.retain(|it| it.upgrade().is_some_and(|it| !it.try_to_judge(&all)));
+                if self.slots.is_empty() {
+                    break;
+                }
+                std::thread::sleep(LOOK_EVERY);
             }
         }
         self.copies.clear();
@@ -196,21 +221,38 @@ impl Slot {
     fn compare(&self, all: Option<&HashSet<Entry>>) {
         let mut entries = self.entries.lock();
         match all {
-            Some(all) if entries.is_empty() => entries.extend(self.candidates(all)),
+            // It may have been closed by now, so a path that only ends alike may be of another file system.
+            Some(all) if entries.is_empty() => {
+                entries.extend(self.candidates(all, &self.full_path))
+            }
             Some(all) if entries.is_subset(all) => {}
             _ => self.doubt(),
         }
     }
 
-    fn candidates(&self, all: &HashSet<Entry>) -> impl Iterator<Item = Entry> {
-        all.iter().filter(|it| it.1.ends_with(&self.path) && !self.namesakes.contains(it)).cloned()
+    fn candidates(&self, all: &HashSet<Entry>, path: &str) -> impl Iterator<Item = Entry> {
+        all.iter().filter(move |it| it.1.ends_with(path) && !self.namesakes.contains(it)).cloned()
+    }
+
+    /// Takes the tables that a killed process has left. Returns false while its other opens of the path could fill all
+    /// slots that show that path: it may have put one of those in the place of this file, after closing it.
+    fn try_to_judge(&self, all: &HashSet<Entry>) -> bool {
+        let (twins, entries) = ((self.count_twins)(), self.entries.lock());
+        if entries.is_empty() || self.is_in_doubt() {
+            return true;
+        }
+        let has_room =
+            |entry| all.iter().filter(|it| path_of(it) == path_of(entry)).count() > twins;
+        let is_there = entries.iter().all(has_room);
+        self.outlived_killed_process.store(is_there, SeqCst);
+        is_there
     }
 
     /// Looks for the file while its first write is waiting. Returns whether it is in a table. This may wait for [`PATIENCE`].
     pub fn confirm(&self) -> bool {
         let Some(all) = self.tables.lock().read() else { return false };
         let mut entries = self.entries.lock();
-        entries.extend(self.candidates(&all));
+        entries.extend(self.candidates(&all, &self.path));
         !entries.is_empty()
     }
 
@@ -219,9 +261,13 @@ impl Slot {
         self.may_be_closed.store(true, SeqCst);
     }
 
+    pub fn is_in_doubt(&self) -> bool {
+        self.may_be_closed.load(SeqCst)
+    }
+
     /// Whether a signal has ended the process, and the file was in its table then.
     pub fn was_open_at_kill(&self) -> bool {
-        self.outlived_killed_process.load(SeqCst) && !self.may_be_closed.load(SeqCst)
+        self.outlived_killed_process.load(SeqCst) && !self.is_in_doubt()
     }
 }
 
@@ -238,6 +284,10 @@ fn info_of(ring: &OwnedFd) -> Option<String> {
         }
         std::thread::sleep(Duration::from_millis(1));
     }
+}
+
+fn path_of(entry: &Entry) -> Option<&str> {
+    entry.1.split_once(": ").map(|it| it.1)
 }
 
 fn escape(path: &str) -> String {
