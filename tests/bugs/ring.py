@@ -15,16 +15,19 @@ class Ring:
 
     def call(self, op, fd=0, offset=0, data=None, len=0, op_flags=0, flags=0, slot=0, waits=True):
         address = data if isinstance(data, int) else ctypes.cast(ctypes.c_char_p(data), ctypes.c_void_p).value or 0
-        self.sqes[:64] = struct.pack("BBHiqQIIQHHI16x", op, flags, 0, fd, offset, address, len, op_flags, 0, 0, 0, slot)
+        self.sqes[:64] = struct.pack("BBHiqQIIQHHI16x", op, flags, 0, fd, offset, address, len, op_flags, self.n + 1, 0, 0, slot)
         struct.pack_into("I", self.ring, self.sq[6] + 4 * (self.n % 8), 0), struct.pack_into("I", self.ring, self.sq[1], self.n + 1)
         given(libc.syscall(426, self.fd, 1, int(waits), 1, None, 0) == 1, "io_uring_enter failed")
         self.n += 1
-        if not waits:
-            return None
-        result = struct.unpack_from("i", self.ring, self.cq[5] + 16 * (self.done % 16) + 8)[0]
-        self.done += 1
-        struct.pack_into("I", self.ring, self.cq[0], self.done)
-        return result
+        # A call that was not waited for may end at any time, so each result is matched to its call by number.
+        while waits:
+            while struct.unpack_from("I", self.ring, self.cq[1])[0] == self.done:
+                libc.syscall(426, self.fd, 0, 1, 1, None, 0)
+            number, result = struct.unpack_from("Qi", self.ring, self.cq[5] + 16 * (self.done % 16))
+            self.done += 1
+            struct.pack_into("I", self.ring, self.cq[0], self.done)
+            if number == self.n:
+                return result
 
 
 class Files(Ring):
