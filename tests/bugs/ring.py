@@ -6,8 +6,8 @@ libc = ctypes.CDLL(None, use_errno=True)
 
 class Ring:
     """An io_uring that makes one call at a time."""
-    def __init__(self):
-        params = ctypes.create_string_buffer(120)
+    def __init__(self, setup_flags=0):
+        params = ctypes.create_string_buffer(struct.pack("8xI", setup_flags), 120)
         self.fd, self.n, self.done = libc.syscall(425, 8, params), 0, 0
         given(self.fd >= 0, "this kernel has no io_uring")
         self.sq, self.cq = struct.unpack_from("7I", params, 40), struct.unpack_from("6I", params, 80)
@@ -15,24 +15,27 @@ class Ring:
 
     def call(self, op, fd=0, offset=0, data=None, len=0, op_flags=0, flags=0, slot=0, waits=True):
         address = data if isinstance(data, int) else ctypes.cast(ctypes.c_char_p(data), ctypes.c_void_p).value or 0
-        self.sqes[:64] = struct.pack("BBHiqQIIQHHI16x", op, flags, 0, fd, offset, address, len, op_flags, 0, 0, 0, slot)
+        self.sqes[:64] = struct.pack("BBHiqQIIQHHI16x", op, flags, 0, fd, offset, address, len, op_flags, self.n + 1, 0, 0, slot)
         struct.pack_into("I", self.ring, self.sq[6] + 4 * (self.n % 8), 0), struct.pack_into("I", self.ring, self.sq[1], self.n + 1)
         given(libc.syscall(426, self.fd, 1, int(waits), 1, None, 0) == 1, "io_uring_enter failed")
         self.n += 1
-        if not waits:
-            return None
-        result = struct.unpack_from("i", self.ring, self.cq[5] + 16 * (self.done % 16) + 8)[0]
-        self.done += 1
-        struct.pack_into("I", self.ring, self.cq[0], self.done)
-        return result
+        # A call that was not waited for may end at any time, so each result is matched to its call by number.
+        while waits:
+            while struct.unpack_from("I", self.ring, self.cq[1])[0] == self.done:
+                libc.syscall(426, self.fd, 0, 1, 1, None, 0)
+            number, result = struct.unpack_from("Qi", self.ring, self.cq[5] + 16 * (self.done % 16))
+            self.done += 1
+            struct.pack_into("I", self.ring, self.cq[0], self.done)
+            if number == self.n:
+                return result
 
 
 class Files(Ring):
     """A ring with two direct descriptors, numbered from 0."""
     OPENAT, CLOSE, WRITE, SPLICE, FIXED_FILE, REGISTER_FILES = 18, 19, 23, 30, 1, 2
 
-    def __init__(self):
-        super().__init__()
+    def __init__(self, setup_flags=0):
+        super().__init__(setup_flags)
         given(libc.syscall(427, self.fd, self.REGISTER_FILES, struct.pack("2i", -1, -1), 2) == 0, "no table of direct descriptors")
 
     def open(self, path, flags=os.O_WRONLY, number=0):
@@ -45,11 +48,11 @@ class Files(Ring):
         given(self.call(self.CLOSE, slot=number + 1) == 0, "the close failed")
 
 
-def killed_after(work):
+def killed_after(work, setup_flags=0):
     """Has a child do `work` with its own `Files`, and then be killed."""
     if (child := os.fork()) == 0:
         try:
-            work(files := Files())
+            work(files := Files(setup_flags))
             os.kill(os.getpid(), 9)
         finally:
             os._exit(3)
