@@ -16,4 +16,6 @@
 
 **Cost.** An append or update downloads the file even if it is cached. A process that is killed leaves its `draft-*` files in the cache's directory, until `clear_cache`.
 
+**Later.** [1170](1170-python-draft-has-no-extension.md) to [1172](1172-python-failed-download-leaves-a-wrong-copy.md) came of its review.
+
 **Not changed.** Such an append is a read and a later replace, so it undoes what another saves between its open and its close.

@@ -1,12 +1,14 @@
 """fsspec's caches above our file system serve and upload only what their callers have saved."""
 
 import contextlib
+import errno
 import gzip
 import os
 import pickle
 import stat
 
 import fsspec
+import numpy as np
 import pandas as pd
 import pytest
 from fsspec.core import OpenFile, OpenFiles
@@ -36,6 +38,17 @@ def save(fs, path, data, mode="wb"):
 
 def many(fs, paths, mode, **options):
     return OpenFiles([OpenFile(fs, path, mode, **options) for path in paths], mode=mode, fs=fs)
+
+
+def fail_once(call, monkeypatch):
+    """Has `call` meet an outage after it has opened its file."""
+
+    def outage(*_):
+        raise BlockingIOError(errno.EAGAIN, "an outage")
+
+    with monkeypatch.context() as patch, pytest.raises(BlockingIOError):
+        patch.setattr(FileReader, "read", outage)
+        call()
 
 
 def test_a_cache_follows_the_transaction_below_it(fs, cached, path, tmp_path):
@@ -132,6 +145,49 @@ def test_a_cache_never_serves_what_it_is_still_fetching(fs, cached, path, monkey
 
     monkeypatch.setattr(FileReader, "read", read_later)
     assert [cached.cat(path)] == meanwhile == [b"old"]
+
+
+@pytest.mark.parametrize("how", ["cat", "open"])
+def test_a_download_that_fails_leaves_no_outdated_copy_in_force(fs, path, tmp_path, monkeypatch, how):
+    cached = fsspec.filesystem("filecache", fs=fs, cache_storage=str(tmp_path), check_files=True)
+    cached.cat(path), fs.pipe_file(path, b"newer")
+    read = {"cat": lambda: cached.cat(path), "open": lambda: cached.open(path).read()}[how]
+    fail_once(read, monkeypatch)
+    assert read() == b"newer"
+    monkeypatch.setattr(FileReader, "read", None)
+    assert read() == b"newer"
+
+
+@pytest.mark.parametrize("name", ["simplecache", "filecache"])
+def test_nor_half_a_file_in_a_cache_that_decompresses(fs, path, tmp_path, monkeypatch, name):
+    cached = fsspec.filesystem(name, fs=fs, cache_storage=str(tmp_path), compression="gzip")
+    fs.pipe_file(path, gzip.compress(b"whole"))
+    fail_once(lambda: cached.open(path), monkeypatch)
+    with cached.open(path) as file:
+        assert file.read() == b"whole"
+    assert not list(tmp_path.glob("draft-*"))
+
+
+@pytest.mark.parametrize("name", ["simplecache", "filecache"])
+@pytest.mark.parametrize("stem", ["array", "é" * 125], ids=["short", "long"])
+def test_a_file_of_a_cache_can_be_used_by_its_local_name(fs, home, tmp_path, name, stem):
+    cached = fsspec.filesystem(name, fs=fs, cache_storage=str(tmp_path), same_names=True)
+    with cached.open(f"{home}/{stem}.npy", "wb") as file:
+        np.save(file.name, [1, 2])
+    with fs.open(f"{home}/{stem}.npy") as saved:
+        assert list(np.load(saved)) == list(np.load(file.name)) == [1, 2]
+
+
+def test_a_transaction_of_simplecache_describes_what_it_would_save(fs, path, tmp_path):
+    cached = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path))
+    with cached.transaction:
+        with contextlib.suppress(KeyError), cached.open(path, "wb"):
+            raise KeyError
+        assert cached.exists(path) and cached.info(path)["size"] == 3
+        save(cached, path, b"1"), save(cached, path, b"2", "ab")
+        assert cached.info(path)["size"] == 2
+        save(cached, f"{path}.d/file", b"")
+        assert cached.isdir(f"{path}.d")
 
 
 def test_a_get_through_a_cache_still_writes_through_a_local_link(cached, path, tmp_path):

@@ -181,6 +181,8 @@ def test_every_change_does_what_it_would_in_the_primary_or_is_refused(cluster, f
     # The west has yet to catch up.
     after_cut = for_all(lambda *it: outcome_once_served(patient, *it), "lagging")
     assert {name: it for name, it in in_cut.items() if it not in (*REFUSALS, errno.ETIMEDOUT)} == {}
+    # These catch up before they send a change, so they know that they have made none.
+    assert {it for name, it in in_cut.items() if "cp_file" in name or "mapper create" in name} == {errno.EROFS}
     left, owed_left = for_all(contents, "lagging"), for_all(contents, "primary")
     # A call of several steps may be refused half way, by a node that has yet to hear of the healing.
     ended = [name for name in CALLS if after_cut[name] != errno.ETIMEDOUT]

@@ -1,6 +1,7 @@
 """An fsspec file system for ``tidewater://`` URLs."""
 
 from ._caches import guard_cached_writes, let_caches_stack
+from ._downloads import guard_downloads
 from ._filesystem import TidewaterFileSystem
 from ._layers import catch_up_mappers, let_outages_through
 from ._reading import FileReader
@@ -11,4 +12,5 @@ __all__ = ["FileReader", "FileWriter", "TidewaterFileSystem", "UnsavedFileWarnin
 let_outages_through()
 catch_up_mappers()
 guard_cached_writes()
+guard_downloads()
 let_caches_stack()

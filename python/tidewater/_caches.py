@@ -1,6 +1,7 @@
 """Writing through fsspec's caches, above a file system of ours. Above any other they work as they did."""
 
 import errno
+import os
 import shutil
 from collections.abc import Callable
 from copy import copy
@@ -18,7 +19,7 @@ from fsspec.transaction import Transaction
 from ._errors import before_write, in_steps, os_error
 from ._layers import ours_below, replace
 from ._transaction import CacheTransaction, OwnTransaction, Started
-from ._writing import CachedWriter, draft_in
+from ._writing import CachedWriter, copy_in, draft_of
 
 _cached_open_many = WholeFileCacheFileSystem.open_many
 
@@ -29,6 +30,7 @@ def guard_cached_writes() -> None:
 
     replace(CachingFileSystem, "pipe_file", _pipe_file)
     replace(SimpleCacheFileSystem, "pipe_file", _pipe_file)
+    replace(SimpleCacheFileSystem, "info", _info)
     replace(WholeFileCacheFileSystem, "open_many", _open_many)
     replace(WholeFileCacheFileSystem, "commit_many", _commit_many)
     replace(WholeFileCacheFileSystem, "start_transaction", lambda fs: Started(fs.transaction))
@@ -63,7 +65,8 @@ def _open(original: Callable[..., Any], fs: Any, path: str, mode: str = "rb", **
     if "r" in mode and "+" not in mode:
         return original(fs, path, mode, **options)
     fs._mkcache()
-    path, draft = fs._strip_protocol(path), draft_in(fs.storage[-1])
+    path = fs._strip_protocol(path)
+    draft = draft_of(copy_in(fs, path))
     if "r" in mode or "a" in mode:
         try:
             _fetch_latest(fs, path, draft)
@@ -108,6 +111,19 @@ def _check_file(original: Callable[..., Any], fs: Any, path: str) -> Any:
         return original(fs, path)
     detail = {"original": path, "fn": waiting.fn, "blocks": True}
     return waiting.fn if isinstance(fs, SimpleCacheFileSystem) else (detail, waiting.fn)
+
+
+def _info(fs: Any, path: str, **options: Any) -> Any:
+    """Left alone, it describes a transaction's first draft of `path`, even one that has been discarded."""
+    path = fs._strip_protocol(path)
+    is_within = fs._intrans and fs.transaction.is_own()
+    for file in list(fs.transaction.files)[::-1] if is_within else ():
+        if file.is_waiting() and file.path == path:
+            size = os.path.getsize(file.name) if file.closed else file.tell()
+            return {"name": path, "size": size, "type": "file"}
+        if file.is_waiting() and file.path.startswith(path + "/"):
+            return {"name": path, "size": 0, "type": "directory"}
+    return fs.fs.info(path, **options)
 
 
 class _Opened(list[Any]):

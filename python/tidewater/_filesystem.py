@@ -22,7 +22,7 @@ from ._errors import before_write, in_steps, note_change, os_error, raise_unless
 from ._reading import FileReader
 from ._transaction import OwnTransaction, Started
 from ._unwinding import is_called_by_cache
-from ._writing import CachedWriter, FileWriter, close_compressed_files, draft_in
+from ._writing import CachedWriter, FileWriter, close_compressed_files, whole_or_not
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -413,19 +413,10 @@ class TidewaterFileSystem(AbstractFileSystem):
         super().get_file(rpath, lpath, callback, outfile, **options)
 
     def _get_whole(self, rpath: Path, lpath: Any, callback: Callback, options: Any) -> None:
-        """A cache serves whatever is at `lpath`: to other threads meanwhile, and after a kill."""
-        take_target(self._strip_protocol(rpath), os.path.abspath(lpath))
-        os.makedirs(directory := os.path.dirname(os.path.abspath(lpath)), exist_ok=True)
-        mode, draft = self.info(rpath)["mode"] & 0o777 | 0o200, draft_in(directory)
-        file = open(draft, "xb", opener=lambda name, flags: os.open(name, flags, mode))
-        try:
-            with file:
-                super().get_file(rpath, draft, callback, file, **options)
-            os.replace(draft, lpath)
-        except BaseException:
-            with suppress(FileNotFoundError):
-                os.remove(draft)
-            raise
+        take_target(self._strip_protocol(rpath), copy := os.path.abspath(lpath))
+        os.makedirs(os.path.dirname(copy), exist_ok=True)
+        with whole_or_not(copy, self.info(rpath)["mode"]) as file:
+            super().get_file(rpath, file.name, callback, file, **options)
 
     @in_steps
     def pipe(self, path: Any, value: Any = None, **options: Any) -> None:

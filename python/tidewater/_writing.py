@@ -8,8 +8,8 @@ import threading
 import uuid
 import warnings
 import weakref
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, BinaryIO, TypeVar
 
@@ -277,7 +277,7 @@ class CachedWriter(LocalTempFile):
         self.kwargs = options | {"mode": "create"} if "x" in mode else options
         # The copy of a private file stays private.
         with suppress(FileNotFoundError):
-            os.chmod(draft, os.stat(draft).st_mode & (os.stat(self.cached_copy()).st_mode | 0o700))
+            os.chmod(draft, os.stat(draft).st_mode & (os.stat(copy_in(cache, path)).st_mode | 0o700))
         close_compressed_files()
 
     def __reduce__(self) -> Any:
@@ -324,13 +324,17 @@ class CachedWriter(LocalTempFile):
             self.discard()
             raise
 
-    def cached_copy(self) -> str:
-        return str(os.path.join(self.fs.storage[-1], self.fs._mapper(self.path)))
+    @property
+    def name(self) -> str:
+        """The draft, and once that has been saved, the cache's copy."""
+        return str(self.fh.name)
 
     def enter_cache(self) -> None:
         """The file has been saved, so nothing here may fail its close."""
         with suppress(OSError):
-            os.replace(self.fn, self.cached_copy())
+            os.replace(self.fn, copy := copy_in(self.fs, self.path))
+            # A `with` block has the local file itself, and may go on by its name.
+            setattr(getattr(self.fh, "raw", self.fh), "name", copy)
         self.fs._cache_size = None
 
     def discard(self) -> None:
@@ -356,9 +360,33 @@ class CachedWriter(LocalTempFile):
         self._dying_wrapper = weakref.ref(source)
 
 
-def draft_in(directory: str) -> str:
-    """A local name that nobody else uses, and that no cache serves."""
-    return os.path.join(directory, f"draft-{uuid.uuid4().hex}")
+def copy_in(cache: Any, path: str) -> str:
+    """Where `cache` keeps its copy of `path`."""
+    return str(os.path.join(cache.storage[-1], cache._mapper(path)))
+
+
+def draft_of(copy: str) -> str:
+    """A name beside `copy` that nobody else uses, and that no cache serves.
+
+    It ends as `copy` does, since libraries that are given a name choose a format by its extension.
+    """
+    directory, name = os.path.split(copy)
+    # A name has 255 bytes at most, and a character 4.
+    return os.path.join(directory, f"draft-{uuid.uuid4().hex}-{name[-50:]}")
+
+
+@contextmanager
+def whole_or_not(copy: str, source_mode: int) -> Iterator[BinaryIO]:
+    """For a download. A cache serves whatever is at `copy`: to other threads meanwhile, and after a kill."""
+    draft, mode = draft_of(copy), source_mode & 0o777 | 0o200
+    try:
+        with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+            yield file
+        os.replace(draft, copy)
+    except BaseException:
+        with suppress(FileNotFoundError):
+            os.remove(draft)
+        raise
 
 
 def _is_end_of_archive() -> bool:

@@ -1,0 +1,18 @@
+# 1172: Python: after a failed download, a cache served an outdated or a partial copy
+
+**Showed.** In the review of [1100](1100-python-cache-writes-into-its-one-copy.md). After an outage in the middle of a download:
+
+1. `filecache` with `check_files=True` went on serving the version that it had just found to be outdated.
+2. A cache with `compression` went on serving the part that it had got, as the whole file.
+
+**Cause.** (1) fsspec records the new version before it downloads it. (2) It decompresses straight into its copy, and so went around the drafts of 1100.
+
+**Fix.** The record is made after the download, and a cache decompresses into a draft.
+To remove the outdated copy first would not do: a thread could remove the copy that another has just fetched and is about to open.
+
+**Test.** `test_a_download_that_fails_leaves_no_outdated_copy_in_force`, `test_nor_half_a_file_in_a_cache_that_decompresses`.
+
+**Cost.** `filecache` writes its metadata twice for each call that downloads.
+
+**Not changed.** An older fsspec, without `_get_cached_file_before_open`, keeps both faults. As above any file system, threads must not share a `filecache` or a `blockcache`:
+the first may raise `TypeError`, and the second may give wrong bytes of a file that is being replaced.
