@@ -15,7 +15,9 @@ And in any region, `copy` raised `AttributeError` for tuples of paths, which `fs
 **Fix.** All run within `_up_to_date`. A cache's `pipe_file` uses mode `x`, which the primary decides. A file that was opened in a cut makes its parents before its save.
 
 **Test.** `test_lagging.py` has a table of the calls that change the tree: ours, and those of mappers, caches, transactions, `DirFileSystem` and the async wrapper.
-Each must be refused in a cut. Right after the cut it must give the answer, and leave the files, that it does in the primary.
+Each must be refused in a cut, `cp_file` and `get_mapper(create=True)` with `EROFS`. Right after the cut it must give the answer, and leave the files, that it does in the primary.
+
+The audit (`--rounds overtaken --faults cut --rtt 300`) found the bug with seed 550020 before the fix, and not with 550020 or 550021 after it.
 
 **Cost.** Outside the primary, one wait as of `sync` for each of these calls. In a cut they give `EROFS`, even `get_mapper(create=True)` of a root that the region shows.
 
