@@ -140,9 +140,10 @@ def garble_calls(n):
             commands += [["restore", path], ["ln", "-s", "a", path], ["touch", path], ["chmod", "640", path], ["sync"], ["df"]]
             data = n.random.randbytes(n.random.choice([100, 5000, 300_000]))
             words = [BINARY, "--cluster", relay.file, "--timeout", "1s", *n.random.choice(commands)]
-            # If a frame's length was garbled, the client's pings fill it slowly, and a call does not time out while bytes arrive.
-            with contextlib.suppress(subprocess.TimeoutExpired):
+            try:
                 subprocess.run(words, env=n.cluster.env(region), input=data, capture_output=True, timeout=30)
+            except subprocess.TimeoutExpired:
+                n.record.duty("P6c", "garbled-call-hangs", False, f"{' '.join(words[3:])} was killed after 30 s")
 
     threads, context = [n.world.spawn(pester, region) for region in REGIONS * 2], tls(user)
     with contextlib.ExitStack() as stack:

@@ -27,6 +27,11 @@ const HEADER_BYTES: usize = 18;
 /// buffers, so that many go into one write and come out of one read. This is one TLS record.
 const SHORT_BYTES: usize = 16 << 10;
 
+/// Fewer bytes of a long frame are no sign of life. If a fault has enlarged a frame's length, the pings or
+/// pongs behind it are taken for its rest, and would pass for a slow transfer for days. They need 40 s
+/// for this much, which is longer than any link bears silence. A real frame comes in TLS records of four times as much.
+const MIN_STRETCH_BYTES: usize = 4 << 10;
+
 /// A sender that stops in the middle of a long frame for this long loses the room it had taken.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
 
@@ -229,6 +234,7 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
         if body.capacity() == 0 {
             *body = self.spares.take(size);
         }
+        let enough_bytes = body.len() + MIN_STRETCH_BYTES;
         body.put_slice(&self.buffer.split_to(self.buffer.len().min(size - body.len())));
         while body.len() < size {
             let missing = size - body.len();
@@ -236,7 +242,7 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
             let read = self.reader.read_buf(&mut space);
             let holds_room = !self.rooms.is_empty();
             check_open(if holds_room { timeout(STALL_LIMIT, read).await? } else { read.await }?)?;
-            if Instant::now() >= until {
+            if body.len() >= enough_bytes && Instant::now() >= until {
                 break;
             }
         }

@@ -4,6 +4,7 @@ mod bad_input;
 mod calls;
 mod faults;
 mod files;
+mod garbled;
 mod greed;
 mod overload;
 
