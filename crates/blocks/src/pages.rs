@@ -12,7 +12,6 @@ use std::io;
 use std::ops::{Deref, Range};
 
 use bytes::Bytes;
-use crc_fast::CrcAlgorithm;
 use tidewater_protocol::Span;
 use tidewater_protocol::block::{BlockId, PAGE_BYTES, Refusal};
 
@@ -33,12 +32,26 @@ pub fn crc32c(bytes: &[u8]) -> u32 {
 
 /// The CRC32C of some bytes followed by a span, from the CRC32C of each.
 pub fn crc32c_extend(head: u32, tail: Span) -> u32 {
-    // Combining takes far longer than this test, and most files have one span.
-    if head == 0 {
-        return tail.crc;
+    // Each byte that follows multiplies the head by x^8. The library's way is too slow for a server to check a long layout.
+    let (mut head, mut power, mut len) = (head, 1 << (31 - 8), tail.len);
+    while head != 0 && len != 0 {
+        if len & 1 == 1 {
+            head = product(head, power);
+        }
+        (power, len) = (product(power, power), len >> 1);
     }
-    let algorithm = CrcAlgorithm::Crc32Iscsi;
-    crc_fast::checksum_combine(algorithm, head.into(), tail.crc.into(), tail.len.into()) as u32
+    head ^ tail.crc
+}
+
+/// Multiplies two polynomials modulo that of CRC32C. The highest bit of each stands for x^0.
+fn product(left: u32, mut right: u32) -> u32 {
+    const POLYNOMIAL: u32 = 0x82F6_3B78;
+    let mut sum = 0;
+    for bit in (0..u32::BITS).rev() {
+        sum ^= (left >> bit & 1) * right;
+        right = (right >> 1) ^ ((right & 1) * POLYNOMIAL);
+    }
+    sum
 }
 
 /// The checksums of the pages in `data`. Each covers the page's hash too, so that damage to that is noticed without hashing.

@@ -4,6 +4,8 @@
 //! blocks that were lost. One user could then have the cluster report a loss, and keep every other region
 //! waiting for a copy. So the first node that hears a user's save asks the disks of the layout itself.
 //! A host or an admin is trusted to have stored its blocks, as it is trusted with everybody's files.
+//!
+//! Nor may a file be saved that would fail its own checksum at every read.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,11 +15,12 @@ use futures::future::ready;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use tidewater_blocks::{crc32c, crc32c_extend};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::block::{ConfirmBlock, Refusal, SpanId};
 use tidewater_protocol::upkeep::FindBlocks;
 use tidewater_protocol::volume::{DiskAt, Epoch, GetVolumes, Site, Volume};
-use tidewater_protocol::write::Op;
+use tidewater_protocol::write::{NewContents, Op};
 use tidewater_protocol::{
     Failure, FileId, GroupId, HashSet, Layout, MAX_SPANS, RegionId, VolumeId,
 };
@@ -46,6 +49,13 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     });
 }
 
+fn require_checksum(found: u32, claimed: u32) -> Result<(), Failure> {
+    if found != claimed {
+        return Err(Failure::Malformed("the file does not match its checksum".into()));
+    }
+    Ok(())
+}
+
 impl Node {
     /// Gives a user's new file an epoch that no site has, unless all of its spans are found. Its group then
     /// refuses it with [`No::SiteChanged`](tidewater_protocol::No::SiteChanged), or knows it for a repeat.
@@ -56,6 +66,9 @@ impl Node {
         op: &mut Op,
     ) -> Result<(), Failure> {
         let (Op::Save { file, .. } | Op::Claim { file, .. }) = op else { return Ok(()) };
+        if let NewContents::Inline { bytes, crc } = &file.contents {
+            return require_checksum(crc32c(bytes), *crc);
+        }
         let Some(layout) = file.layout().filter(|_| context.role.user().is_some()) else {
             return Ok(());
         };
@@ -66,8 +79,9 @@ impl Node {
             && !Box::pin(self.does_another_find(group, file.id, layout)).await
         {
             file.epochs.insert(volume, Epoch::default());
+            return Ok(());
         }
-        Ok(())
+        require_checksum(layout.spans.iter().copied().fold(0, crc32c_extend), layout.crc)
     }
 
     /// This node may be the only one without a route to the disks, and a save cannot always go to another.
