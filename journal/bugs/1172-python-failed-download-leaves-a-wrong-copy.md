@@ -14,5 +14,5 @@ To remove the outdated copy first would not do: a thread could remove the copy t
 
 **Cost.** `filecache` writes its metadata twice for each call that downloads.
 
-**Not changed.** An older fsspec, without `_get_cached_file_before_open`, keeps both faults. As above any file system, threads must not share a `filecache` or a `blockcache`:
-the first may raise `TypeError`, and the second may give wrong bytes of a file that is being replaced.
+**Not changed.** The `simplecache` of an older fsspec, without `_get_cached_file_before_open`, keeps the second fault.
+For threads that share a cache, see [1173](1173-python-blockcache-gives-wrong-bytes.md) and [1174](1174-python-filecache-and-a-replaced-file.md).

@@ -6,6 +6,10 @@ import gzip
 import os
 import pickle
 import stat
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import fsspec
 import numpy as np
@@ -49,6 +53,20 @@ def fail_once(call, monkeypatch):
     with monkeypatch.context() as patch, pytest.raises(BlockingIOError):
         patch.setattr(FileReader, "read", outage)
         call()
+
+
+def between(call, monkeypatch, owner=FileReader, name="_fetch_range"):
+    """Has another thread make `call` after the next call of a method, by default a fetch of bytes."""
+    original = getattr(owner, name)
+
+    def then_call(*arguments, **options):
+        monkeypatch.undo()
+        result = original(*arguments, **options)
+        with ThreadPoolExecutor() as pool:
+            pool.submit(call).result()
+        return result
+
+    monkeypatch.setattr(owner, name, then_call)
 
 
 def test_a_cache_follows_the_transaction_below_it(fs, cached, path, tmp_path):
@@ -176,6 +194,118 @@ def test_a_file_of_a_cache_can_be_used_by_its_local_name(fs, home, tmp_path, nam
         np.save(file.name, [1, 2])
     with fs.open(f"{home}/{stem}.npy") as saved:
         assert list(np.load(saved)) == list(np.load(file.name)) == [1, 2]
+
+
+@pytest.fixture
+def checking(fs, tmp_path):
+    return fsspec.filesystem("filecache", fs=fs, cache_storage=str(tmp_path), check_files=True)
+
+
+@pytest.mark.parametrize("how", ["open", "many"])
+def test_a_file_may_be_replaced_during_its_download(fs, checking, path, monkeypatch, how):
+    between(lambda: fs.pipe_file(path, b"new"), monkeypatch)
+    with many(checking, [path], "rb") if how == "many" else checking.open(path) as opened:
+        assert (opened[0] if how == "many" else opened).read() == b"old"
+    assert checking.cat(path) == b"new"
+    monkeypatch.setattr(FileReader, "read", None)
+    with many(checking, [path], "rb") as files:
+        assert files[0].read() == b"new"
+
+
+def test_a_slow_download_does_not_pass_for_a_later_one(fs, checking, path, tmp_path, monkeypatch):
+    other = fsspec.filesystem("filecache", fs=fs, cache_storage=str(tmp_path), skip_instance_cache=True)
+    between(lambda: (fs.pipe_file(path, b"new"), checking.cat(path)), monkeypatch)
+    assert other.cat(path) == b"old"
+    assert checking.cat(path) == b"new"
+
+
+@pytest.mark.parametrize("step", ["_check_file", "save_cache"])
+def test_nor_for_a_read_that_it_overlaps(fs, checking, path, monkeypatch, step):
+    checking.cat(path)
+    copy = checking._check_file(path)[1]
+    os.rename(copy, slow := f"{copy}.slow"), fs.pipe_file(path, b"new")
+    if step == "_check_file":
+        checking.cat(path)
+    between(lambda: os.rename(slow, copy), monkeypatch, type(checking), step)
+    assert checking.cat(path) == b"new"
+
+
+def test_threads_may_record_their_downloads_at_once(fs, checking, path, monkeypatch):
+    checking.cat(path), fs.pipe_file(other := f"{path}.other", b"other")
+    being_saved = iter(checking._metadata.cached_files[-1])
+    monkeypatch.setattr(type(checking), "save_cache", lambda _: None)
+    checking.cat(other)
+    assert list(being_saved) == [path]
+
+
+@pytest.mark.parametrize("name", ["simplecache", "filecache"])
+@pytest.mark.parametrize("extension", ["bz2", "xz", "gz", "zip"])
+def test_open_local_gives_the_copy_of_a_compressed_file(fs, home, tmp_path, name, extension):
+    with fs.open(path := f"{home}/file.{extension}", "wb", compression="infer") as file:
+        file.write(b"data")
+    options = {name: {"cache_storage": str(tmp_path)}}
+    local = fsspec.open_local(f"{name}::tidewater://{path}", compression="infer", **options)
+    assert Path(local).read_bytes() == fs.cat(path)
+
+
+BLOCK = FileReader.DEFAULT_BLOCK_SIZE
+OLD, NEW = (b"".join(bytes([first + n]) * BLOCK for n in range(4)) for first in (1, 11))
+
+
+@pytest.fixture(params=[False, True], ids=["trusting", "checking"])
+def blocks(request, fs, path, tmp_path):
+    fs.pipe_file(path, OLD)
+    return fsspec.filesystem("blockcache", fs=fs, cache_storage=str(tmp_path), check_files=request.param)
+
+
+def test_an_open_file_of_blockcache_keeps_its_version(fs, blocks, path):
+    with blocks.open(path) as file:
+        head = file.read(1)
+        fs.pipe_file(path, NEW)
+        assert set(head + file.read()) == set(OLD)
+
+
+@pytest.mark.parametrize("length", [1, len(OLD)])
+@pytest.mark.parametrize("is_by_another_process", [False, True])
+def test_blockcache_does_not_mix_versions(fs, blocks, path, tmp_path, length, is_by_another_process):
+    if is_by_another_process:
+        cache = f"fsspec.filesystem('blockcache', target_protocol='tidewater', cache_storage='{tmp_path}')"
+        script = f"import fsspec; {cache}.head('{path}', {length})"
+        subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
+        blocks.load_cache()
+    else:
+        blocks.head(path, length)
+    fs.pipe_file(path, NEW)
+    blocks.head(path, 1)
+    assert set(blocks.cat(path)) == set(NEW)
+
+
+def test_blockcache_serves_no_block_that_has_not_come(fs, blocks, path, monkeypatch):
+    def outage(_):
+        monkeypatch.undo()
+        assert set(blocks.head(path, 9)) == {1}
+        raise BlockingIOError(errno.EAGAIN, "an outage")
+
+    with blocks.open(path) as file:
+        monkeypatch.setattr("tidewater._native.read_ranges", outage)
+        pytest.raises(BlockingIOError, file.read)
+        assert set(file.read()) == set(OLD)
+
+
+def test_nor_one_that_nobody_has_read(blocks, path):
+    blocks.cat_file(path, BLOCK)
+    assert set(blocks.cat(path)) == set(OLD)
+
+
+def test_blockcache_keeps_what_it_has_fetched(fs, blocks, path, tmp_path, monkeypatch):
+    fs.pipe_file(path, data := os.urandom(3 * BLOCK + 7)), fs.chmod(path, 0o600)
+    for start, end in (BLOCK, 2 * BLOCK), (len(data) - 1, None), (5, None):
+        assert blocks.cat_file(path, start, end) == data[start:end]
+    monkeypatch.setattr("tidewater._native.read_ranges", None)
+    assert blocks.cat(path) == data
+    assert [stat.S_IMODE(it.stat().st_mode) for it in tmp_path.iterdir()] == [0o600]
+    blocks.pop_from_cache(path)
+    assert not list(tmp_path.iterdir())
 
 
 def test_a_transaction_of_simplecache_describes_what_it_would_save(fs, path, tmp_path):

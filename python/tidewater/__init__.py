@@ -1,5 +1,6 @@
 """An fsspec file system for ``tidewater://`` URLs."""
 
+from ._blocks import guard_blocks
 from ._caches import guard_cached_writes, let_caches_stack
 from ._downloads import guard_downloads
 from ._filesystem import TidewaterFileSystem
@@ -11,6 +12,7 @@ __all__ = ["FileReader", "FileWriter", "TidewaterFileSystem", "UnsavedFileWarnin
 
 let_outages_through()
 catch_up_mappers()
-guard_cached_writes()
 guard_downloads()
+guard_blocks()
+guard_cached_writes()
 let_caches_stack()

@@ -9,6 +9,7 @@ from functools import partial
 from types import FunctionType, MethodType
 from typing import Any
 
+from fsspec.core import open_local
 from fsspec.implementations.cached import (
     CachingFileSystem,
     SimpleCacheFileSystem,
@@ -16,9 +17,11 @@ from fsspec.implementations.cached import (
 )
 from fsspec.transaction import Transaction
 
+from ._downloads import then_record
 from ._errors import before_write, in_steps, os_error
 from ._layers import ours_below, replace
 from ._transaction import CacheTransaction, OwnTransaction, Started
+from ._unwinding import callers
 from ._writing import CachedWriter, copy_in, draft_of
 
 _cached_open_many = WholeFileCacheFileSystem.open_many
@@ -31,7 +34,7 @@ def guard_cached_writes() -> None:
     replace(CachingFileSystem, "pipe_file", _pipe_file)
     replace(SimpleCacheFileSystem, "pipe_file", _pipe_file)
     replace(SimpleCacheFileSystem, "info", _info)
-    replace(WholeFileCacheFileSystem, "open_many", _open_many)
+    replace(WholeFileCacheFileSystem, "open_many", partial(then_record, _open_many))
     replace(WholeFileCacheFileSystem, "commit_many", _commit_many)
     replace(WholeFileCacheFileSystem, "start_transaction", lambda fs: Started(fs.transaction))
     replace(WholeFileCacheFileSystem, "end_transaction", lambda fs: fs.transaction.complete())
@@ -139,8 +142,15 @@ class _Opened(list[Any]):
 
 
 def _open_many(fs: Any, wanted: Any, **options: Any) -> Any:
-    """Left alone, it goes around `open`, and so ignores modes, encodings, compression and transactions."""
-    if wanted.mode == "rb" and not any(it.compression for it in wanted):
+    """Left alone, it goes around `open`, and so ignores modes, encodings, compression and transactions.
+
+    It also asks for a file's version only after the download, which `check_files` cannot go by.
+    """
+    if any(it.f_code is open_local.__code__ for it in callers()):
+        # It wants the names of the copies, which a decompressor does not have.
+        for it in wanted:
+            it.compression = None
+    if wanted.mode == "rb" and not (fs.check_files or any(it.compression for it in wanted)):
         return _cached_open_many(fs, wanted, **options)
     files = _Opened()
     try:

@@ -1,5 +1,7 @@
 """Downloads into fsspec's caches, above a file system of ours. One that fails changes nothing."""
 
+import errno
+import os
 import shutil
 import time
 from collections.abc import Callable
@@ -9,50 +11,75 @@ from typing import Any
 
 from fsspec.implementations.cached import SimpleCacheFileSystem, WholeFileCacheFileSystem
 
+from ._errors import os_error
 from ._layers import replace
-from ._writing import copy_in, whole_or_not
+from ._writing import copy_in, draft_of, whole_or_not
 
-# What a cache is to record about the files that this call is downloading.
-_unrecorded: ContextVar[list[dict[str, Any]]] = ContextVar("unrecorded")
+# The cache that this call downloads for, and what it is to record about each path.
+_unrecorded: ContextVar[tuple[Any, dict[str, Any]]] = ContextVar("unrecorded")
 
 
 def guard_downloads() -> None:
     whole, download = WholeFileCacheFileSystem, "_get_cached_file_before_open"
-    if not hasattr(whole, download):
-        return  # An older fsspec downloads within `_open`.
-    for cache in SimpleCacheFileSystem, whole:
-        replace(cache, download, partial(_then_record, partial(_download, getattr(cache, download))))
-    replace(whole, "cat", partial(_then_record, whole.cat))
+    # An older fsspec downloads within `_open`.
+    if hasattr(SimpleCacheFileSystem, download):
+        replace(SimpleCacheFileSystem, download, lambda fs, path, **_: _download(fs, path, copy_in(fs, path)))
+    replace(whole, "_open", partial(then_record, _open))
+    replace(whole, "cat", partial(then_record, whole.cat))
     replace(whole, "_make_local_details", _make_local_details)
+
+
+def _open(fs: Any, path: str, mode: str, **_: Any) -> Any:
+    """Opens a file of `filecache` to read. Other threads and processes may replace the copy at any time."""
+    path = fs._strip_protocol(path)
+    if (found := fs._check_file(path)) and found[0]["blocks"] is True:
+        file = open(found[1], mode)
+        setattr(file, "original", path)
+        # A download that began before the record was made may be of an older version.
+        if not fs.check_files or os.fstat(file.fileno()).st_mtime >= found[0].get("time", 0):
+            return file
+        file.close()
+    if not fs.fs.isfile(path):
+        raise os_error(errno.EISDIR if fs.fs.isdir(path) else errno.ENOENT, path)
+    _download(fs, path, draft := draft_of(copy := fs._make_local_details(path)))
+    file = open(draft, mode)
+    os.replace(draft, copy)
+    setattr(getattr(file, "raw", file), "name", copy)
+    setattr(file, "original", path)
+    return file
 
 
 def _make_local_details(fs: Any, path: str) -> str:
     """Left alone, it records the download before it begins, and so an outdated copy as the new one."""
     detail = {"original": path, "fn": fs._mapper(path), "blocks": True}
-    _unrecorded.get([]).append(detail | {"time": time.time(), "uid": fs.fs.ukey(path)})
+    _unrecorded.get((fs, {}))[1][path] = detail | {"uid": fs.fs.ukey(path), "time": time.time()}
     return copy_in(fs, path)
 
 
-def _then_record(call: Callable[..., Any], fs: Any, *arguments: Any, **options: Any) -> Any:
-    details: list[dict[str, Any]] = []
-    before = _unrecorded.set(details)
+def then_record(call: Callable[..., Any], fs: Any, *arguments: Any, **options: Any) -> Any:
+    """The outermost call of a cache records all its downloads at once."""
+    details: dict[str, Any] = {}
+    outer = _unrecorded.get(None)
+    before = _unrecorded.set(outer if outer and outer[0] is fs else (fs, details))
     try:
         result = call(fs, *arguments, **options)
     finally:
         _unrecorded.reset(before)
-    for detail in details:
-        fs._metadata.update_file(detail["original"], detail)
     if details:
+        # Another thread may be saving the old dictionary.
+        records = fs._metadata.cached_files
+        records[-1] = records[-1] | details
         fs.save_cache()
     return result
 
 
-def _download(original: Callable[..., None], fs: Any, path: str, **options: Any) -> None:
+def _download(fs: Any, path: str, local: str) -> None:
     """Left alone, a cache that decompresses does so straight into its copy."""
-    if not fs.compression:
-        return original(fs, path, **options)
     fs._mkcache()
     fs._cache_size = None
-    with whole_or_not(fs._make_local_details(path), fs.fs.info(path).get("mode", 0o666)) as target:
+    if not fs.compression:
+        fs.fs.get_file(path, local)
+        return
+    with whole_or_not(local, fs.fs.info(path).get("mode", 0o666)) as target:
         with fs.fs.open(path, "rb", compression=fs.compression) as source:
             shutil.copyfileobj(source, target)

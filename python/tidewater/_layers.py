@@ -12,6 +12,7 @@ from typing import Any
 
 from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
 from fsspec.mapping import FSMap
+from fsspec.spec import AbstractFileSystem
 
 from ._errors import before_write, in_steps, raise_unless_absent
 from ._filesystem import TidewaterFileSystem
@@ -84,9 +85,11 @@ def _type(fs: CachingFileSystem, path: str) -> Any:
 
 
 def _cat(fs: Any, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
+    # The cache's own reads a copy long after it has checked it. The generic one goes through `open`.
+    cat = AbstractFileSystem.cat if fs.check_files else _cached_cat
     if on_error == "raise":
-        return _cached_cat(fs, path, recursive, on_error, **options)
-    found = _cached_cat(fs, path, recursive, "return", **options)
+        return cat(fs, path, recursive, on_error, **options)
+    found = cat(fs, path, recursive, "return", **options)
     for name, result in list(found.items()) if isinstance(found, dict) else ():
         if isinstance(result, BlockingIOError):
             raise result

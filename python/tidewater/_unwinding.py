@@ -93,6 +93,8 @@ def is_called_by_cache() -> bool:
         # A call that a cache only passes on, such as a user's `get`, goes through a lambda.
         if module == "fsspec.implementations.cached" and frame.f_code.co_name != "<lambda>":
             return True
+        if module == "tidewater._downloads":
+            return True
         if module.partition(".")[0] not in ("tidewater", "fsspec"):
             break
     return False
