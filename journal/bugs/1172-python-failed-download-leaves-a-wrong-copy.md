@@ -14,5 +14,5 @@ To remove the outdated copy first would not do: a thread could remove the copy t
 
 **Cost.** `filecache` writes its metadata twice for each call that downloads.
 
-**Not changed.** The `simplecache` of an older fsspec, without `_get_cached_file_before_open`, keeps the second fault.
+**Later.** This fix did not reach an older fsspec, such as 2025.7. Both caches now open a file by our own code, which does.
 For threads that share a cache, see [1173](1173-python-blockcache-gives-wrong-bytes.md) and [1174](1174-python-filecache-and-a-replaced-file.md).

@@ -20,13 +20,20 @@ _unrecorded: ContextVar[tuple[Any, dict[str, Any]]] = ContextVar("unrecorded")
 
 
 def guard_downloads() -> None:
-    whole, download = WholeFileCacheFileSystem, "_get_cached_file_before_open"
-    # An older fsspec downloads within `_open`.
-    if hasattr(SimpleCacheFileSystem, download):
-        replace(SimpleCacheFileSystem, download, lambda fs, path, **_: _download(fs, path, copy_in(fs, path)))
+    whole = WholeFileCacheFileSystem
+    replace(SimpleCacheFileSystem, "_open", _open_simply)
     replace(whole, "_open", partial(then_record, _open))
     replace(whole, "cat", partial(then_record, whole.cat))
     replace(whole, "_make_local_details", _make_local_details)
+
+
+def _open_simply(fs: Any, path: str, mode: str, **_: Any) -> Any:
+    """Opens a file of `simplecache` to read."""
+    path = fs._strip_protocol(path)
+    if not (copy := fs._check_file(path)):
+        _check_is_file(fs, path)
+        _download(fs, path, copy := copy_in(fs, path))
+    return open(copy, mode)
 
 
 def _open(fs: Any, path: str, mode: str, **_: Any) -> Any:
@@ -39,14 +46,18 @@ def _open(fs: Any, path: str, mode: str, **_: Any) -> Any:
         if not fs.check_files or os.fstat(file.fileno()).st_mtime >= found[0].get("time", 0):
             return file
         file.close()
-    if not fs.fs.isfile(path):
-        raise os_error(errno.EISDIR if fs.fs.isdir(path) else errno.ENOENT, path)
+    _check_is_file(fs, path)
     _download(fs, path, draft := draft_of(copy := fs._make_local_details(path)))
     file = open(draft, mode)
     os.replace(draft, copy)
     setattr(getattr(file, "raw", file), "name", copy)
     setattr(file, "original", path)
     return file
+
+
+def _check_is_file(fs: Any, path: str) -> None:
+    if not fs.fs.isfile(path):
+        raise os_error(errno.EISDIR if fs.fs.isdir(path) else errno.ENOENT, path)
 
 
 def _make_local_details(fs: Any, path: str) -> str:
