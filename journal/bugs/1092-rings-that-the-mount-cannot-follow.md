@@ -5,7 +5,8 @@
 - It cannot read the table: `killed-io-uring-writer-is-saved-by-a-mount-that-may-not-trace-it.py`. That is so for a mount that is not root's under Yama, for a ring that has no descriptor, and on kernels before Linux 6.15.
 - It has no room to follow one more ring ([1181](1181-rings-used-up-descriptors.md)).
 - The table's path does not single the file out: after a rename above it or a lazy unmount, as at the mount's `SIGTERM`, through a bind mount of a subdirectory, or for a name that ends in ` (deleted)` or a carriage return.
-  [1180](1180-namesake-in-a-rings-table.md) has two more.
+  [1180](1180-namesake-in-a-rings-table.md) has one more.
+- Another open of that path outlives the writer by 2 s ([1225](1225-twin-that-was-not-counted.md)): `killed-io-uring-writer-is-saved-while-a-reader-has-its-file.py`.
 
 **Tried.** The fix of [703](703-killed-io-uring-writer.md) went by who sends the `RELEASE`, which needs no table. It lost closed files ([1090](1090-closed-direct-descriptor-was-given-up.md)), and a closed file comes first.
 A mount that may not trace can read a living writer's table, but needs the ring to outlast the death, and opening `/proc/PID/fd/N` of a ring gives `ENXIO`.

@@ -10,7 +10,7 @@ A file that no write has found in the table must show its whole path, with the m
 
 **Not built.** Reading the table at every open misses a descriptor that was opened before the close. Waiting for the closed file's own release fails with `IORING_SETUP_DEFER_TASKRUN`, where only the ring's end frees a request.
 
-**Not covered.** A descriptor of the same path that another process had opened, or one that is put in several slots, is not counted right.
+**Since replaced.** The count missed some descriptors: [1225](1225-twin-that-was-not-counted.md).
 
 **Test.** The script, with both kinds of ring.
 

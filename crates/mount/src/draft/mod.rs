@@ -236,6 +236,11 @@ impl Draft {
         self.outline.lock().place.clone()
     }
 
+    /// Where it is, or was until this mount removed or replaced it.
+    pub fn last_place(&self) -> Option<Place> {
+        self.outline.lock().last_place()
+    }
+
     fn path(&self) -> String {
         self.place().map(|place| self.desk.inodes.lock().path(&place)).unwrap_or_default()
     }

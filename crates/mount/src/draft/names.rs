@@ -239,7 +239,10 @@ impl Frozen<'_> {
     /// Takes its name, so that it is never saved again. Call this only once nothing can fail any more.
     pub fn unlink(&mut self) {
         self.draft.leave_table();
-        self.draft.outline.lock().place = None;
+        let mut outline = self.draft.outline.lock();
+        outline.removed_from = outline.last_place();
+        outline.place = None;
+        drop(outline);
         self.work.upload.restart(u64::MAX);
         self.work.body.spool.unname();
         self.work.claim = None;

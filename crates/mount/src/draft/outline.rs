@@ -58,6 +58,8 @@ pub struct Outline {
     pub xattrs: Xattrs,
     /// Where it is saved. Nowhere, once this mount has removed or replaced it.
     pub place: Option<Place>,
+    /// Where it was until then.
+    pub removed_from: Option<Place>,
     /// Set if this mount has asked to move or remove its name since its last save, and has not learnt what that did to
     /// its file. These are the other names of those renames.
     pub doubt: Option<Vec<Place>>,
@@ -133,11 +135,16 @@ impl Outline {
         Outline { is_write_only: !may_read(caller.user(), file.access), ..outline }
     }
 
+    pub fn last_place(&self) -> Option<Place> {
+        self.place.clone().or_else(|| self.removed_from.clone())
+    }
+
     fn new(caller: &Caller, place: Place, stat: Stat) -> Outline {
         Outline {
             stat,
             xattrs: Xattrs::default(),
             place: Some(place),
+            removed_from: None,
             doubt: None,
             is_displaced: false,
             origin: Origin::Free,

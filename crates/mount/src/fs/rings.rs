@@ -6,7 +6,7 @@ use super::files::Open;
 use super::{FileSystem, Handle, OpenFile};
 use crate::close::Release;
 use crate::draft::Draft;
-use crate::inodes::Ino;
+use crate::inodes::{Ino, Place};
 use crate::procfs::{Pid, Slot, Sought};
 
 /// What has happened to an open file since its latest flush.
@@ -90,22 +90,24 @@ impl FileSystem {
     ) -> Option<Arc<Slot>> {
         let place = open.draft().filter(|it| !it.is_known_log())?.place()?;
         let path = self.desk.inodes.lock().path(&place);
-        let (files, desk, opener) = (Arc::downgrade(&self.files), self.desk.clone(), open.process);
-        let count_twins = Box::new(move || {
-            let other = |own, it: &Open| {
-                let is_other = own != handle && [process, opener].contains(&it.process);
-                is_other.then(|| (it.ino, it.draft().cloned()))
-            };
+        let (files, desk, own_path) =
+            (Arc::downgrade(&self.files), self.desk.clone(), path.clone());
+        let has_twin = Box::new(move || {
+            let other = |own, it: &Open| (own != handle).then(|| (it.ino, it.draft().cloned()));
             let place_of = |(ino, draft): (Ino, Option<Arc<Draft>>)| match draft {
-                Some(draft) => draft.place(),
+                Some(draft) => draft.last_place(),
                 None => desk.inodes.lock().get(ino).ok()?.place.clone(),
             };
             let others = files.upgrade().map(|it| it.pick(other)).unwrap_or_default();
-            others.into_iter().filter_map(place_of).filter(|it| *it == place).count()
+            let places: Vec<_> = others.into_iter().filter_map(place_of).collect();
+            // A table shows a removed file or directory by its last path.
+            let inodes = desk.inodes.lock();
+            let is_twin = |it: &Place| it.name == place.name && inodes.path(it) == own_path;
+            places.iter().chain(inodes.directory_places()).any(is_twin)
         });
         let mount_point = self.directory.to_string_lossy().into_owned();
         let (processes, file) =
-            (self.desk.processes.clone(), Sought { mount_point, path, count_twins });
+            (self.desk.processes.clone(), Sought { mount_point, path, has_twin });
         self.client.env().blocking(move || processes.watch_slot(process, file, is_new)).await
     }
 }

@@ -59,8 +59,8 @@ pub struct Sought {
     pub mount_point: String,
     /// Its path within the mount.
     pub path: String,
-    /// Counts the process's other opens of that path which the kernel has not released.
-    pub count_twins: Box<dyn Fn() -> usize + Send + Sync>,
+    /// Whether any process has another open of that path which the kernel has not released.
+    pub has_twin: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 /// Where one open file is in the tables of one process. The copies of its rings are dropped with the last of these.
@@ -71,7 +71,7 @@ pub struct Slot {
     path: String,
     /// How its line ends if it was opened through the mount point itself.
     full_path: String,
-    count_twins: Box<dyn Fn() -> usize + Send + Sync>,
+    has_twin: Box<dyn Fn() -> bool + Send + Sync>,
     /// A table shows only paths. These had the same before the file was opened.
     namesakes: HashSet<Entry>,
     /// The entries that may be the file's. All must stay. There are none until its open has returned.
@@ -99,7 +99,7 @@ impl Rings {
             tables: shared.clone(),
             full_path: format!(": {}{path}", escape(&file.mount_point)),
             path,
-            count_twins: file.count_twins,
+            has_twin: file.has_twin,
             namesakes,
             entries: Mutex::new(entries),
             may_be_closed: AtomicBool::new(false),
@@ -203,17 +203,27 @@ impl Tables {
 
     /// The process has ended, with all its threads. The verdicts must be there before the rings end, and send their releases.
     fn judge(&mut self) {
-        if let Some(all) = self.pidfd.was_killed().then(|| self.read()).flatten() {
-            // The releases of its plain descriptors may still be on their way. This counts looks, since the mount may be stopped.
-            for _ in 0..PATIENCE.div_duration_f32(LOOK_EVERY) as usize {
-                self.slots.retain(|it| it.upgrade().is_some_and(|it| !it.try_to_judge(&all)));
-                if self.slots.is_empty() {
-                    break;
-                }
-                std::thread::sleep(LOOK_EVERY);
+        // The releases of its plain descriptors may still be on their way. This counts looks, since the mount may be stopped.
+        for _ in 0..PATIENCE.div_duration_f32(LOOK_EVERY) as usize {
+            if !self.pidfd.was_killed() || self.try_to_judge() {
+                break;
             }
+            std::thread::sleep(LOOK_EVERY);
         }
         self.copies.clear();
+    }
+
+    /// Returns false while a file has a twin, which may have been put in its slot after its close.
+    /// The tables are read last, since a process that shares a ring may take a twin out.
+    fn try_to_judge(&mut self) -> bool {
+        let slots = self.slots.iter().filter_map(Weak::upgrade).filter(|it| !it.is_in_doubt());
+        let (twinned, single): (Vec<_>, Vec<_>) = slots.partition(|it| (it.has_twin)());
+        self.read();
+        for slot in single {
+            slot.outlived_killed_process.store(!slot.entries.lock().is_empty(), SeqCst);
+        }
+        self.slots = twinned.iter().map(Arc::downgrade).collect();
+        twinned.is_empty()
     }
 }
 
@@ -232,20 +242,6 @@ impl Slot {
 
     fn candidates(&self, all: &HashSet<Entry>, path: &str) -> impl Iterator<Item = Entry> {
         all.iter().filter(move |it| it.1.ends_with(path) && !self.namesakes.contains(it)).cloned()
-    }
-
-    /// Takes the tables that a killed process has left. Returns false while its other opens of the path could fill all
-    /// slots that show that path: it may have put one of those in the place of this file, after closing it.
-    fn try_to_judge(&self, all: &HashSet<Entry>) -> bool {
-        let (twins, entries) = ((self.count_twins)(), self.entries.lock());
-        if entries.is_empty() || self.is_in_doubt() {
-            return true;
-        }
-        let has_room =
-            |entry| all.iter().filter(|it| path_of(it) == path_of(entry)).count() > twins;
-        let is_there = entries.iter().all(has_room);
-        self.outlived_killed_process.store(is_there, SeqCst);
-        is_there
     }
 
     /// Looks for the file while its first write is waiting. Returns whether it is in a table. This may wait for [`PATIENCE`].
@@ -284,10 +280,6 @@ fn info_of(ring: &OwnedFd) -> Option<String> {
         }
         std::thread::sleep(Duration::from_millis(1));
     }
-}
-
-fn path_of(entry: &Entry) -> Option<&str> {
-    entry.1.split_once(": ").map(|it| it.1)
 }
 
 fn escape(path: &str) -> String {
