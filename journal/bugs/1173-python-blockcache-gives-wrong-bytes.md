@@ -17,4 +17,5 @@ Blocks come from the open file. A reader of another version puts a new local fil
 **Test.** The five tests of `test_caches.py` from `test_an_open_file_of_blockcache_keeps_its_version` on.
 
 **Cost.** Each open asks the cluster, even if the copy is whole, and so fails in an outage. Copies from before this fix are not used, nor are those in a read-only `cache_storage`.
+A whole copy is no longer opened as a local file, so what needs a descriptor, such as `numpy.fromfile`, fails as it did for a partial one.
 `clear_expired_cache` knows nothing of these copies' ages: it removes them all, or none if the directory has other, unexpired records.

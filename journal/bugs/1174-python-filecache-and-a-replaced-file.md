@@ -11,10 +11,9 @@ With any options, threads that shared the cache could get `TypeError` or `Runtim
 **Cause.** (1) fsspec checks its download again, and does not expect a no. (2) It asks for the version after the download.
 (3) Nothing tied the copy to its record. Threads also changed the dictionary of records while another saved it.
 
-**Fix.** An open that downloads reads its own download. A copy is dated by when its download began, and with `check_files` one that is older than its record is fetched again.
+**Fix.** An open that downloads reads its own download. With `check_files`, a copy that is not of its record's version is fetched again ([1176](1176-python-filecache-goes-by-the-clock.md) says how that is told).
 That is checked on the open file, so with `check_files`, `cat` and `open_files` go through `open`. The dictionary is replaced, and not changed.
 
-**Test.** The four tests of `test_caches.py` from `test_a_file_may_be_replaced_during_its_download` on.
+**Test.** The tests of `test_caches.py` from `test_a_file_may_be_replaced_during_its_download` to `test_threads_may_record_their_downloads_at_once`.
 
-**Cost.** With `check_files`, a local file system whose times are coarse may download a file more often than it must.
-(3) goes by the client's clock, so it can still happen if that is set back between the starts of the two downloads.
+**Cost.** With `check_files`, `cat` behaves as without a cache: a pattern gives a dictionary even if one file matches, and a single missing path raises whatever `on_error` says.

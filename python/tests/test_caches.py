@@ -8,6 +8,7 @@ import pickle
 import stat
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -217,6 +218,25 @@ def test_a_slow_download_does_not_pass_for_a_later_one(fs, checking, path, tmp_p
     between(lambda: (fs.pipe_file(path, b"new"), checking.cat(path)), monkeypatch)
     assert other.cat(path) == b"old"
     assert checking.cat(path) == b"new"
+
+
+def test_nor_if_the_clock_is_set_back_between_them(fs, checking, path, monkeypatch):
+    def later():
+        monkeypatch.setattr(time, "time", lambda now=time.time: now() - 3600)
+        fs.pipe_file(path, b"new"), checking.cat(path)
+
+    other = fsspec.filesystem("filecache", fs=fs, cache_storage=checking.storage, check_files=True)
+    between(later, monkeypatch)
+    assert other.cat(path) == b"old"
+    assert checking.cat(path) == b"new"
+
+
+def test_nor_a_later_one_for_a_version_that_is_put_back(fs, checking, path, monkeypatch):
+    aside = f"{path}.aside"
+    between(lambda: (fs.mv(path, aside), fs.pipe_file(path, b"new")), monkeypatch, type(fs), "ukey")
+    assert checking.cat(path) == b"new"
+    fs.mv(aside, path)
+    assert checking.cat(path) == b"old"
 
 
 @pytest.mark.parametrize("step", ["_check_file", "save_cache"])

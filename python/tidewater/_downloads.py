@@ -4,7 +4,9 @@ import errno
 import os
 import shutil
 import time
+import zlib
 from collections.abc import Callable
+from contextlib import suppress
 from contextvars import ContextVar
 from functools import partial
 from typing import Any
@@ -42,17 +44,27 @@ def _open(fs: Any, path: str, mode: str, **_: Any) -> Any:
     if (found := fs._check_file(path)) and found[0]["blocks"] is True:
         file = open(found[1], mode)
         setattr(file, "original", path)
-        # A download that began before the record was made may be of an older version.
-        if not fs.check_files or os.fstat(file.fileno()).st_mtime >= found[0].get("time", 0):
+        # The copy may be of another version than its record. A transaction's own draft has none.
+        uid, mtime_ns = found[0].get("uid"), os.fstat(file.fileno()).st_mtime_ns
+        if not (fs.check_files and uid) or mtime_ns == _marked(mtime_ns, uid):
             return file
         file.close()
     _check_is_file(fs, path)
     _download(fs, path, draft := draft_of(copy := fs._make_local_details(path)))
+    with suppress(OSError):
+        # If the file was replaced meanwhile, the copy may be of either version, and stays unmarked.
+        if fs.check_files and (uid := fs.fs.ukey(path)) == _unrecorded.get()[1][path]["uid"]:
+            os.utime(draft, ns=(now := time.time_ns(), _marked(now, uid)))
     file = open(draft, mode)
     os.replace(draft, copy)
     setattr(getattr(file, "raw", file), "name", copy)
     setattr(file, "original", path)
     return file
+
+
+def _marked(time_ns: int, uid: str) -> int:
+    """A copy names its version by the nanoseconds of its mtime, so that one rename replaces both."""
+    return time_ns - time_ns % 10**9 + zlib.crc32(uid.encode()) % 10**9
 
 
 def _check_is_file(fs: Any, path: str) -> None:

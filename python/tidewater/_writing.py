@@ -5,7 +5,6 @@ import io
 import os
 import sys
 import threading
-import time
 import uuid
 import warnings
 import weakref
@@ -378,16 +377,11 @@ def draft_of(copy: str) -> str:
 
 @contextmanager
 def whole_or_not(copy: str, source_mode: int) -> Iterator[BinaryIO]:
-    """For a download. A cache serves whatever is at `copy`: to other threads meanwhile, and after a kill.
-
-    The copy is dated by when its download began.
-    """
-    draft, mode, began = draft_of(copy), source_mode & 0o777 | 0o200, time.time()
+    """For a download. A cache serves whatever is at `copy`: to other threads meanwhile, and after a kill."""
+    draft, mode = draft_of(copy), source_mode & 0o777 | 0o200
     try:
         with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
             yield file
-        with suppress(OSError):
-            os.utime(draft, (began, began))
         os.replace(draft, copy)
     except BaseException:
         with suppress(FileNotFoundError):
