@@ -24,7 +24,7 @@ That is not paced, no room is freed meanwhile, and we have not measured it. Each
 
 **What no fix can bring back.** A file that was removed in the lost time, and whose retention ended, may have been purged before its home heard of any loss: before the restore, or up to a second or so after all sets serve.
 Retention stands still while a set is down, so it was removed before the restore. If its name comes back, reads fail and `check` names it, as after any restore from a backup that is older than `retention`. Nothing that was owed is lost.
-We do not drop such a name by ourselves, since a file whose blocks are missing for another reason looks the same.
+We do not drop such a name by ourselves, since a file whose blocks are missing for another reason looks the same. That is [1190](1190-a-purged-file-comes-back-with-a-restore.md).
 
 ## Appends
 
@@ -47,8 +47,7 @@ The next append begins a branch, with a random id, if the entry is older than it
 A branch is also begun when nothing was lost: after most voters of a set have rebooted together, or the coordinator has changed its leader amid a transaction on that shard.
 A page of extents ends with its branch, and costs a seek for each later branch. An append saves the seek of 997. None of this was measured.
 
-**Limits.** Both need a restore, and are by reasoning. If a home loses all extents of a branch, a name that goes on from there on a further branch cannot reach the bytes before it either. Its file had lost appends anyway.
-And a reader cannot tell what lies between two branches. If it stays open on lost appends, and next looks at its name two branches later, it follows that name with the lost bytes that it has cached.
+**Limits.** See [1191](1191-a-lost-branch-hid-the-bytes-before-it.md), [1192](1192-a-reader-of-lost-appends-read-on.md) and [1193](1193-lost-appends-hide-earlier-ones.md). Each needs a restore.
 
 **Considered, and not built.**
 

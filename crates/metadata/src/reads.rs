@@ -165,19 +165,20 @@ impl Node {
     async fn get_tail_at(
         self: Arc<Self>,
         _: Context,
-        GetTailAt { tail, time, seen }: GetTailAt,
+        GetTailAt { tail, time, max_len, seen }: GetTailAt,
     ) -> Result<Result<Option<Tail>, No>, Failure> {
         let home = tail.id.home();
         if !self.shards.contains(home) {
             return Ok(Err(No::NotFound));
         }
         self.bring_to(home, seen).await?;
+        let shortened = Tail { len: tail.len.min(max_len), ..tail };
         let earlier =
             self.read_until(home, self.patience(home, When::At(seen)), |it, state, now| {
                 Ok(match it.safe_time(now) >= seen {
                     false => None,
                     true if !it.files().has_tail_key(state, tail)? => Some(Err(No::NotFound)),
-                    true => Some(Ok(it.files().tail_at(state, tail, time.min(seen))?)),
+                    true => Some(it.files().tail_at(state, shortened, time.min(seen))?),
                 })
             });
         earlier.await

@@ -260,6 +260,8 @@ pub struct GetTailAt {
     pub tail: Tail,
     /// The time.
     pub time: Time,
+    /// Appends that made the tail longer than this are left out too.
+    pub max_len: u64,
     /// The time of the answer in which the client found that later version.
     pub seen: Time,
 }

@@ -169,6 +169,12 @@ impl Tail {
         self.id == earlier.id && earlier.len <= shared
     }
 
+    /// Whether this is `earlier` or has grown from it, with no branch between theirs.
+    pub fn plainly_follows(self, earlier: Tail) -> bool {
+        self.may_follow(earlier)
+            && [self.branch.id, self.branch.parent].contains(&earlier.branch.id)
+    }
+
     /// Where the page after `page` begins, unless `page` reaches the end of this tail.
     pub fn goes_on_at(self, page: &[(u64, Extent)]) -> Option<u64> {
         page.last().map(|&(end, _)| end).filter(|&end| end < self.len)

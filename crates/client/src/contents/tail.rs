@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewater_protocol::read::GetExtents;
-use tidewater_protocol::{Extent, File, FileId, Tail, Time, Timed};
+use tidewater_protocol::read::{GetExtents, GetTailAt};
+use tidewater_protocol::{Extent, File, FileId, No, Tail, Time, Timed};
 
 use super::body::Body;
 use super::download::mismatch;
@@ -21,11 +21,26 @@ const PARALLEL_EXTENTS: usize = 32;
 /// Extents without a gap between them, each with the offsets that it covers.
 type Page = Vec<(Range<u64>, Extent)>;
 
+impl Client {
+    /// Whether `later`, which was found at the time `seen`, is `earlier` or has grown from it. After a restore it may
+    /// have other bytes. The home is asked if there can be branches between theirs.
+    pub async fn tail_follows(&self, later: Tail, seen: Time, earlier: Tail) -> Result<bool> {
+        if later.plainly_follows(earlier) || !later.may_follow(earlier) {
+            return Ok(later.may_follow(earlier));
+        }
+        let call = GetTailAt { tail: later, time: seen, max_len: earlier.len, seen };
+        let found = self.call_replica(later.id.home().into(), &call).await?;
+        Ok(found.ok().flatten().is_some_and(|found| found.plainly_follows(earlier)))
+    }
+}
+
 pub(crate) struct TailReader {
     client: Client,
     id: FileId,
     /// The longest version of it that is known, and when that was found.
     longest: Mutex<Timed<Tail>>,
+    /// An earlier version that may have been read, and that `longest` has yet to be shown to follow.
+    unproven: Mutex<Option<Tail>>,
     /// Where in the file the tail begins.
     start: u64,
     /// The page that was fetched last.
@@ -43,6 +58,7 @@ impl TailReader {
             client,
             id,
             longest,
+            unproven: Mutex::default(),
             start,
             page: Mutex::default(),
             current: Mutex::default(),
@@ -58,8 +74,30 @@ impl TailReader {
     pub fn grow(&self, file: &File, time: Time) {
         let mut longest = self.longest.lock();
         if let Some(value) = file.tail.filter(|tail| tail.len > longest.value.len) {
+            if !value.plainly_follows(longest.value) {
+                self.unproven.lock().get_or_insert(longest.value);
+            }
             *longest = Timed { time, value };
         }
+    }
+
+    /// The longest version, unless a restore has left that with other bytes than were read before.
+    async fn proven_longest(&self) -> Result<Timed<Tail>> {
+        let (longest, unproven) = {
+            let longest = self.longest.lock();
+            (longest.clone(), *self.unproven.lock())
+        };
+        if let Some(earlier) = unproven {
+            if !self.client.tail_follows(longest.value, longest.time, earlier).await? {
+                return Err(Error::No(No::NotFound, longest.time));
+            }
+            // It may have grown again meanwhile.
+            let (now, mut unproven) = (self.longest.lock(), self.unproven.lock());
+            if *unproven == Some(earlier) {
+                *unproven = Some(longest.value).filter(|&it| it != now.value);
+            }
+        }
+        Ok(longest)
     }
 
     /// Reads what the tail holds of a range of a version that was found at the time `seen`, and gives its chunks to `take`.
@@ -97,7 +135,7 @@ impl TailReader {
             return Ok(known);
         }
         // The tail may have grown since `seen`, and a replica must not deny a version that it has yet to get.
-        let Timed { time, value: tail } = *self.longest.lock();
+        let Timed { time, value: tail } = self.proven_longest().await?;
         let seen = seen.max(time);
         let call = GetExtents { tail, offset, seen };
         let extents = self.client.call_replica(self.id.home().into(), &call).await?;

@@ -186,7 +186,7 @@ impl Client {
             && let Some(tail) = file.tail
             && birth(file.id).is_some_and(|born| born <= time)
         {
-            let call = GetTailAt { tail, time, seen };
+            let call = GetTailAt { tail, time, max_len: tail.len, seen };
             let earlier = self.call_replica(tail.id.home().into(), &call).await?;
             file.tail = earlier.map_err(|no| Error::No(no, seen))?;
         }

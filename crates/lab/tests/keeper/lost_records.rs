@@ -20,30 +20,30 @@ use crate::shelf::{Shelf, contents, violation};
 use crate::{EAST, Outcome, WEST, check, pass_s, shape};
 
 /// In the coordinator's replica set, and in the other.
-const FIRST: ShardId = ShardId(0);
-const SECOND: ShardId = ShardId(1);
+pub const FIRST: ShardId = ShardId(0);
+pub const SECOND: ShardId = ShardId(1);
 
 /// Blocks are taken for abandoned after a minute.
-fn two_sets(regions: usize, storage_nodes: usize) -> Shape {
+pub fn two_sets(regions: usize, storage_nodes: usize) -> Shape {
     let mut shape = Shape { sets: 2, ..shape(regions, storage_nodes) };
     shape.care.abandon_after = Duration::from_mins(1);
     shape
 }
 
 /// A removed file is purged after two seconds.
-fn forgetful(shape: Shape) -> Shape {
+pub fn forgetful(shape: Shape) -> Shape {
     Shape { retention: Duration::from_secs(2), ..shape }
 }
 
 /// Makes `/home` on that shard and `/away` in the other set, and backs up the set of the first.
-async fn prepare(shelf: &Shelf<'_>, home: ShardId) -> Backup {
+pub async fn prepare(shelf: &Shelf<'_>, home: ShardId) -> Backup {
     let (cluster, caller) = (shelf.cluster, shelf.cluster.caller(EAST).await.unwrap());
     caller.mkdir_on("/home", home).await.unwrap();
     caller.mkdir_on("/away", ShardId(1 - home.0)).await.unwrap();
     back_up_at_rest(shelf, cluster.voters(home.into())).await
 }
 
-async fn back_up_at_rest(shelf: &Shelf<'_>, voters: Vec<Node>) -> Backup {
+pub async fn back_up_at_rest(shelf: &Shelf<'_>, voters: Vec<Node>) -> Backup {
     shelf.cluster.until_at_rest().await.unwrap();
     pass_s(1).await;
     back_up(shelf.cluster, voters)
@@ -81,7 +81,7 @@ async fn until_empty(shelf: &Shelf<'_>) -> Outcome {
     shelf.until("no block is left", || shelf.blocks(EAST).is_empty()).await
 }
 
-fn cut_power(nodes: &[Node]) {
+pub fn cut_power(nodes: &[Node]) {
     nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
 }
 
@@ -455,7 +455,7 @@ fn a_log_is_followed_across_reboots_and_erased_in_the_end() {
     });
 }
 
-async fn reboot_at_random(shelf: &Shelf<'_>, times: usize) {
+pub async fn reboot_at_random(shelf: &Shelf<'_>, times: usize) {
     let (cluster, world) = (shelf.cluster, shelf.world);
     for _ in 0..times {
         sleep(world.draw_ms(0..6000)).await;

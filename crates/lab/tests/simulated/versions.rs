@@ -245,7 +245,7 @@ fn what_is_appended_after_a_file_was_closed_to_a_user_stays_closed() {
             assert_eq!(ends(Tail { len, id: earlier.id, ..veiled }).await, Err(No::NotFound));
         }
         let newest = async |tail: Tail| {
-            let call = GetTailAt { tail, time: east.seen(), seen: east.seen() };
+            let call = GetTailAt { tail, time: east.seen(), max_len: u64::MAX, seen: east.seen() };
             alice.call_replica(tail.id.home().into(), &call).await.unwrap()
         };
         assert_eq!(newest(earlier).await, Ok(Some(earlier)));

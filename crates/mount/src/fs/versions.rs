@@ -283,6 +283,7 @@ impl FileSystem {
         stamp: Stamp,
     ) -> Result<()> {
         let alone = self.lock_length(ino).await?;
+        let found = self.unless_forked(ino, found).await?;
         let (old_size, grown, is_cached) = {
             let mut inodes = self.desk.inodes.lock();
             let inode = inodes.get(ino)?;
@@ -315,6 +316,22 @@ impl FileSystem {
         let inode = inodes.get(ino)?;
         (inode.found_at, inode.stamp) = (Instant::now(), stamp);
         Ok(())
+    }
+
+    /// Nothing if a restore has left the inode's file with other appends than those that the kernel may have cached.
+    async fn unless_forked(
+        &self,
+        ino: Ino,
+        found: Option<Timed<Found>>,
+    ) -> Result<Option<Timed<Found>>> {
+        if let Some(Timed { time, value: Found { entry: Entry::File(file), .. } }) = &found
+            && let Some((tail, own)) = file.tail.zip(self.inode(ino)?.file.and_then(|it| it.tail))
+            && tail.may_follow(own)
+            && if_there(self.client.tail_follows(tail, *time, own).await)? != Some(true)
+        {
+            return Ok(None);
+        }
+        Ok(found)
     }
 
     async fn lock_length(&self, ino: Ino) -> Result<OwnedMutexGuard<()>> {

@@ -2,6 +2,7 @@
 
 use std::mem::take;
 
+use bytes::Bytes;
 use tidewater_protocol::permissions::{
     after_write, in_place_of, may_be_planted, of_new_file, widens,
 };
@@ -215,6 +216,12 @@ impl Case<'_> {
         if old.may_share_tail {
             let id = FileId::derived(home, self.now, &key).random().max(1);
             tail.branch = Branch { id, parent: before.branch.id, start: before.len };
+            // The home may have lost all of the parent, and with it the way back to the trunk.
+            if before.branch.start > 0 {
+                let empty = Extent::Inline { bytes: Bytes::new(), crc: 0 };
+                effects
+                    .push(Effect::Extend(Tail { len: before.branch.start, key, ..before }, empty));
+            }
         }
         effects.push(Effect::Extend(tail, extent));
         Ok(File { tail: Some(tail), ..file })

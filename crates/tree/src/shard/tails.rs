@@ -9,10 +9,13 @@
 //! Lost writes can leave two entries with one tail, or an entry with less of it than is here. So a tail
 //! is a tree of [`Branch`]es, of which each has one writer: `sharing` says when one begins. A version
 //! is the path from the trunk to its last extent. The branches are purged together.
+//!
+//! The append that begins a branch also puts an empty extent at the start of its parent. That keeps the
+//! path whole if this shard has lost all other extents of the parent.
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::inspect::Row;
-use tidewater_protocol::{Branch, Extent, FileId, Tail, Time, Timed, codec};
+use tidewater_protocol::{Branch, Extent, FileId, No, Tail, Time, Timed, codec};
 use tidewater_store::{Fault, State};
 
 use crate::Inspection;
@@ -59,7 +62,8 @@ pub fn begin(state: &mut dyn State, file: FileId, tail: Tail, moved: Option<Exte
 /// Adds `extent`, with which `tail` ends.
 pub fn extend(state: &mut dyn State, time: Time, tail: Tail, extent: Extent) {
     let Tail { id, len, key, branch } = tail;
-    assert!((1..=len - branch.start).contains(&extent.size()), "an extent is a part of its branch");
+    let room = len - branch.start;
+    assert!((room.min(1)..=room).contains(&extent.size()), "an extent is a part of its branch");
     EXTENTS.put(state, &(id, branch.id, len), &Appended { extent, key, time, branch });
 }
 
@@ -68,17 +72,20 @@ pub fn of(state: &dyn State, file: FileId) -> Result<Option<FileId>, Fault> {
     TAIL_OF.get(state, &file)
 }
 
-/// The version that `tail` had grown from by `time`, unless it was empty. The shard's safe time must
-/// have passed `time`.
-pub fn at(state: &dyn State, tail: Tail, time: Time) -> Result<Option<Tail>, Fault> {
-    let mut next = Some((tail.branch, tail.len));
-    while let Some((branch, end)) = next {
+/// The last version on the path of `tail`, up to its length, that was there at `time`, unless it was empty.
+/// The shard's safe time must have passed `time`. It is a no if the path is broken before that version.
+pub fn at(state: &dyn State, tail: Tail, time: Time) -> Result<Result<Option<Tail>, No>, Fault> {
+    let (mut branch, mut end) = (tail.branch, tail.len);
+    loop {
         if let Some(found) = last_on(state, tail.id, branch.id, end, time)? {
-            return Ok(Some(found.value));
+            return Ok(Ok(Some(found.value)));
         }
-        next = parent(state, tail.id, branch)?.map(|parent| (parent, branch.start));
+        match parent(state, tail.id, branch)? {
+            Some(parent) => (branch, end) = (parent, end.min(branch.start)),
+            None if branch.parent == Branch::default().id => return Ok(Ok(None)),
+            None => return Ok(Err(No::NotFound)),
+        }
     }
-    Ok(None)
 }
 
 /// The version of the tail `id` that was the newest at `time`, on whichever branch.
@@ -105,7 +112,10 @@ fn last_on(
     let (mut found, mut lengths) = (None, 0..max_len);
     while !lengths.is_empty() {
         let offset = lengths.start.midpoint(lengths.end);
-        match after(state, id, branch, offset).next().transpose()? {
+        let is_empty = |row: &Result<(u64, Appended), _>| {
+            row.as_ref().is_ok_and(|(_, row)| row.extent.size() == 0)
+        };
+        match after(state, id, branch, offset).find(|row| !is_empty(row)).transpose()? {
             Some((len, row)) if row.time <= time && len <= max_len => {
                 let value = Tail { id, len, key: row.key, branch: row.branch };
                 (found, lengths.start) = (Some(Timed { time: row.time, value }), len);

@@ -166,7 +166,8 @@ fn each_earlier_length_is_found_on_the_way_back_to_the_trunk() {
     let newest = append(&mut world, A, "z");
     let (home, state) = (world.shard(0), &world.shards[0].state);
     for (time, text) in &versions {
-        let earlier = home.files().tail_at(state, tail(&world, B), *time).unwrap().unwrap();
+        let earlier =
+            home.files().tail_at(state, tail(&world, B), *time).unwrap().unwrap().unwrap();
         assert_eq!(&text_of(&world, earlier), text);
         assert!(tail(&world, B).may_follow(earlier));
     }

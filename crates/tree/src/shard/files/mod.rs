@@ -16,7 +16,9 @@ use tidewater_protocol::losses::RecordPage;
 use tidewater_protocol::reconcile::{ListedFile, Progress};
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::upkeep::{ChoreKind, Task};
-use tidewater_protocol::{Extent, File, FileId, Layout, MAX_SPANS, RegionId, ShardId, Tail, Time};
+use tidewater_protocol::{
+    Extent, File, FileId, Layout, MAX_SPANS, No, RegionId, ShardId, Tail, Time,
+};
 use tidewater_store::{Fault, State};
 
 use self::chores::Queue;
@@ -165,7 +167,7 @@ impl Files {
         state: &dyn State,
         tail: Tail,
         time: Time,
-    ) -> Result<Option<Tail>, Fault> {
+    ) -> Result<Result<Option<Tail>, No>, Fault> {
         tails::at(state, tail, time)
     }
 
