@@ -39,5 +39,5 @@ And after most voters of a set have rebooted together, the whole tree is read an
 
 The wire is now `tidewater/6`, and a metadata directory's format 12. A disk's format is 5, for the proofs of 895. None of these works with the one before, and there is no conversion.
 The fixes of 827, 916, 1001, 1005, 1017 and 1028 changed the wire or the metadata format again, under the same numbers, since neither had been released.
-The branches of 1001 came after that release, and made them `tidewater/7` and 13, again without a conversion. 1192 added a field under that same wire.
+The branches of 1001 came after that release, and made them `tidewater/7` and 13, again without a conversion. 1192 added a field under that same wire, and 1121 a call.
 The note of a pending log in a mount's spool has format 3 since 1112. A mount reports a log of any other format, and leaves it (1113).

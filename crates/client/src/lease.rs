@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidewater_net::Task;
 use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::lease::{
-    IsLocked, LIST_CLAIM_AFTER, Lease, Leased, LockRequest, Ranges, TERM,
+    IsLocked, LIST_CLAIM_AFTER, LastKnownLock, Lease, Leased, LockRequest, Ranges, TERM,
 };
 use tidewater_protocol::write::{NewContents, NewFile, Op};
 use tidewater_protocol::{DirId, FileId, Inode, LeaseId, Name, No, Time, Version};
@@ -97,6 +97,11 @@ impl Client {
     /// Whether an exclusive lock covers any of those bytes. A credential that can only read may ask this.
     pub async fn is_locked(&self, inode: Inode, ranges: Ranges) -> Result<bool> {
         Ok(self.call_leader(inode.home().into(), &IsLocked { inode, ranges }).await?.value)
+    }
+
+    /// When the exclusive lock that was held `at` some time was granted, and its bytes, as far as this region knows.
+    pub async fn last_known_lock(&self, inode: Inode, at: Time) -> Result<Option<(Time, Ranges)>> {
+        self.call_replica(inode.home().into(), &LastKnownLock { inode, at }).await
     }
 
     fn lock_request(&self, inode: Inode, wanted: Wanted<'_>) -> LockRequest {

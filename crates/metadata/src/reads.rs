@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Context, Router};
-use tidewater_protocol::lease::IsLocked;
+use tidewater_protocol::lease::{IsLocked, LastKnownLock, Ranges};
 use tidewater_protocol::read::{
     Answer, GetExtents, GetLayout, GetTailAt, List, Lookup, StatDir, When,
 };
@@ -50,7 +50,8 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         .on(node, Node::get_layout)
         .on(node, Node::get_extents)
         .on(node, Node::get_tail_at)
-        .on(node, Node::is_locked);
+        .on(node, Node::is_locked)
+        .on(node, Node::last_known_lock);
 }
 
 impl Node {
@@ -208,6 +209,22 @@ impl Node {
         })?;
         self.seals.want(answer.time);
         Ok(answer)
+    }
+
+    async fn last_known_lock(
+        self: Arc<Self>,
+        _: Context,
+        call: LastKnownLock,
+    ) -> Result<Option<(Time, Ranges)>, Failure> {
+        let home = call.inode.home();
+        if !self.shards.contains(home) {
+            return Err(Failure::Malformed("no such shard".into()));
+        }
+        let known =
+            self.read_until(home, self.patience(home, When::At(call.at)), |shard, _, now| {
+                Ok((shard.safe_time(now) >= call.at).then(|| shard.last_known_lock(&call)))
+            });
+        known.await
     }
 
     /// Reads a row that was written by the time `seen`. It never changes, so only its absence needs

@@ -119,6 +119,7 @@ methods! {
     116 Pin: Reader,
     192 NameOpenFiles: Reader,
     201 IsLocked: Reader,
+    202 LastKnownLock: Reader,
 
     // Between metadata nodes.
     20 Steps: Meta,

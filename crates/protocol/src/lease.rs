@@ -142,6 +142,17 @@ pub struct IsLocked {
 }
 call!(IsLocked => Timed<bool>);
 
+/// Asks the caller's own region, while the primary is out of reach, about a file's exclusive lock. The answer is when
+/// that was granted and the bytes that it covers, if it was held at the time `at` and the region has not seen it end.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastKnownLock {
+    /// The file. Only those who may open it know this.
+    pub inode: Inode,
+    /// The time of a read in this region.
+    pub at: Time,
+}
+call!(LastKnownLock => Option<(Time, Ranges)>);
+
 /// Stretches of a file, each as its first and last byte.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ranges(Vec<(u64, u64)>);

@@ -130,6 +130,12 @@ impl Draft {
         InodeNumber(number_of(&self.outline.lock().stat))
     }
 
+    /// The saved version that it shows, unless it has changes that are unsaved or whose save is in doubt.
+    pub fn unchanged_version(&self) -> Option<Version> {
+        let outline = self.outline.lock();
+        outline.version().filter(|_| !outline.is_dirty())
+    }
+
     pub fn has_changes_of(&self, process: Pid, locked_at: Instant) -> bool {
         self.writers.lock().has_changes_of(process, locked_at)
     }

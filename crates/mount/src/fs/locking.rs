@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use tidewater_client::{Inode, No, Version};
+use tidewater_client::{Inode, No, RegionId, Timed, Version};
 use tidewater_protocol::Entry;
+use tidewater_protocol::lease::Ranges;
 use tokio::sync::Notify;
 
 use super::files::{Open, OpenFile};
@@ -196,15 +197,39 @@ impl FileSystem {
         let is_reader =
             locks.table.lock().any(|held| held.owner == wanted.owner && is_readers(held));
         let is_taken = async |lock: &Lock| match locks.test(caller.client(), file, lock).await {
-            Err(error) if is_reader && cannot_ask(&error) => Ok(false),
+            Err(error) if is_reader && cannot_ask(&error) => Ok(None),
             Ok(Answer::Unasked) if !is_for_reading(&open, lock) => Err(Error::OUT_OF_REACH),
-            answer => Ok(matches!(answer?, Answer::Taken)),
+            answer => Ok(Some(matches!(answer?, Answer::Taken))),
         };
-        if !is_taken(&wanted).await? {
-            return Ok(None);
-        }
         let whole = Lock { process: 0, first: 0, last: END, is_exclusive: false, ..wanted };
-        Ok(Some(Lock { is_exclusive: !wanted.is_exclusive || is_taken(&whole).await?, ..whole }))
+        let is_exclusive = match is_taken(&wanted).await? {
+            Some(true) => !wanted.is_exclusive || is_taken(&whole).await? == Some(true),
+            None if Box::pin(self.has_unsaved_transaction(&open, &wanted)).await == Some(true) => {
+                true
+            }
+            Some(false) | None => return Ok(None),
+        };
+        Ok(Some(Lock { is_exclusive, ..whole }))
+    }
+
+    /// Whether this region last knew of an SQLite writer in the way of `wanted` that has saved nothing yet.
+    ///
+    /// If SQLite is told of a writer it ignores the journal, and trusts the database. A writer rolls back any old
+    /// journal before it locks those bytes, so the version that it began with is a committed one. A later one may not be.
+    async fn has_unsaved_transaction(&self, open: &Open, wanted: &Lock) -> Option<bool> {
+        let sqlites = Ranges::new([SQLITE_LOCK_BYTES.into_inner()]);
+        let asked = Ranges::new([wanted.range_in_primary()]);
+        if self.client.region() == RegionId::PRIMARY || !sqlites.covers(&asked) {
+            return None;
+        }
+        let shown = match open.draft() {
+            Some(draft) => draft.unchanged_version()?,
+            None => self.inode(open.ino).ok()?.file?.version(),
+        };
+        let Timed { time, value: newest } = self.newest(open).await.ok()??.found;
+        let (granted, held) = self.client.last_known_lock(shown.inode, time).await.ok()??;
+        let is_shown = matches!(&newest.entry, Entry::File(file) if file.version() == shown);
+        Some(is_shown && newest.since < granted && held.overlaps(&asked) && sqlites.covers(&held))
     }
 
     /// Gives up the locks of `request`'s owner on its bytes. They are gone even if the save fails.

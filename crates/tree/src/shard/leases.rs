@@ -58,6 +58,10 @@ impl Leases {
         writer.is_some_and(|it| it.excludes_at(now) && it.ranges.overlaps(ranges))
     }
 
+    pub fn lock_held_at(&self, inode: Inode, at: Time) -> Option<&Grant> {
+        self.grants.get(&Leased::File(inode)).filter(|it| it.since <= at && it.excludes_at(at))
+    }
+
     /// A shared lock that has not outlasted its term.
     pub fn share(&self, inode: Inode, id: LeaseId, now: Time) -> Option<Fact> {
         let on = Leased::Share(inode, id);

@@ -31,7 +31,7 @@ mod youngest;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::lease::IsLocked;
+use tidewater_protocol::lease::{IsLocked, LastKnownLock, Ranges};
 use tidewater_protocol::reconcile::{Progress, Step};
 use tidewater_protocol::txn::{Steps, Vote};
 use tidewater_protocol::upkeep::Task;
@@ -242,6 +242,11 @@ impl Shard {
     /// Whether an exclusive lock that has not outlasted its term covers any of those bytes.
     pub fn is_locked(&self, IsLocked { inode, ranges }: &IsLocked, now: Time) -> bool {
         self.leases.is_locked(*inode, ranges, now)
+    }
+
+    /// See [`LastKnownLock`].
+    pub fn last_known_lock(&self, call: &LastKnownLock) -> Option<(Time, Ranges)> {
+        self.leases.lock_held_at(call.inode, call.at).map(|it| (it.since, it.ranges.clone()))
     }
 
     /// The term of the last [`Command::LeapReported`], or zero.
