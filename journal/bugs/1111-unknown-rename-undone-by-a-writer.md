@@ -11,4 +11,4 @@ A truncating save in doubt looks under both names of the rename, and goes to the
 **Test.** `rename-of-unknown-outcome-is-undone-by-a-writer.py`.
 
 **Cost.** As in 1032: if neither name holds its file, the writer gets `ESTALE` and its bytes stay in the spool, even where the call was never applied and another machine replaced the file.
-The look and the save are two steps. By reasoning, a request that is still on its way after the timeout could be applied between them.
+The look could be answered from before the rename: see [1211](1211-look-from-before-a-rename.md).

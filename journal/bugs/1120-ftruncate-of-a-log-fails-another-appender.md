@@ -10,4 +10,4 @@ The second process, which only appends, gets `ESTALE`, and its lines are only in
 **Test.** `ftruncate-of-a-log-fails-another-appender.py`, and two truncations at once in `truncated-log-ends-up-longer-than-asked.py`.
 
 **Cost.** One or two saves in the call. A program that empties and refills a file through an `O_APPEND` descriptor now always shows it empty in between, as on a local disk.
-If the call's own save fails, in an outage or a full cluster, the truncation stays for a later one, which can still be overtaken as before.
+For a call whose own save fails, see [1210](1210-failed-truncation-ends-a-log.md).

@@ -66,6 +66,7 @@ impl Draft {
         };
         match onto {
             _ if truncates => self.truncate_again(&place, carrying).await,
+            _ if self.outline.lock().yield_truncation() => Ok(true),
             Onto::Extend(_) if self.writers.lock().is_log() => {
                 self.outline.lock().append_instead();
                 Ok(true)

@@ -109,6 +109,8 @@ impl Draft {
             let Some((place, others)) = outline.place.clone().zip(doubt) else { return Ok(()) };
             (place, others, outline.version().map(|it| it.inode.number()), outline.is_listed())
         };
+        // Any write fences the request that is in doubt, and later lookups show what that did, however far the region lags.
+        self.desk.client.require_writes(place.dir).await?;
         for name in std::iter::once(&place).chain(&others) {
             let is_own = match self.look_up(name).await?.map(|found| found.value.entry) {
                 Some(Entry::File(file)) => Some(file.inode().number()) == own,

@@ -41,14 +41,25 @@ pub struct Unsaved {
     only_appends: bool,
     /// Whether it was opened with `O_TRUNC`, which asks to be rid of whatever the name holds.
     overwrites: bool,
+    /// Whether it begins with a log's truncation whose call has not succeeded, and which may therefore be given up.
+    may_yield: bool,
 }
 
 impl Unsaved {
+    fn new(from: u64, only_appends: bool) -> Unsaved {
+        Unsaved { from, only_appends, overwrites: false, may_yield: false }
+    }
+
+    fn yields_despite(self, other: Unsaved) -> bool {
+        self.may_yield && self.from <= other.from && !other.overwrites
+    }
+
     pub fn and(self, later: Option<Unsaved>) -> Unsaved {
         later.map_or(self, |later| Unsaved {
             from: self.from.min(later.from),
             only_appends: self.only_appends && later.only_appends,
             overwrites: self.overwrites || later.overwrites,
+            may_yield: self.yields_despite(later) || later.yields_despite(self),
         })
     }
 }
@@ -125,7 +136,7 @@ impl Outline {
             times: Times { mtime_ns: now.0, atime_ns: None },
             ctime: now,
         };
-        let unsaved = Some(Unsaved { from: 0, only_appends: true, overwrites: false });
+        let unsaved = Some(Unsaved::new(0, true));
         Outline { unsaved, key, ..Outline::new(caller, place, Stat::of_file(file, Time::ZERO)) }
     }
 
@@ -283,7 +294,7 @@ impl Outline {
     /// Notes an open with `O_TRUNC`.
     pub fn emptied(&mut self, caller: &Caller) {
         self.modified(caller, 0, 0, false);
-        self.unsaved = Some(Unsaved { from: 0, only_appends: false, overwrites: true });
+        self.unsaved = Some(Unsaved { overwrites: true, ..Unsaved::new(0, false) });
         (self.truncated, self.is_overwrite, self.truncates_exactly) = (self.seen, true, false);
         self.counted_at_truncation = self.counted;
         (self.own_end, self.is_overtaken) = (Some(0), false);
@@ -329,8 +340,25 @@ impl Outline {
 
     /// Has what is unsaved go on the end of whatever version there is by then.
     pub fn append_instead(&mut self) {
-        self.unsaved =
-            Some(Unsaved { from: self.saved_len, only_appends: true, overwrites: false });
+        self.unsaved = Some(Unsaved::new(self.saved_len, true));
+    }
+
+    /// Whether its unsaved changes begin with a truncation that may be given up.
+    pub fn may_yield(&self) -> bool {
+        self.unsaved.is_some_and(|it| it.may_yield)
+    }
+
+    /// Notes whether the truncation that has just been made may be given up.
+    pub fn let_yield(&mut self, may_yield: bool) {
+        self.unsaved.iter_mut().for_each(|it| it.may_yield = may_yield);
+    }
+
+    /// Gives up such a truncation, so that what was written after it is appended. Returns whether there was one.
+    pub fn yield_truncation(&mut self) -> bool {
+        let Some(unsaved) = self.unsaved.filter(|it| it.may_yield) else { return false };
+        self.saved_len = self.saved_len.min(unsaved.from);
+        self.append_instead();
+        true
     }
 
     /// Notes that `caller` may have changed the bytes `from` an offset on, and that there are now `size`.
@@ -342,7 +370,7 @@ impl Outline {
         self.stat.access = self.after_save(self.stat.access);
         self.pending.mtime = None;
         self.pending.mode = self.pending.mode.and(Some(self.stat.access.mode));
-        let change = Unsaved { from, only_appends: is_append, overwrites: false };
+        let change = Unsaved::new(from, is_append);
         self.unsaved = Some(change.and(self.unsaved));
     }
 

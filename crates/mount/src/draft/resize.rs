@@ -8,6 +8,7 @@ use tidewater_client::{Located, RegionId, Version};
 
 use super::following::version_of;
 use super::outline::Unsaved;
+use super::spool::Spool;
 use super::{Base, Draft, Work};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
@@ -17,12 +18,13 @@ use crate::procfs::Pid;
 /// What a log was before a truncation, while that call saves it.
 pub struct Undo {
     size: u64,
-    /// Nothing if the truncation has shortened it.
     unsaved: Option<Unsaved>,
+    /// How many saved bytes it kept, and its spool, if the truncation leaves nothing of that.
+    cut_off: Option<(u64, Spool)>,
 }
 
 impl Draft {
-    /// Gives its file the length `size`, or fails with a conflict and changes nothing.
+    /// Gives its file the length `size`, or fails. Only after `ETIMEDOUT` may that have changed anything.
     pub async fn truncate(&self, caller: &Caller, size: u64) -> Result<()> {
         let (thread, mut work) = (caller.thread, self.work.lock().await);
         work.require_sound()?;
@@ -35,16 +37,28 @@ impl Draft {
         if !is_log || !self.prepare_log(thread, &mut work, size).await? {
             return self.set_size(caller, &mut work, size).await;
         }
-        let undo = Undo { size: self.size(), unsaved: self.outline.lock().unsaved };
-        self.set_size(caller, &mut work, size).await?;
-        work.undo = Some(undo);
-        let saved = self.sync_with(thread, &mut work).await;
-        match (work.undo.take(), saved) {
-            (None, _) => Err(Error::CONFLICT),
-            // The change stays for a later save.
-            (Some(_), Err(Error(libc::EROFS))) => Err(Error(libc::ETIMEDOUT)),
-            (Some(_), saved) => saved,
+        let saved = self.save_size(caller, &mut work, size).await;
+        let is_refused = saved.is_err() && work.unsettled.is_none() && work.failure.is_none();
+        if is_refused && self.undo_truncation(&mut work).await? {
+            work.last_failure.take_if(|_| !self.is_dirty());
+            return saved;
         }
+        work.undo.take().map_or(Err(Error::CONFLICT), |_| saved)
+    }
+
+    /// Truncates a log and saves it. If the outcome is unknown, the truncation must not end the log later either.
+    async fn save_size(&self, caller: &Caller, work: &mut Work, size: u64) -> Result<()> {
+        let (unsaved, has_only_lines) = {
+            let outline = self.outline.lock();
+            (outline.unsaved, outline.only_grows() || outline.may_yield())
+        };
+        let (body, empty) = (&mut work.body, Spool::new(self.desk.room.clone()));
+        let cut_off =
+            (size <= body.kept).then(|| (body.kept, std::mem::replace(&mut body.spool, empty)));
+        work.undo = Some(Undo { size: self.size(), unsaved, cut_off });
+        self.set_size(caller, work, size).await?;
+        self.outline.lock().let_yield(has_only_lines);
+        self.sync_with(caller.thread, work).await
     }
 
     /// Comes before a log's truncation to `size`, and returns whether that call is to save it. Two machines' zeros would
@@ -54,7 +68,10 @@ impl Draft {
         self.require_newest().await?;
         let (old, cuts_saved_bytes) = {
             let outline = self.outline.lock();
-            (outline.stat.size, size < outline.saved_len && !outline.overwrites())
+            (
+                outline.stat.size,
+                outline.may_yield() || (size < outline.saved_len && !outline.overwrites()),
+            )
         };
         if !cuts_saved_bytes {
             return Ok(size > old);
@@ -64,7 +81,7 @@ impl Draft {
             Ok(()) if self.size() == old => Ok(true),
             Ok(()) => Err(Error::CONFLICT),
             // A full cluster must not keep a log from being emptied.
-            Err(Error(libc::ENOSPC)) => Ok(false),
+            Err(Error(libc::ENOSPC)) if size <= work.body.kept => Ok(true),
             Err(error) => Err(error),
         }
     }
@@ -95,17 +112,24 @@ impl Draft {
         Ok(())
     }
 
-    /// Another's save has come first. Takes back the truncation that is being saved, if any, and returns whether it has.
-    pub(super) async fn undo_truncation(&self, work: &mut Work, place: &Place) -> Result<bool> {
-        let Some(Undo { size, unsaved }) = work.undo.take() else { return Ok(false) };
+    /// A save has been refused. Takes back the truncation that is being saved, if any, and returns whether it has.
+    pub(super) async fn undo_truncation(&self, work: &mut Work) -> Result<bool> {
+        let Some(Undo { size, unsaved, cut_off }) = work.undo.take() else { return Ok(false) };
         let lost_base = {
             let mut outline = self.outline.lock();
             let version = outline.version().filter(|_| outline.stat.size < size);
             (outline.stat.size, outline.unsaved) = (size, unsaved);
-            version.map(|it| Base::saved(it, place.clone(), outline.stat.as_of))
+            version
+                .zip(outline.place.clone())
+                .map(|(it, at)| Base::saved(it, at, outline.stat.as_of))
         };
         work.upload.touch(size);
         let undone = async {
+            if let Some(cut_off) = cut_off {
+                work.body.spool.drop_note().await?;
+                (work.body.kept, work.body.spool) = cut_off;
+                return Ok(());
+            }
             self.renew_note(work).await?;
             if lost_base.is_some() {
                 work.body.reset(lost_base);

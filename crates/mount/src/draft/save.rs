@@ -279,8 +279,7 @@ impl Draft {
             drop(sending);
             let is_overtaken = error.is(No::Outdated) || error.is(No::Exists);
             if is_overtaken
-                && (self.undo_truncation(work, &attempt.place).await?
-                    || self.merge(onto, &mut carrying).await?)
+                && (self.undo_truncation(work).await? || self.merge(onto, &mut carrying).await?)
             {
                 continue;
             }
