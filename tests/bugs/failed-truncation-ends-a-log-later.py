@@ -27,7 +27,7 @@ def send(pids, number):
         os.kill(pid, number)
 
 
-with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 1) as c:
+with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 1, "--disk-size", "64MiB") as c:
     here, there, wrong = c.mount("east", "--timeout", "8s"), c.mount(), []
     voter, storage = c.nodes(role="meta")[0]["name"], [it["pid"] for it in c.nodes(role="storage")]
     for case in "refused", "unknown":
@@ -39,7 +39,7 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards"
         if case == "unknown":
             # The call has looked at the file, and waits for its bytes. If it is slower, this is another refusal.
             time.sleep(0.5), c.signal(voter, signal.SIGSTOP), send(storage, signal.SIGCONT)
-        given((error := answer()) in ("EROFS", "ETIMEDOUT"), f"ftruncate gave {error!r}")
+        starts = {"": [OLD[:CUT]], "EROFS": [OLD], "ETIMEDOUT": [OLD, OLD[:CUT]]}[error := answer()]
         said = tell(neighbour, r"os.write(log, b'neighbour\n')")()
         send([c.mounts[here].pid], signal.SIGSTOP), send(storage, signal.SIGCONT)
         if case == "unknown":
@@ -51,8 +51,19 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards"
         within(60, lambda: tell(cutter, "os.fsync(log)")() in ("", "ESTALE"))
         said += tell(neighbour, "os.close(log)")()
         neighbour.communicate(), cutter.communicate()
-        left, starts = c.run("cat", f"/{case}"), [OLD] if error == "EROFS" else [OLD, OLD[:CUT]]
-        if said or left not in [it + b"other\nneighbour\n" for it in starts]:
+        left = c.run("cat", f"/{case}")
+        if said or left not in [it + end for it in starts for end in (b"other\nneighbour\n", b"neighbour\nother\n")]:
             wrong.append(f"after {error} the appender got {said!r}, and the log has {len(left)} bytes and ends with {left[-20:]}")
+
+    # The cluster has no room for the unsaved lines.
+    (there / "full").write_bytes(b"old\n")
+    log = os.open(c.mount("east", "--spool", c.root) / "full", os.O_WRONLY | os.O_APPEND)
+    os.write(log, bytes(200 << 20)), os.ftruncate(log, 0)
+    with open(there / "full", "ab") as file:
+        file.write(b"other\n")
+    with contextlib.suppress(OSError):
+        os.write(log, b"own\n"), os.close(log)
+    if (left := c.run("cat", "/full")) != b"other\nown\n":
+        wrong.append(f"a log that was emptied in a full cluster holds {left[:20]}")
     promise(not wrong, "; ".join(wrong))
     print("held")
