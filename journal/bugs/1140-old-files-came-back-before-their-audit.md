@@ -15,4 +15,4 @@ An audit that ends later has the registry note its volume first, as in [1005](10
 **Cost.** By default the audit after a restart covers 36 hours of files, in place of 30. If it ends over six hours after a disk of the volume got its youngest block, the next audit that reaches back to that time
 reads all records. That takes a long outage, a long audit or a quiet disk, and then a second restart or a node that returns late. None of this has been timed.
 
-**Limit.** The margin covers one repetition. If all disks of a volume lose the same blocks unnoticed three times within twelve hours, a file that had been open or uncopied for longer than `abandon_after` may be skipped.
+The margin covered only one repetition. [1200](1200-the-same-blocks-lost-three-times.md) has since replaced it.

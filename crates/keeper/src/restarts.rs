@@ -8,8 +8,9 @@
 //! got back what it had lost, and soon after either all records are read.
 //!
 //! What a restart lost is fetched again by the time its audit ends, by the audit, a reader or a repair. Those
-//! blocks are new too. So each audit reaches back a little further than it must, which covers what the one
-//! before it got back. One that ends too late for that has the registry note its volume as above.
+//! blocks are new too. So time is cut into periods, and an audit reaches back from the start of the period of the
+//! disk's youngest block. However often restarts follow, each audit then covers what was got back in that period.
+//! One that ends in a later period has the registry note its volume as above.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use futures::future::join_all;
 use tidewater_protocol::generation::IsChecked;
 use tidewater_protocol::losses::{ReportLosses, Suspicion};
 use tidewater_protocol::volume::DiskAt;
-use tidewater_protocol::{DiskId, VolumeId};
+use tidewater_protocol::{DiskId, Time, VolumeId};
 
 use crate::keeper::{Keeper, Setback};
 
@@ -28,18 +29,20 @@ impl Keeper {
         self.client.map().care.abandon_after + self.sweep_period()
     }
 
-    /// How much further than that an audit reaches back. A guess at ample time for an outage and its audit.
-    fn audit_margin(&self) -> Duration {
-        self.sweep_period()
+    /// The earliest birth that the audit covers if a disk's youngest block is of the same period as `time`.
+    /// The length of a period is a guess, at many times that of an outage and its audit.
+    fn audit_reach(&self, time: Time) -> Time {
+        let into_period = time.0.checked_rem(self.sweep_period().as_nanos() as u64).unwrap_or(0);
+        Time(time.0 - into_period) - self.longest_open()
     }
 
-    /// Has the registry note those of the `audited` volumes whose disks got their youngest block before the
-    /// restart longer ago than the margin. This must be logged before they are cleared.
+    /// Has the registry note those of the `audited` volumes whose audit has covered more than the one after
+    /// a restart at this moment would. This must be logged before they are cleared.
     pub async fn report_late_audits(
         &self,
         audited: &BTreeMap<VolumeId, Suspicion>,
     ) -> Result<(), Setback> {
-        let earliest = self.client.now() - (self.longest_open() + 2 * self.audit_margin());
+        let earliest = self.audit_reach(self.client.now());
         let late = audited.iter().filter(|(_, it)| it.born_from.is_some_and(|it| it < earliest));
         let mut report = ReportLosses::new(self.region);
         // The registry notes the end of any audit of all records, and clears only the suspicion that it has.
@@ -54,7 +57,7 @@ impl Keeper {
     pub async fn report_restart(&self, disk: DiskId) -> Result<(), Setback> {
         // A writer may claim any birth.
         let latest_birth = self.storage.latest_birth_at_start(disk).min(self.client.now());
-        let born_from = latest_birth - (self.longest_open() + self.audit_margin());
+        let born_from = self.audit_reach(latest_birth);
         let mut report = ReportLosses::new(self.region);
         let mut answers = BTreeMap::new();
         for (place, volume) in self.mirror.places() {

@@ -577,6 +577,41 @@ fn and_those_that_an_audit_fetched_whose_report_was_lost() {
     });
 }
 
+/// Each audit ends soon after the disks' youngest block, but the files grow old meanwhile.
+#[test]
+fn however_often_that_is_repeated() {
+    let mut shape = without_scrub(shape(2, 3));
+    shape.care.abandon_after = Duration::from_secs(160);
+    check(0..2, shape, async |shelf| {
+        let west = shelf.nodes(WEST);
+        let hold_audit =
+            || shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ListRecords));
+        pass_s(250).await;
+        let mut no_audit = hold_audit();
+        shelf.add(WEST, 3).await?;
+        let copying = async {
+            shelf.add(EAST, 12).await?;
+            shelf.until_copied(WEST).await
+        };
+        lose_unnoticed(shelf, &west, copying).await?;
+        let began = shelf.world.now();
+        while shelf.world.now() - began < Duration::from_secs(270) {
+            shelf.add(WEST, 3).await?;
+            let fetching = async {
+                shelf.world.mend(no_audit);
+                until_health(shelf, WEST, is_sound).await?;
+                no_audit = hold_audit();
+                Ok(())
+            };
+            lose_unnoticed(shelf, &west, fetching).await?;
+            pass_s(3).await;
+        }
+        shelf.world.mend(no_audit);
+        pass_s(10).await;
+        sync_the_west(shelf).await
+    });
+}
+
 /// Has the west's disks lose some copies, and lets the audit run while `route` is cut.
 async fn audit_during(shelf: &Shelf<'_>, is_noticed: bool, route: Route) -> Outcome {
     let west = shelf.nodes(WEST);
