@@ -180,6 +180,7 @@ impl Rmdir {
 /// A directory gets what it held when its removal began, even if that took several runs of `rm -r`. If part of that is
 /// past its retention, it gets the rest and the exit code is 1. If the restore is interrupted, run it again.
 /// Unless you are root, the files of other users in it come back as your copies, if you may read them.
+/// What you may not read, and devices, are left out, and the exit code is 1.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  tidewater restore /shared/result-7\n  tidewater restore --at '3h ago' /shared/result-7"

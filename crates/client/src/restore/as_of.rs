@@ -9,6 +9,7 @@ use tidewater_protocol::{
     Access, Contents, Date, DirId, Entry, File, FileId, Name, No, Resolved, Time, Timed,
 };
 
+use super::under_another_group;
 use crate::error::IsNo;
 use crate::path::Path;
 use crate::retry::Purpose;
@@ -259,18 +260,21 @@ impl Client {
                 made => made?.value,
             };
             if let Some(old) = access {
-                self.change(made, self.change_to(Access { mode: old.mode | 0o700, ..old })).await?;
+                self.give_access(made, Access { mode: old.mode | 0o700, ..old }).await?;
             }
         }
         Ok(())
     }
 
     /// Gives a directory as much of `access` as this user may.
-    pub(super) fn change_to(&self, Access { mode, uid, gid }: Access) -> Change {
-        let is_root = self.user().is_root();
-        let (uid, gid) =
-            (is_root.then_some(uid), (is_root || self.user().is_in(gid)).then_some(gid));
-        Change { mode: Some(mode), uid, gid, ..Change::default() }
+    pub(super) async fn give_access(&self, dir: DirId, access: Access) -> Result<Time> {
+        let (Access { mut mode, uid, gid }, is_root) = (access, self.user().is_root());
+        let may_set_group = is_root || self.user().is_in(gid);
+        if !may_set_group && self.stat(dir).await.map_err(Error::before_write)?.access.gid != gid {
+            mode = under_another_group(mode);
+        }
+        let (uid, gid) = (is_root.then_some(uid), may_set_group.then_some(gid));
+        self.change(dir, Change { mode: Some(mode), uid, gid, ..Change::default() }).await
     }
 }
 

@@ -43,6 +43,8 @@ struct Taken {
 enum Part {
     File(Removed),
     Directory(Taken),
+    /// A directory that the user may not look into, with the no that says so.
+    Closed(Error),
 }
 
 impl Taken {
@@ -132,6 +134,7 @@ impl Client {
                         taken.is_partial = true;
                         continue;
                     }
+                    Err(error) if error.is(No::AccessDenied) => (until, Part::Closed(error)),
                     Err(error) => return Err(error),
                     Ok(child) => {
                         taken.is_partial |= child.is_partial;
@@ -164,6 +167,10 @@ impl Client {
                     let filled = Box::pin(self.fill((new, name.as_bytes()), child)).await;
                     denials.push(denial_in(unless_there(filled))?);
                 }
+                Part::Closed(denial) => {
+                    let is_back = self.has(new, &name).await.map_err(Error::before_write)?;
+                    denials.push((!is_back).then_some(denial));
+                }
             }
         }
         denials.extend(run_steps(files, PARALLEL_RESTORES).await?);
@@ -174,8 +181,7 @@ impl Client {
             let change = XattrChange { value: taken.xattrs.get(&name), name, expect: None };
             self.change_xattr(new, None, change).await?;
         }
-        let access = self.change_to(taken.access);
-        Ok(Timed { time: self.change(new, access).await?, value: new })
+        Ok(Timed { time: self.give_access(new, taken.access).await?, value: new })
     }
 
     /// Makes the directory, or finds the one that an earlier run of this user has left.
@@ -213,10 +219,10 @@ fn unless_there<T>(restored: Result<T>) -> Result<()> {
     if restored.is_no(No::Exists) { Ok(()) } else { restored.map(drop) }
 }
 
-/// A file that is closed to the user leaves its directory unfinished, but does not keep the rest from coming back.
+/// A file that is closed to the user, or a device, leaves its directory unfinished. It does not keep the rest from coming back.
 fn denial_in(restored: Result<()>) -> Result<Option<Error>> {
     match restored {
-        Err(error) if error.is(No::AccessDenied) => Ok(Some(error)),
+        Err(error) if error.is(No::AccessDenied) || error.is(No::NotPermitted) => Ok(Some(error)),
         restored => restored.map(|()| None),
     }
 }

@@ -3,6 +3,7 @@
 mod as_of;
 mod directory;
 
+use tidewater_protocol::permissions::of_new_file;
 use tidewater_protocol::read::{FileStat, Found, ListRemoved, Listed, RemovedPage};
 use tidewater_protocol::write::{Change, NewContents, Op, Removed, SetTime};
 use tidewater_protocol::{Access, Contents, DirId, Entry, Name, No, Resolved, Time, Timed};
@@ -50,14 +51,18 @@ impl Client {
         let Entry::File(file) = old.value.entry.clone() else {
             return Err(Error::No(No::IsDirectory, old.time));
         };
-        let mut writer = self.writer(to, onto).await?;
+        let mut writer = self.writer(&to, onto).await?;
         if onto.is_new_file() {
-            let (Access { mode, uid, gid }, user) = (file.access, self.user());
+            let (Access { mut mode, uid, gid }, user) = (file.access, self.user());
+            let may_set_group = user.is_root() || user.is_in(gid);
+            if !may_set_group && self.group_of_new_file(&to).await? != gid {
+                mode = under_another_group(mode);
+            }
             let is_owner = file.access.is_owned_by(user);
             writer.set_mode(if is_owner { mode } else { mode & 0o777 }).set_change(Change {
                 mode: is_owner.then_some(mode),
                 uid: user.is_root().then_some(uid),
-                gid: (user.is_root() || user.is_in(gid)).then_some(gid),
+                gid: may_set_group.then_some(gid),
                 mtime: Some(SetTime::To(file.times.mtime_ns)),
                 ..Change::default()
             });
@@ -79,6 +84,13 @@ impl Client {
         Ok(writer.close().await?.time)
     }
 
+    async fn group_of_new_file(&self, path: impl AsPath) -> Result<u32> {
+        let path = Path::new(path)?;
+        let above = [path.prefix(path.last().start), b"."].concat();
+        let above = self.stat((path.base, &above[..])).await.map_err(Error::before_write)?;
+        Ok(of_new_file(above.access, self.user(), 0).gid)
+    }
+
     /// One page of what was removed from or replaced in `dir` and is still kept, by name and then
     /// oldest first. `after` is the `next` of the page before.
     pub async fn list_removed(
@@ -90,6 +102,16 @@ impl Client {
         let walk = Walk::new(self, &path, Purpose::Read);
         let call = ListRemoved { scope: walk.scope(Resolved::handle(dir)), only: None, after };
         Ok(walk.ask(&call.scope, &call).await?.value)
+    }
+}
+
+/// The `mode` for a copy that cannot have the group of its original. Users move between the group and the others, so
+/// both keep only what both had. The set-gid bit would be for the wrong group, and a private directory is not left
+/// sticky, which marks an unfinished restore.
+fn under_another_group(mode: u16) -> u16 {
+    match mode & mode >> 3 & 0o7 {
+        0 => mode & 0o4700,
+        both => mode & 0o5700 | both << 3 | both,
     }
 }
 

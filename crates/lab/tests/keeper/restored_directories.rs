@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Bulk, Client, No};
+use tidewater_client::{Bulk, Client, Error, No};
 use tidewater_lab::cluster::Shape;
-use tidewater_protocol::{Role, User, XattrChange};
+use tidewater_protocol::{Access, Role, Special, User, XattrChange};
 
 use crate::shelf::violation;
-use crate::{EAST, check, pass_s, shape};
+use crate::{EAST, Shelf, check, pass_s, shape};
 
 const FILES: [&str; 5] = ["/top/1", "/top/2", "/top/a/1", "/top/b/1", "/top/b/2"];
 const WHOLE: [&str; 7] = ["1", "2", "a", "a/1", "b", "b/1", "b/2"];
@@ -99,6 +99,90 @@ fn another_users_file_comes_back_as_a_copy_or_if_it_is_closed_keeps_no_other_awa
             Ok(())
         });
     }
+}
+
+/// User 7, who is in the groups 7 and 9, and has made the tree.
+async fn its_owner(shelf: &Shelf<'_>) -> Client {
+    let user = User { uid: 7, gid: 7, groups: vec![9] };
+    let owner = shelf.cluster.caller_as(EAST, Role::User(user.clone())).await.unwrap();
+    let owner = owner.client.as_user(user);
+    make(&owner).await;
+    owner
+}
+
+async fn give(root: &Client, path: &str, Access { mode, uid, gid }: Access) {
+    root.chown(path, Some(uid), Some(gid)).await.unwrap();
+    root.chmod(path, mode).await.unwrap();
+}
+
+#[test]
+fn nor_does_a_closed_directory_or_a_device() {
+    // An empty directory, one that cannot be listed, and one that cannot be entered.
+    for closed in [None, Some(("/top/0", 0o700)), Some(("/top/a", 0o711)), Some(("/top/a", 0o744))]
+    {
+        check(0..1, shape(1, 3), async |shelf| {
+            let (root, owner) = (shelf.client(EAST), its_owner(shelf).await);
+            if let Some((dir, mode)) = closed {
+                root.make_dir_all(dir, 0o755).await.map_err(violation)?;
+                give(root, dir, Access { mode, uid: 8, gid: 8 }).await;
+            } else {
+                let made = root.make_special("/top/a/0", Special::CharDevice(1), 0o666);
+                made.await.map_err(violation)?;
+            }
+            let whole = tree(root).await;
+            root.remove_all("/top").await.map_err(violation)?;
+            for _ in 0..2 {
+                let restored = owner.restore("/top").await;
+                let is_denied = |it: &Error| it.is(No::AccessDenied) || it.is(No::NotPermitted);
+                assert!(restored.as_ref().is_err_and(is_denied), "{closed:?}: {restored:?}");
+                let back = tree(root).await;
+                let has = |path: &str| back.iter().any(|it| it == path);
+                assert!(["1", "2", "b/1", "b/2"].into_iter().all(has), "{closed:?}: {back:?}");
+                assert_eq!(has("a/1"), closed.is_none_or(|it| it.0 != "/top/a"));
+            }
+            root.remove_all("/top").await.map_err(violation)?;
+            root.restore("/top").await.map_err(violation)?;
+            assert_eq!(tree(root).await, whole);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_group_gains_nothing_by_taking_the_place_of_one_that_the_user_is_not_in() {
+    check(0..1, shape(1, 3), async |shelf| {
+        let (root, owner) = (shelf.client(EAST), its_owner(shelf).await);
+        let access = |mode, uid, gid| Access { mode, uid, gid };
+        let cases = [
+            ("/top/1", access(0o6775, 8, 8), access(0o755, 7, 7)),
+            ("/top/2", access(0o6770, 8, 9), access(0o770, 7, 9)),
+            ("/top/a", access(0o2777, 8, 8), access(0o777, 7, 7)),
+            ("/top/a/1", access(0o604, 8, 8), access(0o600, 7, 7)),
+            ("/top/b", access(0o2770, 7, 8), access(0o700, 7, 7)),
+        ];
+        for (path, before, _) in cases {
+            give(root, path, before).await;
+        }
+        owner.remove_all("/top").await.map_err(violation)?;
+        owner.restore("/top").await.map_err(violation)?;
+        for (path, _, after) in cases {
+            assert_eq!(root.stat(path).await.map_err(violation)?.access, after, "{path}");
+        }
+        // A group that the directory above hands down is kept.
+        give(root, "/top", access(0o2775, 7, 8)).await;
+        give(root, "/top/b", access(0o770, 7, 8)).await;
+        give(root, "/top/1", access(0o640, 7, 8)).await;
+        owner.remove_all("/top/b").await.map_err(violation)?;
+        owner.restore("/top/b").await.map_err(violation)?;
+        pass_s(1).await;
+        let date = owner.date();
+        pass_s(1).await;
+        owner.rename("/top/1", "/top/moved").await.map_err(violation)?;
+        owner.restore_as_of("/top/1", date).await.map_err(violation)?;
+        assert_eq!(root.stat("/top/b").await.map_err(violation)?.access, access(0o770, 7, 8));
+        assert_eq!(root.stat("/top/1").await.map_err(violation)?.access, access(0o640, 7, 8));
+        Ok(())
+    });
 }
 
 #[test]
