@@ -11,10 +11,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
-use rustix::fs::XattrFlags;
+use rustix::fs::{CWD, FileType, XattrFlags, mknodat};
 use rustix::io::Errno;
-use tidewater_client::{Client, Kind, Listed, Reader, bits_for_copy, run_steps};
-use tidewater_protocol::Access;
+use tidewater_client::{Client, Error, Kind, Listed, No, Reader, bits_for_copy, run_steps};
+use tidewater_protocol::read::FileStat;
+use tidewater_protocol::{Access, Special};
 
 use crate::exit::Exit;
 use crate::options::Options;
@@ -30,7 +31,7 @@ use crate::transfer::{AfterError, PARALLEL_FILES, in_parallel, local_io, progres
                         tidewater get /shared/last-run -")]
 #[command(override_usage = "tidewater get [OPTIONS] <PATH>... <LOCAL>")]
 pub struct Get {
-    /// Copy a directory with all that is in it at one instant
+    /// Copy a directory with all that is in it at one instant. Devices are left out, and the exit code is then 1
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
     /// Copy what was there at that time: RFC 3339, or as in "10m ago"
@@ -162,11 +163,16 @@ impl Download {
             let made = above.and_then(|()| make_dir(&self.local, top_mode));
             made.with_context(|| self.local.display().to_string())?;
         }
-        let mut files = Vec::new();
+        let (mut files, mut devices) = (Vec::new(), Vec::new());
         for entry in tree {
             let below = OsStr::from_bytes(&entry.path);
             let (path, local) = (self.path.join(below), self.local.join(below));
             match entry.listed {
+                // Mounts are `nodev`, and a copy must not open this machine's devices either.
+                Listed::File(FileStat {
+                    kind: Kind::Special(Special::CharDevice(_) | Special::BlockDevice(_)),
+                    ..
+                }) => devices.push(path.display().to_string()),
                 Listed::File(file) => {
                     self.take(&local, &path)?;
                     files.push((file, path, local));
@@ -182,12 +188,19 @@ impl Download {
             (file.size, async move {
                 let copied = match file.kind {
                     Kind::Symlink => link(&snapshot, &path, &local).await,
+                    Kind::Special(Special::Fifo) => node(FileType::Fifo, file.access, &local),
+                    Kind::Special(Special::Socket) => node(FileType::Socket, file.access, &local),
                     _ => async { save(snapshot.open(&path).await?, &local, &bar).await }.await,
                 };
                 copied.with_context(|| path.display().to_string())
             })
         });
-        in_parallel(snapshot, transfers, AfterError::Drop).await
+        in_parallel(snapshot, transfers, AfterError::Drop).await?;
+        if !devices.is_empty() {
+            let refusal = anyhow::Error::from(Error::from(No::NotPermitted));
+            return Err(refusal.context(format!("devices are not copied: {}", devices.join(", "))));
+        }
+        Ok(())
     }
 
     fn take(&mut self, local: &Path, source: &Path) -> Result<()> {
@@ -244,6 +257,13 @@ fn drafts(local: &Path) -> (tempfile::Builder<'static, 'static>, &Path) {
 async fn link(snapshot: &Client, path: &Path, local: &Path) -> Result<()> {
     let (target, (builder, dir)) = (snapshot.read_link(path).await?.value, drafts(local));
     let draft = builder.make_in(dir, |draft| symlink(OsStr::from_bytes(&target), draft))?;
+    Ok(draft.persist(local).map_err(io::Error::from)?)
+}
+
+/// Makes a FIFO or a socket, as `cp -r` does.
+fn node(kind: FileType, source: Access, local: &Path) -> Result<()> {
+    let (mode, (builder, dir)) = (u32::from(source.mode & 0o777).into(), drafts(local));
+    let draft = builder.make_in(dir, |draft| Ok(mknodat(CWD, draft, kind, mode, 0)?))?;
     Ok(draft.persist(local).map_err(io::Error::from)?)
 }
 

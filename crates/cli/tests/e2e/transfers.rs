@@ -1,8 +1,10 @@
 //! `put` and `get`.
 
 use std::fs;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, chown, symlink};
 use std::process::Command;
+
+use tidewater_protocol::Special;
 
 use crate::harness::{Cluster, noise};
 
@@ -54,6 +56,25 @@ fn a_tree_comes_back_as_it_went_in() {
     diff.args(["-r", "--no-dereference"]).args(["tree", "copy"].map(|name| cluster.local(name)));
     assert!(diff.status().unwrap().success());
     assert_eq!(cluster.local("copy/0").metadata().unwrap().permissions().mode() & 0o777, 0o700);
+}
+
+#[test]
+fn a_tree_is_copied_out_with_its_fifos_and_sockets_but_without_its_devices() {
+    let cluster = Cluster::small();
+    let client = cluster.client("east");
+    let make = |path, special| cluster.block_on(client.make_special(path, special, 0o600)).unwrap();
+    cluster.ok("mkdir /tree");
+    make("/tree/fifo", Special::Fifo);
+    make("/tree/socket", Special::Socket);
+    cluster.ok("get -r /tree copy");
+    make("/tree/device", Special::BlockDevice(1));
+    cluster.put("/tree/file", "bytes");
+    cluster.fails("get -r /tree copy", 1, "devices are not copied: /tree/device");
+
+    let copy = |name: &str| cluster.local(&format!("copy/{name}")).symlink_metadata();
+    assert!(copy("fifo").is_ok_and(|it| it.file_type().is_fifo() && it.mode() & 0o777 == 0o600));
+    assert!(copy("socket").is_ok_and(|it| it.file_type().is_socket()));
+    assert!(copy("device").is_err() && copy("file").is_ok_and(|it| it.len() == 5));
 }
 
 #[test]
