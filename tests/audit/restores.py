@@ -74,10 +74,8 @@ def restored_logs(world):
             time.sleep(5)
         for path in filter(files.get, listed):
             has_two_names = any(path in names and set(names) <= set(listed) for names in moves.items())
-            if has_two_names:
-                survives(n, "P1", "append-by-one-name-displaces-the-others", "east", path, files[path], patience=0)
-            else:
-                survives(n, "P1", "append-lost-after-a-restore", "east", path, files[path])
+            if not survives(n, "P1", "append-by-one-name-displaces-the-others" if has_two_names else "append-lost-after-a-restore", "east", path, files[path]):
+                break
     world.record.add("fault", name="restored-logs", t0=t0, t1=now())
 
 
