@@ -7,7 +7,7 @@ Each query in the region then gave "attempt to write a readonly database" with `
 
 **Fix.** A region has the leases too. A new call, `LastKnownLock`, reads the exclusive lease there. `F_GETLK` reports it if it lies within the bytes that SQLite locks, and if the caller's descriptor shows, unchanged,
 the version that the file had when that lease was granted. SQLite rolls back any old journal before it takes the byte that is asked about, so that version is a committed one, whatever becomes of the writer.
-The mount knows nothing of the journal, and a question about any other bytes is answered as before.
+A question about any other bytes is answered as before.
 
 **Failed attempts.** Each was built, and showed real SQLite rows that had not been committed. The transaction changes 100 rows.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Reads go on in a region that is cut off. Beside a writer, a query gives the last commit or "database is locked".
 
-Instead it fails if the cut came after the writer had saved the database, and before it had removed the journal.
+It failed if the cut came after the writer had saved the database, and before it had removed the journal.
 """
 from contextlib import ExitStack
 from rig import Cluster, promise

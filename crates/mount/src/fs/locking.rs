@@ -6,14 +6,15 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use tidewater_client::{Inode, No, RegionId, Timed, Version};
-use tidewater_protocol::Entry;
 use tidewater_protocol::lease::Ranges;
+use tidewater_protocol::{Entry, Name};
 use tokio::sync::Notify;
 
 use super::files::{Open, OpenFile};
 use super::{FileSystem, Handle};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
+use crate::inodes::Place;
 use crate::locks::{Answer, END, FileLocks, Lock, Owner, cannot_ask};
 use crate::procfs::{Life, Pid};
 
@@ -28,6 +29,10 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 
 /// The bytes that SQLite locks, whatever the database's length.
 const SQLITE_LOCK_BYTES: RangeInclusive<u64> = 1 << 30..=(1 << 30) + 511;
+
+/// Among those, the one that a writer holds all through a transaction, and the first that a reader holds.
+const SQLITE_RESERVED_BYTE: u64 = (1 << 30) + 1;
+const SQLITE_SHARED_BYTE: u64 = (1 << 30) + 2;
 
 enum Attempt {
     Granted,
@@ -128,6 +133,13 @@ impl FileSystem {
             }
         }
         let mut prepared = self.prepare_grant(open, locks, &mut wanted, glance).await;
+        if let (Ok(Attempt::Granted), Some(_)) = (&prepared, unasked)
+            && wanted.first == SQLITE_SHARED_BYTE
+            && !locks.table.lock().any(|held| held.is_exclusive && held.owner == wanted.owner)
+            && Box::pin(self.may_be_rolled_back(caller, open, &wanted)).await
+        {
+            prepared = Ok(Attempt::Taken);
+        }
         // Its lookups may have waited for the end of the outage. Then there is no cut, and the primary has the answer.
         if let (Ok(Attempt::Granted), Some(file)) = (&prepared, unasked)
             && !self.client.suspects_outage().await
@@ -222,14 +234,55 @@ impl FileSystem {
         if self.client.region() == RegionId::PRIMARY || !sqlites.covers(&asked) {
             return None;
         }
-        let shown = match open.draft() {
-            Some(draft) => draft.unchanged_version()?,
-            None => self.inode(open.ino).ok()?.file?.version(),
-        };
+        let shown = self.shown_version(open)?;
         let Timed { time, value: newest } = self.newest(open).await.ok()??.found;
         let (granted, held) = self.client.last_known_lock(shown.inode, time).await.ok()??;
         let is_shown = matches!(&newest.entry, Entry::File(file) if file.version() == shown);
         Some(is_shown && newest.since < granted && held.overlaps(&asked) && sqlites.covers(&held))
+    }
+
+    /// Whether an SQLite database may show a transaction that has not committed.
+    ///
+    /// SQLite looks for the journal only after it has its shared lock, and one that the primary does not hold keeps
+    /// nobody from removing that meanwhile. So the mount looks, between two sightings of the same version.
+    async fn may_be_rolled_back(&self, caller: &Caller, open: &Open, wanted: &Lock) -> bool {
+        let (first, last) = (SQLITE_RESERVED_BYTE, SQLITE_RESERVED_BYTE);
+        if self.has_unsaved_transaction(open, &Lock { first, last, ..*wanted }).await == Some(true)
+        {
+            return false;
+        }
+        let is_in_doubt = async {
+            let Some((dir, name)) = self.newest(open).await?.and_then(|it| it.place) else {
+                return Ok(false);
+            };
+            let Ok(name) = Name::new([name.as_bytes(), b"-journal"].concat()) else {
+                return Ok(false);
+            };
+            let client = caller.client();
+            match client.lookup(&Place { dir, name }).await {
+                Ok(found) if matches!(found.value.entry, Entry::File(_)) => {
+                    // A journal that is kept has its header cleared by the commit.
+                    let start = client.open_found(found).await?.read_at(0, 1).await?;
+                    if start.iter().any(|byte| *byte != 0) {
+                        return Ok(true);
+                    }
+                }
+                Ok(_) | Err(tidewater_client::Error::No(..)) => {}
+                Err(error) => return Err(Error::from(error)),
+            }
+            let newest = self.newest(open).await?.map(|it| it.found.value.entry);
+            Ok(matches!((self.shown_version(open), newest),
+                (Some(shown), Some(Entry::File(file))) if file.version() != shown))
+        };
+        is_in_doubt.await.unwrap_or(true)
+    }
+
+    /// The saved version that a descriptor shows, unless it has changes.
+    fn shown_version(&self, open: &Open) -> Option<Version> {
+        match open.draft() {
+            Some(draft) => draft.unchanged_version(),
+            None => Some(self.inode(open.ino).ok()?.file?.version()),
+        }
     }
 
     /// Gives up the locks of `request`'s owner on its bytes. They are gone even if the save fails.
