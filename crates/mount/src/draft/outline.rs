@@ -332,10 +332,15 @@ impl Outline {
         }
     }
 
+    /// All that the cluster may lack.
+    fn changes(&self) -> Option<Unsaved> {
+        self.being_saved.map(|it| it.and(self.unsaved)).or(self.unsaved)
+    }
+
     /// Whether all that is unsaved lies beyond what is saved.
     pub fn only_grows(&self) -> bool {
-        let changes = self.being_saved.map(|it| it.and(self.unsaved)).or(self.unsaved);
-        changes.is_none_or(|it| it.only_appends || (!it.overwrites && it.from >= self.saved_len))
+        self.changes()
+            .is_none_or(|it| it.only_appends || (!it.overwrites && it.from >= self.saved_len))
     }
 
     /// Has what is unsaved go on the end of whatever version there is by then.
@@ -345,7 +350,7 @@ impl Outline {
 
     /// Whether its unsaved changes begin with a truncation that may be given up.
     pub fn may_yield(&self) -> bool {
-        self.unsaved.is_some_and(|it| it.may_yield)
+        self.changes().is_some_and(|it| it.may_yield)
     }
 
     /// Notes whether the truncation that has just been made may be given up.

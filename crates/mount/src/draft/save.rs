@@ -367,7 +367,9 @@ impl Draft {
         let last = self.outline.lock().version();
         let is_listed = self.is_listed();
         let appends = matches!(attempt.onto, Onto::Append(_));
-        let found = match attempt.onto.appends() && is_listed {
+        // A log's truncation that has been overtaken is given up, and what is left of it is an append.
+        let may_repeat = attempt.onto.appends() || self.outline.lock().may_yield();
+        let found = match may_repeat && is_listed {
             true => self.find_file(&attempt.place).await?.map(|located| located.found),
             false => self.look_up(&attempt.place).await?,
         };
@@ -383,7 +385,7 @@ impl Draft {
             return Ok(Some(Timed { time: found.time, value }));
         }
         // It may have been saved, and overwritten since. Only an append can then be repeated without undoing that.
-        if attempt.onto.appends() || last == Some(now) { Ok(None) } else { Err(Error::CONFLICT) }
+        if may_repeat || last == Some(now) { Ok(None) } else { Err(Error::CONFLICT) }
     }
 
     fn note_not_saved(&self) {
