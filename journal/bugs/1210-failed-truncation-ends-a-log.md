@@ -12,3 +12,5 @@ In a full cluster the call goes on to save the truncation without the unsaved li
 **Test.** `failed-truncation-ends-a-log-later.py`.
 
 **Cost.** In a full cluster a truncation that needs room gives `ENOSPC` itself, where the close did. The note's format 3, which no release has written, has one more field.
+
+**Limit.** By reading only: in a full cluster, a crash of the mount within the call can leave the old note, and the lines that were to be cut off are then appended.

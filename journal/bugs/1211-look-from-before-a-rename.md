@@ -9,3 +9,5 @@
 **Test.** `writer-in-a-lagging-region-undoes-a-rename.py`.
 
 **Cost.** A round trip for a truncating save whose name is in doubt. In a cut it is refused before its bytes are stored.
+
+**Limit.** By reading only: the fence covers the same client's requests. The rename of a mount that has crashed could still be applied after the next mount's look, until that request expires.

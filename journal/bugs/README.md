@@ -33,11 +33,13 @@ We also ran its 15 new tests of the mount that need no feature.
 | the same, 16 | 3,035 (2,878 to 3,069) | 2,288 (2,226 to 2,349) | 0.75 |
 
 The ranges overlap only for lookups and empty files. We did not look for the causes. Readers now hash what they read (895), and a create claims its directory (329).
+The final code, `018ff9f`, costs about the same. In three more turns with `d27304e`, whose ranges do not overlap, the ratios of the medians were 0.87 for the main job (347,310 to 303,521), 0.87 for MB written (2,615 to 2,279),
+0.78 for MB read (6,715 to 5,213), and 0.88, 0.86, 0.81 and 0.76 for the four kinds of publish.
 The mounts were in the primary. Elsewhere an open to write takes another round trip, and so do a shared lock and `cd`. Those were not measured.
 Two other costs are large. Outside the primary, each lookup of a caller that a writable mount may not trace waits for the primary: `ls -l` of 100 files took 26 s in place of 0.14 s, at a round trip of 100 ms (1012).
 And after most voters of a set have rebooted together, the whole tree is read and noted once, and no room is freed meanwhile (827, 1001). That was not measured.
 
-The wire is now `tidewater/6`, and a metadata directory's format 12. A disk's format is 5, for the proofs of 895. None of these works with the one before, and there is no conversion.
+These fixes made the wire `tidewater/6`, and a metadata directory's format 12. A disk's format is 5, for the proofs of 895. None of these works with the one before, and there is no conversion.
 The fixes of 827, 916, 1001, 1005, 1017 and 1028 changed the wire or the metadata format again, under the same numbers, since neither had been released.
 The branches of 1001 came after that release, and made them `tidewater/7` and 13, again without a conversion. 1192 added a field under that same wire, and 1121 a call.
 The note of a pending log in a mount's spool has format 3 since 1112. A mount reports a log of any other format, and leaves it (1113).
