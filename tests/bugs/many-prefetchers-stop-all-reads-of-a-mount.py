@@ -17,10 +17,9 @@ mapping[first + 4 * 8192]
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 8) as c:
     c.run("put", "-", "/damaged", data=os.urandom(8 << 20))
-    # In a new cluster a block may be written once more just after the save, and the others would be repaired from it.
+    # A new volume's first check may write a block once more just after the save, and the others would be repaired from it.
     while blocks := list(c.dir.glob("**/blocks/*/*.1.1+2.*")):
-        for block in blocks:
-            block.unlink(missing_ok=True)
+        [block.unlink() for block in blocks if block.suffix != ".part"]
         time.sleep(2)
     c.run("put", "-", "/sound", data=os.urandom(1 << 20))
     mount = c.mount()

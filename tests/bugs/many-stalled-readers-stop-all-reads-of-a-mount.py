@@ -23,6 +23,7 @@ def read(number):
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 8) as c:
     c.run("put", "-", "/far", data=DATA), c.run("put", "-", "/sound", data=DATA[: 1 << 20])
+    time.sleep(2)  # A new volume's first check may write a block once more just after the save.
     second_span = list(c.dir.glob("**/blocks/*/*.1.1+2.*"))
     given(len(second_span) == 3, "the second span's blocks were not found")
     for number, block in enumerate(second_span):

@@ -17,8 +17,10 @@ os.preadv(direct, [page], 7 << 20)
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 8) as c:
     c.run("put", "-", "/damaged", data=os.urandom(8 << 20))
-    for block in list(c.dir.glob("**/blocks/*/*.1.1+2.*")):
-        block.unlink()
+    # A new volume's first check may write a block once more just after the save, and the others would be repaired from it.
+    while blocks := list(c.dir.glob("**/blocks/*/*.1.1+2.*")):
+        [block.unlink() for block in blocks if block.suffix != ".part"]
+        time.sleep(2)
     c.run("put", "-", "/sound", data=os.urandom(1 << 20))
     mount = c.mount()
     reader = subprocess.Popen([sys.executable, "-c", READER, mount / "damaged"])
