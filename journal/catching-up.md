@@ -39,7 +39,7 @@ We had overlooked the last. A quiet group's last few entries had always kept the
 ## The store grew more than the log
 
 During one transfer the sender's store went from 1 GB to 15. While a snapshot of fjall's is open it keeps every later version of its tree, and so each table that compaction has ever written. A frozen view now holds only its own
-version (`crates/store/src/disk/frozen.rs`), through functions that `lsm-tree` exports but does not document. The store then peaked at 2.3 GB.
+version (`crates/kv/src/disk/frozen.rs`), through functions that `lsm-tree` exports but does not document. The store then peaked at 2.3 GB.
 
 ## On real processes
 

@@ -86,7 +86,7 @@ neighbours were busy. So they count for a read until 16 later calls have been an
 
 The last row misleads, and so in part did the first finding: a call takes up to 30 s here, and what is on its way at the end is not counted. With 24 in flight for 40 s after 40 s,
 80% was verified, and 92% of what was sent. [Larger runs](../docs/scaling.md#bytes) have up to 128 nodes. One stream on loopback is as fast as it was, within a wide noise: the medians were 4,449 and 4,835 MB/s for seven reads of
-1 GB, and 1,682 and 1,580 for three writes. `crates/lab/tests/keeper/narrow_links.rs` reads, writes and copies over links that outlast every limit, and all four tests fail without the fix.
+1 GB, and 1,682 and 1,580 for three writes. `testing/simulator/tests/keeper/narrow_links.rs` reads, writes and copies over links that outlast every limit, and all four tests fail without the fix.
 
 **Left open.** Hedges still ask for 3 to 7% more bytes, and 12% in the shortest runs, in which each client spends its first credit. A connection that starves for 15 s is still closed, and one that stalls for 10 s in a write.
 A reader that waits for a courier cannot see its progress, and is told to retry later at its timeout, while the span goes on crossing. And on cores that other work had overloaded (a load of 130 to 240 on 16), 128 nodes

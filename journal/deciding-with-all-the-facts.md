@@ -1,6 +1,6 @@
 # A prepare locks and reports; only the decision judges
 
-All of this is reasoning, checked by the scenarios in `crates/tree/tests` and by the simulator.
+All of this is reasoning, checked by the scenarios in `crates/namespace/tests` and by the simulator.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **We keep fjall.** It reads faster when memory is short, which is all that the store is asked for once
 [the caches above it](caching-state.md) have answered the rest, and it builds in a fifteenth of the CPU time. RocksDB writes better.
 
-Commit `12f9d12` has RocksDB behind the same trait (the feature `rocksdb` of `tidewater-store`), and `scripts/compare-stores`.
+Commit `12f9d12` has RocksDB behind the same trait (the feature `rocksdb` of `tidewater-kv`), and `scripts/compare-stores`.
 Both had 32 MiB memtables, a 64 MiB cache, and partitioned filters and indexes. Neither was tuned further.
 
 ## The store alone

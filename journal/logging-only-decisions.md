@@ -54,7 +54,7 @@ The whole change, one run each. The second binary also has some minutes of other
 | `mkdir` | 10,064/s at 709 | 29,652/s at 352 |
 | `move-hot`, 16 in flight | 3,986/s | 5,345/s |
 
-`tidewater-trial failovers` killed 10 leaders, 7 of them the coordinator's, under 5,000 moves a second. Every move was
+`tidewater-fault-runner failovers` killed 10 leaders, 7 of them the coordinator's, under 5,000 moves a second. Every move was
 answered, each file ended in one directory, and no intent was left. The simulator catches three planted bugs in this:
 `ForgetDecisions`, `SkipSweep` and `AcceptLatePrepare`.
 

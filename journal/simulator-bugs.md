@@ -1,6 +1,6 @@
 # What the simulator has found
 
-Each has a scenario in `crates/lab/tests/simulated/regressions.rs`, unless it says where else. None lost a saved file or applied a write twice.
+Each has a scenario in `testing/simulator/tests/simulated/regressions.rs`, unless it says where else. None lost a saved file or applied a write twice.
 
 ## A cluster or a client that stopped
 
@@ -50,7 +50,7 @@ Each has a scenario in `crates/lab/tests/simulated/regressions.rs`, unless it sa
 16. **One worthless span made every volume of a disk count as degraded.** Its writer had given up with only some blocks
     written, and those then rotted. The disk that lacked its block kept trying, since the file might yet be saved, and so
     would not have finished its check until the file was abandoned. Once all of its disks have answered, such a span is now
-    given up. The scenario is in `crates/lab/tests/keeper/healing.rs`.
+    given up. The scenario is in `testing/simulator/tests/keeper/healing.rs`.
 17. **Number 4 again, for a client that no node had failed.** It kept to one node, and so never noticed that the other two had
     been replaced. Then its own was destroyed. A client that makes calls now asks for the map once a second, on the side.
     (Less often since nodes announce maps: [many-clients](many-clients.md).)

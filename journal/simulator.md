@@ -1,7 +1,7 @@
 # The simulator
 
-    cargo run -p tidewater-lab -- sweep 0 10000           # lists the seeds that fail
-    cargo run -p tidewater-lab -- show 42 --detail logs   # one seed's trace; `frames` adds every call
+    cargo run -p tidewater-simulator -- sweep 0 10000           # lists the seeds that fail
+    cargo run -p tidewater-simulator -- show 42 --detail logs   # one seed's trace; `frames` adds every call
 
 ## The problem
 
@@ -57,7 +57,7 @@ No order in real time fits that choice, so the narrow search failed at once, and
 We considered forbidding the timeline to place a write before any answer that ended before the write began. But the log times of
 two shards need not follow real time, so that would rule out some true timelines. Instead the narrow search now says at which answer it got
 stuck, and only the writes that began after that answer are moved behind it. **The history is linearizable**, and is decided in 30 ms.
-It is kept in `crates/lab/tests/histories`. With the outcome of every tenth other write forgotten as well, it took at most 0.3 s.
+It is kept in `testing/simulator/tests/histories`. With the outcome of every tenth other write forgotten as well, it took at most 0.3 s.
 A history that is *not* linearizable and has that many unknown writes may still use up the 30 s, and fails its seed either way.
 
 ### A write that shows late

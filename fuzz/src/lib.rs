@@ -8,9 +8,9 @@ mod edit;
 
 pub use dice::Dice;
 pub use edit::{Edit, Edits};
-use tidewater_lab::check::Violation;
-use tidewater_lab::cluster::{Cluster, Shape};
-use tidewater_lab::sim::{Detail, World};
+use tidewater_simulator::check::Violation;
+use tidewater_simulator::cluster::{Cluster, Shape};
+use tidewater_simulator::sim::{Detail, World};
 
 /// Runs `scenario` on the smallest simulated cluster that stores blocks in each of its `regions`.
 pub fn on_cluster(regions: usize, scenario: impl AsyncFnOnce(&Cluster) -> Result<(), Violation>) {

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_blocks::{Block, Disk, FileSystem, Pages, Wait};
 use tidewater_fuzz::{Dice, Edit};
-use tidewater_lab::sim::Files;
 use tidewater_protocol::block::{BlockId, PAGE_BYTES};
 use tidewater_protocol::volume::Epoch;
 use tidewater_protocol::{ClusterId, DiskId, VolumeId};
+use tidewater_simulator::sim::Files;
 
 /// Just too long to be packed. Longer blocks only take longer.
 const MAX_WRITTEN_BYTES: usize = 68 * PAGE_BYTES;

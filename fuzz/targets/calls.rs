@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use tidewater_fuzz::{Dice, Edit, on_cluster};
-use tidewater_lab::cluster::Cluster;
 use tidewater_net::Peers;
 use tidewater_protocol::block::{
     BorrowBlock, ConfirmBlock, FetchBlock, ReadBlock, ReportDamage, ReportLeftover, TryReadBlock,
@@ -27,6 +26,7 @@ use tidewater_protocol::upkeep::AreReplicated;
 use tidewater_protocol::volume::{ChangedSites, GetVolumes, Health, OpenVolumes, ProbedHealth};
 use tidewater_protocol::write::Mutate;
 use tidewater_protocol::{Call, Method, NodeKind, RegionId, Role, codec};
+use tidewater_simulator::cluster::Cluster;
 use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_millis(300);

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tidewater_buffers::Spares;
+use tidewater_buffers::BufferPool;
 use tidewater_net::frames_over;
 use tidewater_protocol::Role;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
@@ -30,7 +30,7 @@ async fn echo(stream: &[u8], piece_bytes: usize) {
     };
     let serve = async {
         let room = Arc::new(Semaphore::new(1 << 30));
-        let mut far = frames_over(far, Role::Host, Some(room), Spares::new(0));
+        let mut far = frames_over(far, Role::Host, Some(room), BufferPool::new(0));
         while let Ok(frames) = far.receiver.receive().await {
             far.sender.send(frames).await.unwrap();
         }

@@ -8,14 +8,14 @@ use std::path::{Path, PathBuf};
 
 use bytes::{Buf, Bytes};
 use serde::Deserialize;
-use tidewater_consensus::{Entry, FileLog, GroupWrite, Log, LogWrite, Ring};
+use tidewater_consensus::{Entry, FileLog, GroupWrite, Log, LogWrite, WalConfig};
 use tidewater_fuzz::{Dice, Edit};
+use tidewater_kv::CorruptionGuard;
 use tidewater_protocol::{GroupId, ShardId};
-use tidewater_store::Ward;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// So small that segments are used again within one input.
-const RING: Ring = Ring { segment_bytes: 200, segments: 4 };
+const RING: WalConfig = WalConfig { segment_bytes: 200, segments: 4 };
 
 /// A log that comes near this index is begun again.
 const MAX_INDEX: u64 = 48;
@@ -56,7 +56,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 
 fn run(dice: &mut Dice, site: &Path) -> Option<()> {
     let directory = site.join("log");
-    let open = || FileLog::open(Ward::new(directory.clone()), (), RING);
+    let open = || FileLog::open(CorruptionGuard::new(directory.clone()), (), RING);
     let (mut log, mut history) = (open().unwrap(), History::default());
     while dice.has_more() {
         match dice.draw()? {

@@ -9,11 +9,11 @@ use std::time::Duration;
 use tidewater_consensus::memory::MemoryDisks;
 use tidewater_consensus::{Config, Disks, GroupWrite, Host, LogWrite, Machine, Placement};
 use tidewater_fuzz::{Dice, Edits};
-use tidewater_lab::cluster::Shape;
-use tidewater_lab::sim::{self, Death, Detail, World};
+use tidewater_kv::{KvError, State, Write};
 use tidewater_net::{Peers, Router, serve};
 use tidewater_protocol::{GroupId, NodeId, RegionId, Role, Time};
-use tidewater_store::{Fault, State, Write};
+use tidewater_simulator::cluster::Shape;
+use tidewater_simulator::sim::{self, Death, Detail, World};
 use tokio::time::{sleep, timeout};
 
 const GROUP: GroupId = GroupId::Coordinator;
@@ -38,7 +38,7 @@ impl Machine for Register {
         _: u64,
         _: &mut Time,
         it: &[u8],
-    ) -> Result<(), Fault> {
+    ) -> Result<(), KvError> {
         state.write(b"last", Write::Put(it));
         Ok(())
     }

@@ -9,7 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_fuzz::{Dice, Edit};
-use tidewater_lab::cluster::Shape;
+use tidewater_kv::{KvError, MemoryState, State, Write};
+use tidewater_namespace::coordinator::{self, Driver, Txn};
+use tidewater_namespace::registry::{self, DiskLiveness};
+use tidewater_namespace::shard::{self, Polled, Query, Reading};
+use tidewater_namespace::{Coordinator, Inspection, Registry, Shard, validate};
 use tidewater_protocol::read::{List, ListRemoved, Lookup, Resolve, Scope, StatDir, When};
 use tidewater_protocol::registry::{Drain, Heartbeat, VolumeChanges};
 use tidewater_protocol::txn::Steps;
@@ -20,11 +24,7 @@ use tidewater_protocol::{
     ClusterMap, DateOffset, DirId, Entry, File, GroupId, Place, RegionId, Resolved, ShardId, Time,
     User,
 };
-use tidewater_store::{Fault, MemoryState, State, Write};
-use tidewater_tree::coordinator::{self, Driver, Txn};
-use tidewater_tree::registry::{self, Census};
-use tidewater_tree::shard::{self, Polled, Query, Reading};
-use tidewater_tree::{Coordinator, Inspection, Registry, Shard, validate};
+use tidewater_simulator::cluster::Shape;
 
 const SHARDS: usize = 2;
 
@@ -62,7 +62,7 @@ enum Read {
     Inspect(Bytes),
     /// The extents of a file's tail, from an offset.
     Extents(Place, u64),
-    Survey(GetVolumes, OpenVolumes, VolumeChanges, Drain),
+    StorageView(GetVolumes, OpenVolumes, VolumeChanges, Drain),
 }
 
 #[derive(Default)]
@@ -77,7 +77,7 @@ struct Groups {
     shards: [Replica; SHARDS],
     coordinator: (Coordinator, Replica),
     registry: MemoryState,
-    census: Census,
+    census: DiskLiveness,
     driver: Driver,
     delivered: Vec<Steps>,
     entries: u64,
@@ -106,7 +106,7 @@ impl Groups {
         Groups { map, shards, coordinator, registry, census, driver, delivered, entries }
     }
 
-    fn handle(&mut self, event: Event) -> Result<(), Fault> {
+    fn handle(&mut self, event: Event) -> Result<(), KvError> {
         match event {
             Event::Mutate(request) => self.mutate(request)?,
             Event::Complete(request) => self.mutate(request).and_then(|()| self.finish())?,
@@ -174,7 +174,7 @@ impl Groups {
         Ok(())
     }
 
-    fn mutate(&mut self, request: Mutate) -> Result<(), Fault> {
+    fn mutate(&mut self, request: Mutate) -> Result<(), KvError> {
         match request.group(self.map.shards) {
             _ if validate(&request, &self.map).is_err() => Ok(()),
             GroupId::Shard(id) => {
@@ -189,7 +189,7 @@ impl Groups {
     }
 
     /// Takes one batch to its shard, if there is one.
-    fn deliver(&mut self) -> Result<bool, Fault> {
+    fn deliver(&mut self) -> Result<bool, KvError> {
         let Some(&shard) = self.driver.ready().first() else { return Ok(false) };
         let steps = self.driver.take_steps(shard, &mut 0);
         let output = self.on_shard(steps.shard.0.into(), shard::Command::Steps(steps.clone()))?;
@@ -199,24 +199,24 @@ impl Groups {
         Ok(true)
     }
 
-    fn advance(&mut self) -> Result<bool, Fault> {
+    fn advance(&mut self) -> Result<bool, KvError> {
         let Some(command) = self.driver.poll_command() else { return Ok(false) };
         self.on_coordinator(command).map(|()| true)
     }
 
     /// A livelock shows as a timeout.
-    fn finish(&mut self) -> Result<(), Fault> {
+    fn finish(&mut self) -> Result<(), KvError> {
         while self.advance()? | self.deliver_to_each()? {}
         assert_eq!(self.coordinator.0.unsettled(), 0, "a transaction is stuck");
         assert!(self.driver.is_idle(), "a transaction is stuck before its decision");
         (0..SHARDS).try_for_each(|id| self.shard(id).map(|shard| assert_eq!(shard.intents(), 0)))
     }
 
-    fn deliver_to_each(&mut self) -> Result<bool, Fault> {
+    fn deliver_to_each(&mut self) -> Result<bool, KvError> {
         (0..SHARDS).try_fold(false, |any, _| Ok(any | self.deliver()?))
     }
 
-    fn read(&self, read: Read) -> Result<(), Fault> {
+    fn read(&self, read: Read) -> Result<(), KvError> {
         let Replica { state, now } = &self.coordinator.1;
         match read {
             Read::Lookup(query) => self.query(query),
@@ -237,7 +237,7 @@ impl Groups {
                 let id = usize::from(tail.id.home().0) % SHARDS;
                 self.shard(id)?.files().extents(&self.shards[id].state, tail, offset).map(drop)
             }
-            Read::Survey(get, open, changes, drain) => {
+            Read::StorageView(get, open, changes, drain) => {
                 let registry = self.registry()?;
                 let survey = registry.survey(&self.census);
                 _ = (survey.volumes(&get), survey.opening(&open, 1), survey.changes(&changes));
@@ -251,14 +251,14 @@ impl Groups {
         }
     }
 
-    fn query(&self, query: impl Query) -> Result<(), Fault> {
+    fn query(&self, query: impl Query) -> Result<(), KvError> {
         let id = usize::from(self.map.shards.of(query.scope().dir.id).0);
         let Replica { state, now } = &self.shards[id];
         Reading::new(query.scope().when).poll(&query, &self.shard(id)?, state, *now).map(drop)
     }
 
     /// The file at a place, unless an intent is in the way.
-    fn file(&self, at: &Place) -> Result<Option<File>, Fault> {
+    fn file(&self, at: &Place) -> Result<Option<File>, KvError> {
         let id = usize::from(self.map.shards.of(at.dir.id).0);
         let Replica { state, now } = &self.shards[id];
         let (when, dir) = (When::Latest { seen: Time::ZERO }, Resolved::handle(at.dir.id));
@@ -287,22 +287,22 @@ impl Groups {
         }
     }
 
-    fn shard(&self, id: usize) -> Result<Shard, Fault> {
+    fn shard(&self, id: usize) -> Result<Shard, KvError> {
         Shard::load(ShardId(id as u16), &self.map, &self.shards[id].state)
     }
 
-    fn registry(&self) -> Result<Registry, Fault> {
+    fn registry(&self) -> Result<Registry, KvError> {
         Registry::load(&self.map, &self.registry)
     }
 
-    fn on_shard(&mut self, id: usize, command: shard::Command) -> Result<shard::Output, Fault> {
+    fn on_shard(&mut self, id: usize, command: shard::Command) -> Result<shard::Output, KvError> {
         let mut shard = self.shard(id)?;
         let Replica { state, now } = &mut self.shards[id];
         *now = now.next();
         shard.apply(state, now, DateOffset::default(), command)
     }
 
-    fn on_coordinator(&mut self, command: coordinator::Command) -> Result<(), Fault> {
+    fn on_coordinator(&mut self, command: coordinator::Command) -> Result<(), KvError> {
         let (coordinator, Replica { state, now }) = &mut self.coordinator;
         (self.entries, *now) = (self.entries + 1, now.next());
         match coordinator.apply(state, self.entries, now, DateOffset::default(), command)? {
@@ -319,7 +319,7 @@ fn take_over(
     map: &ClusterMap,
     Replica { state, now }: &mut Replica,
     entries: &mut u64,
-) -> Result<(Coordinator, Driver), Fault> {
+) -> Result<(Coordinator, Driver), KvError> {
     let mut coordinator = Coordinator::load(map.shards, state)?;
     (*entries, *now) = (*entries + 1, now.next());
     match coordinator.apply(

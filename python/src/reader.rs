@@ -11,7 +11,7 @@ use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyTypeError;
 use pyo3::ffi;
 use pyo3::prelude::*;
-use tidewater_client::{Client, Error, No, Stat};
+use tidewater_client::{Client, Error, FsError, Stat};
 use tokio::sync::Semaphore;
 
 use crate::errors::{about, os_error, value_or_error};
@@ -79,7 +79,8 @@ impl Reader {
         let reader = self.reader.get().ok_or_else(inherited)?;
         let read = reader.read_with(offset, room.len(), |stretch| room.put_slice(&stretch));
         // A version that has been purged does not show that its name is gone.
-        let purged = |error: Error| if error.is(No::NotFound) { No::Pruned.into() } else { error };
+        let purged =
+            |error: Error| if error.is(FsError::NotFound) { FsError::Pruned.into() } else { error };
         read.await.map_err(purged).map_err(about(&self.path))?;
         assert!(room.is_empty(), "a read within the file came short");
         Ok(())

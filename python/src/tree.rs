@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use tidewater_client::{Client, DirId, Error, FileStat, Id, Kind, Listed, No, Result, Stat};
+use tidewater_client::{Client, DirId, Error, FileStat, FsError, Id, Kind, Listed, Result, Stat};
 
 /// Something in a subtree.
 pub struct Found {
@@ -18,7 +18,7 @@ pub struct Found {
 pub async fn list(client: &Client, top: &[u8], levels: usize, follow: bool) -> Result<Vec<Found>> {
     let snapshot = client.snapshot().await?;
     let Id::Directory(top_id) = snapshot.stat(top).await?.id else {
-        return Err(No::NotDirectory.into());
+        return Err(FsError::NotDirectory.into());
     };
     let whole = |below: &[u8]| [top, b"/", below].concat();
     let mut dirs: HashMap<Vec<u8>, DirId> = HashMap::from([(Vec::new(), top_id)]);
@@ -50,7 +50,10 @@ fn depth(prefix: &[u8]) -> usize {
 
 async fn target(snapshot: &Client, link: Vec<u8>) -> Result<Option<Listed>> {
     let stat = match snapshot.stat(link).await {
-        Err(Error::No(No::NotFound | No::NotDirectory | No::SymlinkLoop, _)) => return Ok(None),
+        Err(Error::FsError(
+            FsError::NotFound | FsError::NotDirectory | FsError::SymlinkLoop,
+            _,
+        )) => return Ok(None),
         stat => stat?,
     };
     let Stat { id, inherited, kind, size, access, times, ctime, .. } = stat;

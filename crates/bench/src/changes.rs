@@ -129,7 +129,9 @@ impl Job {
         match (error, taken) {
             (client::Error::OutcomeUnknown(_), _) => ledger.doubts.push(doubt),
             // That is counted as wrong, and once is enough.
-            (client::Error::No(..), Some((_, item))) => ledger.doubts.push(Doubt::Maybe(item.spot)),
+            (client::Error::FsError(..), Some((_, item))) => {
+                ledger.doubts.push(Doubt::Maybe(item.spot))
+            }
             (_, Some((pool, item))) => ledger.pool(pool).push_back(item),
             (_, None) => {}
         }

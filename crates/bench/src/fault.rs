@@ -1,6 +1,6 @@
 //! What can go wrong with one call, and with a whole run.
 
-use tidewater_client::{self as client, No};
+use tidewater_client::{self as client, FsError};
 
 /// Why a run could not be made.
 #[derive(Debug, thiserror::Error)]
@@ -31,8 +31,10 @@ impl Fault {
     /// Judges an error from a call on `path` that had every reason to succeed.
     pub fn of(error: client::Error, path: &str) -> Fault {
         match error {
-            client::Error::No(No::NoSpace | No::Fenced | No::Pruned, _) => Fault::Failed(error),
-            client::Error::No(no, time) => Fault::Wrong(format!("{path}: {no}, at {time:?}")),
+            client::Error::FsError(FsError::NoSpace | FsError::Fenced | FsError::Pruned, _) => {
+                Fault::Failed(error)
+            }
+            client::Error::FsError(no, time) => Fault::Wrong(format!("{path}: {no}, at {time:?}")),
             _ => Fault::Failed(error),
         }
     }

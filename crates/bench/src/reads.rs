@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use tidewater_client::{Listed, No, Reader, Stat};
+use tidewater_client::{FsError, Listed, Reader, Stat};
 
 use crate::fault::{Checked, Fault};
 use crate::job::Job;
@@ -31,7 +31,7 @@ impl Job {
         let path = self.world.tree.path(self.world.tree.pick_file(dice)) + ".absent";
         match self.client.stat(&path).await {
             Ok(stat) => Err(Fault::Wrong(format!("{path}: was never made, yet is {stat:?}"))),
-            Err(error) if error.is(No::NotFound) => Ok(()),
+            Err(error) if error.is(FsError::NotFound) => Ok(()),
             Err(error) => Err(Fault::of(error, &path)),
         }
     }
@@ -85,7 +85,7 @@ impl Job {
                     return self.verify(op, reader, (&path, mark), dice, meter).await;
                 }
                 // Its job has taken it away meanwhile, so any other file will do.
-                Err(error) if error.is(No::NotFound) && !self.is_in_place(item) => {}
+                Err(error) if error.is(FsError::NotFound) && !self.is_in_place(item) => {}
                 Err(error) => return Err(Fault::of(error, &path)),
             }
         }

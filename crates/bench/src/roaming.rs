@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use tidewater_client::{self as client, Client, No, RegionId, Time};
+use tidewater_client::{self as client, Client, FsError, RegionId, Time};
 
 use crate::Plan;
 use crate::fault::{Checked, Fault};
@@ -93,7 +93,7 @@ impl Roaming {
         let path = self.path(directory, before.generation) + "/file";
         match client.stat(&path).await {
             Ok(stat) => self.mark(directory).check(&stat, &path),
-            Err(client::Error::No(No::NotFound, time))
+            Err(client::Error::FsError(FsError::NotFound, time))
                 if !must_show(client, before.since, seen.max(time))
                     || *self.directories[directory].lock()
                         != Position::at(before.generation, before.since) =>
@@ -115,7 +115,7 @@ impl Roaming {
                 Err(Fault::Wrong(format!("{path}: found at {found:?}, but moved by {moved:?}")))
             }
             Ok(stat) => self.mark(directory).check(&stat, &path),
-            Err(error) if error.is(No::NotFound) => Ok(()),
+            Err(error) if error.is(FsError::NotFound) => Ok(()),
             Err(error) => Err(Fault::of(error, &path)),
         }
     }
@@ -145,7 +145,7 @@ impl Claim<'_> {
         let (position, checked) = match client.rename(&path, roaming.path(directory, next)).await {
             Ok(time) => (Position::at(next, time), Ok(())),
             // The earlier attempt did move it.
-            Err(client::Error::No(No::NotFound, time)) if from.may_have_moved => {
+            Err(client::Error::FsError(FsError::NotFound, time)) if from.may_have_moved => {
                 (Position::at(next, time), Ok(()))
             }
             Err(error) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tidewater_client::{self as client, Client, DirId, Id, No};
+use tidewater_client::{self as client, Client, DirId, FsError, Id};
 
 use crate::Plan;
 use crate::crew::Hand;
@@ -92,6 +92,6 @@ impl World {
 async fn id_of(client: &Client, directory: String) -> client::Result<DirId> {
     match client.stat(directory).await?.id {
         Id::Directory(id) => Ok(id),
-        Id::File(_) => Err(No::NotDirectory.into()),
+        Id::File(_) => Err(FsError::NotDirectory.into()),
     }
 }

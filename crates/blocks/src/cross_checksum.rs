@@ -18,7 +18,7 @@
 //! that tree with a *summary* of the cross-checksum, which lead a reader from any page to the digest.
 
 use bytes::Bytes;
-use tidewater_protocol::block::{BlockId, CrossChecksum, Refusal};
+use tidewater_protocol::block::{BlockId, BlockServiceError, CrossChecksum};
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{SpanDigest, codec};
 
@@ -54,7 +54,11 @@ pub fn digest(cross_checksum: &CrossChecksum) -> SpanDigest {
 }
 
 /// Accepts `data` only if it is the one text that the id of `block` allows, and returns it as it is to be stored.
-pub fn verify(block: BlockId, data: &Bytes, claimed: &CrossChecksum) -> Result<Block, Refusal> {
+pub fn verify(
+    block: BlockId,
+    data: &Bytes,
+    claimed: &CrossChecksum,
+) -> Result<Block, BlockServiceError> {
     let (geometry, index) = (block.span.geometry, usize::from(block.index));
     let (hashes, tree) = (&claimed.hashes, HashTree::of(data));
     let is_on_the_code = || {
@@ -71,7 +75,7 @@ pub fn verify(block: BlockId, data: &Bytes, claimed: &CrossChecksum) -> Result<B
             _ => is_on_the_code(),
         };
     if !is_sound {
-        return Err(Refusal::Damaged);
+        return Err(BlockServiceError::Damaged);
     }
     Ok(Block::with_proof(block, data.clone(), &tree, &summary(claimed)))
 }

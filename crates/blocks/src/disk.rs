@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_protocol::block::{BlockId, Listing, PAGE_BYTES, Refusal};
+use tidewater_protocol::block::{BlockId, BlockServiceError, Listing, PAGE_BYTES};
 use tidewater_protocol::generation::Generation;
 use tidewater_protocol::volume::Epoch;
 use tidewater_protocol::witness::Testimony;
@@ -89,7 +89,7 @@ impl Disk {
     }
 
     /// How full it is. This fails if it has been emptied or unmounted, or cannot be written.
-    pub fn usage(&self) -> Result<Usage, Refusal> {
+    pub fn usage(&self) -> Result<Usage, BlockServiceError> {
         self.attempt(|| {
             self.files.open(&identity::file_name(self.cluster, self.id), Wait::AsNeeded)?;
             // A device may take longer to fail than the next caller does to come.
@@ -107,7 +107,7 @@ impl Disk {
     }
 
     /// Tries whether the device itself works. If not, [`Disk::usage`] fails until it does.
-    pub fn probe(&self) -> Result<(), Refusal> {
+    pub fn probe(&self) -> Result<(), BlockServiceError> {
         self.usage().and_then(|_| self.attempt(|| self.try_device()))
     }
 
@@ -132,12 +132,15 @@ impl Disk {
     }
 
     /// Durably stores a new block. One that is there already must be the same.
-    pub fn write(&self, block: &Block, epoch: Epoch) -> Result<(), Refusal> {
+    pub fn write(&self, block: &Block, epoch: Epoch) -> Result<(), BlockServiceError> {
         self.write_all(&[(block, epoch)])[0]
     }
 
     /// Like [`Disk::write`] of each block, except that the [short](crate::is_packable) ones share syncs.
-    pub fn write_all<'a>(&self, writes: &[(&'a Block, Epoch)]) -> Vec<Result<(), Refusal>> {
+    pub fn write_all<'a>(
+        &self,
+        writes: &[(&'a Block, Epoch)],
+    ) -> Vec<Result<(), BlockServiceError>> {
         let _turns = self.lock(writes.iter().map(|(block, _)| block.id()));
         let (measured, mut new) = (self.attempt(|| self.measure()), Vec::<&Block>::new());
         let mut admit = |&(block, epoch): &(&'a Block, Epoch)| {
@@ -146,9 +149,10 @@ impl Disk {
         };
         let admitted: Vec<_> = writes.iter().map(&mut admit).collect();
         let added = self.add(&new);
-        let finish = |(admitted, &(block, epoch)): (Result<(), Refusal>, &(&Block, _))| {
-            admitted.and(added).and_then(|()| self.acknowledge(block.id(), epoch))
-        };
+        let finish =
+            |(admitted, &(block, epoch)): (Result<(), BlockServiceError>, &(&Block, _))| {
+                admitted.and(added).and_then(|()| self.acknowledge(block.id(), epoch))
+            };
         admitted.into_iter().zip(writes).map(finish).collect()
     }
 
@@ -157,7 +161,7 @@ impl Disk {
         &self,
         block: &'a Block,
         new: &mut Vec<&'a Block>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), BlockServiceError> {
         let id = block.id();
         let other = match new.iter().find(|other| other.id() == id) {
             Some(&other) => Ok(other.clone()),
@@ -170,13 +174,13 @@ impl Disk {
         };
         match other {
             Ok(other) if other == *block => Ok(()),
-            Ok(_) | Err(Refusal::Damaged) => Err(Refusal::Conflict),
+            Ok(_) | Err(BlockServiceError::Damaged) => Err(BlockServiceError::Conflict),
             Err(refusal) => Err(refusal),
         }
     }
 
     /// Durably stores a block in place of whatever is there, in the slack if need be.
-    pub fn replace(&self, block: &Block, epoch: Epoch) -> Result<(), Refusal> {
+    pub fn replace(&self, block: &Block, epoch: Epoch) -> Result<(), BlockServiceError> {
         let (id, _turn) = (block.id(), self.lock([block.id()]));
         self.epochs.admit(id.span.volume, epoch)?;
         if self.attempt(|| self.store.contains(id))? {
@@ -191,14 +195,14 @@ impl Disk {
     }
 
     /// Acknowledges a block that is there already, without reading it.
-    pub fn confirm(&self, block: BlockId, epoch: Epoch) -> Result<(), Refusal> {
+    pub fn confirm(&self, block: BlockId, epoch: Epoch) -> Result<(), BlockServiceError> {
         Extent::of(block, &(0..1))?;
         self.epochs.admit(block.span.volume, epoch)?;
         let (usage, _turn) = (self.attempt(|| self.measure())?, self.lock([block]));
         match self.attempt(|| self.store.contains(block))? {
             true => self.acknowledge(block, epoch),
-            false if cost_bytes(block) <= usage.room_bytes => Err(Refusal::Missing),
-            false => Err(Refusal::Full),
+            false if cost_bytes(block) <= usage.room_bytes => Err(BlockServiceError::Missing),
+            false => Err(BlockServiceError::Full),
         }
     }
 
@@ -213,7 +217,7 @@ impl Disk {
     }
 
     /// Stores blocks whose room has been taken.
-    fn add(&self, blocks: &[&Block]) -> Result<(), Refusal> {
+    fn add(&self, blocks: &[&Block]) -> Result<(), BlockServiceError> {
         self.attempt(|| self.store.put(blocks)).inspect_err(|_| {
             let is_unstored = |id: &BlockId| !self.store.contains(*id).unwrap_or(false);
             let unstored = blocks.iter().map(|block| block.id()).filter(is_unstored);
@@ -222,7 +226,7 @@ impl Disk {
     }
 
     /// Makes a block that is there durable, and checks its writer's epoch again.
-    fn acknowledge(&self, block: BlockId, epoch: Epoch) -> Result<(), Refusal> {
+    fn acknowledge(&self, block: BlockId, epoch: Epoch) -> Result<(), BlockServiceError> {
         self.attempt(|| self.store.sync_block(block))?;
         self.generation.note_write();
         *self.acknowledged.lock().entry(block.span.volume).or_default() += 1;
@@ -232,15 +236,19 @@ impl Disk {
     }
 
     /// Reads the checksums and the bytes of some pages, without comparing them.
-    pub fn read(&self, block: BlockId, pages: Range<u32>) -> Result<(Bytes, Bytes), Refusal> {
+    pub fn read(
+        &self,
+        block: BlockId,
+        pages: Range<u32>,
+    ) -> Result<(Bytes, Bytes), BlockServiceError> {
         Extent::of(block, &pages)?;
         self.store.read(block, &pages, Wait::AsNeeded).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => Refusal::Missing,
-            ErrorKind::UnexpectedEof => Refusal::Damaged,
+            ErrorKind::NotFound => BlockServiceError::Missing,
+            ErrorKind::UnexpectedEof => BlockServiceError::Damaged,
             // One bad sector is no reason to give up a disk, and writing the block again mends it.
             _ => {
                 self.refusal(error);
-                self.usage().err().unwrap_or(Refusal::Damaged)
+                self.usage().err().unwrap_or(BlockServiceError::Damaged)
             }
         })
     }
@@ -251,13 +259,13 @@ impl Disk {
     }
 
     /// Reads a whole block, and checks it.
-    pub fn read_block(&self, block: BlockId) -> Result<Block, Refusal> {
+    pub fn read_block(&self, block: BlockId) -> Result<Block, BlockServiceError> {
         let (sums, data) = self.read(block, block.span.pages())?;
         Block::check(block, sums, data)
     }
 
     /// Durably erases those of `blocks` that are there.
-    pub fn erase(&self, blocks: &[BlockId]) -> Result<(), Refusal> {
+    pub fn erase(&self, blocks: &[BlockId]) -> Result<(), BlockServiceError> {
         let blocks: BTreeSet<_> = blocks.iter().copied().filter(|it| it.is_valid()).collect();
         let volumes: BTreeSet<_> = blocks.iter().map(|block| block.span.volume).collect();
         // Blocks that are of an age mostly share a segment.
@@ -273,7 +281,7 @@ impl Disk {
 
     /// Durably refuses writes to `volume` under any epoch before this one. Returns the epoch that is
     /// now enforced.
-    pub fn enforce(&self, volume: VolumeId, epoch: Epoch) -> Result<Epoch, Refusal> {
+    pub fn enforce(&self, volume: VolumeId, epoch: Epoch) -> Result<Epoch, BlockServiceError> {
         self.attempt(|| self.epochs.raise(volume, epoch))
     }
 
@@ -298,12 +306,16 @@ impl Disk {
     }
 
     /// Durably advances its generation to `next`, unless it is there already.
-    pub fn advance_generation(&self, next: Generation) -> Result<(), Refusal> {
+    pub fn advance_generation(&self, next: Generation) -> Result<(), BlockServiceError> {
         self.attempt(|| self.generation.advance(next))
     }
 
     /// A page of the blocks of `volume`.
-    pub fn list(&self, volume: VolumeId, after: Option<BlockId>) -> Result<Listing, Refusal> {
+    pub fn list(
+        &self,
+        volume: VolumeId,
+        after: Option<BlockId>,
+    ) -> Result<Listing, BlockServiceError> {
         let epoch = self.epochs.get(volume);
         let mut blocks = self.attempt(|| self.store.list(volume))?;
         // Repair will count on what is listed, so a power cut must not take any of it back.
@@ -318,7 +330,7 @@ impl Disk {
     }
 
     /// Every volume that it holds blocks of, and perhaps some that it did, in order.
-    pub fn volumes(&self) -> Result<Vec<VolumeId>, Refusal> {
+    pub fn volumes(&self) -> Result<Vec<VolumeId>, BlockServiceError> {
         self.attempt(|| self.store.volumes())
     }
 
@@ -328,24 +340,24 @@ impl Disk {
     }
 
     /// Durably notes when each volume was last scrubbed. Calls must take turns.
-    pub fn set_scrub_times(&self, times: &ScrubTimes) -> Result<(), Refusal> {
+    pub fn set_scrub_times(&self, times: &ScrubTimes) -> Result<(), BlockServiceError> {
         self.attempt(|| scrub_times::save(&*self.files, times))
     }
 
     /// All that was given to [`Disk::add_testimony`]. A disk that has been emptied does not answer.
-    pub fn testimony(&self) -> Result<Testimony, Refusal> {
+    pub fn testimony(&self) -> Result<Testimony, BlockServiceError> {
         let _alone = self.testifying.lock();
         self.usage().and_then(|_| self.attempt(|| testimony::load(&*self.files)))
     }
 
     /// Durably adds to what the disk can testify to.
-    pub fn add_testimony(&self, news: &Testimony) -> Result<(), Refusal> {
+    pub fn add_testimony(&self, news: &Testimony) -> Result<(), BlockServiceError> {
         let _alone = self.testifying.lock();
         self.usage().and_then(|_| self.attempt(|| testimony::add(&*self.files, news)))
     }
 
     /// Durably takes back its testimony to any tide mark after `latest`.
-    pub fn lower_tide_mark(&self, latest: Time) -> Result<(), Refusal> {
+    pub fn lower_tide_mark(&self, latest: Time) -> Result<(), BlockServiceError> {
         let _alone = self.testifying.lock();
         self.usage().and_then(|_| self.attempt(|| testimony::lower(&*self.files, latest)))
     }
@@ -359,17 +371,17 @@ impl Disk {
         numbers.into_iter().map(|number| self.locks[number].lock()).collect()
     }
 
-    fn attempt<T>(&self, work: impl FnOnce() -> io::Result<T>) -> Result<T, Refusal> {
+    fn attempt<T>(&self, work: impl FnOnce() -> io::Result<T>) -> Result<T, BlockServiceError> {
         work().map_err(|error| self.refusal(error))
     }
 
-    fn refusal(&self, error: io::Error) -> Refusal {
+    fn refusal(&self, error: io::Error) -> BlockServiceError {
         if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
-            return Refusal::Full;
+            return BlockServiceError::Full;
         }
         if !self.suspect.swap(true, Relaxed) {
             tracing::warn!(disk = %self.id, %error, "a disk failed");
         }
-        Refusal::Broken
+        BlockServiceError::Broken
     }
 }

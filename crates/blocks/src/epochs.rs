@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::VolumeId;
-use tidewater_protocol::block::Refusal;
+use tidewater_protocol::block::BlockServiceError;
 use tidewater_protocol::volume::Epoch;
 
 use crate::FileSystem;
@@ -51,8 +51,8 @@ impl Epochs {
     }
 
     /// Refuses an epoch that has passed.
-    pub fn admit(&self, volume: VolumeId, epoch: Epoch) -> Result<(), Refusal> {
-        if epoch < self.get(volume) { Err(Refusal::StaleEpoch) } else { Ok(()) }
+    pub fn admit(&self, volume: VolumeId, epoch: Epoch) -> Result<(), BlockServiceError> {
+        if epoch < self.get(volume) { Err(BlockServiceError::StaleEpoch) } else { Ok(()) }
     }
 
     /// Durably enforces at least `epoch`, and returns what is enforced.

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use rustix::fs::{AtFlags, Dir, FallocateFlags, Mode, OFlags, ResolveFlags, SeekFrom};
 use rustix::io::ReadWriteFlags;
-use tidewater_buffers::Spares;
+use tidewater_buffers::BufferPool;
 use tidewater_protocol::block::MAX_BLOCK_BYTES;
 
 /// The most that a real directory keeps of the buffers that it has read into.
@@ -99,10 +99,10 @@ pub(crate) fn forgive<T: Default>(error: io::ErrorKind, result: io::Result<T>) -
 pub struct LocalDirectory {
     locked: File,
     is_in_memory: bool,
-    spares: Spares,
+    spares: BufferPool,
 }
 
-struct Reading(File, ReadWriteFlags, Spares);
+struct Reading(File, ReadWriteFlags, BufferPool);
 
 impl LocalDirectory {
     /// Takes the directory at `root`, making it if need be. If another process has it, this fails
@@ -117,7 +117,7 @@ impl LocalDirectory {
         let locked = File::open(&root)?;
         locked.try_lock()?;
         let is_in_memory = rustix::fs::fstatfs(&locked)?.f_type as u64 == TMPFS;
-        Ok(LocalDirectory { locked, is_in_memory, spares: Spares::new(MAX_SPARE_BYTES) })
+        Ok(LocalDirectory { locked, is_in_memory, spares: BufferPool::new(MAX_SPARE_BYTES) })
     }
 
     fn open_as(&self, path: &str, flags: OFlags) -> io::Result<File> {

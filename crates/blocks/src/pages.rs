@@ -13,7 +13,7 @@ use std::ops::{Deref, Range};
 
 use bytes::Bytes;
 use tidewater_protocol::Span;
-use tidewater_protocol::block::{BlockId, PAGE_BYTES, Refusal};
+use tidewater_protocol::block::{BlockId, BlockServiceError, PAGE_BYTES};
 
 use crate::cross_checksum::hash_count;
 use crate::hash_tree::{self, GROUP_PAGES, Hash, HashTree};
@@ -100,9 +100,9 @@ pub(crate) struct Extent {
 }
 
 impl Extent {
-    pub fn of(block: BlockId, pages: &Range<u32>) -> Result<Extent, Refusal> {
+    pub fn of(block: BlockId, pages: &Range<u32>) -> Result<Extent, BlockServiceError> {
         if !block.is_valid() || pages.is_empty() || pages.end > block.span.pages().end {
-            return Err(Refusal::Invalid);
+            return Err(BlockServiceError::Invalid);
         }
         let (start, end) = (pages.start as usize, pages.end as usize);
         let end_row = end.next_multiple_of(GROUP_PAGES).min(block.span.pages().len());
@@ -152,17 +152,17 @@ impl Pages {
         range: Range<u32>,
         sums: Bytes,
         data: Bytes,
-    ) -> Result<Pages, Refusal> {
+    ) -> Result<Pages, BlockServiceError> {
         let extent = Extent::of(id, &range)?;
         if data.len() != extent.data.len() || sums.len() != extent.rows.len() + footer_bytes(id) {
-            return Err(Refusal::Damaged);
+            return Err(BlockServiceError::Damaged);
         }
         let pages = Pages { id, range, sums, data };
-        if pages.match_checksums() { Ok(pages) } else { Err(Refusal::Damaged) }
+        if pages.match_checksums() { Ok(pages) } else { Err(BlockServiceError::Damaged) }
     }
 
     /// Accepts them only if they are what the span's writer wrote, by the digest in the span's id.
-    pub fn authenticate(self) -> Result<Pages, Refusal> {
+    pub fn authenticate(self) -> Result<Pages, BlockServiceError> {
         let (rows, footer, _) = self.split_sums();
         let (groups, summary) = footer.split_at(group_count(self.id) * size_of::<Hash>());
         let (groups, roots) = (groups.as_chunks().0, summary.as_chunks::<{ blake3::OUT_LEN }>().0);
@@ -174,7 +174,7 @@ impl Pages {
             && hash_tree::root(groups) == roots[index]
             && hash_tree::groups(&hashes).zip(&groups[first / GROUP_PAGES..]).all(|(a, b)| a == *b)
             && pages.eq(self.own_rows().map(hash_in));
-        if is_authentic { Ok(self) } else { Err(Refusal::Damaged) }
+        if is_authentic { Ok(self) } else { Err(BlockServiceError::Damaged) }
     }
 
     fn match_checksums(&self) -> bool {
@@ -212,9 +212,9 @@ impl Pages {
     }
 
     /// Some of them, by their numbers in the block. Their bytes are not copied.
-    pub fn slice(&self, range: Range<u32>) -> Result<Pages, Refusal> {
+    pub fn slice(&self, range: Range<u32>) -> Result<Pages, BlockServiceError> {
         if range.start < self.range.start || range.end > self.range.end {
-            return Err(Refusal::Invalid);
+            return Err(BlockServiceError::Invalid);
         }
         let (all, part) = (Extent::of(self.id, &self.range)?, Extent::of(self.id, &range)?);
         let within =
@@ -250,12 +250,12 @@ impl Block {
     }
 
     /// Accepts `data` if it is exactly that block, by its `sums`.
-    pub fn check(id: BlockId, sums: Bytes, data: Bytes) -> Result<Block, Refusal> {
+    pub fn check(id: BlockId, sums: Bytes, data: Bytes) -> Result<Block, BlockServiceError> {
         Pages::check(id, id.span.pages(), sums, data).map(Block)
     }
 
     /// Like [`Pages::authenticate`].
-    pub fn authenticate(self) -> Result<Block, Refusal> {
+    pub fn authenticate(self) -> Result<Block, BlockServiceError> {
         self.0.authenticate().map(Block)
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewater_protocol::block::{BlockId, Refusal};
+use tidewater_protocol::block::{BlockId, BlockServiceError};
 use tidewater_protocol::volume::Geometry;
 
 use crate::store::cost_bytes;
@@ -66,10 +66,14 @@ impl Space {
     }
 
     /// Counts a new block, if what `allowance` makes of the usage has room for it.
-    pub fn take(&self, block: BlockId, allowance: fn(Usage) -> u64) -> Result<(), Refusal> {
+    pub fn take(
+        &self,
+        block: BlockId,
+        allowance: fn(Usage) -> u64,
+    ) -> Result<(), BlockServiceError> {
         let bytes = cost_bytes(block);
         let add = |used| (bytes <= allowance(self.usage_at(used))).then(|| used + bytes);
-        self.used_bytes.fetch_update(Relaxed, Relaxed, add).map_err(|_| Refusal::Full)?;
+        self.used_bytes.fetch_update(Relaxed, Relaxed, add).map_err(|_| BlockServiceError::Full)?;
         self.copies_bytes.fetch_add(cost_as_copy(block), Relaxed);
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewater_protocol::block::{CrossChecksum, PAGE_BYTES, Refusal, SpanId};
+use tidewater_protocol::block::{BlockServiceError, CrossChecksum, PAGE_BYTES, SpanId};
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{FileId, SpanDigest, VolumeId};
 
@@ -30,29 +30,29 @@ impl CodedSpan {
         file: FileId,
         number: u32,
         stretches: &[Bytes],
-    ) -> Result<CodedSpan, Refusal> {
-        let (len, crc) = measure(stretches).ok_or(Refusal::Invalid)?;
+    ) -> Result<CodedSpan, BlockServiceError> {
+        let (len, crc) = measure(stretches).ok_or(BlockServiceError::Invalid)?;
         let digest = SpanDigest::default();
         let id = SpanId { volume, file, number, geometry, len, crc, digest };
         Ok(CodedSpan::seal(id, encode(id, stretches)?, true))
     }
 
     /// Codes span `id` again from its bytes, in any stretches, if they match its CRC.
-    pub fn again(id: SpanId, stretches: &[Bytes]) -> Result<CodedSpan, Refusal> {
+    pub fn again(id: SpanId, stretches: &[Bytes]) -> Result<CodedSpan, BlockServiceError> {
         if !CodedSpan::matches(id, stretches) {
-            return Err(Refusal::Damaged);
+            return Err(BlockServiceError::Damaged);
         }
         Ok(CodedSpan::seal(id, encode(id, stretches)?, false))
     }
 
     /// Like [`CodedSpan::again`], from its data blocks. Padding that is not zeros is damage: coded
     /// again, the span would get parity that disagrees with the parity that is stored.
-    pub fn from_data_blocks(id: SpanId, data: &[Bytes]) -> Result<CodedSpan, Refusal> {
+    pub fn from_data_blocks(id: SpanId, data: &[Bytes]) -> Result<CodedSpan, BlockServiceError> {
         let (mut left, mut stretches) = (id.len as usize, Vec::new());
         for block in data {
             let (text, padding) = block.split_at(left.min(block.len()));
             if padding.iter().any(|&byte| byte != 0) {
-                return Err(Refusal::Damaged);
+                return Err(BlockServiceError::Damaged);
             }
             left -= text.len();
             stretches.push(block.slice(..text.len()));
@@ -62,13 +62,13 @@ impl CodedSpan {
 
     /// Like [`CodedSpan::from_data_blocks`], but it goes by the digest, which disks have checked. The CRC
     /// and the padding are only the writer's word, and a storage node can forge bytes that match them.
-    pub fn as_written(id: SpanId, data: &[Bytes]) -> Result<CodedSpan, Refusal> {
+    pub fn as_written(id: SpanId, data: &[Bytes]) -> Result<CodedSpan, BlockServiceError> {
         let is_block = |block: &Bytes| block.len() == id.block_bytes();
         if !id.is_valid() || data.len() != id.geometry.data() || !data.iter().all(is_block) {
-            return Err(Refusal::Invalid);
+            return Err(BlockServiceError::Invalid);
         }
         let span = CodedSpan::seal(id, [data, &code::parity(id.geometry, data)].concat(), false);
-        if span.matches_digest() { Ok(span) } else { Err(Refusal::Damaged) }
+        if span.matches_digest() { Ok(span) } else { Err(BlockServiceError::Damaged) }
     }
 
     /// Whether `stretches`, end to end, have the length and the checksum of span `id`.
@@ -110,9 +110,9 @@ impl CodedSpan {
 }
 
 /// The bytes of every block of span `id`.
-fn encode(id: SpanId, stretches: &[Bytes]) -> Result<Vec<Bytes>, Refusal> {
+fn encode(id: SpanId, stretches: &[Bytes]) -> Result<Vec<Bytes>, BlockServiceError> {
     if !id.is_valid() {
-        return Err(Refusal::Invalid);
+        return Err(BlockServiceError::Invalid);
     }
     let mut rest = stretches.iter().cloned().collect();
     let mut blocks: Vec<_> =

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use proptest::prelude::*;
 use tidewater_blocks::{Block, CodedSpan, Pages, crc32c, crc32c_extend, pieces, rebuild};
-use tidewater_protocol::block::{BlockId, MAX_BLOCK_BYTES, PAGE_BYTES, Refusal, SpanId};
+use tidewater_protocol::block::{BlockId, BlockServiceError, MAX_BLOCK_BYTES, PAGE_BYTES, SpanId};
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{FileId, VolumeId};
 
@@ -95,16 +95,16 @@ fn a_good_page_from_the_wrong_place_is_damage() {
     let mut swapped = page.sums().to_vec();
     swapped[..40].rotate_left(20);
     let moved = Pages::check(id.block(0), 1..2, swapped.into(), page.data().clone());
-    assert_eq!(moved, Err(Refusal::Damaged));
-    assert_eq!(check(id.block(0), 0..2), Err(Refusal::Damaged));
-    assert_eq!(check(id.block(1), 0..1), Err(Refusal::Damaged));
+    assert_eq!(moved, Err(BlockServiceError::Damaged));
+    assert_eq!(check(id.block(0), 0..2), Err(BlockServiceError::Damaged));
+    assert_eq!(check(id.block(1), 0..1), Err(BlockServiceError::Damaged));
     for other in [
         SpanId { file: FileId([0xac; 16]), ..id },
         SpanId { volume: VolumeId(8), ..id },
         SpanId { number: 4, ..id },
         SpanId { crc: !id.crc, ..id },
     ] {
-        assert_eq!(check(other.block(0), 0..1), Err(Refusal::Damaged));
+        assert_eq!(check(other.block(0), 0..1), Err(BlockServiceError::Damaged));
     }
 }
 
@@ -131,7 +131,10 @@ fn a_forged_page_is_not_authentic_however_much_of_its_proof_is_forged_too() {
             sums.extend(crc32c(&sums[rows..]).to_le_bytes());
             let block = Block::check(real.id(), sums.into(), other.data().clone()).unwrap();
             for pages in [70..71, 60..130, 0..150] {
-                assert_eq!(block.slice(pages).unwrap().authenticate(), Err(Refusal::Damaged));
+                assert_eq!(
+                    block.slice(pages).unwrap().authenticate(),
+                    Err(BlockServiceError::Damaged)
+                );
             }
         }
     }
@@ -149,7 +152,7 @@ fn padding_that_is_not_zeros_is_damage() {
     let mut data: Vec<_> = span.blocks()[..4].iter().map(|block| block.data().clone()).collect();
     assert!(CodedSpan::from_data_blocks(span.id(), &data).unwrap().matches_digest());
     data[3] = vec![data[3][0], 1].into();
-    assert_eq!(CodedSpan::from_data_blocks(span.id(), &data), Err(Refusal::Damaged));
+    assert_eq!(CodedSpan::from_data_blocks(span.id(), &data), Err(BlockServiceError::Damaged));
 }
 
 #[test]
@@ -157,11 +160,11 @@ fn impossible_spans_and_pages_are_refused() {
     let new = |len| {
         CodedSpan::new(VolumeId(0), Geometry::Copies, FileId([0; 16]), 0, &[vec![0; len].into()])
     };
-    assert_eq!(new(0).err(), Some(Refusal::Invalid));
-    assert_eq!(new(MAX_BLOCK_BYTES + 1).err(), Some(Refusal::Invalid));
+    assert_eq!(new(0).err(), Some(BlockServiceError::Invalid));
+    assert_eq!(new(MAX_BLOCK_BYTES + 1).err(), Some(BlockServiceError::Invalid));
     let span = new(PAGE_BYTES + 1).unwrap();
     for pages in [0..0, 2..3, 0..u32::MAX] {
-        assert_eq!(span.blocks()[0].slice(pages), Err(Refusal::Invalid));
+        assert_eq!(span.blocks()[0].slice(pages), Err(BlockServiceError::Invalid));
     }
 }
 
@@ -214,7 +217,7 @@ proptest! {
         prop_assert_eq!(stretches.iter().map(|part| code(geometry, part).id().span()).take(4).fold(0, crc32c_extend), crc32c(&bytes[..len.min(4 * cut)]));
         prop_assert_eq!(CodedSpan::again(span.id(), &stretches).unwrap().blocks().to_vec(), span.blocks());
         stretches[0] = stretches[0].iter().enumerate().map(|(at, byte)| byte ^ u8::from(at == 0)).collect();
-        prop_assert_eq!(CodedSpan::again(span.id(), &stretches), Err(Refusal::Damaged));
+        prop_assert_eq!(CodedSpan::again(span.id(), &stretches), Err(BlockServiceError::Damaged));
     }
 
     #[test]
@@ -225,6 +228,6 @@ proptest! {
         let at = bit / 8 % all.len();
         all[at] ^= 1 << (bit % 8);
         let sums = all.split_off(block.data().len());
-        prop_assert_eq!(Block::check(block.id(), sums.into(), all.into()), Err(Refusal::Damaged));
+        prop_assert_eq!(Block::check(block.id(), sums.into(), all.into()), Err(BlockServiceError::Damaged));
     }
 }

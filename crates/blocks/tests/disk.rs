@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tempfile::{tempdir, tempdir_in};
 use tidewater_blocks::segment::{SLOT_BYTES, SLOTS, TABLE_BYTES};
 use tidewater_blocks::{Block, CodedSpan, Disk, LocalDirectory, OpenError, Pages};
-use tidewater_protocol::block::{MAX_BLOCK_BYTES, PAGE_BYTES, Refusal};
+use tidewater_protocol::block::{BlockServiceError, MAX_BLOCK_BYTES, PAGE_BYTES};
 use tidewater_protocol::volume::{Epoch, Geometry};
 use tidewater_protocol::{ClusterId, DiskId, FileId, VolumeId};
 
@@ -58,8 +58,8 @@ fn a_disk_keeps_its_identity_until_it_is_emptied() {
     assert_eq!(disk.id(), DiskId(10));
 
     fs::remove_dir_all(&path).unwrap();
-    assert_eq!(disk.usage(), Err(Refusal::Broken));
-    assert_eq!(disk.list(VOLUME, None), Err(Refusal::Broken));
+    assert_eq!(disk.usage(), Err(BlockServiceError::Broken));
+    assert_eq!(disk.list(VOLUME, None), Err(BlockServiceError::Broken));
     assert_eq!(disk.replace(&block(0), FIRST).ok(), None);
     assert_eq!(open_as(&path, 1, 12, 0).unwrap().id(), DiskId(12));
 }
@@ -160,14 +160,14 @@ fn only_repair_overwrites_a_block() {
         let dir = tempdir().unwrap();
         let disk = open(dir.path());
         let together = disk.write_all(&[(&real, FIRST), (&forged, FIRST), (&real, FIRST)]);
-        assert_eq!(together, [Ok(()), Err(Refusal::Conflict), Ok(())]);
+        assert_eq!(together, [Ok(()), Err(BlockServiceError::Conflict), Ok(())]);
         assert_eq!(disk.write(&real, FIRST), Ok(()));
-        assert_eq!(disk.write(&forged, FIRST), Err(Refusal::Conflict));
+        assert_eq!(disk.write(&forged, FIRST), Err(BlockServiceError::Conflict));
         assert_eq!(disk.read_block(real.id()), Ok(real.clone()));
 
         fs::write(&block_files(dir.path())[0], b"torn").unwrap();
-        assert_eq!(disk.read_block(real.id()), Err(Refusal::Damaged));
-        assert_eq!(disk.write(&forged, FIRST), Err(Refusal::Conflict));
+        assert_eq!(disk.read_block(real.id()), Err(BlockServiceError::Damaged));
+        assert_eq!(disk.write(&forged, FIRST), Err(BlockServiceError::Conflict));
         assert_eq!(disk.replace(&real, FIRST), Ok(()));
         assert_eq!(disk.read_block(real.id()), Ok(real));
         assert_eq!(disk.usage().unwrap().used_bytes, cost_bytes);
@@ -180,7 +180,7 @@ fn pages_are_read_with_their_checksums() {
         // In memory all is cached. On a device it depends on the kernel and on the moment.
         let (dir, block) = (tempdir_in("/dev/shm").unwrap(), block_of(1, len));
         let disk = open(dir.path());
-        assert_eq!(disk.read(block.id(), 0..1), Err(Refusal::Missing));
+        assert_eq!(disk.read(block.id(), 0..1), Err(BlockServiceError::Missing));
         disk.write(&block, FIRST).unwrap();
         for range in [0..1, 1..2, 1..3, 0..3] {
             let pages = block.slice(range.clone()).unwrap();
@@ -190,7 +190,7 @@ fn pages_are_read_with_their_checksums() {
         }
         assert_eq!(
             disk.read(block.id(), 2..block.id().span.pages().end + 1),
-            Err(Refusal::Invalid)
+            Err(BlockServiceError::Invalid)
         );
     }
 }
@@ -208,7 +208,7 @@ fn writers_stop_at_the_slack_and_repair_at_the_cap_across_restarts() {
 
         let disk = open(dir.path());
         assert_eq!(disk.usage(), usage);
-        assert_eq!(disk.write(&block(1000), FIRST), Err(Refusal::Full));
+        assert_eq!(disk.write(&block(1000), FIRST), Err(BlockServiceError::Full));
         assert_eq!(disk.write(&block(0), FIRST), Ok(()), "a repeat needs no room");
         let repaired =
             (1000..).take_while(|&number| disk.replace(&block(number), FIRST).is_ok()).count();
@@ -239,8 +239,8 @@ fn an_epoch_rises_only_when_it_is_enforced_and_never_falls() {
 
         let disk = open(dir.path());
         assert_eq!(disk.enforce(VOLUME, Epoch(2)), Ok(Epoch(10)));
-        assert_eq!(disk.write(&block(1), Epoch(9)), Err(Refusal::StaleEpoch));
-        assert_eq!(disk.replace(&block(2), Epoch(9)), Err(Refusal::StaleEpoch));
+        assert_eq!(disk.write(&block(1), Epoch(9)), Err(BlockServiceError::StaleEpoch));
+        assert_eq!(disk.replace(&block(2), Epoch(9)), Err(BlockServiceError::StaleEpoch));
         assert_eq!(disk.write(&block(3), Epoch(10)), Ok(()));
         let listing = disk.list(VOLUME, Some(block(0).id())).unwrap();
         assert_eq!(
@@ -315,7 +315,10 @@ fn a_disk_that_fails_its_probe_counts_as_broken_until_it_passes() {
     fs::remove_file(&probe).unwrap();
     std::os::unix::fs::symlink("missing/probe", &probe).unwrap();
     assert!(disk.usage().is_ok());
-    assert_eq!((disk.probe(), disk.usage().err()), (Err(Refusal::Broken), Some(Refusal::Broken)));
+    assert_eq!(
+        (disk.probe(), disk.usage().err()),
+        (Err(BlockServiceError::Broken), Some(BlockServiceError::Broken))
+    );
     fs::remove_file(&probe).unwrap();
     assert!(disk.usage().is_ok());
 }

@@ -14,7 +14,7 @@ use tempfile::tempdir;
 use tidewater_blocks::{
     Block, CodedSpan, Disk, FileSystem, LocalDirectory, OpenFile, Wait, WrittenFile,
 };
-use tidewater_protocol::block::Refusal;
+use tidewater_protocol::block::BlockServiceError;
 use tidewater_protocol::volume::{Epoch, Geometry};
 use tidewater_protocol::{ClusterId, DiskId, FileId, VolumeId};
 
@@ -131,7 +131,7 @@ fn a_device_that_is_slow_to_fail_does_not_pass_for_sound_meanwhile() {
     });
     is_failing.store(true, SeqCst);
     end.send(()).unwrap();
-    assert_eq!(disk.probe(), Err(Refusal::Broken));
+    assert_eq!(disk.probe(), Err(BlockServiceError::Broken));
     begun.recv().unwrap();
     std::thread::scope(|scope| {
         let first = scope.spawn(|| disk.usage());
@@ -140,6 +140,9 @@ fn a_device_that_is_slow_to_fail_does_not_pass_for_sound_meanwhile() {
         // Time for a wrong answer. A right one does not depend on it.
         std::thread::sleep(std::time::Duration::from_millis(300));
         drop(end);
-        assert_eq!([first, second].map(|it| it.join().unwrap().err()), [Some(Refusal::Broken); 2]);
+        assert_eq!(
+            [first, second].map(|it| it.join().unwrap().err()),
+            [Some(BlockServiceError::Broken); 2]
+        );
     });
 }

@@ -3,7 +3,7 @@
 //! A block's buffer is filled on one thread and freed on another. An allocator with a heap for each
 //! thread then holds several times what is in use, and the kernel zeroes fresh pages for it all the time.
 //!
-//! So a buffer goes round: [`Spares::take`] gives it out, [`Spares::lend`] turns it into `Bytes` once it
+//! So a buffer goes round: [`BufferPool::take`] gives it out, [`BufferPool::lend`] turns it into `Bytes` once it
 //! is filled, and it comes back when the last slice of those is dropped.
 
 use std::collections::VecDeque;
@@ -20,7 +20,7 @@ const SIZES_PER_DOUBLING: usize = 8;
 
 /// Buffers that nobody is using. Clones share them.
 #[derive(Clone)]
-pub struct Spares(Arc<Mutex<Shelf>>);
+pub struct BufferPool(Arc<Mutex<Shelf>>);
 
 struct Shelf {
     oldest_first: VecDeque<Vec<u8>>,
@@ -29,12 +29,16 @@ struct Shelf {
 }
 
 /// A buffer that goes back when the last slice of it is dropped.
-struct Lent(Vec<u8>, Spares);
+struct Lent(Vec<u8>, BufferPool);
 
-impl Spares {
+impl BufferPool {
     /// Keeps at most that many bytes. Beyond that, the buffers that have waited longest are freed.
-    pub fn new(max_bytes: usize) -> Spares {
-        Spares(Arc::new(Mutex::new(Shelf { oldest_first: VecDeque::new(), bytes: 0, max_bytes })))
+    pub fn new(max_bytes: usize) -> BufferPool {
+        BufferPool(Arc::new(Mutex::new(Shelf {
+            oldest_first: VecDeque::new(),
+            bytes: 0,
+            max_bytes,
+        })))
     }
 
     /// An empty buffer with room for `bytes` at least.
@@ -88,7 +92,7 @@ impl AsRef<[u8]> for Lent {
 
 impl Drop for Lent {
     fn drop(&mut self) {
-        let Lent(buffer, Spares(shelf)) = self;
+        let Lent(buffer, BufferPool(shelf)) = self;
         let mut shelf = shelf.lock();
         shelf.bytes += buffer.capacity();
         shelf.oldest_first.push_back(std::mem::take(buffer));
@@ -104,7 +108,7 @@ mod tests {
 
     #[test]
     fn a_buffer_comes_back_empty_when_its_last_slice_goes_and_only_so_many_are_kept() {
-        let spares = Spares::new(250_000);
+        let spares = BufferPool::new(250_000);
         let lend = || {
             let mut buffer = spares.take(100_000);
             buffer.resize(100_000, 7);

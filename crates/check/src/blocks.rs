@@ -7,10 +7,10 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_blocks::{Block, CodedSpan};
 use tidewater_client::{Client, Result};
-use tidewater_protocol::block::{BlockId, ReadBlock, Refusal, SpanId};
+use tidewater_protocol::block::{BlockId, BlockServiceError, ReadBlock, SpanId};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::volume::{DiskAt, Geometry, GetVolumes, Site, Volume};
-use tidewater_protocol::{Failure, FileId, GroupId, Span, VolumeId};
+use tidewater_protocol::{FileId, GroupId, RpcError, Span, VolumeId};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{sleep, timeout};
 
@@ -122,7 +122,7 @@ impl Visitor<'_> {
         let read = async {
             loop {
                 match peer.call_with(&call, Default::default()).await {
-                    Err(Failure::Busy) => sleep(BUSY_PAUSE).await,
+                    Err(RpcError::Busy) => sleep(BUSY_PAUSE).await,
                     reply => return reply,
                 }
             }
@@ -132,7 +132,9 @@ impl Visitor<'_> {
             Ok(Ok((Ok(sums), data))) => {
                 Block::check(block, sums, data).map(Some).map_err(|_| Damage::Damaged(index))
             }
-            Ok(Ok((Err(Refusal::Missing | Refusal::NoSuchDisk), _))) => Err(Damage::Missing(index)),
+            Ok(Ok((Err(BlockServiceError::Missing | BlockServiceError::NoSuchDisk), _))) => {
+                Err(Damage::Missing(index))
+            }
             Ok(Ok((Err(_), _))) => Err(Damage::Damaged(index)),
             Ok(Err(_)) | Err(_) => Err(Damage::Silent(index)),
         }

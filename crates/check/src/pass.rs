@@ -11,7 +11,7 @@ use tidewater_protocol::{Entry, Extent, FileId, GroupId, Time, node};
 
 use crate::blocks::Visitor;
 use crate::rows::{Page, Pages};
-use crate::sieve::{Sieve, Suspects};
+use crate::sieve::{SuspectFilter, Suspects};
 use crate::tree::Tree;
 use crate::{Depth, Findings, Problem};
 
@@ -31,7 +31,7 @@ struct Pass<'a> {
 
 struct Seen {
     tree: Tree,
-    sieve: Sieve,
+    sieve: SuspectFilter,
     blocks: u64,
     damage: BTreeSet<Problem>,
 }
@@ -44,7 +44,7 @@ pub async fn run(
 ) -> Result<(Findings, Suspects)> {
     let instant = node::Instant { seen: client.seen() };
     let time = client.call_replica(GroupId::Coordinator, &instant).await?;
-    let (tree, sieve) = (Tree::at(time), Sieve::at(time));
+    let (tree, sieve) = (Tree::at(time), SuspectFilter::at(time));
     let seen = Mutex::new(Seen { tree, sieve, blocks: 0, damage: BTreeSet::new() });
     let pass = Pass { client, time, visitor: Visitor::new(client, depth), suspects, seen };
     let groups = client.map().shards.groups().filter(|&group| group != GroupId::Registry);

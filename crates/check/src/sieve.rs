@@ -35,14 +35,14 @@ enum Note {
 
 pub type Suspects = HashSet<FileId>;
 
-pub struct Sieve {
+pub struct SuspectFilter {
     time: Time,
     piles: BTreeMap<u64, Vec<Vec<(FileId, Note)>>>,
 }
 
-impl Sieve {
-    pub fn at(time: Time) -> Sieve {
-        Sieve { time, piles: BTreeMap::new() }
+impl SuspectFilter {
+    pub fn at(time: Time) -> SuspectFilter {
+        SuspectFilter { time, piles: BTreeMap::new() }
     }
 
     pub fn add(&mut self, row: &Row) {

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_client::{Client, Error, Result};
 use tidewater_protocol::inspect::Row;
-use tidewater_protocol::{Failure, FileId, GroupId, Time};
+use tidewater_protocol::{FileId, GroupId, RpcError, Time};
 
 use crate::pass::{self, GROUPS_AT_ONCE};
 use crate::rows::{Page, Pages};
@@ -39,7 +39,7 @@ async fn lacking(client: &Client, depth: Depth) -> Result<Suspects> {
         let problems = crate::check(client, depth).await?.problems;
         if problems.iter().any(|it| matches!(it, Problem::TooMany | Problem::StrandedIntent { .. }))
         {
-            return Err(Error::RetryLater(Failure::Unreadable));
+            return Err(Error::RetryLater(RpcError::Unreadable));
         }
         files.extend(problems.iter().filter_map(Problem::damaged_file));
     }
@@ -54,7 +54,7 @@ async fn uncopied(client: &Client, group: GroupId, time: Time) -> Result<Suspect
                 Row::Record { file, is_here: false, .. } => Some(file),
                 _ => None,
             })),
-            Page::Stranded => return Err(Error::RetryLater(Failure::Behind)),
+            Page::Stranded => return Err(Error::RetryLater(RpcError::Behind)),
             Page::End => return Ok(files),
         }
     }

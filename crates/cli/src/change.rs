@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use tidewater_client::{Bulk, Change, Client, Error, Id, No, SetTime, umask};
+use tidewater_client::{Bulk, Change, Client, Error, FsError, Id, SetTime, umask};
 
 use crate::options::Options;
 use crate::paths::{self, Refusals, destination, destinations, sources_and_target};
@@ -23,7 +23,10 @@ async fn for_each<T>(
         .await
 }
 
-fn unless<T>(no: Option<No>, result: tidewater_client::Result<T>) -> tidewater_client::Result<()> {
+fn unless<T>(
+    no: Option<FsError>,
+    result: tidewater_client::Result<T>,
+) -> tidewater_client::Result<()> {
     match result {
         Err(error) if no.is_some_and(|no| error.is(no)) => Ok(()),
         result => result.map(drop),
@@ -126,7 +129,7 @@ impl Rm {
                     true => client.in_bulk(bulk).remove_all(path).await,
                     false => client.remove(path).await,
                 };
-                unless(self.force.then_some(No::NotFound), removed)
+                unless(self.force.then_some(FsError::NotFound), removed)
             })
             .await
         };
@@ -142,7 +145,7 @@ async fn within<'a>(
 ) -> Result<HashSet<&'a Path>> {
     fn if_there<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {
         match answer {
-            Err(Error::No(..)) => Ok(None),
+            Err(Error::FsError(..)) => Ok(None),
             answer => answer.map(Some).map_err(Error::before_write),
         }
     }
@@ -287,7 +290,7 @@ impl Touch {
         for_each(options, &self.paths, async |client, path| {
             let given = self.date.map(|when| i64::try_from(when.since_1970_ns(client)));
             let time =
-                given.transpose().map_err(|_| No::Invalid)?.map_or(SetTime::Now, SetTime::To);
+                given.transpose().map_err(|_| FsError::Invalid)?.map_or(SetTime::Now, SetTime::To);
             let change = Change { mtime: Some(time), atime: Some(time), ..Change::default() };
             touch(client, path.to_owned(), change).await
         })
@@ -299,21 +302,21 @@ impl Touch {
 async fn touch(client: &Client, mut path: PathBuf, change: Change) -> tidewater_client::Result<()> {
     for _ in 0..=paths::MAX_LINKS {
         match client.change(&path, change).await {
-            Err(error) if error.is(No::NotFound) => {}
+            Err(error) if error.is(FsError::NotFound) => {}
             changed => return changed.map(drop),
         }
         let mut writer = client.create(&path).await?;
         writer.set_like_cp(None, false).set_change(change);
         match writer.close().await {
-            Err(error) if error.is(No::Exists) => {}
+            Err(error) if error.is(FsError::Exists) => {}
             made => return made.map(drop),
         }
         match client.read_link(&path).await {
             Ok(target) => path.set_file_name(OsStr::from_bytes(&target.value)),
             // Somebody else has just made it.
-            Err(Error::No(..)) => {}
+            Err(Error::FsError(..)) => {}
             Err(error) => return Err(error.before_write()),
         }
     }
-    Err(No::SymlinkLoop.into())
+    Err(FsError::SymlinkLoop.into())
 }

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use tidewater_dev::{DevCluster, DevNode, Shape, Signal};
 use tidewater_protocol::NodeKind;
-use tidewater_protocol::registry::Care;
+use tidewater_protocol::registry::StoragePolicy;
 
 use crate::output::{self, or_dash};
 use crate::times::duration;
@@ -135,7 +135,7 @@ fn round_trips(text: &str) -> Result<[Duration; 3]> {
 
 impl From<ShapeArgs> for Shape {
     fn from(args: ShapeArgs) -> Shape {
-        let repair_grace = args.repair_grace.unwrap_or(Care::DEV.repair_grace);
+        let repair_grace = args.repair_grace.unwrap_or(StoragePolicy::DEV.repair_grace);
         Shape {
             regions: args.regions,
             meta_nodes: args.meta_nodes,
@@ -146,7 +146,11 @@ impl From<ShapeArgs> for Shape {
             shards: args.shards,
             round_trips: args.rtt,
             retention: args.retention,
-            care: Care { repair_grace, scrub_period: args.scrub_period, ..Care::DEV },
+            care: StoragePolicy {
+                repair_grace,
+                scrub_period: args.scrub_period,
+                ..StoragePolicy::DEV
+            },
             severable: false,
         }
     }

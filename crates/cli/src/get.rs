@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use rustix::fs::{CWD, FileType, XattrFlags, mknodat};
 use rustix::io::Errno;
-use tidewater_client::{Client, Error, Kind, Listed, No, Reader, bits_for_copy, run_steps};
+use tidewater_client::{Client, Error, FsError, Kind, Listed, Reader, bits_for_copy, run_steps};
 use tidewater_protocol::read::FileStat;
 use tidewater_protocol::{Access, Special};
 
@@ -197,7 +197,7 @@ impl Download {
         });
         in_parallel(snapshot, transfers, AfterError::Drop).await?;
         if !devices.is_empty() {
-            let refusal = anyhow::Error::from(Error::from(No::NotPermitted));
+            let refusal = anyhow::Error::from(Error::from(FsError::NotPermitted));
             return Err(refusal.context(format!("devices are not copied: {}", devices.join(", "))));
         }
         Ok(())

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_client::{Client, Error, Id, Kind, Listed, No, Stat};
+use tidewater_client::{Client, Error, FsError, Id, Kind, Listed, Stat};
 
 use crate::options::Options;
 use crate::output::{self, Sizes};
@@ -101,13 +101,13 @@ impl Ls {
     async fn section(&self, client: &Client, path: &Path) -> Result<Section> {
         let top = absolute(path);
         let within = if self.directory {
-            Err(No::NotDirectory.into())
+            Err(FsError::NotDirectory.into())
         } else {
             self.within(client, path).await
         };
         let mut section = match within {
             // A link that leads nowhere is listed itself. What has taken the name since is not.
-            Err(error @ Error::No(No::NotFound | No::SymlinkLoop, time)) => {
+            Err(error @ Error::FsError(FsError::NotFound | FsError::SymlinkLoop, time)) => {
                 let found = client.lookup(path).await.ok().filter(|it| it.value.since <= time);
                 match found.map(|it| Listed::from(&it.value)) {
                     Some(listed @ Listed::File(_)) => {
@@ -116,7 +116,7 @@ impl Ls {
                     _ => return Err(error.into()),
                 }
             }
-            Err(error) if error.is(No::NotDirectory) => {
+            Err(error) if error.is(FsError::NotDirectory) => {
                 let listed = match client.lstat(path).await?.id {
                     Id::Directory(dir) => Listed::Directory(dir),
                     Id::File(_) => Listed::from(&client.lookup(path).await?.value),

@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
+use tidewater_metrics::exposition::{MEDIA_TYPE, Page};
+use tidewater_metrics::http::{self, StatusCode, respond, say};
 use tidewater_mount::Stats;
-use tidewater_watch::exposition::{MEDIA_TYPE, Page};
-use tidewater_watch::http::{self, StatusCode, respond, say};
 use tokio::net::TcpListener;
 
 /// Answers for ever, with the `stats` of the mount at `dir`.

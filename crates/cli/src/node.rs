@@ -10,13 +10,13 @@ use bytesize::ByteSize;
 use rustix::fs::Mode;
 use tidewater_consensus::{Limits, OpenError};
 use tidewater_deploy::{Disk, NodeConfig, Work, cache_within, log_size_for, memory};
-use tidewater_keeper::{NewDisks, StorageNode};
+use tidewater_kv::KvError;
+use tidewater_maintenance::{NewDisks, StorageNode};
 use tidewater_metadata::MetadataServer;
+use tidewater_metrics::{Monitor, Watched};
 use tidewater_net::{Env, Task};
 use tidewater_protocol::Role;
 use tidewater_storage::{DiskConfig, Storage};
-use tidewater_store::Fault;
-use tidewater_watch::{Monitor, Watched};
 
 use crate::exit::Exit;
 use crate::process::{block_on_threads, notify_ready, spare_memory, stop_signal};
@@ -70,7 +70,7 @@ impl Node {
         });
         match (ended, work) {
             (Err(error), Work::Meta(data_dir))
-                if error.is::<Fault>() && tidewater_consensus::is_damaged(data_dir) =>
+                if error.is::<KvError>() && tidewater_consensus::is_damaged(data_dir) =>
             {
                 tracing::error!(%error, "starting again, to set the damage aside");
                 Err(start_again()?.into())
@@ -120,7 +120,7 @@ async fn serve_metadata(
     let cluster = config.cluster.id;
     let disks = match tidewater_consensus::open(data_dir, cluster, node, store_bytes, log_bytes) {
         Ok(disks) => disks,
-        Err(error @ OpenError::Fault(_)) => Err(error)?,
+        Err(error @ OpenError::KvError(_)) => Err(error)?,
         Err(error @ OpenError::Io { .. }) => {
             Err(error).context("`data_dir` must be a directory that this user can write")?
         }
@@ -132,7 +132,7 @@ async fn serve_metadata(
     let settings = Config { node, listen, map, contacts, data_dir: Some(data_dir.into()), limits };
     let server = match MetadataServer::start(env, settings, disks).await {
         Ok(server) => server,
-        Err(StartError::Fault(fault)) => Err(fault)?,
+        Err(StartError::KvError(fault)) => Err(fault)?,
         Err(StartError::Config(mistake)) => Err(Exit::usage(mistake))?,
         Err(StartError::Listen(listen, error)) => Err(error).context(cannot_listen(&listen))?,
     };

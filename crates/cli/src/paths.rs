@@ -26,7 +26,7 @@ impl Refusals {
         result: Result<T, impl Into<anyhow::Error>>,
     ) -> Result<Option<T>> {
         match result.map_err(Into::into).with_context(|| path.display().to_string()) {
-            Err(error) if matches!(error.downcast_ref(), Some(Error::No(..))) => {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::FsError(..))) => {
                 complain(&error);
                 self.any = true;
                 Ok(None)

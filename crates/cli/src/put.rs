@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
-use tidewater_client::{Client, Error, No, run_steps, umask};
+use tidewater_client::{Client, Error, FsError, run_steps, umask};
 use tidewater_protocol::Entry;
 use walkdir::WalkDir;
 
@@ -173,11 +173,11 @@ impl Upload {
     /// Accepts a directory that exists, but not a link to one: it may lead out of the target.
     async fn make_or_find_dir(&self, path: &Path, mode: u16) -> tidewater_client::Result<()> {
         match self.client.make_dir(path, mode).await {
-            Err(error) if error.is(No::Exists) => {
+            Err(error) if error.is(FsError::Exists) => {
                 let found = self.client.lookup(path).await.map_err(Error::before_write)?;
                 match found.value.entry {
                     Entry::Directory(_) => Ok(()),
-                    Entry::File(_) => Err(Error::No(No::NotDirectory, found.time)),
+                    Entry::File(_) => Err(Error::FsError(FsError::NotDirectory, found.time)),
                 }
             }
             made => made.map(drop),
@@ -221,7 +221,7 @@ impl Upload {
             && self.client.with_timeout(CATCH_UP_PATIENCE).sync().await.is_ok()
             && let Ok(found) = self.client.lookup(path).await
         {
-            bail!(Error::No(No::Exists, found.time));
+            bail!(Error::FsError(FsError::Exists, found.time));
         }
         let mut capacity = size.min(CHUNK_BYTES as u64) as usize;
         loop {
@@ -240,7 +240,7 @@ impl Upload {
 
 /// Whether the other files are still worth trying, as `cp` would.
 fn is_about_one_file(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::No(no, _)) if *no != No::NoSpace)
+    matches!(error.downcast_ref(), Some(Error::FsError(no, _)) if *no != FsError::NoSpace)
 }
 
 fn read_chunk<R: Read>(mut from: R, capacity: usize) -> std::io::Result<(R, Vec<u8>)> {

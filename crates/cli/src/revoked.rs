@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use tidewater_deploy::{NodeConfig, Work};
 use tidewater_net::{Env, Peers, Task};
 use tidewater_protocol::node::ListRevoked;
-use tidewater_protocol::{Failure, Serial};
+use tidewater_protocol::{RpcError, Serial};
 use tidewater_storage::REVOKED_FILE;
 
 /// How long a start waits for silent nodes. A region that is cut off has to serve all the same.
@@ -59,7 +59,7 @@ async fn ask_around(env: &Env, config: &NodeConfig, mut wanted: usize) {
                 env.revocations().add(&serials);
                 wanted -= usize::from(is_near);
             }
-            Err(failure @ Failure::Untrusted(_)) => tracing::error!("{failure}"),
+            Err(failure @ RpcError::Untrusted(_)) => tracing::error!("{failure}"),
             Err(_) => {}
         }
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::write::{Mutate, Op};
-use tidewater_protocol::{Failure, Time};
+use tidewater_protocol::{RpcError, Time};
 use tokio::time::Instant;
 
 use crate::{Client, Error};
@@ -76,7 +76,7 @@ impl Client {
         let spent = Mutate { not_after: Time::ZERO, ..Mutate::clone(&request) };
         match self.call_once(&spent, deadline).await {
             // One that is dated so far from the cluster's time is not run either.
-            Ok(_) | Err(Error::Refused(Failure::Expired)) => {}
+            Ok(_) | Err(Error::Refused(RpcError::Expired)) => {}
             Err(error) => return Err(error),
         }
         self.shared.abandoned.0.lock().retain(|other| other.id != request.id);

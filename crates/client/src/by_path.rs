@@ -2,7 +2,7 @@
 
 use tidewater_protocol::by_path::{ByPath, PathRead, Walked};
 use tidewater_protocol::read::Scope;
-use tidewater_protocol::{DirId, No, Resolved, Timed};
+use tidewater_protocol::{DirId, FsError, Resolved, Timed};
 
 use crate::Result;
 use crate::path::Path;
@@ -17,7 +17,7 @@ impl Walk<'_> {
     pub async fn read_by_path<R: PathRead>(
         &mut self,
         end: usize,
-        read: impl FnOnce(Scope, &Path) -> Result<R, No>,
+        read: impl FnOnce(Scope, &Path) -> Result<R, FsError>,
     ) -> Result<Option<(Resolved, Timed<R::Found>)>> {
         // After a stale try the coordinator knows best, and asking it is quickest.
         if self.path.base != DirId::ROOT || self.client.past.is_some() || self.stale_tries > 0 {

@@ -1,7 +1,7 @@
 //! Changing the owner, the permissions and the times of a file or directory.
 
 use tidewater_protocol::write::{Change, Op};
-use tidewater_protocol::{Entry, InodeNumber, No, Place, Resolved, Time};
+use tidewater_protocol::{Entry, FsError, InodeNumber, Place, Resolved, Time};
 
 use crate::path::Path;
 use crate::read::{LastLink, Reached};
@@ -42,7 +42,7 @@ impl Client {
         change: Change,
     ) -> Result<Time> {
         let op = |at| Op::ChangeFile { at, only: Some(inode), change };
-        self.write_file_at(&Path::new(path)?, No::IsDirectory, op).await
+        self.write_file_at(&Path::new(path)?, FsError::IsDirectory, op).await
     }
 
     async fn change_with(&self, path: &Path, last_link: LastLink, change: Change) -> Result<Time> {
@@ -85,8 +85,8 @@ impl Walk<'_> {
         };
         match self.mutate(of_file(at, Some(file.inode().number()))).await {
             // Whatever has the name now may be a link or a directory, so look at it first.
-            Err(Error::No(No::NotFound | No::IsDirectory, time)) => {
-                Err(Error::No(No::StalePath, time))
+            Err(Error::FsError(FsError::NotFound | FsError::IsDirectory, time)) => {
+                Err(Error::FsError(FsError::StalePath, time))
             }
             outcome => Ok(outcome?.time),
         }

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use tidewater_net::{ClusterFile, Env, Peer, Peers};
 use tidewater_protocol::node::{FindMetadata, Hello, Welcome};
 use tidewater_protocol::{
-    ClientId, ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, Role, Time, User, codec,
+    ClientId, ClusterMap, GroupId, NodeId, NodeKind, RegionId, Role, RpcError, Time, User, codec,
 };
 use tokio::time::Instant;
 
@@ -255,11 +255,11 @@ impl Client {
         }
     }
 
-    async fn mark_of_majority(&self, set: Vec<Peer>, retry: &Retry<'_>) -> Result<Time, Failure> {
+    async fn mark_of_majority(&self, set: Vec<Peer>, retry: &Retry<'_>) -> Result<Time, RpcError> {
         let hello = self.hello();
         let mut welcomes: FuturesUnordered<_> =
             set.iter().map(|member| retry.attempt(member, &hello)).collect();
-        let (mut heard, mut mark, mut failure) = (0, Time::ZERO, Failure::Unreachable);
+        let (mut heard, mut mark, mut failure) = (0, Time::ZERO, RpcError::Unreachable);
         while heard <= set.len() / 2 {
             match welcomes.next().await {
                 Some(Ok(welcome)) => (heard, mark) = (heard + 1, mark.max(welcome.mark)),

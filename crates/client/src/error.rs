@@ -3,7 +3,7 @@
 use std::io;
 
 use tidewater_net::ConfigError;
-use tidewater_protocol::{Failure, No, Time, Timed};
+use tidewater_protocol::{FsError, RpcError, Time, Timed};
 
 /// The result of a call to a [`Client`](crate::Client).
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -13,16 +13,16 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     /// A definite no, and the time at which it was true. That is zero if it is true at any time.
     #[error("{0}")]
-    No(No, Time),
+    FsError(FsError, Time),
     /// A write that was certainly not applied, and never will be.
     #[error("write refused, and nothing was changed: {0}")]
-    Refused(Failure),
+    Refused(RpcError),
     /// A write that may have been applied, or may yet be.
     #[error("the outcome of the write is unknown: {0}")]
-    OutcomeUnknown(Failure),
+    OutcomeUnknown(RpcError),
     /// A read that cannot be served now.
     #[error("cannot read now, retry later: {0}")]
-    RetryLater(Failure),
+    RetryLater(RpcError),
     /// The credential is good, but not for this call or this user.
     #[error("the credential does not allow that")]
     Forbidden,
@@ -33,8 +33,8 @@ pub enum Error {
 
 impl Error {
     /// Whether this is that definite no.
-    pub fn is(&self, wanted: No) -> bool {
-        matches!(self, Error::No(no, _) if *no == wanted)
+    pub fn is(&self, wanted: FsError) -> bool {
+        matches!(self, Error::FsError(no, _) if *no == wanted)
     }
 
     /// Whether the write that ended so may have been applied, or may yet be.
@@ -53,13 +53,13 @@ impl Error {
     /// What this error, from fetching a file's contents, means to a caller that asked for a name. The version
     /// that was found may have been purged since, which does not show that the name is gone.
     pub fn after_lookup(self) -> Error {
-        if self.is(No::NotFound) { Error::RetryLater(Failure::Purged) } else { self }
+        if self.is(FsError::NotFound) { Error::RetryLater(RpcError::Purged) } else { self }
     }
 
     /// The exit code of a command that ends with this error.
     pub fn exit_code(&self) -> u8 {
         match self {
-            Error::No(..) | Error::Forbidden => 1,
+            Error::FsError(..) | Error::Forbidden => 1,
             Error::Config(_) => 2,
             Error::Refused(_) => 69,
             Error::OutcomeUnknown(_) => 74,
@@ -70,7 +70,7 @@ impl Error {
     /// The errno of a system call that ends with this error.
     pub fn errno(&self) -> i32 {
         match self {
-            Error::No(no, _) => errno_of(*no),
+            Error::FsError(no, _) => errno_of(*no),
             Error::Refused(_) => libc::EROFS,
             Error::OutcomeUnknown(_) => libc::ETIMEDOUT,
             Error::RetryLater(_) => libc::EAGAIN,
@@ -80,48 +80,52 @@ impl Error {
     }
 }
 
-fn errno_of(no: No) -> i32 {
+fn errno_of(no: FsError) -> i32 {
     match no {
-        No::NotFound => libc::ENOENT,
-        No::Exists => libc::EEXIST,
-        No::NotDirectory => libc::ENOTDIR,
-        No::IsDirectory => libc::EISDIR,
-        No::NotEmpty | No::Occupied(_) => libc::ENOTEMPTY,
-        No::IntoItself | No::BadName | No::Invalid => libc::EINVAL,
-        No::AccessDenied => libc::EACCES,
-        No::NotPermitted => libc::EPERM,
-        No::NameTooLong => libc::ENAMETOOLONG,
-        No::SymlinkLoop => libc::ELOOP,
-        No::TooLarge => libc::EFBIG,
-        No::NoSpace => libc::ENOSPC,
-        No::Pruned | No::Fenced | No::Outdated | No::LeaseLost | No::StalePath => libc::ESTALE,
-        No::PartlyPruned => libc::ESTALE,
-        No::Locked | No::Claimed => libc::EWOULDBLOCK,
-        No::NoXattr => libc::ENODATA,
-        No::NeedsCoordinator | No::SiteChanged | No::TooLate => libc::EIO,
-        No::OneRegion => libc::EOPNOTSUPP,
+        FsError::NotFound => libc::ENOENT,
+        FsError::Exists => libc::EEXIST,
+        FsError::NotDirectory => libc::ENOTDIR,
+        FsError::IsDirectory => libc::EISDIR,
+        FsError::NotEmpty | FsError::Occupied(_) => libc::ENOTEMPTY,
+        FsError::IntoItself | FsError::BadName | FsError::Invalid => libc::EINVAL,
+        FsError::AccessDenied => libc::EACCES,
+        FsError::NotPermitted => libc::EPERM,
+        FsError::NameTooLong => libc::ENAMETOOLONG,
+        FsError::SymlinkLoop => libc::ELOOP,
+        FsError::TooLarge => libc::EFBIG,
+        FsError::NoSpace => libc::ENOSPC,
+        FsError::Pruned
+        | FsError::Fenced
+        | FsError::Outdated
+        | FsError::LeaseLost
+        | FsError::StalePath => libc::ESTALE,
+        FsError::PartlyPruned => libc::ESTALE,
+        FsError::Locked | FsError::Claimed => libc::EWOULDBLOCK,
+        FsError::NoXattr => libc::ENODATA,
+        FsError::NeedsCoordinator | FsError::SiteChanged | FsError::TooLate => libc::EIO,
+        FsError::OneRegion => libc::EOPNOTSUPP,
     }
 }
 
 /// Splits a server's answer into a value and a definite no, each with its time.
-pub(crate) fn answered<T>(Timed { time, value }: Timed<Result<T, No>>) -> Result<Timed<T>> {
-    value.map(|value| Timed { time, value }).map_err(|no| Error::No(no, time))
+pub(crate) fn answered<T>(Timed { time, value }: Timed<Result<T, FsError>>) -> Result<Timed<T>> {
+    value.map(|value| Timed { time, value }).map_err(|no| Error::FsError(no, time))
 }
 
 /// Tests a result for one definite no.
 pub(crate) trait IsNo {
-    fn is_no(&self, no: No) -> bool;
+    fn is_no(&self, no: FsError) -> bool;
 }
 
 impl<T> IsNo for Result<T> {
-    fn is_no(&self, no: No) -> bool {
+    fn is_no(&self, no: FsError) -> bool {
         self.as_ref().is_err_and(|error| error.is(no))
     }
 }
 
-impl From<No> for Error {
-    fn from(no: No) -> Error {
-        Error::No(no, Time::ZERO)
+impl From<FsError> for Error {
+    fn from(no: FsError) -> Error {
+        Error::FsError(no, Time::ZERO)
     }
 }
 

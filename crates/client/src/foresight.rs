@@ -1,7 +1,7 @@
 //! Telling whether a save would be refused, for a caller who must make several or none.
 
 use tidewater_protocol::permissions::check_sticky;
-use tidewater_protocol::{Access, No};
+use tidewater_protocol::{Access, FsError};
 
 use crate::error::IsNo;
 use crate::path::Path;
@@ -15,12 +15,15 @@ impl Client {
         let above = [parsed.prefix(parsed.before(parsed.end())), b"."].concat();
         let dir = self.stat((parsed.base, &above[..])).await.map_err(Error::before_write)?;
         let old = self.lstat(&path).await;
-        let old =
-            if old.is_no(No::NotFound) { None } else { Some(old.map_err(Error::before_write)?) };
+        let old = if old.is_no(FsError::NotFound) {
+            None
+        } else {
+            Some(old.map_err(Error::before_write)?)
+        };
         Ok(match old {
-            Some(_) if !replace => Err(No::Exists),
-            _ if !dir.access.allows(self.user(), Access::WRITE) => Err(No::AccessDenied),
-            Some(old) if matches!(old.id, Id::Directory(_)) => Err(No::IsDirectory),
+            Some(_) if !replace => Err(FsError::Exists),
+            _ if !dir.access.allows(self.user(), Access::WRITE) => Err(FsError::AccessDenied),
+            Some(old) if matches!(old.id, Id::Directory(_)) => Err(FsError::IsDirectory),
             Some(old) => check_sticky(dir.access, old.access, self.user()),
             None => Ok(()),
         }?)

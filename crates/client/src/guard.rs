@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_protocol::lease::{Lease, Leased, TERM};
 use tidewater_protocol::write::Op;
-use tidewater_protocol::{Inode, LeaseId, No, Time};
+use tidewater_protocol::{FsError, Inode, LeaseId, Time};
 use tokio::time::Instant;
 
 use crate::error::IsNo;
@@ -79,8 +79,8 @@ impl Guard {
         match *outcome {
             Ok(time) => *until = (time + TERM).max(*until),
             // It had not run out, so it was released, or it was a claim and its name has got an entry.
-            Err(Error::No(No::LeaseLost, time)) if time < *until => *until = Time::MAX,
-            Err(Error::No(No::LeaseLost, _)) => self.0.is_missing.store(true, Relaxed),
+            Err(Error::FsError(FsError::LeaseLost, time)) if time < *until => *until = Time::MAX,
+            Err(Error::FsError(FsError::LeaseLost, _)) => self.0.is_missing.store(true, Relaxed),
             Err(_) => {}
         }
     }
@@ -98,12 +98,12 @@ impl Guard {
         let renewed = renewed.map(|outcome| outcome.time).map_err(without_doubt);
         self.note_renewal(&renewed);
         if let (Leased::Name(dir, name), Some(file)) = (&self.0.lease.on, self.0.unlisted)
-            && renewed.is_no(No::LeaseLost)
+            && renewed.is_no(FsError::LeaseLost)
         {
             // A claim that was listed while its holder slept is that holder's lock file still.
             match client.locate((*dir, name), Time::ZERO, file, None).await {
                 Ok(_) => self.lift(),
-                Err(Error::No(..)) => {}
+                Err(Error::FsError(..)) => {}
                 Err(error) => return Err(error.before_write()),
             }
         }
@@ -112,12 +112,12 @@ impl Guard {
 }
 
 impl Client {
-    /// A view whose writes say [`No::LeaseLost`] if any of those leases has gone to another.
+    /// A view whose writes say [`FsError::LeaseLost`] if any of those leases has gone to another.
     pub fn guarded_by(&self, guards: Vec<Guard>) -> Client {
         Client { guards: (!guards.is_empty()).then(|| guards.into()), ..self.clone() }
     }
 
-    /// Renews those of the view's guards that are near the end of their terms, or says [`No::LeaseLost`].
+    /// Renews those of the view's guards that are near the end of their terms, or says [`FsError::LeaseLost`].
     pub async fn require_guards(&self) -> Result<()> {
         self.renew_guards(crate::retry::deadline_after(self.timeout)).await.map(drop)
     }

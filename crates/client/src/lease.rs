@@ -12,7 +12,7 @@ use tidewater_protocol::lease::{
     IsLocked, LIST_CLAIM_AFTER, LastKnownLock, Lease, Leased, LockRequest, Ranges, TERM,
 };
 use tidewater_protocol::write::{NewContents, NewFile, Op};
-use tidewater_protocol::{DirId, FileId, Inode, LeaseId, Name, No, Time, Version};
+use tidewater_protocol::{DirId, FileId, FsError, Inode, LeaseId, Name, Time, Version};
 use tokio::time::{Instant, sleep};
 
 use crate::error::IsNo;
@@ -69,7 +69,7 @@ struct Held {
 }
 
 impl Client {
-    /// Locks a file, or says [`No::Locked`]. Once it returns, this region shows all that earlier
+    /// Locks a file, or says [`FsError::Locked`]. Once it returns, this region shows all that earlier
     /// holders saved.
     pub async fn try_lock(&self, inode: Inode) -> Result<FileLock> {
         self.take_lock(LockRequest::whole(inode, LeaseId(self.env().random()))).await
@@ -80,7 +80,7 @@ impl Client {
         self.take_lock(self.lock_request(inode, wanted)).await
     }
 
-    /// Says [`No::Locked`] if that lock would be refused, and takes nothing. `own` is the caller's lock of the same kind.
+    /// Says [`FsError::Locked`] if that lock would be refused, and takes nothing. `own` is the caller's lock of the same kind.
     pub async fn test_lock(
         &self,
         inode: Inode,
@@ -121,7 +121,9 @@ impl Client {
         let began = Instant::now();
         loop {
             match self.try_lock(inode).await {
-                Err(error) if error.is(No::Locked) => sleep(pause_since(self.env(), began)).await,
+                Err(error) if error.is(FsError::Locked) => {
+                    sleep(pause_since(self.env(), began)).await
+                }
                 result => return result,
             }
         }
@@ -130,7 +132,7 @@ impl Client {
     /// Claims a free name for a new file with the permission bits `mode`, as `O_EXCL` does, and lists
     /// nothing. If another has claimed it, this waits until that file is saved or dropped. If its
     /// holder shows that it lives, as it does each second, this lists that file, empty, and says
-    /// [`No::Exists`]. The claim of one that is silent is waited out.
+    /// [`FsError::Exists`]. The claim of one that is silent is waited out.
     pub async fn claim(&self, path: impl AsPath, mode: u16) -> Result<Claim> {
         self.claim_with(path, mode, self.new_key()).await
     }
@@ -193,7 +195,7 @@ impl Client {
 
     async fn mutate_lease(&self, op: Op) -> Result<Time> {
         if self.past.is_some() {
-            return Err(No::NotPermitted.into());
+            return Err(FsError::NotPermitted.into());
         }
         Ok(self.mutate(op, deadline_after(self.timeout)).await?.time)
     }
@@ -202,7 +204,7 @@ impl Client {
 impl Walk<'_> {
     async fn pause(&mut self) -> Result<Pause> {
         let (at, id) =
-            (self.file_place(No::IsDirectory).await?, LeaseId(self.client.env().random()));
+            (self.file_place(FsError::IsDirectory).await?, LeaseId(self.client.env().random()));
         let held = Held::new(
             self.client,
             Lease { on: Leased::Name(at.dir.id, at.name.clone()), id },
@@ -214,7 +216,7 @@ impl Walk<'_> {
     }
 
     async fn claim(&mut self, mode: u16, key: WriteKey) -> Result<Claim> {
-        let (client, at) = (self.client, self.file_place(No::IsDirectory).await?);
+        let (client, at) = (self.client, self.file_place(FsError::IsDirectory).await?);
         let home = client.shared.routing.shards.of(at.dir.id);
         let first = FileId::new(home, client.checked_now(self.deadline).await?, key.id_part());
         let file = NewFile { key: Some(key), mode, ..NewFile::new(first, NewContents::EMPTY) };
@@ -244,14 +246,14 @@ impl FileLock {
         is_granted.then(|| request.ranges.clone())
     }
 
-    /// Has it cover other bytes, or says [`No::Locked`]. Changes must be made one after another.
+    /// Has it cover other bytes, or says [`FsError::Locked`]. Changes must be made one after another.
     pub async fn cover(&self, ranges: Ranges, beside: Option<&FileLock>) -> Result<()> {
         let (old, was_granted) = self.last.lock().clone();
         let (turn, beside) = (old.turn + 1, beside.map(|it| it.held.lease.id));
         let request = LockRequest { ranges, turn, beside, ..old };
         *self.last.lock() = (request.clone(), false);
         let outcome = self.held.client.mutate_lease(Op::Lock(request)).await;
-        self.held.is_over.fetch_or(outcome.is_no(No::LeaseLost), Relaxed);
+        self.held.is_over.fetch_or(outcome.is_no(FsError::LeaseLost), Relaxed);
         match &outcome {
             Ok(_) => self.last.lock().1 = true,
             Err(error) if error.may_have_applied() => {}
@@ -260,7 +262,7 @@ impl FileLock {
         outcome.map(drop)
     }
 
-    /// Unlocks the file. It says [`No::LeaseLost`] if the lock had been lost.
+    /// Unlocks the file. It says [`FsError::LeaseLost`] if the lock had been lost.
     pub async fn unlock(self) -> Result<Time> {
         self.held.release().await
     }
@@ -308,7 +310,7 @@ impl Claim {
     /// After a refusal the claim is still held.
     pub async fn release(&self) -> Result<bool> {
         let released = self.held.release().await;
-        if released.is_no(No::LeaseLost) { Ok(false) } else { released.map(|_| true) }
+        if released.is_no(FsError::LeaseLost) { Ok(false) } else { released.map(|_| true) }
     }
 }
 
@@ -334,7 +336,7 @@ impl Held {
                 sleep(period).await;
                 let renewed = client.mutate_lease(Op::Renew(lease.clone())).await;
                 guard.note_renewal(&renewed);
-                is_over.fetch_or(renewed.is_no(No::LeaseLost), Relaxed);
+                is_over.fetch_or(renewed.is_no(FsError::LeaseLost), Relaxed);
             }
         }));
         Ok(())
@@ -343,7 +345,7 @@ impl Held {
     async fn release(&self) -> Result<Time> {
         let released = self.client.mutate_lease(Op::Release(self.lease.clone())).await;
         self.guard.note_release(&released);
-        self.is_over.store(released.is_ok() || released.is_no(No::LeaseLost), Relaxed);
+        self.is_over.store(released.is_ok() || released.is_no(FsError::LeaseLost), Relaxed);
         released
     }
 }

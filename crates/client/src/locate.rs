@@ -21,7 +21,7 @@ impl Client {
     /// The newest version of the file `inode`, which had a `name` in `dir` at the time `since` or later.
     /// With `only`, the newest that merely extends the version of that id.
     ///
-    /// It follows moves, and finds a file that has been removed. It says [`No::NotFound`](crate::No::NotFound)
+    /// It follows moves, and finds a file that has been removed. It says [`FsError::NotFound`](crate::FsError::NotFound)
     /// if the file left that name longer ago than the retention period.
     pub async fn locate(
         &self,

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidewater_net::Env;
 use tidewater_protocol::lease::LIST_CLAIM_AFTER;
 use tidewater_protocol::write::{Made, Mutate, Op, Outcome, RequestId};
-use tidewater_protocol::{Failure, No, Place, Time, Timed};
+use tidewater_protocol::{FsError, Place, RpcError, Time, Timed};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
@@ -37,7 +37,7 @@ pub(crate) type Recorder = mpsc::Sender<(Box<Mutate>, oneshot::Sender<bool>)>;
 async fn record(recorder: &Recorder, request: &Mutate) -> Result<()> {
     let (answer, answered) = oneshot::channel();
     _ = recorder.send((Box::new(request.clone()), answer)).await;
-    if answered.await == Ok(true) { Ok(()) } else { Err(Error::Refused(Failure::Busy)) }
+    if answered.await == Ok(true) { Ok(()) } else { Err(Error::Refused(RpcError::Busy)) }
 }
 
 /// How long to pause in a wait that `began` then: a part of the wait so far, with jitter.
@@ -90,17 +90,17 @@ impl Walk<'_> {
                 return outcome;
             }
             match (request.op.places().last(), &outcome) {
-                (Some(at), &Err(Error::No(No::Claimed, met))) => {
+                (Some(at), &Err(Error::FsError(FsError::Claimed, met))) => {
                     Box::pin(self.outwait_claim(at, met)).await?;
                 }
-                (_, &Err(Error::No(No::Occupied(renewed), now))) => {
+                (_, &Err(Error::FsError(FsError::Occupied(renewed), now))) => {
                     let occupant = occupant.get_or_insert_with(|| Occupant::met_at(now));
                     if occupant.lives(renewed) {
-                        return Err(Error::No(No::NotEmpty, now));
+                        return Err(Error::FsError(FsError::NotEmpty, now));
                     }
                     let pause = pause_since(self.client.env(), occupant.met);
                     if Instant::now() + pause >= self.deadline {
-                        return Err(Error::Refused(Failure::Busy));
+                        return Err(Error::Refused(RpcError::Busy));
                     }
                     sleep(pause).await;
                 }
@@ -116,13 +116,13 @@ impl Walk<'_> {
         while Instant::now() < self.deadline {
             sleep(pause_since(self.client.env(), began)).await;
             match self.client.mutate(Op::ListClaim { at: at.clone(), met }, self.deadline).await {
-                Err(Error::No(No::Claimed, _)) => {}
+                Err(Error::FsError(FsError::Claimed, _)) => {}
                 // Whatever became of this request, the caller's own has done nothing.
                 Err(Error::OutcomeUnknown(failure)) => return Err(Error::Refused(failure)),
                 ended => return ended.map(drop),
             }
         }
-        Err(Error::Refused(Failure::Busy))
+        Err(Error::Refused(RpcError::Busy))
     }
 }
 
@@ -142,7 +142,7 @@ impl Client {
             Error::Refused(failure) | Error::OutcomeUnknown(failure) => {
                 Error::OutcomeUnknown(failure)
             }
-            _ => Error::OutcomeUnknown(Failure::Forbidden),
+            _ => Error::OutcomeUnknown(RpcError::Forbidden),
         })?;
         answered(outcome)
     }
@@ -179,26 +179,28 @@ impl Client {
                     if self.rewinds() != rewinds && Instant::now() < deadline =>
                 {
                     if request.dirs_mut().any(|dir| !dir.via.is_empty()) {
-                        return Err(No::StalePath.into());
+                        return Err(FsError::StalePath.into());
                     }
                 }
                 // The cluster's time has leapt away from the client's reckoning. No attempt was
                 // lost, so the request never ran and none is on its way: it can be dated anew.
-                Err(Error::Refused(Failure::Expired)) => {
+                Err(Error::Refused(RpcError::Expired)) => {
                     self.refresh_aside();
-                    retry.recover(Failure::Behind, 1).await?;
+                    retry.recover(RpcError::Behind, 1).await?;
                 }
-                Ok(Timed { value: Err(No::TooLate), .. }) => {
-                    retry.recover(Failure::Behind, 2).await?
+                Ok(Timed { value: Err(FsError::TooLate), .. }) => {
+                    retry.recover(RpcError::Behind, 2).await?
                 }
-                Ok(Timed { value: Err(No::NeedsCoordinator), .. }) if !request.to_coordinator => {
+                Ok(Timed { value: Err(FsError::NeedsCoordinator), .. })
+                    if !request.to_coordinator =>
+                {
                     request.to_coordinator = true;
                 }
                 // It was logged in time, but may have been committed only after the next holder had read.
                 Ok(Timed { value: Ok(_), .. })
                     if is_guarded && self.renew_guards(deadline).await.is_err() =>
                 {
-                    return Err(Error::OutcomeUnknown(Failure::Expired));
+                    return Err(Error::OutcomeUnknown(RpcError::Expired));
                 }
                 outcome => return answered(outcome?),
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewater_net::Peer;
 use tidewater_protocol::read::NameOpenFiles;
-use tidewater_protocol::{Failure, FileId, NodeKind};
+use tidewater_protocol::{FileId, NodeKind, RpcError};
 use tokio::time::{Instant, sleep};
 
 use crate::Client;
@@ -77,7 +77,7 @@ impl Client {
         ready.unwrap_or(nodes[0]).clone()
     }
 
-    async fn send_list(&self, address: &str, files: Vec<FileId>) -> Result<(), Failure> {
+    async fn send_list(&self, address: &str, files: Vec<FileId>) -> Result<(), RpcError> {
         let (peer, call) = (self.node_at(address), NameOpenFiles { client: self.shared.id, files });
         self.count_request();
         if peer.call_within(PATIENCE, &call).await? > self.map().version {

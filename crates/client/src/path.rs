@@ -4,7 +4,7 @@ use std::ffi::{OsStr, OsString};
 use std::ops::Range;
 use std::path::PathBuf;
 
-use tidewater_protocol::{DirId, MAX_DEPTH, MAX_NAME_BYTES, Name, No};
+use tidewater_protocol::{DirId, FsError, MAX_DEPTH, MAX_NAME_BYTES, Name};
 
 /// Something that names a place in the tree.
 ///
@@ -78,26 +78,26 @@ pub(crate) enum Ending {
 }
 
 impl Path {
-    pub fn new(path: impl AsPath) -> Result<Path, No> {
+    pub fn new(path: impl AsPath) -> Result<Path, FsError> {
         let (base, given) = path.parts();
         Path::parse(base, given)
     }
 
-    fn parse(base: DirId, given: &[u8]) -> Result<Path, No> {
+    fn parse(base: DirId, given: &[u8]) -> Result<Path, FsError> {
         let base = match given.first() {
-            None => return Err(No::NotFound),
+            None => return Err(FsError::NotFound),
             Some(b'/') => DirId::ROOT,
             Some(_) => base,
         };
         if given.contains(&0) {
-            return Err(No::BadName);
+            return Err(FsError::BadName);
         }
         let mut path =
             Path { base, text: Vec::with_capacity(given.len() + 1), ending: Ending::Dot };
         let components = given.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
         for (depth, name) in components.enumerate() {
             if name.len() > MAX_NAME_BYTES || depth >= MAX_DEPTH {
-                return Err(No::NameTooLong);
+                return Err(FsError::NameTooLong);
             }
             path.ending = if matches!(name, b"." | b"..") { Ending::Dot } else { Ending::Name };
             if name != b"." {
@@ -151,12 +151,12 @@ impl Path {
         &self.text[component.start..component.end - 1]
     }
 
-    pub fn name(&self, component: &Range<usize>) -> Result<Name, No> {
+    pub fn name(&self, component: &Range<usize>) -> Result<Name, FsError> {
         Name::new(self.bytes(component))
     }
 
     /// The names as far as `end`.
-    pub fn names(&self, end: usize) -> Result<Vec<Name>, No> {
+    pub fn names(&self, end: usize) -> Result<Vec<Name>, FsError> {
         self.components(0..end).map(|component| self.name(&component)).collect()
     }
 
@@ -165,17 +165,17 @@ impl Path {
     }
 
     /// Cancels a `..` against the directory before it.
-    pub fn climb(&mut self, dot_dot: Range<usize>) -> Result<(), No> {
+    pub fn climb(&mut self, dot_dot: Range<usize>) -> Result<(), FsError> {
         // The root is its own parent. Another directory's is not known from its id.
         if dot_dot.start == 0 && self.base != DirId::ROOT {
-            return Err(No::Invalid);
+            return Err(FsError::Invalid);
         }
         self.text.drain(self.before(dot_dot.start)..dot_dot.end);
         Ok(())
     }
 
     /// Puts the target of a symbolic link in its place.
-    pub fn follow(&mut self, link: Range<usize>, target: &[u8]) -> Result<(), No> {
+    pub fn follow(&mut self, link: Range<usize>, target: &[u8]) -> Result<(), FsError> {
         let Path { text, ending, .. } = Path::parse(self.base, target)?;
         if link.end == self.end() {
             self.ending = self.ending.max(ending);
@@ -188,7 +188,7 @@ impl Path {
         }
         match self.components(0..self.end()).count() {
             ..=MAX_DEPTH => Ok(()),
-            _ => Err(No::NameTooLong),
+            _ => Err(FsError::NameTooLong),
         }
     }
 }
@@ -212,10 +212,10 @@ mod tests {
         check("a/./", Ok(expected(BASE, "a/", Ending::Dot)));
         check("a/..", Ok(expected(BASE, "a/../", Ending::Dot)));
         check("/", Ok(expected(DirId::ROOT, "", Ending::Dot)));
-        check("", Err(No::NotFound));
-        check("a\0", Err(No::BadName));
-        check(&"x".repeat(MAX_NAME_BYTES + 1), Err(No::NameTooLong));
-        check(&"x/".repeat(MAX_DEPTH + 1), Err(No::NameTooLong));
+        check("", Err(FsError::NotFound));
+        check("a\0", Err(FsError::BadName));
+        check(&"x".repeat(MAX_NAME_BYTES + 1), Err(FsError::NameTooLong));
+        check(&"x/".repeat(MAX_DEPTH + 1), Err(FsError::NameTooLong));
     }
 
     #[test]
@@ -239,6 +239,6 @@ mod tests {
         };
         assert_eq!(climbed(BASE, "a/b/../c"), Ok(expected(BASE, "a/c/", Ending::Name)));
         assert_eq!(climbed(BASE, "/../c"), Ok(expected(DirId::ROOT, "c/", Ending::Name)));
-        assert_eq!(climbed(BASE, "../c"), Err(No::Invalid));
+        assert_eq!(climbed(BASE, "../c"), Err(FsError::Invalid));
     }
 }

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use tidewater_protocol::read::{FileStat, Found, Listed, Lookup};
 use tidewater_protocol::{
-    Access, Contents, Date, DirId, Directory, Entry, File, FileId, InodeNumber, Kind, No, Place,
-    Resolved, Time, Timed, Times,
+    Access, Contents, Date, DirId, Directory, Entry, File, FileId, FsError, InodeNumber, Kind,
+    Place, Resolved, Time, Timed, Times,
 };
 
 use crate::path::{Ending, Path};
@@ -114,7 +114,7 @@ impl Client {
             Entry::File(File { contents: Contents::Symlink(value), .. }) => {
                 Ok(Timed { time, value })
             }
-            _ => Err(Error::No(No::Invalid, time)),
+            _ => Err(Error::FsError(FsError::Invalid, time)),
         }
     }
 
@@ -209,7 +209,7 @@ impl Walk<'_> {
     async fn directories(&mut self) -> Result<Vec<DirId>> {
         match self.reach_into(LastLink::Follow).await? {
             Reached::Directory(dir) => self.stat_dir(dir.clone()).await.map(|_| dir.via),
-            Reached::Entry(_, found) => Err(Error::No(No::NotDirectory, found.time)),
+            Reached::Entry(_, found) => Err(Error::FsError(FsError::NotDirectory, found.time)),
         }
     }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tidewater_protocol::read::{List, Listed};
 use tidewater_protocol::write::{Bulk, Op};
-use tidewater_protocol::{DirId, MAX_DEPTH, No, Place, Resolved, Time, Timed};
+use tidewater_protocol::{DirId, FsError, MAX_DEPTH, Place, Resolved, Time, Timed};
 
 use crate::error::IsNo;
 use crate::path::{Ending, Path};
@@ -47,7 +47,7 @@ impl Client {
     async fn remove_tree(&self, path: impl AsPath) -> Result<Time> {
         let parsed = Path::new(&path)?.without_slash();
         if parsed.ending == Ending::Dot {
-            return Err(No::Invalid.into());
+            return Err(FsError::Invalid.into());
         }
         let emptier = self.in_bulk(Some(Bulk::Surely));
         let mut walk = emptier.walk_to_write(&parsed)?;
@@ -115,7 +115,7 @@ impl Emptying<'_> {
             let call = List { scope: step.scope(dir.clone()), after, limit: List::MAX_LIMIT };
             let listed = step.ask(&call.scope, &call).await;
             // After lost writes a name can outlive its directory. Then only the name is left to remove.
-            if (listed.is_no(No::StalePath) || listed.is_no(No::NotFound))
+            if (listed.is_no(FsError::StalePath) || listed.is_no(FsError::NotFound))
                 && self.top.stale_tries >= TRIES_WITH_SHORTCUTS
                 && step.is_missing(dir.id).await?
             {
@@ -155,7 +155,7 @@ impl Emptying<'_> {
     async fn remove(&self, op: Op) -> Result<()> {
         let removed = self.top.for_next_step().mutate(op).await;
         self.has_removed.fetch_or(removed.is_ok(), Relaxed);
-        if removed.is_no(No::NotFound) { Ok(()) } else { removed.map(drop) }
+        if removed.is_no(FsError::NotFound) { Ok(()) } else { removed.map(drop) }
     }
 }
 

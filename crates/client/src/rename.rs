@@ -4,7 +4,7 @@
 //! the request to the shard if both places are on one, and otherwise to the coordinator.
 
 use tidewater_protocol::write::Op;
-use tidewater_protocol::{No, RegionId, Time};
+use tidewater_protocol::{FsError, RegionId, Time};
 
 use crate::path::{Ending, Path};
 use crate::walk::Walk;
@@ -16,7 +16,7 @@ impl Client {
         self.move_entry(&Path::new(from)?, &Path::new(to)?, true).await
     }
 
-    /// Like [`Client::rename`], but says [`No::Exists`] if there is something at `to`.
+    /// Like [`Client::rename`], but says [`FsError::Exists`] if there is something at `to`.
     pub async fn rename_no_replace(&self, from: impl AsPath, to: impl AsPath) -> Result<Time> {
         self.move_entry(&Path::new(from)?, &Path::new(to)?, false).await
     }
@@ -40,14 +40,14 @@ impl Client {
 
 impl Walk<'_> {
     async fn move_to(&mut self, target: &mut Walk<'_>, replace: bool) -> Result<Time> {
-        let from = self.place(No::Invalid).await?;
-        let to = target.place(No::Invalid).await;
+        let from = self.place(FsError::Invalid).await?;
+        let to = target.place(FsError::Invalid).await;
         self.detours.append(&mut target.detours);
         let to = match to {
-            Err(no @ Error::No(..)) => {
+            Err(no @ Error::FsError(..)) => {
                 // What is wrong with the source comes first, and no shard has checked its path yet.
                 let found = self.lookup(from, self.path.before(self.path.end())).await;
-                return Err(found.err().filter(|error| !error.is(No::NotFound)).unwrap_or(no));
+                return Err(found.err().filter(|error| !error.is(FsError::NotFound)).unwrap_or(no));
             }
             to => to?,
         };

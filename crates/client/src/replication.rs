@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::node::Status;
 use tidewater_protocol::read::{Found, GetExtents, Listed};
 use tidewater_protocol::upkeep::AreReplicated;
-use tidewater_protocol::{Entry, Failure, FileId, GroupId, Kind, No, RegionId, Time, Timed};
+use tidewater_protocol::{Entry, FileId, FsError, GroupId, Kind, RegionId, RpcError, Time, Timed};
 use tokio::time::{Instant, sleep};
 
 use crate::path::Path;
@@ -32,7 +32,7 @@ impl Client {
         let (began, time) = (Instant::now(), self.sync().await?);
         let mut waiting = self.staying_at(time).stored_below(path).await?;
         if self.map().region_ids().count() < 2 {
-            return Err(Error::No(No::OneRegion, time));
+            return Err(Error::FsError(FsError::OneRegion, time));
         }
         let mut progressed = Instant::now();
         loop {
@@ -46,7 +46,7 @@ impl Client {
                 progressed = Instant::now();
             }
             if progressed.elapsed() > self.timeout.max(ALL_DISKS_HEARD) {
-                return Err(Error::RetryLater(Failure::NotReplicated));
+                return Err(Error::RetryLater(RpcError::NotReplicated));
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -67,7 +67,7 @@ impl Client {
     async fn records_of(&self, Timed { time: seen, value }: Timed<Found>) -> Result<Vec<FileId>> {
         let Entry::File(file) = value.entry else { return Ok(Vec::new()) };
         if file.id == file.id.veiled() {
-            return Err(Error::No(No::AccessDenied, seen));
+            return Err(Error::FsError(FsError::AccessDenied, seen));
         }
         let mut records = Vec::from_iter(file.whole_record());
         let mut next = Some(0);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidewater_protocol::node::CatchUp;
 use tidewater_protocol::write::{Detour, Op};
-use tidewater_protocol::{DirId, GroupId, Name, No, Place, RegionId, Resolved, Time};
+use tidewater_protocol::{DirId, FsError, GroupId, Name, Place, RegionId, Resolved, Time};
 use tokio::time::Instant;
 
 use crate::path::{Ending, Path};
@@ -38,7 +38,7 @@ pub enum Passed {
 
 impl Client {
     /// A view whose writes take effect only if `hops` still lead to their directories, through the same
-    /// links. Otherwise they say [`No::Outdated`], and this client then shows what the primary has.
+    /// links. Otherwise they say [`FsError::Outdated`], and this client then shows what the primary has.
     pub fn after_hops(&self, hops: Arc<[Hop]>) -> Client {
         Client { hops: (!hops.is_empty()).then_some(hops), ..self.clone() }
     }
@@ -80,13 +80,13 @@ impl Walk<'_> {
     pub(crate) async fn retrace(&mut self, op: &mut Op) -> Result<()> {
         match self.rely_on_hops(op).await {
             // The cache may be wrong rather than the caller, and the next try does without it.
-            Err(Error::No(no, time)) if no == No::StalePath || self.stale_tries == 0 => {
-                Err(Error::No(No::StalePath, time))
+            Err(Error::FsError(no, time)) if no == FsError::StalePath || self.stale_tries == 0 => {
+                Err(Error::FsError(FsError::StalePath, time))
             }
-            Err(Error::No(..)) => {
+            Err(Error::FsError(..)) => {
                 let catch_up = Op::CheckPath { dir: Resolved::handle(DirId::ROOT) };
                 let outcome = self.client.mutate(catch_up, self.deadline).await;
-                Err(Error::No(No::Outdated, outcome.map_err(without_doubt)?.time))
+                Err(Error::FsError(FsError::Outdated, outcome.map_err(without_doubt)?.time))
             }
             result => result,
         }
@@ -103,7 +103,7 @@ impl Walk<'_> {
             let at =
                 Place { dir: self.reach_by(&hops[..position], *dir).await?, name: name.clone() };
             if self.stale_tries > 0 && self.since_of(at.clone()).await? != since {
-                return Err(No::Outdated.into());
+                return Err(FsError::Outdated.into());
             }
             self.note(Detour::Entry(at, since));
         }
@@ -133,7 +133,7 @@ impl Walk<'_> {
         walk.stale_tries = if self.stale_tries == 0 { 0 } else { TRIES_WITH_SHORTCUTS };
         match walk.target(Ending::Name).await? {
             Target::Directory(dir) if dir.id == id && walk.detours.is_empty() => Ok(dir),
-            _ => Err(No::Outdated.into()),
+            _ => Err(FsError::Outdated.into()),
         }
     }
 }

@@ -13,7 +13,7 @@ use tidewater_protocol::node::{NodeStatus, ReplicaStatus, Status};
 use tidewater_protocol::registry::Heartbeat;
 use tidewater_protocol::volume::{Health, RegionHealth};
 use tidewater_protocol::{
-    Call, ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardId, Time,
+    Call, ClusterMap, GroupId, NodeId, NodeKind, RegionId, RpcError, ShardId, Time,
 };
 use tokio::time::{Instant, sleep};
 
@@ -71,7 +71,7 @@ impl Client {
             }
             // When all are silent at once, it may be the caller that was held up.
             if began.elapsed() >= TOTAL_PATIENCE.min(self.timeout) {
-                return Err(Error::RetryLater(Failure::Unreachable));
+                return Err(Error::RetryLater(RpcError::Unreachable));
             }
             sleep(POLL_INTERVAL).await;
         };
@@ -140,7 +140,7 @@ impl Client {
                 (least_left, progressed) = (left, Instant::now());
             }
             if progressed.elapsed() > self.timeout {
-                return Err(Error::RetryLater(Failure::Behind));
+                return Err(Error::RetryLater(RpcError::Behind));
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -156,7 +156,7 @@ impl Client {
                 0 => return Ok(()),
                 left if left < least_left => (least_left, progressed) = (left, Instant::now()),
                 _ if progressed.elapsed() > self.timeout.max(ALL_DISKS_HEARD) => {
-                    return Err(Error::RetryLater(Failure::Unreadable));
+                    return Err(Error::RetryLater(RpcError::Unreadable));
                 }
                 _ => {}
             }

@@ -1,7 +1,7 @@
 //! Every step of a path in one request, for a caller that has to show the steps to someone else.
 
 use tidewater_protocol::read::Found;
-use tidewater_protocol::{DirId, Entry, Name, No, Place, Resolved, Time, Timed};
+use tidewater_protocol::{DirId, Entry, FsError, Name, Place, Resolved, Time, Timed};
 
 use crate::path::Path;
 use crate::retry::Purpose;
@@ -14,7 +14,7 @@ pub struct Trace {
     /// The directories that the first names led to.
     pub dirs: Vec<DirId>,
     /// What the next name led to. It is the path's last, or no directory.
-    pub end: Result<Found, No>,
+    pub end: Result<Found, FsError>,
     /// When.
     pub time: Time,
     /// None of `dirs` had moved since this time.
@@ -26,7 +26,7 @@ impl Client {
     pub async fn trace(&self, path: impl AsPath) -> Result<Trace> {
         let path = Path::new(path)?;
         if path.end() == 0 || path.first_dot_dot().is_some() || self.past.is_some() {
-            return Err(No::Invalid.into());
+            return Err(FsError::Invalid.into());
         }
         let mut walk = Walk::new(self, &path, Purpose::Read);
         loop {
@@ -64,10 +64,10 @@ impl Walk<'_> {
         dir: &Resolved,
         name: Name,
         end: usize,
-    ) -> Result<Timed<Result<Found, No>>> {
+    ) -> Result<Timed<Result<Found, FsError>>> {
         match self.lookup(Place { dir: dir.clone(), name }, end).await {
             Ok((_, Timed { time, value })) => Ok(Timed { time, value: Ok(value) }),
-            Err(Error::No(no @ (No::NotFound | No::AccessDenied), time)) => {
+            Err(Error::FsError(no @ (FsError::NotFound | FsError::AccessDenied), time)) => {
                 Ok(Timed { time, value: Err(no) })
             }
             Err(error) => Err(error),

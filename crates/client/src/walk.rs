@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use tidewater_protocol::read::{Answer, Found, Lookup, Resolve, Scope, StatDir};
 use tidewater_protocol::write::{Detour, Mutate};
 use tidewater_protocol::{
-    Access, Call, Contents, DirId, Directory, Entry, Failure, File, GroupId, No, Place, RegionId,
-    Resolved, Time, Timed,
+    Access, Call, Contents, DirId, Directory, Entry, File, FsError, GroupId, Place, RegionId,
+    Resolved, RpcError, Time, Timed,
 };
 use tokio::time::Instant;
 
@@ -209,18 +209,18 @@ impl<'a> Walk<'a> {
         at: Place,
         found: &Timed<Found>,
     ) -> Result<()> {
-        let no = |no| Error::No(no, found.time);
+        let no = |no| Error::FsError(no, found.time);
         let Entry::File(File { contents: Contents::Symlink(target), .. }) = &found.value.entry
         else {
-            return Err(no(No::NotDirectory));
+            return Err(no(FsError::NotDirectory));
         };
         if self.path.components(component.end..self.path.end()).count() < self.client.plain_names {
-            return Err(no(No::NotDirectory));
+            return Err(no(FsError::NotDirectory));
         }
         self.note(Detour::Entry(at, found.value.since));
         self.links += 1;
         if self.links > MAX_LINKS {
-            return Err(no(No::SymlinkLoop));
+            return Err(no(FsError::SymlinkLoop));
         }
         self.path.to_mut().follow(component, target).map_err(no)
     }
@@ -229,9 +229,9 @@ impl<'a> Walk<'a> {
         let Timed { time, value } = self.stat_dir(from.clone()).await?;
         self.note(Detour::Climb(from));
         if !value.access.allows(self.client.user(), Access::SEARCH) {
-            return Err(Error::No(No::AccessDenied, time));
+            return Err(Error::FsError(FsError::AccessDenied, time));
         }
-        self.path.to_mut().climb(dot_dot).map_err(|no| Error::No(no, time))
+        self.path.to_mut().climb(dot_dot).map_err(|no| Error::FsError(no, time))
     }
 
     pub fn note(&mut self, detour: Detour) {
@@ -275,13 +275,13 @@ impl<'a> Walk<'a> {
     /// Notes the time of an answer as seen, and makes an error of a no.
     pub fn take_in<T>(&self, answer: Answer<T>) -> Result<Timed<T>> {
         // The time of an invalid read may be one that the caller made up.
-        if !matches!(answer.value, Err(No::Invalid)) {
+        if !matches!(answer.value, Err(FsError::Invalid)) {
             self.client.shared.clock.saw(answer.time);
         }
         match answer.value {
             // A later instant would do as well, so the caller can try again.
-            Err(No::Pruned) if !self.client.is_past_named => {
-                Err(self.for_purpose(Error::RetryLater(Failure::Behind)))
+            Err(FsError::Pruned) if !self.client.is_past_named => {
+                Err(self.for_purpose(Error::RetryLater(RpcError::Behind)))
             }
             _ => answered(answer),
         }
@@ -292,7 +292,7 @@ impl<'a> Walk<'a> {
         let reply = self.client.call(Purpose::Read, group, call, self.deadline).await;
         let is_outdated = self.client.rewinds() != rewinds && self.client.past.is_none();
         reply.map_err(|error| match error {
-            Error::RetryLater(_) if is_outdated => No::StalePath.into(),
+            Error::RetryLater(_) if is_outdated => FsError::StalePath.into(),
             error => self.for_purpose(error),
         })
     }
@@ -317,10 +317,10 @@ impl<'a> Walk<'a> {
     /// Whether `result` is the operation's answer. If not, the walk is ready to start over.
     pub async fn stands<T: Sync>(&mut self, result: &Result<T>) -> Result<bool> {
         let stands = match result {
-            _ if result.is_no(No::StalePath) => false,
+            _ if result.is_no(FsError::StalePath) => false,
             _ if self.has_written => true,
             // Only the primary can say no to a write. A caller that gives its hops has walked by itself.
-            Err(Error::No(_, time))
+            Err(Error::FsError(_, time))
                 if self.purpose == Purpose::Write
                     && self.may_lag
                     && self.client.hops.is_none()
@@ -328,7 +328,7 @@ impl<'a> Walk<'a> {
             {
                 Box::pin(self.catch_up()).await.map(|()| false)?
             }
-            Ok(_) | Err(Error::No(..)) if !self.detours.is_empty() => {
+            Ok(_) | Err(Error::FsError(..)) if !self.detours.is_empty() => {
                 Box::pin(self.detours_are_unchanged()).await?
             }
             _ => true,
@@ -362,7 +362,7 @@ impl<'a> Walk<'a> {
     pub async fn is_missing(&self, id: DirId) -> Result<bool> {
         match self.stat_dir(Resolved::handle(id)).await {
             Ok(_) => Ok(false),
-            Err(Error::No(no, _)) => Ok(no == No::NotFound),
+            Err(Error::FsError(no, _)) => Ok(no == FsError::NotFound),
             Err(error) => Err(error),
         }
     }
@@ -377,7 +377,7 @@ impl<'a> Walk<'a> {
             };
             match unchanged {
                 Ok(true) => {}
-                Ok(false) | Err(Error::No(..)) => return Ok(false),
+                Ok(false) | Err(Error::FsError(..)) => return Ok(false),
                 Err(error) => return Err(error),
             }
         }
@@ -390,7 +390,7 @@ impl<'a> Walk<'a> {
             self.client.shared.paths.remove(&self.client.user, &self.path, component.end);
         }
         if Instant::now() >= self.deadline {
-            return Err(self.for_purpose(Error::RetryLater(Failure::Behind)));
+            return Err(self.for_purpose(Error::RetryLater(RpcError::Behind)));
         }
         self.path = Cow::Borrowed(self.given);
         self.links = 0;

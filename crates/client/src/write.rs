@@ -3,7 +3,7 @@
 //! Each write returns the log time at which it took effect.
 
 use tidewater_protocol::write::{Detour, Made, Op};
-use tidewater_protocol::{DirId, Entry, Failure, No, Place, Time, Timed};
+use tidewater_protocol::{DirId, Entry, FsError, Place, RpcError, Time, Timed};
 
 use crate::error::IsNo;
 use crate::path::{Ending, Path};
@@ -38,7 +38,7 @@ impl Client {
         parents_mode: u16,
     ) -> Result<Timed<DirId>> {
         let whole = self.ensure_dir(path.parts(), mode).await;
-        if !whole.is_no(No::NotFound) {
+        if !whole.is_no(FsError::NotFound) {
             return whole;
         }
         let (steps, path, mut made) = (self.in_steps(), Path::new(path)?, whole);
@@ -55,20 +55,20 @@ impl Client {
 
     async fn ensure_dir(&self, path: (DirId, &[u8]), mode: u16) -> Result<Timed<DirId>> {
         let made = self.make_dir(path, mode).await;
-        if !made.is_no(No::Exists) {
+        if !made.is_no(FsError::Exists) {
             return made;
         }
         let found = self.find(&Path::new(path)?, LastLink::Follow).await;
         let Timed { time, value: found } = found.map_err(Error::before_write)?;
         match found.entry {
             Entry::Directory(value) => Ok(Timed { time, value }),
-            Entry::File(_) => Err(Error::No(No::Exists, time)),
+            Entry::File(_) => Err(Error::FsError(FsError::Exists, time)),
         }
     }
 
     /// Removes anything but a directory.
     pub async fn remove(&self, path: impl AsPath) -> Result<Time> {
-        self.write_file_at(&Path::new(path)?, No::IsDirectory, |at| Op::Remove { at }).await
+        self.write_file_at(&Path::new(path)?, FsError::IsDirectory, |at| Op::Remove { at }).await
     }
 
     /// Removes an empty directory.
@@ -93,7 +93,7 @@ impl Client {
     pub(crate) async fn write_file_at(
         &self,
         path: &Path,
-        if_directory: No,
+        if_directory: FsError,
         op: impl Fn(Place) -> Op + Sync,
     ) -> Result<Time> {
         let mut walk = self.walk_to_write(path)?;
@@ -111,25 +111,25 @@ impl Client {
     pub(crate) fn walk_to_write<'a>(&'a self, path: &'a Path) -> Result<Walk<'a>> {
         match self.past {
             None => Ok(Walk::new(self, path, Purpose::Write)),
-            Some(_) => Err(No::NotPermitted.into()),
+            Some(_) => Err(FsError::NotPermitted.into()),
         }
     }
 }
 
 impl Walk<'_> {
     /// The entry that the path names. If it names a directory but no entry, the answer is `if_dot`.
-    pub(crate) async fn place(&mut self, if_dot: No) -> Result<Place> {
+    pub(crate) async fn place(&mut self, if_dot: FsError) -> Result<Place> {
         match self.target(Ending::Dot).await? {
             Target::Entry(place) => Ok(place),
-            Target::Directory(dir) => Err(Error::No(if_dot, self.stat_dir(dir).await?.time)),
+            Target::Directory(dir) => Err(Error::FsError(if_dot, self.stat_dir(dir).await?.time)),
         }
     }
 
     /// Like [`Walk::place`], for an entry that cannot be a directory, so takes no trailing slash.
-    pub(crate) async fn file_place(&mut self, if_directory: No) -> Result<Place> {
+    pub(crate) async fn file_place(&mut self, if_directory: FsError) -> Result<Place> {
         let place = self.place(if_directory).await?;
         if self.path.ending == Ending::Slash {
-            return Err(Error::No(if_directory, self.require_directory(place).await?));
+            return Err(Error::FsError(if_directory, self.require_directory(place).await?));
         }
         Ok(place)
     }
@@ -139,16 +139,16 @@ impl Walk<'_> {
         self.note(Detour::Entry(place, found.value.since));
         match found.value.entry {
             Entry::Directory(_) => Ok(found.time),
-            Entry::File(_) => Err(Error::No(No::NotDirectory, found.time)),
+            Entry::File(_) => Err(Error::FsError(FsError::NotDirectory, found.time)),
         }
     }
 
     async fn make_dir(&mut self, mode: u16) -> Result<Timed<DirId>> {
-        let at = self.place(No::Exists).await?;
+        let at = self.place(FsError::Exists).await?;
         let parent = at.dir.clone();
         let Timed { time, value } = self.mutate(Op::MakeDir { at, mode }).await?;
         let Some(Made::Directory(id)) = value else {
-            let unreadable = Failure::Malformed("a new directory came without its id".into());
+            let unreadable = RpcError::Malformed("a new directory came without its id".into());
             return Err(Error::OutcomeUnknown(unreadable));
         };
         self.descend(parent, id, self.path.end(), time);
@@ -156,7 +156,7 @@ impl Walk<'_> {
     }
 
     async fn remove_dir(&mut self, emptied_after: Option<Time>) -> Result<Time> {
-        let at = self.place(No::Invalid).await?;
+        let at = self.place(FsError::Invalid).await?;
         let time = self.mutate(Op::RemoveDir { at, emptied_after }).await?.time;
         self.forget();
         Ok(time)

@@ -6,8 +6,8 @@ use tidewater_protocol::lease::Lease;
 use tidewater_protocol::read::{Found, GetExtents};
 use tidewater_protocol::write::{Change, Made, Mutate, NewContents, NewFile, Onto, Op, Opened};
 use tidewater_protocol::{
-    Entry, Extent, Failure, FileId, MAX_SYMLINK_BYTES, No, ShardId, Special, Time, Timed, User,
-    Version, Xattrs,
+    Entry, Extent, FileId, FsError, MAX_SYMLINK_BYTES, RpcError, ShardId, Special, Time, Timed,
+    User, Version, Xattrs,
 };
 use tokio::time::Instant;
 
@@ -75,7 +75,7 @@ impl Client {
         let path = Path::new(path)?;
         let mut walk = self.walk_to_write(&path)?;
         let place = loop {
-            let place = walk.file_place(No::IsDirectory).await;
+            let place = walk.file_place(FsError::IsDirectory).await;
             if walk.stands(&place).await? {
                 break place?;
             }
@@ -136,7 +136,7 @@ impl Client {
     async fn home_at(&self, path: &Path) -> Result<Option<ShardId>> {
         match self.find(path, LastLink::Keep).await.map(|found| found.value.entry) {
             Ok(Entry::File(file)) => Ok(Some(file.id.home())),
-            Ok(Entry::Directory(_)) | Err(Error::No(..)) => Ok(None),
+            Ok(Entry::Directory(_)) | Err(Error::FsError(..)) => Ok(None),
             Err(Error::RetryLater(failure)) => Err(Error::Refused(failure)),
             Err(error) => Err(error),
         }
@@ -203,11 +203,11 @@ impl Client {
     }
 }
 
-fn link_to(target: &[u8]) -> Result<NewContents, No> {
+fn link_to(target: &[u8]) -> Result<NewContents, FsError> {
     match target {
-        [] => Err(No::NotFound),
-        target if target.len() > MAX_SYMLINK_BYTES => Err(No::NameTooLong),
-        target if target.contains(&0) => Err(No::BadName),
+        [] => Err(FsError::NotFound),
+        target if target.len() > MAX_SYMLINK_BYTES => Err(FsError::NameTooLong),
+        target if target.contains(&0) => Err(FsError::BadName),
         target => Ok(NewContents::Symlink(Bytes::copy_from_slice(target))),
     }
 }
@@ -246,7 +246,7 @@ impl Writer {
         self
     }
 
-    /// Says whether to replace a file of the same name. Otherwise that is [`No::Exists`].
+    /// Says whether to replace a file of the same name. Otherwise that is [`FsError::Exists`].
     pub fn set_replace(&mut self, replace: bool) -> &mut Writer {
         self.set_onto(if replace { Onto::Replace } else { Onto::Nothing })
     }
@@ -276,13 +276,13 @@ impl Writer {
     }
 
     /// Says which file the bytes are meant for. If the name holds another that more users may read, the save
-    /// narrows that, or else ends in [`No::AccessDenied`].
+    /// narrows that, or else ends in [`FsError::AccessDenied`].
     pub fn set_opened(&mut self, opened: Opened) -> &mut Writer {
         self.opened = Some(opened);
         self
     }
 
-    /// Has the save refused, with [`No::LeaseLost`], unless `lock` is still held.
+    /// Has the save refused, with [`FsError::LeaseLost`], unless `lock` is still held.
     pub fn set_lock(&mut self, lock: &FileLock) -> &mut Writer {
         self.lock = Some(Box::new(lock.lease()));
         self
@@ -360,7 +360,7 @@ impl Writer {
     /// has been saved, or ever will be.
     pub async fn ask_again(&self) -> Result<Timed<Version>> {
         let (request, contents) =
-            self.in_doubt.as_ref().zip(self.contents.as_ref()).ok_or(No::Invalid)?;
+            self.in_doubt.as_ref().zip(self.contents.as_ref()).ok_or(FsError::Invalid)?;
         let made = self.client.resend(request, deadline_after(self.client.timeout)).await?;
         self.version_of(made, contents.size().unwrap_or_default())
     }
@@ -371,7 +371,7 @@ impl Writer {
             Some(Made::Version(version)) => version,
             None if self.onto.is_new_file() => Version::first(self.id, size),
             _ => {
-                let unreadable = Failure::Malformed("a save came without its version".into());
+                let unreadable = RpcError::Malformed("a save came without its version".into());
                 return Err(Error::OutcomeUnknown(unreadable));
             }
         };
@@ -430,10 +430,15 @@ impl Writer {
         let (client, mut retry) = (self.client.clone(), None);
         if let Some(request) = &self.in_doubt {
             let outcome = client.resend(request, deadline_after(client.timeout)).await;
-            self.in_doubt.take_if(|_| matches!(outcome, Err(Error::No(..))));
+            self.in_doubt.take_if(|_| matches!(outcome, Err(Error::FsError(..))));
             // These did nothing, and a new request knows what to do about them.
-            let is_void =
-                [No::StalePath, No::Claimed, No::TooLate, No::NeedsCoordinator, No::SiteChanged];
+            let is_void = [
+                FsError::StalePath,
+                FsError::Claimed,
+                FsError::TooLate,
+                FsError::NeedsCoordinator,
+                FsError::SiteChanged,
+            ];
             if !is_void.into_iter().any(|no| outcome.is_no(no)) {
                 return outcome;
             }
@@ -444,12 +449,12 @@ impl Writer {
                 layout.spans = self.upload.whereabouts.spans();
             }
             let outcome = self.send(contents).await;
-            if !outcome.is_no(No::SiteChanged) {
+            if !outcome.is_no(FsError::SiteChanged) {
                 return outcome;
             }
             let retry = retry
                 .get_or_insert_with(|| client.retry(Purpose::Read, deadline_after(client.timeout)));
-            retry.recover(Failure::NoVolume, PROMPT_SAVES).await.map_err(Error::before_write)?;
+            retry.recover(RpcError::NoVolume, PROMPT_SAVES).await.map_err(Error::before_write)?;
             let epochs = self.upload.whereabouts.epochs();
             Box::pin(self.upload.whereabouts.refresh()).await?;
             // If no site has changed, the node that took the save has missed a block.
@@ -476,7 +481,7 @@ impl Writer {
                 contents,
                 epochs,
             };
-            let outcome = match walk.file_place(No::IsDirectory).await {
+            let outcome = match walk.file_place(FsError::IsDirectory).await {
                 Ok(at) => walk.mutate(Op::Save { at, file, onto, lock: self.lock.clone() }).await,
                 Err(error) => Err(error),
             };

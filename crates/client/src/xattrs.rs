@@ -1,7 +1,7 @@
 //! Reading and changing extended attributes. A symbolic link at the end of a path is not followed.
 
 use tidewater_protocol::write::Op;
-use tidewater_protocol::{Access, Entry, InodeNumber, No, Time, Timed, XattrChange, Xattrs};
+use tidewater_protocol::{Access, Entry, FsError, InodeNumber, Time, Timed, XattrChange, Xattrs};
 
 use crate::path::Path;
 use crate::read::{LastLink, Reached};
@@ -33,7 +33,9 @@ impl Client {
         let of_dir = |dir| Op::ChangeDirXattr { dir, change: change.clone() };
         let of_file = |at, only| Op::ChangeFileXattr { at, only, change: change.clone() };
         match only {
-            Some(_) => self.write_file_at(&path, No::IsDirectory, |at| of_file(at, only)).await,
+            Some(_) => {
+                self.write_file_at(&path, FsError::IsDirectory, |at| of_file(at, only)).await
+            }
             None => self.change_either(&path, LastLink::Keep, of_dir, of_file).await,
         }
     }
@@ -53,7 +55,7 @@ impl Walk<'_> {
         };
         match access.allows(self.client.user(), Access::READ) {
             true => Ok(Timed { time, value }),
-            false => Err(Error::No(No::AccessDenied, time)),
+            false => Err(Error::FsError(FsError::AccessDenied, time)),
         }
     }
 }

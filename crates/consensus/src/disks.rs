@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_kv::{KvError, Store};
 use tidewater_protocol::{GroupId, Time};
-use tidewater_store::{Fault, Store};
 
 /// All of one node's storage.
 #[derive(Clone)]
@@ -68,7 +68,7 @@ pub struct Recovered {
 /// Keeps the entries of many groups, a record for each group, and one header.
 pub trait Log: Send + Sync {
     /// The header and the records.
-    fn recover(&self) -> Result<Recovered, Fault>;
+    fn recover(&self) -> Result<Recovered, KvError>;
 
     /// Entries from the start of `indexes`, until they have reached `max_bytes`. It stops early,
     /// perhaps with none, at one that is gone or damaged. Damage can also bring back an entry that
@@ -78,15 +78,15 @@ pub trait Log: Send + Sync {
         group: GroupId,
         indexes: Range<u64>,
         max_bytes: usize,
-    ) -> Result<Vec<Entry>, Fault>;
+    ) -> Result<Vec<Entry>, KvError>;
 
     /// Makes all the changes or none, and returns once they would survive a power cut. One write
     /// runs at a time.
-    fn write(&self, write: LogWrite) -> Result<(), Fault>;
+    fn write(&self, write: LogWrite) -> Result<(), KvError>;
 
     /// Reclaims space. If the log is more than `extra_bytes` over its size, it names the last entry
     /// of each group that has to go.
-    fn tidy(&self, extra_bytes: u64) -> Result<Vec<(GroupId, u64)>, Fault>;
+    fn tidy(&self, extra_bytes: u64) -> Result<Vec<(GroupId, u64)>, KvError>;
 
     /// The last entry of each group that keeps the log above the small size that it should have while
     /// no follower is behind.
@@ -95,25 +95,25 @@ pub trait Log: Send + Sync {
 
 /// Names one write to a node's log, among all that it ever makes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct WalWriteId {
     /// The nonce of the process that made it.
     pub boot: u64,
     /// How many it had made before.
     pub writes: u64,
 }
 
-/// Keeps one [`Mark`] apart from the disk, in memory that outlives the process but not the machine.
+/// Keeps one [`WalWriteId`] apart from the disk, in memory that outlives the process but not the machine.
 /// It may forget the mark, but must never return one older than the last.
 pub trait HighWater: Send + Sync {
     /// The last mark, if it is still known.
-    fn get(&self) -> Option<Mark>;
+    fn get(&self) -> Option<WalWriteId>;
 
     /// Replaces the mark.
-    fn raise(&self, mark: Mark) -> Result<(), Fault>;
+    fn raise(&self, mark: WalWriteId) -> Result<(), KvError>;
 
     /// A time that the server keeps beside the mark, on the same terms.
     fn time(&self) -> Option<Time>;
 
     /// Replaces that time. It touches no disk, and so does not block.
-    fn raise_time(&self, time: Time) -> Result<(), Fault>;
+    fn raise_time(&self, time: Time) -> Result<(), KvError>;
 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tidewater_kv::KvError;
 use tidewater_net::{Env, Task};
 use tidewater_protocol::NodeId;
-use tidewater_store::Fault;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
@@ -27,8 +27,8 @@ pub struct Driver<M: Machine> {
     node: Node<M>,
     disks: Disks,
     addresses: Arc<Addresses>,
-    jobs: FuturesUnordered<Task<Result<Done, Fault>>>,
-    batches: FuturesUnordered<Task<Result<Vec<Progress>, Fault>>>,
+    jobs: FuturesUnordered<Task<Result<Done, KvError>>>,
+    batches: FuturesUnordered<Task<Result<Vec<Progress>, KvError>>>,
 }
 
 impl<M: Machine> Driver<M> {
@@ -42,7 +42,7 @@ impl<M: Machine> Driver<M> {
         mut self,
         mut requests: Receiver<Request<M>>,
         mut envelopes: Receiver<(NodeId, Envelope)>,
-    ) -> Result<(), Fault> {
+    ) -> Result<(), KvError> {
         let mut pulses = interval(PULSE);
         pulses.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -89,7 +89,7 @@ impl<M: Machine> Driver<M> {
     }
 
     /// Runs small batches here, and hands the others to threads that may block.
-    fn apply(&mut self) -> Result<(), Fault> {
+    fn apply(&mut self) -> Result<(), KvError> {
         while let Some(batch) = self.node.poll_batch() {
             if self.node.is_small(&batch) {
                 self.node.handle_applied(batch.run()?)?;

@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_protocol::{Failure, GroupId, ShardCount, ShardId, Time};
-use tidewater_store::Overlay;
+use tidewater_kv::Overlay;
+use tidewater_protocol::{GroupId, RpcError, ShardCount, ShardId, Time};
 use tokio::sync::watch;
 
 use crate::layout::Applied;
-use crate::reads::{Bulletin, Standing};
+use crate::reads::{ReadState, ReadVoteTable};
 use crate::{Clock, Seats};
 
 /// A machine and its state, and how far they have come.
@@ -31,9 +31,9 @@ pub struct Group<M> {
     /// Follows the time that readers are shown, and is nothing while the replica is blank.
     pub time: watch::Sender<Option<Time>>,
     /// What confirming a read needs to know of the replica.
-    pub standing: Mutex<Standing>,
+    pub standing: Mutex<ReadState>,
     /// Where peers find the stances of this and all other groups.
-    pub bulletin: Arc<Bulletin>,
+    pub bulletin: Arc<ReadVoteTable>,
     /// Whether the replica has been told of late that it has readers. The first reader to find this
     /// unset tells it, so the others cost the driver nothing.
     pub is_read: AtomicBool,
@@ -44,9 +44,9 @@ pub struct Group<M> {
 
 impl<M> Group<M> {
     /// The time that `read` is given is that of the last command, or of a later seal.
-    pub fn read<R>(&self, read: impl FnOnce(&M, &Overlay, Time) -> R) -> Result<R, Failure> {
+    pub fn read<R>(&self, read: impl FnOnce(&M, &Overlay, Time) -> R) -> Result<R, RpcError> {
         let contents = self.contents.read();
-        let Contents { machine, state, applied } = contents.as_ref().ok_or(Failure::NotHere)?;
+        let Contents { machine, state, applied } = contents.as_ref().ok_or(RpcError::NotHere)?;
         Ok(read(machine, state, Time(self.sealed_ns.load(Ordering::Acquire)).max(applied.time)))
     }
 
@@ -67,7 +67,7 @@ pub struct Shared<M> {
     pub seats: watch::Sender<Seats>,
     /// Rung whenever anything has been applied or sealed.
     pub applied: watch::Sender<()>,
-    pub bulletin: Arc<Bulletin>,
+    pub bulletin: Arc<ReadVoteTable>,
     /// Whether this node or a partner has a diverged replica, as of the last pulse.
     pub knows_of_divergence: AtomicBool,
 }
@@ -80,9 +80,9 @@ impl<M> Shared<M> {
         Shared { clock: Clock::new(), groups, seats, applied, bulletin, knows_of_divergence }
     }
 
-    pub fn group(&self, group: GroupId) -> Result<&Group<M>, Failure> {
+    pub fn group(&self, group: GroupId) -> Result<&Group<M>, RpcError> {
         let place = self.groups.get(group.number() as usize);
-        place.and_then(OnceLock::get).map(Arc::as_ref).ok_or(Failure::NotHere)
+        place.and_then(OnceLock::get).map(Arc::as_ref).ok_or(RpcError::NotHere)
     }
 
     /// Whether any cluster could have such a group.

@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewater_kv::{KvError, Overlay, State};
 use tidewater_net::{Env, Peers, Router, Task};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::witness::Testimony;
-use tidewater_protocol::{Failure, GroupId, NodeId, Role, Time};
-use tidewater_store::{Fault, Overlay, State};
+use tidewater_protocol::{GroupId, NodeId, Role, RpcError, Time};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
@@ -49,7 +49,7 @@ struct Handles<M: Machine> {
     _confirmer: Task,
     envelopes: mpsc::Sender<(NodeId, Envelope)>,
     proposal_room: Arc<Semaphore>,
-    fault: watch::Receiver<Option<Fault>>,
+    fault: watch::Receiver<Option<KvError>>,
 }
 
 impl<M: Machine> Clone for Host<M> {
@@ -68,8 +68,8 @@ impl<M: Machine> Host<M> {
         config: Config,
         disks: Disks,
         peers: &Peers,
-        load: impl Fn(GroupId, &dyn State) -> Result<M, Fault> + Send + Sync + 'static,
-    ) -> Result<Host<M>, Fault> {
+        load: impl Fn(GroupId, &dyn State) -> Result<M, KvError> + Send + Sync + 'static,
+    ) -> Result<Host<M>, KvError> {
         let shared = Arc::new(Shared::new());
         let addresses = Arc::new(Addresses::new(peers.clone(), &config));
         let reads = Arc::new(Reads::new(config.node));
@@ -123,26 +123,26 @@ impl<M: Machine> Host<M> {
 
     /// Logs `command`, and returns what the machine made of it and the log time after it.
     ///
-    /// After [`Failure::Lost`] the command may yet be applied. After any other failure it never is.
+    /// After [`RpcError::Lost`] the command may yet be applied. After any other failure it never is.
     pub async fn propose(
         &self,
         group: GroupId,
         command: Bytes,
-    ) -> Result<(M::Output, Time), Failure> {
+    ) -> Result<(M::Output, Time), RpcError> {
         if command.len() > MAX_COMMAND_BYTES {
-            return Err(Failure::Malformed(format!("{} bytes in one command", command.len())));
+            return Err(RpcError::Malformed(format!("{} bytes in one command", command.len())));
         }
         let bytes = (command.len() + PROPOSAL_OVERHEAD_BYTES) as u32;
         let room = self.0.proposal_room.clone().try_acquire_many_owned(bytes);
-        let (proposal, outcome) = Proposal::new(command, room.map_err(|_| Failure::Busy)?);
+        let (proposal, outcome) = Proposal::new(command, room.map_err(|_| RpcError::Busy)?);
         offer(&self.0.requests, Request::Propose(group, proposal))?;
-        outcome.await.unwrap_or(Err(Failure::Lost))
+        outcome.await.unwrap_or(Err(RpcError::Lost))
     }
 
     /// Waits until this replica has applied all that was committed before the call, so that a
     /// [`Host::read`] after it is linearizable. Any member can, at one round trip to the voters.
     /// It gives up after about a second.
-    pub async fn confirm(&self, group: GroupId) -> Result<(), Failure> {
+    pub async fn confirm(&self, group: GroupId) -> Result<(), RpcError> {
         if planted::is(Bug::ReadWithoutConfirming) {
             return Ok(());
         }
@@ -155,7 +155,7 @@ impl<M: Machine> Host<M> {
         &self,
         group: GroupId,
         read: impl FnOnce(&M, &Overlay, Time) -> R,
-    ) -> Result<R, Failure> {
+    ) -> Result<R, RpcError> {
         self.for_reader(group)?.read(read)
     }
 
@@ -166,10 +166,10 @@ impl<M: Machine> Host<M> {
 
     /// Waits, without limit, until the group's log time is later than `time`, and returns it. Every
     /// command raises the log time, so given the time of a read this waits for the next change.
-    pub async fn wait_past(&self, group: GroupId, time: Time) -> Result<Time, Failure> {
+    pub async fn wait_past(&self, group: GroupId, time: Time) -> Result<Time, RpcError> {
         let mut times = self.0.shared.group(group)?.time.subscribe();
         let reached = times.wait_for(|now| now.is_none_or(|now| now > time)).await;
-        reached.ok().and_then(|now| *now).ok_or(Failure::NotHere)
+        reached.ok().and_then(|now| *now).ok_or(RpcError::NotHere)
     }
 
     /// Changes whenever any group here has applied something.
@@ -219,10 +219,10 @@ impl<M: Machine> Host<M> {
     }
 
     /// What the replicas here know to be committed.
-    pub async fn testimony(&self) -> Result<Testimony, Failure> {
+    pub async fn testimony(&self) -> Result<Testimony, RpcError> {
         let (reply, testimony) = oneshot::channel();
         self.tell(Request::Testimony(reply)).await;
-        testimony.await.map_err(|_| Failure::Unreachable)
+        testimony.await.map_err(|_| RpcError::Unreachable)
     }
 
     /// Passes on what witnesses have said since this process started, and how many have answered.
@@ -258,17 +258,17 @@ impl<M: Machine> Host<M> {
     }
 
     /// Waits until a fault has stopped the replicas. The process should then end.
-    pub async fn failed(&self) -> Fault {
+    pub async fn failed(&self) -> KvError {
         let mut faults = self.0.fault.clone();
         let fault = faults.wait_for(Option::is_some).await.ok().and_then(|fault| fault.clone());
-        fault.unwrap_or_else(|| Fault("the driver has gone".into()))
+        fault.unwrap_or_else(|| KvError("the driver has gone".into()))
     }
 
     /// The group, having told its replica that it has a reader, and so must let no entries gather.
-    fn for_reader(&self, group: GroupId) -> Result<&Group<M>, Failure> {
+    fn for_reader(&self, group: GroupId) -> Result<&Group<M>, RpcError> {
         let shown = self.0.shared.group(group)?;
         if shown.is_withheld.load(Relaxed) {
-            return Err(Failure::Behind);
+            return Err(RpcError::Behind);
         }
         if !shown.is_read.load(Relaxed) && !shown.is_read.swap(true, Relaxed) {
             drop(offer(&self.0.requests, Request::Hurry(group)));
@@ -282,9 +282,9 @@ impl<M: Machine> Host<M> {
     }
 }
 
-fn offer<T>(queue: &mpsc::Sender<T>, item: T) -> Result<(), Failure> {
+fn offer<T>(queue: &mpsc::Sender<T>, item: T) -> Result<(), RpcError> {
     queue.try_send(item).map_err(|error| match error {
-        TrySendError::Full(_) => Failure::Busy,
-        TrySendError::Closed(_) => Failure::Unreachable,
+        TrySendError::Full(_) => RpcError::Busy,
+        TrySendError::Closed(_) => RpcError::Unreachable,
     })
 }

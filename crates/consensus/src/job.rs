@@ -4,19 +4,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_kv::{Batch, Changes, KvError, Overlay, Writes};
 use tidewater_protocol::{GroupId, NodeId, codec};
-use tidewater_store::{Batch, Changes, Fault, Overlay, Writes};
 
 use crate::layout::{Applied, Checkpoint, checkpoint_key};
 use crate::message::{Chunk, pair_bytes};
-use crate::{Disks, Entry, LogWrite, Mark};
+use crate::{Disks, Entry, LogWrite, WalWriteId};
 
 /// How many keys one job removes, so that flushes are not held up behind it.
 const ERASE_KEYS: usize = 4096;
 
 pub enum Job {
     /// Writes and syncs the log, then raises the high-water mark, if it is given one.
-    WriteLog(LogWrite, Option<Mark>),
+    WriteLog(LogWrite, Option<WalWriteId>),
     /// Reclaims the log's space, of which it may have so many bytes more than usual.
     TidyLog(u64),
     /// Reads old entries for followers that are behind.
@@ -71,7 +71,7 @@ pub struct Snapshot {
 }
 
 impl Job {
-    pub fn run(self, Disks { log, store, high_water }: &Disks) -> Result<Done, Fault> {
+    pub fn run(self, Disks { log, store, high_water }: &Disks) -> Result<Done, KvError> {
         match self {
             Job::WriteLog(write, mark) => {
                 log.write(write)?;
@@ -123,7 +123,7 @@ impl Job {
 }
 
 impl Snapshot {
-    fn chunk(&self, from: Bytes, max_bytes: usize) -> Result<Chunk, Fault> {
+    fn chunk(&self, from: Bytes, max_bytes: usize) -> Result<Chunk, KvError> {
         let (mut pairs, mut bytes, mut next) = (Vec::new(), 0, None);
         for pair in self.state.scan_from(&from) {
             let pair = pair?;

@@ -10,14 +10,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tidewater_kv::{KvError, Store};
 use tidewater_protocol::{GroupId, NodeId, Time, codec};
-use tidewater_store::{Fault, Store};
 
 use crate::history::Landmarks;
 use crate::members::Members;
 use crate::message::{MAX_NUMBER, Position};
 use crate::node::StoredSerials;
-use crate::{Mark, Placement};
+use crate::{Placement, WalWriteId};
 
 /// The host leaves this key in the store, and all that start with it, to the server that uses it.
 pub const SERVER_KEY: &[u8] = &[2];
@@ -38,9 +38,9 @@ const MAX_GENERATION: u32 = 1 << 31;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Header {
     /// Names the write that it came with.
-    pub mark: Mark,
+    pub mark: WalWriteId,
     /// The high-water mark that the writing process found at its start.
-    pub found_mark: Option<Mark>,
+    pub found_mark: Option<WalWriteId>,
     /// The nonce of the last process that could not be sure of this log. A proof lasts for one
     /// lineage, so starting a new one makes every replica unproven.
     pub lineage: u64,
@@ -80,13 +80,13 @@ pub struct Record {
 
 impl Record {
     /// Decodes a record, and checks that it describes a log.
-    pub fn decode(bytes: &[u8]) -> Result<Record, Fault> {
+    pub fn decode(bytes: &[u8]) -> Result<Record, KvError> {
         let record: Record = decode(bytes)?;
         let end = Position { term: MAX_NUMBER, index: record.last_index };
         let runs = record.terms.iter().chain(std::iter::once(&end));
         let is_sound = record.term.max(record.last_index) < MAX_NUMBER
             && runs.is_sorted_by(|a, b| a.term < b.term && a.index <= b.index);
-        if is_sound { Ok(record) } else { Err(Fault(format!("{record:?} makes no sense"))) }
+        if is_sound { Ok(record) } else { Err(KvError(format!("{record:?} makes no sense"))) }
     }
 }
 
@@ -133,14 +133,18 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     /// Decodes a checkpoint, and checks that a replica can start from it.
-    pub fn decode(bytes: &[u8]) -> Result<Checkpoint, Fault> {
+    pub fn decode(bytes: &[u8]) -> Result<Checkpoint, KvError> {
         let checkpoint: Checkpoint = decode(bytes)?;
         let Applied { position: Position { term, index }, members, .. } = &checkpoint.applied;
         let is_sound = *term.max(index) < MAX_NUMBER
             && (*term == 0) == (*index == 0)
             && (members.placement.is_valid() || members.placement.nodes().next().is_none())
             && checkpoint.generation < MAX_GENERATION;
-        if is_sound { Ok(checkpoint) } else { Err(Fault(format!("{checkpoint:?} makes no sense"))) }
+        if is_sound {
+            Ok(checkpoint)
+        } else {
+            Err(KvError(format!("{checkpoint:?} makes no sense")))
+        }
     }
 }
 
@@ -168,16 +172,16 @@ fn generation_in(key: &[u8]) -> Option<u32> {
     Some(u32::from_be_bytes(key.get(3..7)?.try_into().ok()?))
 }
 
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Fault> {
-    codec::decode(bytes).map_err(|error| Fault(error.to_string()))
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, KvError> {
+    codec::decode(bytes).map_err(|error| KvError(error.to_string()))
 }
 
-fn strange(key: &[u8]) -> Fault {
-    Fault(format!("the key {key:?} belongs to no group"))
+fn strange(key: &[u8]) -> KvError {
+    KvError(format!("the key {key:?} belongs to no group"))
 }
 
 /// Every group's checkpoint.
-pub fn checkpoints(store: &dyn Store) -> Result<Vec<(GroupId, Checkpoint)>, Fault> {
+pub fn checkpoints(store: &dyn Store) -> Result<Vec<(GroupId, Checkpoint)>, KvError> {
     let pairs = store.scan(&[CHECKPOINTS], &[STATES]);
     let read = |(key, value): (Bytes, Bytes)| {
         Ok((group_in(&key).ok_or_else(|| strange(&key))?, Checkpoint::decode(&value)?))
@@ -186,7 +190,7 @@ pub fn checkpoints(store: &dyn Store) -> Result<Vec<(GroupId, Checkpoint)>, Faul
 }
 
 /// Every generation that has any keys.
-pub fn generations(store: &dyn Store) -> Result<Vec<(GroupId, u32)>, Fault> {
+pub fn generations(store: &dyn Store) -> Result<Vec<(GroupId, u32)>, KvError> {
     let (mut found, mut from) = (Vec::new(), Bytes::from_static(&[STATES]));
     while let Some((key, _)) = store.scan(&from, &[STATES + 1]).next().transpose()? {
         let named = group_in(&key).zip(generation_in(&key).filter(|&it| it < MAX_GENERATION));

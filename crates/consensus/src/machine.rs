@@ -1,7 +1,7 @@
 //! What a group replicates.
 
+use tidewater_kv::{KvError, State};
 use tidewater_protocol::{GroupId, Time};
-use tidewater_store::{Fault, State};
 
 /// A deterministic state machine. All that it keeps in memory must follow from its [`State`].
 pub trait Machine: Send + Sync + Sized + 'static {
@@ -16,7 +16,7 @@ pub trait Machine: Send + Sync + Sized + 'static {
         index: u64,
         now: &mut Time,
         command: &[u8],
-    ) -> Result<Self::Output, Fault>;
+    ) -> Result<Self::Output, KvError>;
 
     /// The log leaps after the entry that was applied last, at `time`. So the group may once have had
     /// other entries from here on, and have lost them.
@@ -24,4 +24,4 @@ pub trait Machine: Send + Sync + Sized + 'static {
 }
 
 /// Makes a group's machine from its state, at start and after a snapshot.
-pub type Loader<M> = Box<dyn Fn(GroupId, &dyn State) -> Result<M, Fault> + Send + Sync>;
+pub type Loader<M> = Box<dyn Fn(GroupId, &dyn State) -> Result<M, KvError> + Send + Sync>;

@@ -30,7 +30,7 @@ pub struct Members {
 
 /// What one node is to a group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Part {
+pub enum MemberRole {
     Voter,
     Learner,
     Outsider,
@@ -41,18 +41,18 @@ impl Placement {
         self.voters.iter().chain(&self.learners).copied()
     }
 
-    pub(crate) fn part(&self, node: NodeId) -> Part {
+    pub(crate) fn part(&self, node: NodeId) -> MemberRole {
         match (self.voters.contains(&node), self.learners.contains(&node)) {
-            (true, _) => Part::Voter,
-            (false, true) => Part::Learner,
-            (false, false) => Part::Outsider,
+            (true, _) => MemberRole::Voter,
+            (false, true) => MemberRole::Learner,
+            (false, false) => MemberRole::Outsider,
         }
     }
 
     pub(crate) fn is_valid(&self) -> bool {
         !self.voters.is_empty()
             && self.voters.is_disjoint(&self.learners)
-            && self.part(NodeId(0)) == Part::Outsider
+            && self.part(NodeId(0)) == MemberRole::Outsider
             && self.suspended.is_none_or(|node| self.voters.contains(&node))
     }
 
@@ -83,9 +83,9 @@ impl Placement {
         let mut steps = wanted.nodes().chain(self.nodes()).filter_map(|node| {
             let part = match (self.part(node), wanted.part(node)) {
                 (now, goal) if now == goal => return None,
-                (Part::Outsider, _) => Part::Learner,
-                (Part::Learner, Part::Voter) if !ready(node) => return None,
-                (Part::Voter, _) if node == leader || !all_have_come => return None,
+                (MemberRole::Outsider, _) => MemberRole::Learner,
+                (MemberRole::Learner, MemberRole::Voter) if !ready(node) => return None,
+                (MemberRole::Voter, _) if node == leader || !all_have_come => return None,
                 (_, goal) => goal,
             };
             Some(Placement { version: wanted.version, ..self.with(node, part) })
@@ -93,15 +93,15 @@ impl Placement {
         steps.find(|next| next.has_quorum(&ready))
     }
 
-    fn with(&self, node: NodeId, part: Part) -> Placement {
+    fn with(&self, node: NodeId, part: MemberRole) -> Placement {
         let mut next = self.clone();
         next.voters.remove(&node);
         next.learners.remove(&node);
         next.suspended.take_if(|suspended| *suspended == node);
         match part {
-            Part::Voter => next.voters.insert(node),
-            Part::Learner => next.learners.insert(node),
-            Part::Outsider => false,
+            MemberRole::Voter => next.voters.insert(node),
+            MemberRole::Learner => next.learners.insert(node),
+            MemberRole::Outsider => false,
         };
         next
     }

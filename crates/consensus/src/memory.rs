@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use tidewater_kv::{Batch, KvError, MemoryState, Scan, Source, State, Store, Write, Writes};
 use tidewater_protocol::{GroupId, Time};
-use tidewater_store::{Batch, Fault, MemoryState, Scan, Source, State, Store, Write, Writes};
 
-use crate::{Disks, Entry, HighWater, Log, LogWrite, Mark, Recovered};
+use crate::{Disks, Entry, HighWater, Log, LogWrite, Recovered, WalWriteId};
 
 /// The storage of one simulated machine. Clones are the same machine.
 ///
@@ -29,7 +29,7 @@ pub struct Image {
     undo: Batch,
 }
 
-type OnRead = dyn Fn(&[u8]) -> Result<(), Fault> + Send;
+type OnRead = dyn Fn(&[u8]) -> Result<(), KvError> + Send;
 
 #[derive(Clone)]
 struct Logged {
@@ -44,7 +44,7 @@ struct Hardware {
     log_size: Option<u64>,
     /// If the store has a journal: how far its writes have come, and what it would be without that.
     journal: Option<(Writes, MemoryState)>,
-    mark: Option<Mark>,
+    mark: Option<WalWriteId>,
     time: Option<Time>,
     full: bool,
     slow: bool,
@@ -135,7 +135,7 @@ impl MemoryDisks {
     }
 
     /// Shows `watch` each key that is read from the store. If it fails, so does the read.
-    pub fn on_read(&self, watch: impl Fn(&[u8]) -> Result<(), Fault> + Send + 'static) {
+    pub fn on_read(&self, watch: impl Fn(&[u8]) -> Result<(), KvError> + Send + 'static) {
         self.0.lock().on_read = Some(Box::new(watch));
     }
 
@@ -181,31 +181,31 @@ impl Tenant {
         self.machine.0.lock()
     }
 
-    fn note_read(&self, key: &[u8]) -> Result<(), Fault> {
+    fn note_read(&self, key: &[u8]) -> Result<(), KvError> {
         self.lock().on_read.as_ref().map_or(Ok(()), |watch| watch(key))
     }
 
-    fn lock_as_tenant(&self) -> Result<MutexGuard<'_, Hardware>, Fault> {
+    fn lock_as_tenant(&self) -> Result<MutexGuard<'_, Hardware>, KvError> {
         let machine = Some(self.lock()).filter(|machine| machine.tenancy == self.tenancy);
-        machine.ok_or_else(|| Fault("the process is gone".into()))
+        machine.ok_or_else(|| KvError("the process is gone".into()))
     }
 
-    fn lock_to_write(&self) -> Result<MutexGuard<'_, Hardware>, Fault> {
+    fn lock_to_write(&self) -> Result<MutexGuard<'_, Hardware>, KvError> {
         match self.lock_as_tenant()? {
-            machine if machine.full => Err(Fault("no space left on device".into())),
+            machine if machine.full => Err(KvError("no space left on device".into())),
             machine => Ok(machine),
         }
     }
 }
 
 impl Log for Tenant {
-    fn recover(&self) -> Result<Recovered, Fault> {
+    fn recover(&self) -> Result<Recovered, KvError> {
         let Image { header, logs, .. } = &self.lock().image;
         let records = logs.iter().map(|(&group, (record, _))| (group, record.clone()));
         Ok(Recovered { header: header.clone(), records: records.collect(), is_cut_short: false })
     }
 
-    fn read(&self, group: GroupId, indexes: Range<u64>, max: usize) -> Result<Vec<Entry>, Fault> {
+    fn read(&self, group: GroupId, indexes: Range<u64>, max: usize) -> Result<Vec<Entry>, KvError> {
         let machine = self.lock();
         let mut bytes = 0;
         let entries = indexes.map_while(|index| {
@@ -217,7 +217,7 @@ impl Log for Tenant {
         Ok(entries.collect())
     }
 
-    fn write(&self, write: LogWrite) -> Result<(), Fault> {
+    fn write(&self, write: LogWrite) -> Result<(), KvError> {
         let image = &mut self.lock_to_write()?.image;
         image.header = Some(write.header);
         for write in write.groups {
@@ -241,7 +241,7 @@ impl Log for Tenant {
         Ok(())
     }
 
-    fn tidy(&self, extra_bytes: u64) -> Result<Vec<(GroupId, u64)>, Fault> {
+    fn tidy(&self, extra_bytes: u64) -> Result<Vec<(GroupId, u64)>, KvError> {
         let Hardware { image, log_size, .. } = &*self.lock();
         Ok(log_size.map(|size| image.entries_beyond(size + extra_bytes)).unwrap_or_default())
     }
@@ -253,7 +253,7 @@ impl Log for Tenant {
 }
 
 impl Source for Tenant {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
         self.note_read(key)?;
         self.lock().image.store.get(key)
     }
@@ -273,7 +273,7 @@ impl Source for Tenant {
 }
 
 impl Store for Tenant {
-    fn write(&self, batch: Batch, sync: bool) -> Result<(), Fault> {
+    fn write(&self, batch: Batch, sync: bool) -> Result<(), KvError> {
         let Hardware { image, journal, .. } = &mut *self.lock_to_write()?;
         journal.iter_mut().for_each(|(writes, _)| writes.last += 1);
         for (key, value) in batch {
@@ -296,7 +296,7 @@ impl Store for Tenant {
         self.lock().journal.as_ref().map(|(writes, _)| *writes).unwrap_or_default()
     }
 
-    fn settle(&self) -> Result<(), Fault> {
+    fn settle(&self) -> Result<(), KvError> {
         let Hardware { image, journal, .. } = &mut *self.lock_to_write()?;
         if let Some((writes, settled)) = journal {
             (writes.settled, *settled) = (writes.last, image.store.clone());
@@ -307,11 +307,11 @@ impl Store for Tenant {
 }
 
 impl HighWater for Tenant {
-    fn get(&self) -> Option<Mark> {
+    fn get(&self) -> Option<WalWriteId> {
         self.lock().mark
     }
 
-    fn raise(&self, mark: Mark) -> Result<(), Fault> {
+    fn raise(&self, mark: WalWriteId) -> Result<(), KvError> {
         self.lock_to_write()?.mark = Some(mark);
         Ok(())
     }
@@ -320,7 +320,7 @@ impl HighWater for Tenant {
         self.lock().time
     }
 
-    fn raise_time(&self, time: Time) -> Result<(), Fault> {
+    fn raise_time(&self, time: Time) -> Result<(), KvError> {
         self.lock_as_tenant()?.time = Some(time);
         Ok(())
     }

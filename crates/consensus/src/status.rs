@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_protocol::node::Outline;
+use tidewater_protocol::node::LogSummary;
 use tidewater_protocol::{GroupId, NodeId, Time};
 
 use crate::Placement;
 
 /// This node's place in one group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Seat {
+pub struct RoleState {
     /// The Raft term.
     pub term: u64,
     /// The leader, as far as this node knows.
@@ -30,7 +30,7 @@ pub struct Seat {
 }
 
 /// The groups that a node holds a state of.
-pub type Seats = BTreeMap<GroupId, Seat>;
+pub type Seats = BTreeMap<GroupId, RoleState>;
 
 /// One replica, for an operator.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -38,7 +38,7 @@ pub struct Status {
     /// Of which group.
     pub group: GroupId,
     /// Its term, and the leader that it knows of.
-    pub seat: Seat,
+    pub seat: RoleState,
     /// The members, as of its last applied entry.
     pub members: Placement,
     /// Whether it is known to have forgotten nothing that matters.
@@ -57,7 +57,7 @@ pub struct Status {
     /// The log time of that entry.
     pub time: Time,
     /// Which entries its log has.
-    pub log: Outline,
+    pub log: LogSummary,
     /// How many entries its log holds.
     pub log_entries: u64,
 }

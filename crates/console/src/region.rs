@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tidewater_protocol::registry::{DiskStatus, Heartbeat};
-use tidewater_protocol::vitals::{Duties, Mending, NodeVitals};
+use tidewater_protocol::vitals::{Mending, NodeVitals, RoleStats};
 use tidewater_protocol::volume::RegionHealth;
 use tidewater_protocol::{NodeId, NodeKind, RegionId};
 
@@ -117,8 +117,8 @@ impl Disk {
     fn new(sample: &Sample, disk: &DiskStatus) -> Disk {
         let &DiskStatus { at, used_bytes, capacity_bytes, volumes, .. } = disk;
         let works = sample.vitals.get(&at.node).is_some_and(|vitals| match &vitals.duties {
-            Duties::Storage { disks, .. } => disks.iter().any(|it| it.id == at.disk),
-            Duties::Meta { .. } => false,
+            RoleStats::Storage { disks, .. } => disks.iter().any(|it| it.id == at.disk),
+            RoleStats::Meta { .. } => false,
         });
         let state = match disk {
             _ if !works || disk.silence > Heartbeat::PERIOD * 4 => State::Silent,
@@ -133,7 +133,7 @@ impl Disk {
 
 pub fn mending(vitals: &NodeVitals) -> Mending {
     match vitals.duties {
-        Duties::Storage { mending, .. } => mending,
-        Duties::Meta { .. } => Mending::default(),
+        RoleStats::Storage { mending, .. } => mending,
+        RoleStats::Meta { .. } => Mending::default(),
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use percent_encoding::percent_decode_str;
 use serde::Serialize;
 use subtle::ConstantTimeEq;
-use tidewater_client::{Client, Date, Error, Name, No, Time};
-use tidewater_watch::http::{self, HeaderValue, Request, Response, StatusCode, respond, say};
+use tidewater_client::{Client, Date, Error, FsError, Name, Time};
+use tidewater_metrics::http::{self, HeaderValue, Request, Response, StatusCode, respond, say};
 use tokio::net::TcpListener;
 
 use crate::overview::Overview;
@@ -102,12 +102,12 @@ impl Query<'_> {
     }
 
     fn number(&self, key: &str) -> Result<Option<u64>, Error> {
-        self.get(key).map(str::parse).transpose().map_err(|_| always(No::Invalid))
+        self.get(key).map(str::parse).transpose().map_err(|_| always(FsError::Invalid))
     }
 }
 
-fn always(no: No) -> Error {
-    Error::No(no, Time::ZERO)
+fn always(no: FsError) -> Error {
+    Error::FsError(no, Time::ZERO)
 }
 
 fn json(value: &impl Serialize) -> Response {
@@ -117,8 +117,8 @@ fn json(value: &impl Serialize) -> Response {
 
 fn refuse(error: Error) -> Response {
     let status = match error {
-        Error::No(No::NotFound, _) => StatusCode::NOT_FOUND,
-        Error::No(..) => StatusCode::BAD_REQUEST,
+        Error::FsError(FsError::NotFound, _) => StatusCode::NOT_FOUND,
+        Error::FsError(..) => StatusCode::BAD_REQUEST,
         Error::Forbidden => StatusCode::FORBIDDEN,
         _ => StatusCode::SERVICE_UNAVAILABLE,
     };

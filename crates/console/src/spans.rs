@@ -2,8 +2,8 @@
 
 use futures::future::{join_all, try_join_all};
 use serde::Serialize;
-use tidewater_client::{Client, Error, FileId, No, RegionId, Result};
-use tidewater_protocol::block::{BlockId, ReadBlock, Refusal, SpanId};
+use tidewater_client::{Client, Error, FileId, FsError, RegionId, Result};
+use tidewater_protocol::block::{BlockId, BlockServiceError, ReadBlock, SpanId};
 use tidewater_protocol::volume::{DiskAt, GetVolumes, Volume};
 use tidewater_protocol::{Contents, Entry, GroupId, Layout, Stored, VolumeId};
 
@@ -60,7 +60,7 @@ struct Block {
 pub async fn file(client: &Client, path: &[u8], from: usize) -> Result<File> {
     let found = client.lookup(path).await?;
     let Entry::File(file) = found.value.entry else {
-        return Err(Error::No(No::IsDirectory, found.time));
+        return Err(Error::FsError(FsError::IsDirectory, found.time));
     };
     let layout = match &file.contents {
         Contents::Stored(Stored { layout: Some(layout), .. }) => Some(layout.clone()),
@@ -123,7 +123,7 @@ async fn volume(client: &Client, region: RegionId, id: VolumeId) -> Result<Optio
 async fn block(client: &Client, at: DiskAt, block: BlockId) -> Block {
     let state = match ask(client, at.node, &ReadBlock { disk: at.disk, block, pages: 0..1 }).await {
         Some(Ok(_)) => "present",
-        Some(Err(Refusal::Missing | Refusal::NoSuchDisk)) => "missing",
+        Some(Err(BlockServiceError::Missing | BlockServiceError::NoSuchDisk)) => "missing",
         Some(Err(_)) => "damaged",
         None => "silent",
     };

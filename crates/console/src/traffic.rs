@@ -1,7 +1,7 @@
 //! Calls a second and their waits, by kind and region, and the load on each shard.
 
 use serde::Serialize;
-use tidewater_protocol::vitals::{Duties, NodeVitals, Tally};
+use tidewater_protocol::vitals::{NodeVitals, RoleStats, Tally};
 use tidewater_protocol::{Method, RegionId, ShardId};
 
 use crate::sample::{Sample, Window};
@@ -128,8 +128,8 @@ fn applied(sample: &Sample, shard: ShardId) -> Option<u64> {
 
 fn reads(vitals: &NodeVitals, shard: ShardId) -> u64 {
     match &vitals.duties {
-        Duties::Meta { reads } => reads.get(usize::from(shard.0)).copied().unwrap_or(0),
-        Duties::Storage { .. } => 0,
+        RoleStats::Meta { reads } => reads.get(usize::from(shard.0)).copied().unwrap_or(0),
+        RoleStats::Storage { .. } => 0,
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use tidewater_net::{ConfigError, check_address, read_toml};
-use tidewater_protocol::registry::Care;
+use tidewater_protocol::registry::StoragePolicy;
 use tidewater_protocol::{
     ClusterId, ClusterMap, Node, NodeId, NodeKind, Region, RegionId, ShardCount,
 };
@@ -120,9 +120,10 @@ impl Hosts {
         Ok(map)
     }
 
-    fn care(&self) -> Care {
-        let Care { repair_grace, abandon_after, scrub_period, region_grace } = Care::DEFAULT;
-        Care {
+    fn care(&self) -> StoragePolicy {
+        let StoragePolicy { repair_grace, abandon_after, scrub_period, region_grace } =
+            StoragePolicy::DEFAULT;
+        StoragePolicy {
             repair_grace: self.repair_grace.unwrap_or(repair_grace),
             abandon_after: self.abandon_after.unwrap_or(abandon_after),
             scrub_period: self.scrub_period.unwrap_or(scrub_period),

@@ -13,7 +13,7 @@ use tidewater_deploy::{
     Deployment, Disk, Host, Hosts, NodeConfig, RegionHosts, Work, cache_within, memory,
 };
 use tidewater_net::ConfigError;
-use tidewater_protocol::registry::Care;
+use tidewater_protocol::registry::StoragePolicy;
 use tidewater_protocol::{NodeId, NodeKind, ShardCount};
 
 use crate::relay::{Link, RelayConfig};
@@ -49,7 +49,7 @@ pub struct Shape {
     /// How long removed and replaced files are kept, if not the usual time.
     pub retention: Option<Duration>,
     /// How patient the cluster is with its disks and its writers.
-    pub care: Care,
+    pub care: StoragePolicy,
     /// Whether the nodes of one region also talk through the relay, so that they can be severed.
     pub severable: bool,
 }
@@ -66,7 +66,7 @@ impl Default for Shape {
             shards: 256,
             round_trips: [60, 100, 150].map(Duration::from_millis),
             retention: None,
-            care: Care::DEV,
+            care: StoragePolicy::DEV,
             severable: false,
         }
     }

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use tidewater_net::Peers;
 use tidewater_protocol::node::{Bootstrap, CatchUp, Hello, Status};
 use tidewater_protocol::volume::{Geometry, Health};
-use tidewater_protocol::{Call, Failure, NodeKind};
+use tidewater_protocol::{Call, NodeKind, RpcError};
 
 use crate::REGIONS;
 use crate::plan::PlannedNode;
@@ -17,7 +17,7 @@ const CALL_PATIENCE: Duration = Duration::from_secs(5);
 /// Succeeds if the node gives any answer at all.
 pub async fn answers(peers: &Peers, node: &PlannedNode) -> Result<()> {
     match ask(peers, node, &Status).await {
-        Err(failure @ (Failure::Unreachable | Failure::Lost | Failure::Untrusted(_))) => {
+        Err(failure @ (RpcError::Unreachable | RpcError::Lost | RpcError::Untrusted(_))) => {
             bail!(failure)
         }
         _ => Ok(()),
@@ -44,7 +44,7 @@ pub async fn serves(peers: &Peers, nodes: &[&PlannedNode]) -> Result<()> {
         }
         for node in meta().filter(|node| node.region == name) {
             let is_ready = match ask(peers, node, &Health).await {
-                Err(Failure::NotHere) => continue,
+                Err(RpcError::NotHere) => continue,
                 health => health?.get(index).is_some_and(|health| health.ready),
             };
             ensure!(is_ready, "the storage of {name} is not ready");
@@ -66,6 +66,6 @@ async fn has_caught_up(peers: &Peers, node: &PlannedNode) -> Result<()> {
     Ok(())
 }
 
-async fn ask<C: Call>(peers: &Peers, node: &PlannedNode, call: &C) -> Result<C::Reply, Failure> {
+async fn ask<C: Call>(peers: &Peers, node: &PlannedNode, call: &C) -> Result<C::Reply, RpcError> {
     peers.node(node.id, &node.address).call_within(CALL_PATIENCE, call).await
 }

@@ -15,15 +15,15 @@ use foldhash::fast::FixedState;
 use quick_cache::Weighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use serde::{Deserialize, Serialize};
+use tidewater_namespace::shard::{Position, Query};
 use tidewater_net::{Charge, Context, Router};
 use tidewater_protocol::read::{
     Answer, ListRemoved, Locate, RemovedPage, Scope, When, Whereabouts,
 };
 use tidewater_protocol::write::{Mutate, Op};
 use tidewater_protocol::{
-    Access, DirId, Failure, MAX_DEPTH, No, Resolved, Time, Timed, User, call,
+    Access, DirId, FsError, MAX_DEPTH, Resolved, RpcError, Time, Timed, User, call,
 };
-use tidewater_tree::shard::{Position, Query};
 
 use crate::hindsight::PastRead;
 use crate::node::Node;
@@ -49,7 +49,7 @@ pub struct Chain {
     time: Time,
 }
 
-/// Asks a replica of a directory's shard for the [`Chain`] down to it. [`No::NotFound`] means that
+/// Asks a replica of a directory's shard for the [`Chain`] down to it. [`FsError::NotFound`] means that
 /// there was no such directory, as far as the history goes back. A failure further up is part of the
 /// reply, so that the caller does not have each of the other replicas meet it too.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -57,12 +57,12 @@ struct GetChain {
     dir: DirId,
     time: Time,
     /// Whether a replica that has not reached the time may answer as of its own. That spares an idle
-    /// shard a log entry. If the parts then do not fit together, the answer is [`No::StalePath`].
+    /// shard a log entry. If the parts then do not fit together, the answer is [`FsError::StalePath`].
     may_be_earlier: bool,
     /// How many directories have been climbed already.
     depth: usize,
 }
-call!(GetChain => Result<Result<Chain, No>, Failure>);
+call!(GetChain => Result<Result<Chain, FsError>, RpcError>);
 
 /// What is above a directory.
 struct Ancestors {
@@ -149,7 +149,7 @@ impl Node {
         self: Arc<Self>,
         context: Context,
         query: Q,
-    ) -> Result<Answer<Q::Value>, Failure> {
+    ) -> Result<Answer<Q::Value>, RpcError> {
         let answer = self.query(&context, &query).await?;
         self.if_reachable(&context, query.scope(), answer).await
     }
@@ -160,12 +160,12 @@ impl Node {
         context: &Context,
         scope: &Scope,
         answer: Answer<T>,
-    ) -> Result<Answer<T>, Failure> {
+    ) -> Result<Answer<T>, RpcError> {
         let (dir, time) = (scope.dir.id, answer.time);
         let Some(user) = checked_user(context).filter(|_| dir != DirId::ROOT) else {
             return Ok(answer);
         };
-        if matches!(answer.value, Err(No::StalePath | No::Pruned))
+        if matches!(answer.value, Err(FsError::StalePath | FsError::Pruned))
             || self.cached_ancestors(dir, time)?.is_some_and(|it| may_search(user, &it.permissions))
         {
             return Ok(answer);
@@ -175,12 +175,12 @@ impl Node {
             Ok(chain) if chain.allows(user, 0) => return Ok(answer),
             // The way may have been opened before the call, by a decision that settles here later.
             Ok(chain) if is_latest && self.is_primary() && self.is_changing(&chain)? => {
-                return Err(Failure::Behind);
+                return Err(RpcError::Behind);
             }
-            Ok(_) => No::AccessDenied,
-            Err(No::NotFound) if answer.value.is_err() => return Ok(answer),
-            Err(No::NotFound) if is_latest => return Err(Failure::Behind),
-            Err(No::NotFound) => No::Pruned,
+            Ok(_) => FsError::AccessDenied,
+            Err(FsError::NotFound) if answer.value.is_err() => return Ok(answer),
+            Err(FsError::NotFound) if is_latest => return Err(RpcError::Behind),
+            Err(FsError::NotFound) => FsError::Pruned,
             Err(no) => no,
         };
         Ok(Timed { time, value: Err(no) })
@@ -192,7 +192,7 @@ impl Node {
         self: Arc<Self>,
         context: Context,
         query: Locate,
-    ) -> Result<Answer<Whereabouts>, Failure> {
+    ) -> Result<Answer<Whereabouts>, RpcError> {
         let answer = self.query(&context, &query).await?;
         let (user, until, moved_to) = match (checked_user(&context), &answer.value) {
             (Some(user), &Ok(Whereabouts::Ended(_, until))) => (user, until, None),
@@ -201,7 +201,7 @@ impl Node {
         };
         for (dir, time) in [(query.scope.dir.id, until.previous())].into_iter().chain(moved_to) {
             if !self.could_search(user, dir, time).await? {
-                return Ok(Timed { time: answer.time, value: Err(No::AccessDenied) });
+                return Ok(Timed { time: answer.time, value: Err(FsError::AccessDenied) });
             }
         }
         Ok(answer)
@@ -212,7 +212,7 @@ impl Node {
         self: Arc<Self>,
         context: Context,
         mut query: ListRemoved,
-    ) -> Result<Answer<RemovedPage>, Failure> {
+    ) -> Result<Answer<RemovedPage>, RpcError> {
         loop {
             let mut answer = self.query(&context, &query).await?;
             let (Some(user), Ok(page)) = (checked_user(&context), &mut answer.value) else {
@@ -251,7 +251,7 @@ impl Node {
         &self,
         context: &Context,
         request: &mut Mutate,
-    ) -> Result<Vec<Charge>, Failure> {
+    ) -> Result<Vec<Charge>, RpcError> {
         let mut charges = Vec::new();
         let Some(user) = checked_user(context) else { return Ok(charges) };
         if !self.is_primary() {
@@ -283,15 +283,16 @@ impl Node {
     }
 
     /// Whether `user` could look up names in `dir` at `time`.
-    async fn could_search(&self, user: &User, dir: DirId, time: Time) -> Result<bool, Failure> {
+    async fn could_search(&self, user: &User, dir: DirId, time: Time) -> Result<bool, RpcError> {
         let chain = Box::pin(self.chain_at(dir, time)).await?;
         Ok(chain.is_ok_and(|chain| chain.allows(user, Access::SEARCH)))
     }
 
     /// The chain down to `dir`, if `user` can follow it. A yes may be out of date, but a no is checked
     /// against all that has been decided.
-    async fn open_chain(&self, user: &User, dir: DirId) -> Result<Option<Chain>, Failure> {
-        let if_open = |chain: Result<Chain, No>| chain.ok().filter(|chain| chain.allows(user, 0));
+    async fn open_chain(&self, user: &User, dir: DirId) -> Result<Option<Chain>, RpcError> {
+        let if_open =
+            |chain: Result<Chain, FsError>| chain.ok().filter(|chain| chain.allows(user, 0));
         let latest = GetChain { dir, time: Time::MAX, may_be_earlier: true, depth: 0 };
         match if_open(self.climb(latest).await?) {
             Some(chain) => Ok(Some(chain)),
@@ -300,7 +301,7 @@ impl Node {
     }
 
     /// Whether the path along `chain` has broken since its time, or is about to.
-    fn is_changing(&self, chain: &Chain) -> Result<bool, Failure> {
+    fn is_changing(&self, chain: &Chain) -> Result<bool, RpcError> {
         let path = Resolved::along(Timed { time: chain.time, value: chain.ids.clone() });
         self.read(self.shards.of(path.id), |shard, _, _| {
             Ok(shard.path_held(&path, Time::MAX) != Some(true))
@@ -308,7 +309,7 @@ impl Node {
     }
 
     /// What the cache knows to have been above `dir` at `time`, which its shard has reached here.
-    fn cached_ancestors(&self, dir: DirId, time: Time) -> Result<Option<Arc<Ancestors>>, Failure> {
+    fn cached_ancestors(&self, dir: DirId, time: Time) -> Result<Option<Arc<Ancestors>>, RpcError> {
         let Some(cached) = self.ancestors.0.get(&dir).filter(|it| it.since <= time) else {
             return Ok(None);
         };
@@ -320,7 +321,7 @@ impl Node {
     }
 
     /// In the primary, the chain down to `dir` as of this call, if this node has its shard and no change to it is under way.
-    pub async fn steady_chain(&self, dir: DirId) -> Result<Option<Chain>, Failure> {
+    pub async fn steady_chain(&self, dir: DirId) -> Result<Option<Chain>, RpcError> {
         let shard = self.shards.of(dir);
         if !self.holds(shard) {
             return Ok(None);
@@ -338,7 +339,11 @@ impl Node {
         }
     }
 
-    pub async fn chain_at(&self, dir: DirId, time: Time) -> Result<Result<Chain, No>, Failure> {
+    pub async fn chain_at(
+        &self,
+        dir: DirId,
+        time: Time,
+    ) -> Result<Result<Chain, FsError>, RpcError> {
         let call = GetChain { dir, time, may_be_earlier: true, depth: 0 };
         match self.climb(call).await? {
             Ok(chain) if chain.time == time => Ok(Ok(chain)),
@@ -348,12 +353,12 @@ impl Node {
 
     /// Climbs to the root, to a directory that is cached, or to one that another node must answer for.
     /// On the way back down it caches the ancestors of each directory.
-    async fn climb(&self, mut call: GetChain) -> Result<Result<Chain, No>, Failure> {
+    async fn climb(&self, mut call: GetChain) -> Result<Result<Chain, FsError>, RpcError> {
         let mut climbed = Vec::new();
         let mut chain = loop {
             let (dir, shard) = (call.dir, self.shards.of(call.dir));
             if call.depth > MAX_DEPTH {
-                return Ok(Err(No::NameTooLong));
+                return Ok(Err(FsError::NameTooLong));
             }
             let Ok(Timed { time, value: position }) = self.position(call).await else {
                 // This node lacks the shard, or its replica is behind.
@@ -365,7 +370,7 @@ impl Node {
                     Err(no) => return Ok(Err(no)),
                 }
             };
-            let Some(position) = position else { return Ok(Err(No::NotFound)) };
+            let Some(position) = position else { return Ok(Err(FsError::NotFound)) };
             if dir == DirId::ROOT {
                 let Timed { time: since, value: access } = position.access;
                 break Chain { ids: vec![dir], permissions: vec![access], since, time };
@@ -380,7 +385,7 @@ impl Node {
             let mut ancestors = Ancestors::of(dir, position.parent.time, chain);
             if ancestors.path.at < ancestors.since || !self.path_held(&ancestors.path, time).await?
             {
-                return Ok(Err(No::StalePath));
+                return Ok(Err(FsError::StalePath));
             }
             ancestors.path.at = time;
             chain = ancestors.chain(&position, time);
@@ -390,7 +395,7 @@ impl Node {
     }
 
     /// Where the directory of `call` was, as this node's replica has it, and as of which time.
-    async fn position(&self, call: GetChain) -> Result<Timed<Option<Position>>, Failure> {
+    async fn position(&self, call: GetChain) -> Result<Timed<Option<Position>>, RpcError> {
         let shard = self.shards.of(call.dir);
         if !call.may_be_earlier {
             self.bring_to(shard, call.time).await?;
@@ -410,7 +415,7 @@ impl Node {
     }
 
     /// Whether `path` held until `time`, which the shard at its end has reached here.
-    async fn path_held(&self, path: &Resolved, time: Time) -> Result<bool, Failure> {
+    async fn path_held(&self, path: &Resolved, time: Time) -> Result<bool, RpcError> {
         let shard = self.shards.of(path.id);
         let patience = self.patience(shard, When::At(time));
         self.read_until(shard, patience, |it, _, _| Ok(it.path_held(path, time))).await

@@ -9,11 +9,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewater_namespace::registry::Command;
 use tidewater_net::Router;
 use tidewater_protocol::calendar::{Era, GetCalendar};
 use tidewater_protocol::node::{ClockReading, ReadClock};
-use tidewater_protocol::{DateOffset, Failure, GroupId};
-use tidewater_tree::registry::Command;
+use tidewater_protocol::{DateOffset, GroupId, RpcError};
 use tokio::time::{Instant, sleep};
 
 use crate::machine::TheRegistry;
@@ -52,11 +52,11 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         // file for one from the future, and later for an abandoned one.
         let has_lost =
             node.host.seats().borrow().get(&GroupId::Coordinator).is_some_and(|it| it.has_lost);
-        if has_lost { Err(Failure::Behind) } else { node.read_clock() }
+        if has_lost { Err(RpcError::Behind) } else { node.read_clock() }
     });
     router.on(node, async |node, _, GetCalendar| {
         let calendar = node.read(TheRegistry, |it, _, _| Ok(it.calendar().clone()))?;
-        calendar.offset().and(Some(calendar)).ok_or(Failure::Behind)
+        calendar.offset().and(Some(calendar)).ok_or(RpcError::Behind)
     });
 }
 
@@ -90,10 +90,10 @@ impl Node {
 
     /// Fails on a node with an empty disk that has heard from no other. A client would date its
     /// requests by that, and then find them all past the horizon.
-    pub fn read_clock(&self) -> Result<ClockReading, Failure> {
+    pub fn read_clock(&self) -> Result<ClockReading, RpcError> {
         let (time, stopped_for) = (self.now(), self.host.clock().stopped_for());
         let reading = ClockReading { time, stopped_for, offset: self.date_offset() };
-        (time.0 > 0).then_some(reading).ok_or(Failure::Behind)
+        (time.0 > 0).then_some(reading).ok_or(RpcError::Behind)
     }
 
     /// Whether this node learns the offset from a replica of its own.

@@ -3,9 +3,9 @@
 //! Such a step can take a second. So neither one directory nor one user gets all of the threads, and
 //! a step seldom waits behind any but those of its own user.
 
-use tidewater_protocol::Failure;
+use tidewater_namespace::shard::{Detached, Polled, Query, Reading};
+use tidewater_protocol::RpcError;
 use tidewater_protocol::read::Answer;
-use tidewater_tree::shard::{Detached, Polled, Query, Reading};
 use tokio::sync::Semaphore;
 
 use crate::node::Node;
@@ -40,7 +40,7 @@ impl Node {
         query: Q,
         mut reading: Reading<Q>,
         copy: Detached,
-    ) -> Result<(Reading<Q>, Polled<Answer<Q::Value>>), Failure> {
+    ) -> Result<(Reading<Q>, Polled<Answer<Q::Value>>), RpcError> {
         let DetachedSteps { by_user, by_user_and_directory } = &self.detached_steps;
         let (user, dir) = (query.scope().user.uid as usize, query.scope().dir.id.0 as usize);
         let _directorys_turn = by_user_and_directory[(user ^ dir) % STRIPES].acquire().await;

@@ -11,9 +11,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_consensus::SERVER_KEY;
+use tidewater_kv::{KvError, Store};
 use tidewater_protocol::witness::{AskWitness, Testimony};
 use tidewater_protocol::{GroupId, NodeId, RegionId, codec};
-use tidewater_store::{Fault, Store};
 use tokio::time::sleep;
 
 use crate::node::Node;
@@ -33,9 +33,9 @@ fn key() -> Vec<u8> {
 }
 
 impl FollowedLeaps {
-    pub fn load(store: &dyn Store) -> Result<FollowedLeaps, Fault> {
+    pub fn load(store: &dyn Store) -> Result<FollowedLeaps, KvError> {
         let stored = store.get(&key())?.map(|bytes| codec::decode::<Leaps>(&bytes)).transpose();
-        let stored = stored.map_err(|error| Fault(error.to_string()))?;
+        let stored = stored.map_err(|error| KvError(error.to_string()))?;
         Ok(FollowedLeaps(stored.unwrap_or_default().into()))
     }
 

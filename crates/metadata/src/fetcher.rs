@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewater_kv::{KvError, Miss};
 use tidewater_net::Env;
-use tidewater_store::{Fault, Miss};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::timeout;
 
@@ -33,7 +33,7 @@ pub struct Fetcher {
     room: Arc<Semaphore>,
     queue: Mutex<Queue>,
     /// Told by the runner itself, since a bad sector can take longer than a reader stays.
-    fault: watch::Sender<Option<Fault>>,
+    fault: watch::Sender<Option<KvError>>,
 }
 
 #[derive(Default)]
@@ -57,7 +57,7 @@ pub struct Admission {
 }
 
 impl Fetcher {
-    pub fn new(env: Env, fault: watch::Sender<Option<Fault>>) -> Arc<Fetcher> {
+    pub fn new(env: Env, fault: watch::Sender<Option<KvError>>) -> Arc<Fetcher> {
         let room = Arc::new(Semaphore::new(MAX_ADMITTED));
         Arc::new(Fetcher { env, room, queue: Mutex::default(), fault })
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::node::{AskPast, Bootstrap, FoundEmpty, Past};
-use tidewater_protocol::{Failure, NodeId, RegionId, Time};
+use tidewater_protocol::{NodeId, RegionId, RpcError, Time};
 use tokio::time::sleep;
 
 use crate::node::Node;
@@ -77,16 +77,16 @@ impl Node {
         self.host.status().await.iter().any(|it| it.log_entries > 0 || it.time > Time::ZERO)
     }
 
-    async fn tell_past(self: Arc<Self>, _: Context, _: AskPast) -> Result<Past, Failure> {
+    async fn tell_past(self: Arc<Self>, _: Context, _: AskPast) -> Result<Past, RpcError> {
         Ok(if self.holds_a_past().await { Past::Used } else { *self.past.read() })
     }
 
-    async fn bootstrap(self: Arc<Self>, _: Context, _: Bootstrap) -> Result<(), Failure> {
+    async fn bootstrap(self: Arc<Self>, _: Context, _: Bootstrap) -> Result<(), RpcError> {
         self.may_bootstrap.send_replace(true);
         Ok(())
     }
 
-    async fn found_empty(self: Arc<Self>, _: Context, _: FoundEmpty) -> Result<(), Failure> {
+    async fn found_empty(self: Arc<Self>, _: Context, _: FoundEmpty) -> Result<(), RpcError> {
         tracing::warn!("groups may be founded empty, on the operator's word");
         self.host.allow_founding().await;
         Ok(())

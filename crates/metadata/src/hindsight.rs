@@ -10,6 +10,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewater_namespace::shard::Query;
 use tidewater_net::Router;
 use tidewater_protocol::read::{
     Answer, Found, List, ListRemoved, Listed, Locate, Lookup, Page, Scope, StatDir, When,
@@ -17,10 +18,9 @@ use tidewater_protocol::read::{
 };
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{
-    Access, Call, DirId, Directory, Entry, Failure, MAX_DEPTH, Name, No, Resolved, Time, Timed,
-    User, Xattrs, call, is_closed_to,
+    Access, Call, DirId, Directory, Entry, FsError, MAX_DEPTH, Name, Resolved, RpcError, Time,
+    Timed, User, Xattrs, call, is_closed_to,
 };
-use tidewater_tree::shard::Query;
 
 use crate::node::Node;
 
@@ -127,9 +127,9 @@ impl Node {
         user: &User,
         query: &Q,
         answer: &mut Answer<Q::Value>,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), RpcError> {
         let (dir, time) = (query.scope().dir.id, answer.time);
-        if !matches!(answer.value, Ok(_) | Err(No::NotFound)) {
+        if !matches!(answer.value, Ok(_) | Err(FsError::NotFound)) {
             return Ok(());
         }
         match (self.require_still_open(user, dir, Q::NEEDS, time).await?, &mut answer.value) {
@@ -143,10 +143,10 @@ impl Node {
                 if let Some((name, found)) = query.opens(value)
                     && self.has_lost(user, Access::READ, (dir, name), found, time).await?
                 {
-                    answer.value = Err(No::AccessDenied);
+                    answer.value = Err(FsError::AccessDenied);
                 }
             }
-            (Err(no @ No::AccessDenied), _) | (Err(no), Ok(_)) => answer.value = Err(no),
+            (Err(no @ FsError::AccessDenied), _) | (Err(no), Ok(_)) => answer.value = Err(no),
             (_, Err(_)) => {}
         }
         Ok(())
@@ -158,7 +158,7 @@ impl Node {
         user: &User,
         dir: DirId,
         (name, Timed { time, value: found }): (&Name, Timed<&mut Found>),
-    ) -> Result<(), Failure> {
+    ) -> Result<(), RpcError> {
         if self.is_shut_out(user, dir, time).await?
             || self.has_lost(user, Access::READ, (dir, name), found, time).await?
         {
@@ -168,7 +168,7 @@ impl Node {
     }
 
     /// Whether a restore would give `user` a right to a file, or a way to it, that they have lost since.
-    pub async fn would_reopen(&self, user: &User, from: &Removed) -> Result<bool, Failure> {
+    pub async fn would_reopen(&self, user: &User, from: &Removed) -> Result<bool, RpcError> {
         let time = from.until.previous();
         if self.is_shut_out(user, from.dir, time).await? {
             return Ok(true);
@@ -182,8 +182,9 @@ impl Node {
     }
 
     /// Whether `user` is known to have no way into `dir` now.
-    async fn is_shut_out(&self, user: &User, dir: DirId, seen: Time) -> Result<bool, Failure> {
-        Ok(self.require_still_open(user, dir, Access::SEARCH, seen).await? == Err(No::AccessDenied))
+    async fn is_shut_out(&self, user: &User, dir: DirId, seen: Time) -> Result<bool, RpcError> {
+        Ok(self.require_still_open(user, dir, Access::SEARCH, seen).await?
+            == Err(FsError::AccessDenied))
     }
 
     /// Checks that `user` can reach `dir` now, and has the `wanted` permissions there.
@@ -193,8 +194,8 @@ impl Node {
         mut dir: DirId,
         mut wanted: u16,
         seen: Time,
-    ) -> Result<Result<(), No>, Failure> {
-        let verdict = |is_open: bool| Ok(if is_open { Ok(()) } else { Err(No::AccessDenied) });
+    ) -> Result<Result<(), FsError>, RpcError> {
+        let verdict = |is_open: bool| Ok(if is_open { Ok(()) } else { Err(FsError::AccessDenied) });
         let time = match self.in_region(When::Latest { seen })? {
             When::At(mark) => mark,
             // Most paths are not changing, and then no other shard need be asked for its time.
@@ -206,18 +207,18 @@ impl Node {
         for _ in 0..=MAX_DEPTH {
             match self.chain_at(dir, time).await? {
                 Ok(chain) => return verdict(chain.allows(user, wanted)),
-                Err(No::NotFound) => {}
-                Err(_) => return Err(Failure::Behind),
+                Err(FsError::NotFound) => {}
+                Err(_) => return Err(RpcError::Behind),
             }
             let last = self.ask_shard_of(dir, &GetRemovedDir { dir, time }).await?;
-            let Some((parent, access)) = last else { return Ok(Err(No::Pruned)) };
+            let Some((parent, access)) = last else { return Ok(Err(FsError::Pruned)) };
             // Its owner can no longer open it.
             if !access.is_owned_by(user) && !access.allows(user, wanted) {
                 return verdict(false);
             }
             (dir, wanted) = (parent, Access::SEARCH);
         }
-        Ok(Err(No::NameTooLong))
+        Ok(Err(FsError::NameTooLong))
     }
 
     /// Whether `user` had any of the `rights` to the file that was `found` at `time`, and has since lost it, or the way to where the file has moved.
@@ -228,7 +229,7 @@ impl Node {
         (dir, name): (DirId, &Name),
         found: &Found,
         time: Time,
-    ) -> Result<bool, Failure> {
+    ) -> Result<bool, RpcError> {
         let had = rights_to(found, user) & rights;
         let inode = match &found.entry {
             Entry::File(file) if had != 0 => file.inode(),
@@ -256,7 +257,7 @@ impl Node {
         Ok(true)
     }
 
-    async fn ask_shard_of<C: Call>(&self, dir: DirId, call: &C) -> Result<C::Reply, Failure> {
+    async fn ask_shard_of<C: Call>(&self, dir: DirId, call: &C) -> Result<C::Reply, RpcError> {
         self.call_any(self.map().replicas(self.shards.of(dir).into(), self.region), call).await
     }
 }

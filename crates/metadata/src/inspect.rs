@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use tidewater_kv::{KvError, State};
+use tidewater_namespace::{Inspection, coordinator};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::inspect::{Inspect, Rows};
-use tidewater_protocol::{Failure, GroupId, Time};
-use tidewater_store::{Fault, State};
-use tidewater_tree::{Inspection, coordinator};
+use tidewater_protocol::{GroupId, RpcError, Time};
 
 use crate::machine::{Group, TheCoordinator};
 use crate::node::Node;
@@ -17,7 +17,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 impl Node {
-    async fn inspect(self: Arc<Self>, _: Context, call: Inspect) -> Result<Rows, Failure> {
+    async fn inspect(self: Arc<Self>, _: Context, call: Inspect) -> Result<Rows, RpcError> {
         match call.group {
             GroupId::Shard(id) => {
                 self.fill_page(id, call, |shard, state, page| {
@@ -32,7 +32,7 @@ impl Node {
                 .await
             }
             GroupId::Registry => {
-                Err(Failure::Malformed("the registry has calls of its own".into()))
+                Err(RpcError::Malformed("the registry has calls of its own".into()))
             }
         }
     }
@@ -42,8 +42,8 @@ impl Node {
         &self,
         group: G,
         Inspect { seen, from, .. }: Inspect,
-        fill: impl Fn(&G::Machine, &dyn State, &mut Inspection) -> Result<Option<Time>, Fault>,
-    ) -> Result<Rows, Failure> {
+        fill: impl Fn(&G::Machine, &dyn State, &mut Inspection) -> Result<Option<Time>, KvError>,
+    ) -> Result<Rows, RpcError> {
         self.bring_to(group, seen).await?;
         self.read_until(group, PATIENCE, |machine, state, now| {
             let mut page = Inspection::new(from.clone());

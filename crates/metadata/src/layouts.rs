@@ -17,12 +17,12 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_blocks::{crc32c, crc32c_extend};
 use tidewater_net::{Context, Router};
-use tidewater_protocol::block::{ConfirmBlock, Refusal, SpanId};
+use tidewater_protocol::block::{BlockServiceError, ConfirmBlock, SpanId};
 use tidewater_protocol::upkeep::FindBlocks;
 use tidewater_protocol::volume::{DiskAt, Epoch, GetVolumes, Site, Volume};
 use tidewater_protocol::write::{NewContents, Op};
 use tidewater_protocol::{
-    Failure, FileId, GroupId, HashSet, Layout, MAX_SPANS, RegionId, VolumeId,
+    FileId, GroupId, HashSet, Layout, MAX_SPANS, RegionId, RpcError, VolumeId,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -49,22 +49,22 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     });
 }
 
-fn require_checksum(found: u32, claimed: u32) -> Result<(), Failure> {
+fn require_checksum(found: u32, claimed: u32) -> Result<(), RpcError> {
     if found != claimed {
-        return Err(Failure::Malformed("the file does not match its checksum".into()));
+        return Err(RpcError::Malformed("the file does not match its checksum".into()));
     }
     Ok(())
 }
 
 impl Node {
     /// Gives a user's new file an epoch that no site has, unless all of its spans are found. Its group then
-    /// refuses it with [`No::SiteChanged`](tidewater_protocol::No::SiteChanged), or knows it for a repeat.
+    /// refuses it with [`FsError::SiteChanged`](tidewater_protocol::FsError::SiteChanged), or knows it for a repeat.
     pub async fn confirm_blocks(
         &self,
         context: &Context,
         group: GroupId,
         op: &mut Op,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), RpcError> {
         let (Op::Save { file, .. } | Op::Claim { file, .. }) = op else { return Ok(()) };
         if let NewContents::Inline { bytes, crc } = &file.contents {
             return require_checksum(crc32c(bytes), *crc);
@@ -97,7 +97,7 @@ impl Node {
         &self,
         file: FileId,
         layout: &Layout,
-    ) -> Result<Option<VolumeId>, Failure> {
+    ) -> Result<Option<VolumeId>, RpcError> {
         let (region, mut volumes) = (layout.origin, BTreeMap::<VolumeId, Volume>::new());
         for span in &layout.spans {
             if !volumes.contains_key(&span.volume) {
@@ -144,7 +144,9 @@ impl Node {
         } {
             match answer {
                 Ok(Ok(())) => _ = found.insert(index),
-                Ok(Err(Refusal::Missing | Refusal::Full)) if site.successor(index).is_none() => {
+                Ok(Err(BlockServiceError::Missing | BlockServiceError::Full))
+                    if site.successor(index).is_none() =>
+                {
                     return false;
                 }
                 Ok(Err(_)) => {}

@@ -10,9 +10,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Seats;
+use tidewater_namespace::{coordinator, shard};
 use tidewater_net::Router;
 use tidewater_protocol::{GroupId, ShardId, call};
-use tidewater_tree::{coordinator, shard};
 use tokio::time::sleep;
 
 use crate::machine::TheCoordinator;

@@ -59,9 +59,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use tidewater_consensus::{Disks, Limits};
+use tidewater_kv::KvError;
 use tidewater_net::{Env, Router, Server, Task, serve};
 use tidewater_protocol::{ClusterMap, NodeId};
-use tidewater_store::Fault;
 
 use node::Node;
 
@@ -91,7 +91,7 @@ pub enum StartError {
     Config(String),
     /// Its disk failed.
     #[error(transparent)]
-    Fault(#[from] Fault),
+    KvError(#[from] KvError),
     /// Its address is taken.
     #[error("cannot listen at {0}: {1}")]
     Listen(String, std::io::Error),
@@ -188,7 +188,7 @@ impl MetadataServer {
     }
 
     /// Waits until the node's disk fails it. The process should then end.
-    pub async fn failed(&self) -> Fault {
+    pub async fn failed(&self) -> KvError {
         self.node.failed().await
     }
 }

@@ -2,9 +2,9 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewater_kv::{KvError, State};
+use tidewater_namespace::{Coordinator, Registry, Shard, coordinator, registry, shard};
 use tidewater_protocol::{ClusterMap, DateOffset, GroupId, Time, codec};
-use tidewater_store::{Fault, State};
-use tidewater_tree::{Coordinator, Registry, Shard, coordinator, registry, shard};
 
 pub enum Machine {
     Shard(Shard),
@@ -19,7 +19,7 @@ pub enum Output {
 }
 
 impl Machine {
-    pub fn load(group: GroupId, map: &ClusterMap, state: &dyn State) -> Result<Machine, Fault> {
+    pub fn load(group: GroupId, map: &ClusterMap, state: &dyn State) -> Result<Machine, KvError> {
         match group {
             GroupId::Shard(id) => Shard::load(id, map, state).map(Machine::Shard),
             GroupId::Coordinator => Coordinator::load(map.shards, state).map(Machine::Coordinator),
@@ -37,7 +37,7 @@ impl tidewater_consensus::Machine for Machine {
         index: u64,
         now: &mut Time,
         command: &[u8],
-    ) -> Result<Output, Fault> {
+    ) -> Result<Output, KvError> {
         match self {
             Machine::Shard(it) => {
                 let (offset, command) = decode(command)?;
@@ -61,8 +61,8 @@ impl tidewater_consensus::Machine for Machine {
 }
 
 /// A command is logged with the offset that dates it.
-fn decode<C: DeserializeOwned>(command: &[u8]) -> Result<(DateOffset, C), Fault> {
-    codec::decode(command).map_err(|error| Fault(format!("a log entry is unreadable: {error}")))
+fn decode<C: DeserializeOwned>(command: &[u8]) -> Result<(DateOffset, C), KvError> {
+    codec::decode(command).map_err(|error| KvError(format!("a log entry is unreadable: {error}")))
 }
 
 /// Names a group together with the type of its machine, so that a command cannot go to the wrong

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use tidewater_consensus::Placement;
+use tidewater_namespace::registry;
 use tidewater_net::Peer;
 use tidewater_protocol::node::{ConfirmMap, Hello};
-use tidewater_protocol::{ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, codec};
-use tidewater_tree::registry;
+use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RegionId, RpcError, codec};
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
@@ -117,7 +117,7 @@ impl Node {
         confirmed.is_ok_and(|confirmed| confirmed <= version)
     }
 
-    pub async fn confirmed_map_version(&self) -> Result<u64, Failure> {
+    pub async fn confirmed_map_version(&self) -> Result<u64, RpcError> {
         self.host.confirm(GroupId::Registry).await?;
         self.read(TheRegistry, |registry, _, _| Ok(registry.map().version))
     }

@@ -6,14 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidewater_consensus::{Disks, Host};
+use tidewater_kv::{KvError, Miss, State};
+use tidewater_namespace::registry::DiskLiveness;
 use tidewater_net::{Context, Env, Peer, Peers};
 use tidewater_protocol::node::{DataDisk, Past};
 use tidewater_protocol::{
-    ClusterMap, Failure, GroupId, NodeId, NodeKind, RegionId, ShardCount, ShardId, Time, User,
+    ClusterMap, GroupId, NodeId, NodeKind, RegionId, RpcError, ShardCount, ShardId, Time, User,
     codec,
 };
-use tidewater_store::{Fault, Miss, State};
-use tidewater_tree::registry::Census;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -75,13 +75,13 @@ pub struct Node {
     /// Each new map, encoded, on its way to the clients that are connected.
     pub news: watch::Sender<Bytes>,
     /// What this node has heard from the storage nodes.
-    pub census: RwLock<Census>,
+    pub census: RwLock<DiskLiveness>,
     /// When the data directory last took a write for `status`, and how it was then.
     pub last_look: Mutex<Option<(Instant, DataDisk)>>,
     pub peers: Peers,
     fetcher: Arc<Fetcher>,
     /// A fault that a read ran into. The host reports its own.
-    fault: watch::Sender<Option<Fault>>,
+    fault: watch::Sender<Option<KvError>>,
 }
 
 impl Node {
@@ -156,9 +156,9 @@ impl Node {
         self.map.read().replicas(shard.into(), self.region).contains(&self.id)
     }
 
-    pub fn peer(&self, id: NodeId) -> Result<Peer, Failure> {
+    pub fn peer(&self, id: NodeId) -> Result<Peer, RpcError> {
         let map = self.map.read();
-        Ok(self.peers.node(id, &map.nodes.get(&id).ok_or(Failure::Unreachable)?.address))
+        Ok(self.peers.node(id, &map.nodes.get(&id).ok_or(RpcError::Unreachable)?.address))
     }
 
     /// The metadata nodes of `region`, this one too if it is there.
@@ -172,8 +172,8 @@ impl Node {
     pub fn read<G: Group, R>(
         &self,
         group: G,
-        read: impl FnOnce(&G::Machine, &dyn State, Time) -> Result<R, Fault>,
-    ) -> Result<R, Failure> {
+        read: impl FnOnce(&G::Machine, &dyn State, Time) -> Result<R, KvError>,
+    ) -> Result<R, RpcError> {
         let result =
             self.host.read(group.id(), |it, state, now| read(G::machine(it), state, now))?;
         result.map_err(|fault| self.stop(fault))
@@ -184,8 +184,8 @@ impl Node {
     pub async fn read_or_fetch<G: Group, R>(
         &self,
         group: G,
-        mut read: impl FnMut(&G::Machine, &dyn State, Time) -> Result<R, Fault>,
-    ) -> Result<R, Failure> {
+        mut read: impl FnMut(&G::Machine, &dyn State, Time) -> Result<R, KvError>,
+    ) -> Result<R, RpcError> {
         let mut admission = None;
         for _ in 0..MAX_FETCHES_PER_READ {
             let found = self.host.read(group.id(), |it, state, now| {
@@ -199,18 +199,18 @@ impl Node {
         self.read(group, read)
     }
 
-    async fn fetch(&self, miss: Miss, admission: &mut Option<Admission>) -> Result<(), Failure> {
+    async fn fetch(&self, miss: Miss, admission: &mut Option<Admission>) -> Result<(), RpcError> {
         let admission = match admission {
             Some(admission) => admission,
-            None => admission.insert(self.fetcher.admit().await.ok_or(Failure::Behind)?),
+            None => admission.insert(self.fetcher.admit().await.ok_or(RpcError::Behind)?),
         };
-        if self.fetcher.fetch(miss, admission).await { Ok(()) } else { Err(Failure::Behind) }
+        if self.fetcher.fetch(miss, admission).await { Ok(()) } else { Err(RpcError::Behind) }
     }
 
     /// Has the node shut down, and gives the failure that sends the caller to another.
-    pub fn stop(&self, fault: Fault) -> Failure {
+    pub fn stop(&self, fault: KvError) -> RpcError {
         self.fault.send_replace(Some(fault));
-        Failure::Behind
+        RpcError::Behind
     }
 
     /// Reads each time the replica has applied more, until `read` has an answer.
@@ -218,9 +218,9 @@ impl Node {
         &self,
         group: G,
         patience: Duration,
-        mut read: impl FnMut(&G::Machine, &dyn State, Time) -> Result<Option<R>, Fault>,
-    ) -> Result<R, Failure> {
-        within(patience, Failure::Behind, async {
+        mut read: impl FnMut(&G::Machine, &dyn State, Time) -> Result<Option<R>, KvError>,
+    ) -> Result<R, RpcError> {
+        within(patience, RpcError::Behind, async {
             loop {
                 match self.read(group, |it, state, now| Ok((read(it, state, now)?, now)))? {
                     (Some(answer), _) => return Ok(answer),
@@ -236,33 +236,33 @@ impl Node {
         &self,
         group: G,
         command: &G::Command,
-    ) -> Result<G::Output, Failure> {
+    ) -> Result<G::Output, RpcError> {
         let dated = codec::encode(&(self.date_offset(), command));
         let (output, _) = self.host.propose(group.id(), dated.into()).await?;
         Ok(G::output(output))
     }
 
     /// Fails unless this node believes that it leads `group`.
-    pub fn require_leader(&self, group: GroupId) -> Result<(), Failure> {
+    pub fn require_leader(&self, group: GroupId) -> Result<(), RpcError> {
         match self.host.leader(group) {
             Some(leader) if leader == self.id => Ok(()),
-            hint => Err(Failure::NotLeader { hint }),
+            hint => Err(RpcError::NotLeader { hint }),
         }
     }
 
     /// Waits until the clock has passed a time that a client named. A client's word never moves the
     /// clock, or one client could make everything expire.
-    pub async fn wait_for_clock(&self, time: Time) -> Result<(), Failure> {
+    pub async fn wait_for_clock(&self, time: Time) -> Result<(), RpcError> {
         match time.next().since(self.now()) {
             Duration::ZERO => return Ok(()),
             ahead if ahead <= MAX_CLOCK_WAIT => sleep(ahead).await,
             _ => {}
         }
         // The clock may have stood still meanwhile.
-        if self.now() > time { Ok(()) } else { Err(Failure::Behind) }
+        if self.now() > time { Ok(()) } else { Err(RpcError::Behind) }
     }
 
-    pub async fn failed(&self) -> Fault {
+    pub async fn failed(&self) -> KvError {
         let mut faults = self.fault.subscribe();
         tokio::select! {
             biased;
@@ -273,19 +273,19 @@ impl Node {
 }
 
 /// Fails unless the caller's credential lets it speak for `user`.
-pub fn authorize(context: &Context, user: &User) -> Result<(), Failure> {
+pub fn authorize(context: &Context, user: &User) -> Result<(), RpcError> {
     permit(context.role.speaks_for(user))
 }
 
-pub fn permit(is_permitted: bool) -> Result<(), Failure> {
-    if is_permitted { Ok(()) } else { Err(Failure::Forbidden) }
+pub fn permit(is_permitted: bool) -> Result<(), RpcError> {
+    if is_permitted { Ok(()) } else { Err(RpcError::Forbidden) }
 }
 
 /// Runs `work`, but fails with `otherwise` once `patience` has run out.
 pub async fn within<T>(
     patience: Duration,
-    otherwise: Failure,
-    work: impl Future<Output = Result<T, Failure>>,
-) -> Result<T, Failure> {
+    otherwise: RpcError,
+    work: impl Future<Output = Result<T, RpcError>>,
+) -> Result<T, RpcError> {
     timeout(patience, work).await.unwrap_or(Err(otherwise))
 }

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_net::{Context, Line, Router, Task};
 use tidewater_protocol::read::{NameOpenFiles, Pin};
-use tidewater_protocol::{ClientId, Failure, FileId, ShardId};
+use tidewater_protocol::{ClientId, FileId, RpcError, ShardId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -64,7 +64,7 @@ impl List {
 }
 
 impl Lists {
-    fn replace(&mut self, key: (Uid, ClientId), list: List) -> Result<(), Failure> {
+    fn replace(&mut self, key: (Uid, ClientId), list: List) -> Result<(), RpcError> {
         if list.files.is_empty() {
             self.remove(key);
             return Ok(());
@@ -72,7 +72,7 @@ impl Lists {
         let more = list.room().saturating_sub(self.by_client.get(&key).map_or(0, List::room));
         let of_user = key.0.map(|_| self.room_of.get(&key.0).unwrap_or(&0) + more);
         if self.room + more > MAX_IDS || of_user > Some(MAX_IDS_OF_USER) {
-            return Err(Failure::Busy);
+            return Err(RpcError::Busy);
         }
         self.remove(key);
         self.room += list.room();
@@ -114,11 +114,11 @@ impl Node {
         self: Arc<Self>,
         Context { role, line, .. }: Context,
         NameOpenFiles { client, mut files }: NameOpenFiles,
-    ) -> Result<u64, Failure> {
+    ) -> Result<u64, RpcError> {
         let is_sound = files.len() <= NameOpenFiles::MAX_FILES
             && files.iter().all(|file| self.shards.contains(file.home()));
         if !is_sound {
-            return Err(Failure::Malformed("no such shard, or too many open files".into()));
+            return Err(RpcError::Malformed("no such shard, or too many open files".into()));
         }
         files.shrink_to_fit();
         let list = List { files, line, named: Instant::now() };
@@ -178,7 +178,7 @@ fn one_user_leaves_room_for_the_lists_of_others() {
     let mut lists = Lists::default();
     let taken = (0..).take_while(|&n| lists.replace((Some(1), ClientId(n)), list(1)).is_ok());
     assert_eq!(taken.count(), MAX_IDS_OF_USER / (LIST_OVERHEAD + 1));
-    assert_eq!(lists.replace((Some(1), ClientId(0)), list(100)), Err(Failure::Busy));
+    assert_eq!(lists.replace((Some(1), ClientId(0)), list(100)), Err(RpcError::Busy));
     assert_eq!(lists.replace((Some(2), ClientId(0)), list(100)), Ok(()));
     (1..10).for_each(|n| lists.replace((Some(1), ClientId(n)), list(0)).unwrap());
     assert_eq!(lists.replace((Some(1), ClientId(0)), list(100)), Ok(()));

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::node::{CatchUp, Instant};
 use tidewater_protocol::read::When;
-use tidewater_protocol::{Failure, GroupId, RegionId, Time, call};
+use tidewater_protocol::{GroupId, RegionId, RpcError, Time, call};
 
 use crate::node::{Node, within};
 use crate::reads::PATIENCE;
@@ -30,23 +30,23 @@ impl Node {
         self: Arc<Self>,
         _: Context,
         Instant { seen }: Instant,
-    ) -> Result<Time, Failure> {
+    ) -> Result<Time, RpcError> {
         match self.in_region(When::Latest { seen })? {
             When::At(mark) => Ok(mark),
             When::Latest { .. } => self.newest_time().await,
         }
     }
 
-    async fn catch_up(self: Arc<Self>, _: Context, _: CatchUp) -> Result<Time, Failure> {
+    async fn catch_up(self: Arc<Self>, _: Context, _: CatchUp) -> Result<Time, RpcError> {
         let time = self.caught_up().await?;
         if !self.is_primary() {
-            self.until_witnessed(time).await.map_err(|_| Failure::Behind)?;
+            self.until_witnessed(time).await.map_err(|_| RpcError::Behind)?;
         }
         Ok(time)
     }
 
     /// A time that can be read in this region, and that is after all that has been answered anywhere.
-    pub async fn caught_up(&self) -> Result<Time, Failure> {
+    pub async fn caught_up(&self) -> Result<Time, RpcError> {
         if self.is_primary() {
             return self.newest_time().await;
         }
@@ -54,21 +54,21 @@ impl Node {
     }
 
     /// Outside the primary, waits until this region shows all that the primary has now.
-    pub async fn until_caught_up(&self) -> Result<Time, Failure> {
+    pub async fn until_caught_up(&self) -> Result<Time, RpcError> {
         self.require_primary()?;
         let time = self.time_in_primary().await?;
-        self.until_visible(time).await.map_err(|_| Failure::Behind)?;
+        self.until_visible(time).await.map_err(|_| RpcError::Behind)?;
         Ok(time)
     }
 
     /// Asks the primary for its newest time.
-    pub async fn time_in_primary(&self) -> Result<Time, Failure> {
+    pub async fn time_in_primary(&self) -> Result<Time, RpcError> {
         self.call_any(&self.map().sets(RegionId::PRIMARY).concat(), &CatchUp).await
     }
 
     /// A time no earlier than that of anything that has been answered, which all shards will soon
     /// reach.
-    pub async fn newest_time(&self) -> Result<Time, Failure> {
+    pub async fn newest_time(&self) -> Result<Time, RpcError> {
         let map = self.map();
         let asks = map.sets(RegionId::PRIMARY).iter().map(|set| async {
             let held = |&group: &GroupId| map.replicas(group, RegionId::PRIMARY) == &set[..];
@@ -90,24 +90,24 @@ impl Node {
     }
 
     /// Waits until this node's clock is past every decision that the coordinator has answered.
-    pub async fn pass_decisions(&self) -> Result<(), Failure> {
+    pub async fn pass_decisions(&self) -> Result<(), RpcError> {
         let map = self.map();
         let voters = map.replicas(GroupId::Coordinator, RegionId::PRIMARY);
         let time = self.call_any(voters, &LogTime(vec![GroupId::Coordinator])).await;
         // The write that waits for this has not been logged, whatever became of the question.
-        self.wait_for_clock(time.map_err(|_| Failure::Behind)?).await
+        self.wait_for_clock(time.map_err(|_| RpcError::Behind)?).await
     }
 
     async fn log_time(
         self: Arc<Self>,
         _: Context,
         LogTime(groups): LogTime,
-    ) -> Result<Time, Failure> {
+    ) -> Result<Time, RpcError> {
         let host = &self.host;
         let times = try_join_all(groups.iter().map(|&group| async move {
             host.confirm(group).await?;
             host.read(group, |_, _, now| now)
         }));
-        Ok(within(PATIENCE, Failure::Behind, times).await?.into_iter().max().unwrap_or_default())
+        Ok(within(PATIENCE, RpcError::Behind, times).await?.into_iter().max().unwrap_or_default())
     }
 }

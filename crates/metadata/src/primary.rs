@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_consensus::Seats;
 use tidewater_net::{Context, Peer, Router};
 use tidewater_protocol::{
-    Call, FORWARD, Failure, GroupId, NodeId, RegionId, RegionState, Time, call,
+    Call, FORWARD, GroupId, NodeId, RegionId, RegionState, RpcError, Time, call,
 };
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
@@ -126,14 +126,14 @@ impl Node {
     }
 
     /// Sends such a write to the leader of `group`.
-    pub async fn forward<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply, Failure> {
+    pub async fn forward<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply, RpcError> {
         self.require_leaders([group])?;
         self.call_leader(group, call).await
     }
 
     /// This region's mark waits for every shard. So whatever waits for the mark needs every set of
     /// the primary, whichever shards it touches itself.
-    pub fn require_primary(&self) -> Result<(), Failure> {
+    pub fn require_primary(&self) -> Result<(), RpcError> {
         let sets = self.map.read().sets(RegionId::PRIMARY).len();
         self.require_leaders(self.shards.all().take(sets).map(GroupId::from))
     }
@@ -141,13 +141,13 @@ impl Node {
     /// Runs `work`, and stops waiting for it when the primary is lost.
     pub async fn with_primary<T>(
         &self,
-        work: impl Future<Output = Result<T, Failure>>,
-    ) -> Result<T, Failure> {
+        work: impl Future<Output = Result<T, RpcError>>,
+    ) -> Result<T, RpcError> {
         self.require_primary()?;
         // A node that has just started or woken sends nothing into a cut, so that the write can still
         // be refused.
         if self.regions.silence.lock().any_led_at.is_none_or(|at| at.elapsed() >= MAX_SILENCE) {
-            return Err(Failure::Behind);
+            return Err(RpcError::Behind);
         }
         let lost = async {
             while self.require_primary().is_ok() {
@@ -157,18 +157,18 @@ impl Node {
         tokio::select! {
             biased;
             outcome = work => outcome,
-            () = lost => Err(Failure::Lost),
+            () = lost => Err(RpcError::Lost),
         }
     }
 
     /// Fails unless the sets that hold `groups` have lately had leaders.
-    fn require_leaders(&self, groups: impl IntoIterator<Item = GroupId>) -> Result<(), Failure> {
+    fn require_leaders(&self, groups: impl IntoIterator<Item = GroupId>) -> Result<(), RpcError> {
         let (map, silence) = (self.map(), self.regions.silence.lock());
         let is_led = |group| silence.of(map.set_of(group, RegionId::PRIMARY)) < MAX_SILENCE;
-        groups.into_iter().all(is_led).then_some(()).ok_or(Failure::PrimaryUnreachable)
+        groups.into_iter().all(is_led).then_some(()).ok_or(RpcError::PrimaryUnreachable)
     }
 
-    async fn region_mark(self: Arc<Self>, _: Context, call: RegionMark) -> Result<News, Failure> {
+    async fn region_mark(self: Arc<Self>, _: Context, call: RegionMark) -> Result<News, RpcError> {
         // Without this reply, a retired region that is still running forwards nothing.
         permit(self.map().region_state(call.0) != RegionState::Retired)?;
         self.regions.raise(call.0, call.1);

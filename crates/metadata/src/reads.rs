@@ -7,16 +7,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_kv::{KvError, State};
+use tidewater_namespace::shard::{Files, Polled, Query, Reading};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::lease::{IsLocked, LastKnownLock, Ranges};
 use tidewater_protocol::read::{
     Answer, GetExtents, GetLayout, GetTailAt, List, Lookup, StatDir, When,
 };
 use tidewater_protocol::{
-    Extent, Failure, Layout, No, Resolved, Role, ShardId, Tail, Time, Timed, Veil,
+    Extent, FsError, Layout, Redact, Resolved, Role, RpcError, ShardId, Tail, Time, Timed,
 };
-use tidewater_store::{Fault, State};
-use tidewater_tree::shard::{Files, Polled, Query, Reading};
 use tokio::time::Instant;
 
 use crate::ancestry::checked_user;
@@ -61,7 +61,7 @@ impl Node {
         &self,
         context: &Context,
         query: &Q,
-    ) -> Result<Answer<Q::Value>, Failure> {
+    ) -> Result<Answer<Q::Value>, RpcError> {
         let scope = query.scope();
         authorize(context, &scope.user)?;
         let shard = self.shards.of(scope.dir.id);
@@ -69,7 +69,7 @@ impl Node {
         let when = self.in_region(scope.when)?;
         match when {
             When::Latest { seen } if self.is_known_stale(shard, &scope.dir, seen) => {
-                return Ok(Timed { time: Time::ZERO, value: Err(No::StalePath) });
+                return Ok(Timed { time: Time::ZERO, value: Err(FsError::StalePath) });
             }
             When::Latest { .. } => self.host.confirm(shard.into()).await?,
             When::At(time) if self.is_primary() => Box::pin(self.bring_to(shard, time)).await?,
@@ -94,8 +94,8 @@ impl Node {
         }
         match answer {
             // The caller did not ask for that time: this node's mark is out of date.
-            Timed { value: Err(No::Pruned), .. } if !matches!(scope.when, When::At(_)) => {
-                Err(Failure::Behind)
+            Timed { value: Err(FsError::Pruned), .. } if !matches!(scope.when, When::At(_)) => {
+                Err(RpcError::Behind)
             }
             answer => Ok(answer),
         }
@@ -108,13 +108,13 @@ impl Node {
         when: When,
         mut reading: Reading<Q>,
         mut polled: Polled<Answer<Q::Value>>,
-    ) -> Result<Answer<Q::Value>, Failure> {
+    ) -> Result<Answer<Q::Value>, RpcError> {
         let (shard, deadline) =
             (self.shards.of(query.scope().dir.id), Instant::now() + LONGEST_READ);
         loop {
             match polled {
                 Polled::Ready(answer) => return Ok(answer),
-                _ if Instant::now() >= deadline => return Err(Failure::Behind),
+                _ if Instant::now() >= deadline => return Err(RpcError::Behind),
                 Polled::Detached(copy) => {
                     (reading, polled) = self.step_detached(query.clone(), reading, copy).await?;
                     continue;
@@ -142,7 +142,7 @@ impl Node {
         self: Arc<Self>,
         _: Context,
         call: GetLayout,
-    ) -> Result<Result<Layout, No>, Failure> {
+    ) -> Result<Result<Layout, FsError>, RpcError> {
         let GetLayout { file, seen } = call;
         self.read_immutable(file.home(), seen, |files, state| files.layout(state, file)).await
     }
@@ -151,7 +151,7 @@ impl Node {
         self: Arc<Self>,
         context: Context,
         call: GetExtents,
-    ) -> Result<Result<Vec<(u64, Extent)>, No>, Failure> {
+    ) -> Result<Result<Vec<(u64, Extent)>, FsError>, RpcError> {
         let GetExtents { tail, offset, seen } = call;
         let needs_key = !matches!(*context.role, Role::Meta(_));
         let read = |files: &Files, state: &dyn State| match needs_key
@@ -167,10 +167,10 @@ impl Node {
         self: Arc<Self>,
         _: Context,
         GetTailAt { tail, time, max_len, seen }: GetTailAt,
-    ) -> Result<Result<Option<Tail>, No>, Failure> {
+    ) -> Result<Result<Option<Tail>, FsError>, RpcError> {
         let home = tail.id.home();
         if !self.shards.contains(home) {
-            return Ok(Err(No::NotFound));
+            return Ok(Err(FsError::NotFound));
         }
         self.bring_to(home, seen).await?;
         let shortened = Tail { len: tail.len.min(max_len), ..tail };
@@ -178,7 +178,7 @@ impl Node {
             self.read_until(home, self.patience(home, When::At(seen)), |it, state, now| {
                 Ok(match it.safe_time(now) >= seen {
                     false => None,
-                    true if !it.files().has_tail_key(state, tail)? => Some(Err(No::NotFound)),
+                    true if !it.files().has_tail_key(state, tail)? => Some(Err(FsError::NotFound)),
                     true => Some(it.files().tail_at(state, shortened, time.min(seen))?),
                 })
             });
@@ -190,10 +190,10 @@ impl Node {
         self: Arc<Self>,
         _: Context,
         call: IsLocked,
-    ) -> Result<Timed<bool>, Failure> {
+    ) -> Result<Timed<bool>, RpcError> {
         let home = call.inode.home();
         if !self.shards.contains(home) {
-            return Err(Failure::Malformed("no such shard".into()));
+            return Err(RpcError::Malformed("no such shard".into()));
         }
         if !self.is_primary() {
             let from_afar = async {
@@ -215,10 +215,10 @@ impl Node {
         self: Arc<Self>,
         _: Context,
         call: LastKnownLock,
-    ) -> Result<Option<(Time, Ranges)>, Failure> {
+    ) -> Result<Option<(Time, Ranges)>, RpcError> {
         let home = call.inode.home();
         if !self.shards.contains(home) {
-            return Err(Failure::Malformed("no such shard".into()));
+            return Err(RpcError::Malformed("no such shard".into()));
         }
         let known =
             self.read_until(home, self.patience(home, When::At(call.at)), |shard, _, now| {
@@ -233,10 +233,10 @@ impl Node {
         &self,
         home: ShardId,
         seen: Time,
-        read: impl Fn(&Files, &dyn State) -> Result<Option<T>, Fault> + Send + Sync,
-    ) -> Result<Result<T, No>, Failure> {
+        read: impl Fn(&Files, &dyn State) -> Result<Option<T>, KvError> + Send + Sync,
+    ) -> Result<Result<T, FsError>, RpcError> {
         if !self.shards.contains(home) {
-            return Ok(Err(No::NotFound));
+            return Ok(Err(FsError::NotFound));
         }
         if let Some(row) = self.read(home, |shard, state, _| read(shard.files(), state))? {
             return Ok(Ok(row));
@@ -245,7 +245,9 @@ impl Node {
         let row =
             self.read_until(home, self.patience(home, When::At(seen)), |shard, state, now| {
                 let is_final = shard.safe_time(now) >= seen;
-                Ok(read(shard.files(), state)?.map(Ok).or(is_final.then_some(Err(No::NotFound))))
+                Ok(read(shard.files(), state)?
+                    .map(Ok)
+                    .or(is_final.then_some(Err(FsError::NotFound))))
             });
         let row = row.await?;
         if row.is_err() {
@@ -256,20 +258,20 @@ impl Node {
 
     /// A region that is further behind than the grace may list a file that `home` has purged. It
     /// must not say that the file is gone until its tide mark has passed the purge.
-    async fn until_purges_are_visible(&self, home: ShardId) -> Result<(), Failure> {
+    async fn until_purges_are_visible(&self, home: ShardId) -> Result<(), RpcError> {
         let last_purge = self.read(home, |shard, _, _| Ok(shard.files().last_purge()))?;
         if last_purge > self.shown_everywhere() {
-            self.until_visible(last_purge).await.map_err(|_| Failure::Behind)?;
+            self.until_visible(last_purge).await.map_err(|_| RpcError::Behind)?;
         }
         Ok(())
     }
 
     /// What `when` means here. Outside the primary the latest state is that at the tide mark, or at
     /// the latest time that the client has seen, so that it never goes back.
-    pub fn in_region(&self, when: When) -> Result<When, Failure> {
+    pub fn in_region(&self, when: When) -> Result<When, RpcError> {
         match when {
             When::Latest { seen } if !self.is_primary() => {
-                Ok(When::At(self.tide.borrow().mark_for_reads().ok_or(Failure::Behind)?.max(seen)))
+                Ok(When::At(self.tide.borrow().mark_for_reads().ok_or(RpcError::Behind)?.max(seen)))
             }
             when => Ok(when),
         }

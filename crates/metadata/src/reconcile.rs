@@ -12,10 +12,10 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Seats;
+use tidewater_namespace::shard::{Command, Output};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::reconcile::{ListSuspects, Progress, Reconcile, Step, Suspects};
-use tidewater_protocol::{Call, Failure, FileId, GroupId, ShardId, Time, call};
-use tidewater_tree::shard::{Command, Output};
+use tidewater_protocol::{Call, FileId, GroupId, RpcError, ShardId, Time, call};
 use tokio::time::sleep;
 
 use crate::node::Node;
@@ -146,7 +146,7 @@ impl Node {
         self: Arc<Self>,
         _: Context,
         Reconcile { shard, step }: Reconcile,
-    ) -> Result<Progress, Failure> {
+    ) -> Result<Progress, RpcError> {
         match self.propose(shard, &Command::Reconcile(step)).await? {
             Output::Progress(progress) => Ok(progress),
             other => unreachable!("a step is answered with the progress, not {other:?}"),
@@ -157,7 +157,7 @@ impl Node {
         self: Arc<Self>,
         _: Context,
         call: ListSuspects,
-    ) -> Result<Option<Suspects>, Failure> {
+    ) -> Result<Option<Suspects>, RpcError> {
         self.require_leader(call.shard.into())?;
         self.bring_to(call.shard, call.seen).await?;
         self.read_until(call.shard, PATIENCE, |shard, state, now| {

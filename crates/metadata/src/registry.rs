@@ -5,6 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewater_namespace::registry::{
+    Amended, CatalogChange, Command, DiskLiveness, Output, StorageView,
+};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::generation::ListGenerations;
 use tidewater_protocol::losses::{Doubts, ListDoubts, ListLosses, ReportLosses};
@@ -18,9 +21,8 @@ use tidewater_protocol::volume::{
 };
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{
-    Call, Failure, GroupId, MAX_SPANS, NodeId, RegionId, Role, Timed, VolumeId,
+    Call, GroupId, MAX_SPANS, NodeId, RegionId, Role, RpcError, Timed, VolumeId,
 };
-use tidewater_tree::registry::{Amended, Amendment, Census, Command, Output, Survey};
 use tokio::time::{Instant, sleep};
 
 use crate::machine::TheRegistry;
@@ -90,16 +92,23 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 /// Answers a call from this replica alone, however far behind it is.
-fn answer<C: Call>(node: &Arc<Node>, router: &mut Router, reply: fn(&Node, Survey, C) -> C::Reply) {
+fn answer<C: Call>(
+    node: &Arc<Node>,
+    router: &mut Router,
+    reply: fn(&Node, StorageView, C) -> C::Reply,
+) {
     router.on(node, move |node, _, call| async move { node.survey(|it| reply(&node, it, call)) });
 }
 
 impl Node {
-    fn survey<R>(&self, read: impl FnOnce(Survey) -> R) -> Result<R, Failure> {
+    fn survey<R>(&self, read: impl FnOnce(StorageView) -> R) -> Result<R, RpcError> {
         self.read(TheRegistry, |registry, _, _| Ok(read(registry.survey(&self.census.read()))))
     }
 
-    async fn confirmed_survey<R>(&self, read: impl FnOnce(Survey) -> R) -> Result<R, Failure> {
+    async fn confirmed_survey<R>(
+        &self,
+        read: impl FnOnce(StorageView) -> R,
+    ) -> Result<R, RpcError> {
         self.host.confirm(GroupId::Registry).await?;
         self.survey(read)
     }
@@ -109,7 +118,7 @@ impl Node {
         heard_at: &HeardAt,
         context: &Context,
         ListDoubts { heard_within }: ListDoubts,
-    ) -> Result<BTreeMap<RegionId, Doubts>, Failure> {
+    ) -> Result<BTreeMap<RegionId, Doubts>, RpcError> {
         let (asked, heard_at) = (Instant::now(), heard_at.lock().clone());
         let is_fresh = |node| heard_at.get(&node).is_some_and(|&at| asked - at <= heard_within);
         let mut doubts = self.confirmed_survey(|survey| survey.doubts(is_fresh)).await?;
@@ -120,28 +129,28 @@ impl Node {
     }
 
     /// Reads a page of volumes from a replica in this region, which may be behind.
-    pub async fn volumes(&self, call: &GetVolumes) -> Result<Vec<Volume>, Failure> {
+    pub async fn volumes(&self, call: &GetVolumes) -> Result<Vec<Volume>, RpcError> {
         let page = match self.map().replicas(GroupId::Registry, self.region) {
             replicas if replicas.contains(&self.id) => self.survey(|survey| survey.volumes(call)),
             replicas => self.call_any(replicas, call).await,
         };
         // A failure of the registry's must not pass for one of the caller's group.
-        page.map_err(|_| Failure::Behind)
+        page.map_err(|_| RpcError::Behind)
     }
 
     async fn changed_sites(
         &self,
         call: &ChangedSites,
-    ) -> Result<BTreeMap<VolumeId, Option<Site>>, Failure> {
+    ) -> Result<BTreeMap<VolumeId, Option<Site>>, RpcError> {
         if call.known.len() > MAX_SPANS {
-            return Err(Failure::Malformed("more volumes than a file can have".into()));
+            return Err(RpcError::Malformed("more volumes than a file can have".into()));
         }
         self.confirmed_survey(|survey| survey.changed_sites(call)).await
     }
 
     /// Takes the [`epochs`](tidewater_protocol::write::NewFile::epochs) out of a new file, unless one of
     /// its sites has changed. The refusal is left to `group`, which knows a repeat of a save that it applied.
-    pub async fn confirm_epochs(&self, group: GroupId, op: &mut Op) -> Result<(), Failure> {
+    pub async fn confirm_epochs(&self, group: GroupId, op: &mut Op) -> Result<(), RpcError> {
         let (Op::Save { file, .. } | Op::Claim { file, .. }) = op else { return Ok(()) };
         let claimed = std::mem::take(&mut file.epochs);
         let Some(layout) = file.layout() else { return Ok(()) };
@@ -158,14 +167,14 @@ impl Node {
             false => self.call_any(&others, &call).await,
         };
         // A failure of the registry's must not pass for one of `group`.
-        let changed = changed.map_err(|_| Failure::Behind)?;
+        let changed = changed.map_err(|_| RpcError::Behind)?;
         file.epochs.extend(changed.into_keys().next().map(with_epoch));
         Ok(())
     }
 
     pub async fn take_census(self: Arc<Self>) {
         loop {
-            sleep(Census::TICK).await;
+            sleep(DiskLiveness::TICK).await;
             // A node that holds no replica of the registry has nothing to count.
             _ = self.read(TheRegistry, |registry, _, _| {
                 registry.tick(&mut self.census.write());
@@ -194,13 +203,13 @@ impl Node {
         }
     }
 
-    async fn log_plan(&self) -> Result<bool, Failure> {
+    async fn log_plan(&self) -> Result<bool, RpcError> {
         self.require_leader(GroupId::Registry)?;
         let plan = self.survey(|survey| survey.plan(self.env.random()))?;
         Ok(!plan.is_empty() && self.amend(plan).await?.contains(&Amended::Done))
     }
 
-    async fn amend(&self, amendments: Vec<Amendment>) -> Result<Vec<Amended>, Failure> {
+    async fn amend(&self, amendments: Vec<CatalogChange>) -> Result<Vec<Amended>, RpcError> {
         match self.propose(TheRegistry, &Command::Amend(amendments)).await? {
             Output::Amended(results) => Ok(results),
             other => unreachable!("amendments are answered with their results, not {other:?}"),
@@ -211,13 +220,13 @@ impl Node {
         self: Arc<Self>,
         context: Context,
         call: SetMap,
-    ) -> Result<Result<(), BadMap>, Failure> {
+    ) -> Result<Result<(), BadMap>, RpcError> {
         if self.must_forward(&context, GroupId::Registry) {
             return self.forward(GroupId::Registry, &call).await;
         }
         let term = match self.host.seats().borrow().get(&GroupId::Registry) {
             Some(seat) if seat.leader == Some(self.id) => seat.term,
-            seat => return Err(Failure::NotLeader { hint: seat.and_then(|seat| seat.leader) }),
+            seat => return Err(RpcError::NotLeader { hint: seat.and_then(|seat| seat.leader) }),
         };
         match self.propose(TheRegistry, &Command::ChangeMap { map: call.0, term }).await? {
             Output::MapSet(result) => Ok(result),
@@ -243,7 +252,7 @@ impl Node {
         heard_at: &HeardAt,
         context: &Context,
         call: Drain,
-    ) -> Result<Result<(), String>, Failure> {
+    ) -> Result<Result<(), String>, RpcError> {
         if self.must_forward(context, GroupId::Registry) {
             return self.forward(GroupId::Registry, &call).await;
         }
@@ -255,50 +264,50 @@ impl Node {
         if let Err(objection) = self.survey(|survey| survey.check_drain(&call))? {
             return Ok(Err(objection));
         }
-        Ok(match self.amend(vec![Amendment::Drain(call)]).await?.pop() {
+        Ok(match self.amend(vec![CatalogChange::Drain(call)]).await?.pop() {
             Some(Amended::Refused(objection)) => Err(objection),
             _ => Ok(()),
         })
     }
 
-    async fn succeed(self: Arc<Self>, context: Context, call: Succeed) -> Result<bool, Failure> {
+    async fn succeed(self: Arc<Self>, context: Context, call: Succeed) -> Result<bool, RpcError> {
         permit(context.role.keeps(call.region))?;
-        self.log_call(&context, call, Amendment::Succeed, |is_done| is_done).await
+        self.log_call(&context, call, CatalogChange::Succeed, |is_done| is_done).await
     }
 
     async fn confirm_site(
         self: Arc<Self>,
         context: Context,
         call: ConfirmSite,
-    ) -> Result<bool, Failure> {
+    ) -> Result<bool, RpcError> {
         permit(context.role.keeps(call.region))?;
-        self.log_call(&context, call, Amendment::ConfirmSite, |is_done| is_done).await
+        self.log_call(&context, call, CatalogChange::ConfirmSite, |is_done| is_done).await
     }
 
     async fn pass_epoch(
         self: Arc<Self>,
         context: Context,
         call: PassEpoch,
-    ) -> Result<bool, Failure> {
+    ) -> Result<bool, RpcError> {
         permit(context.role.keeps(call.region))?;
-        self.log_call(&context, call, Amendment::PassEpoch, |is_done| is_done).await
+        self.log_call(&context, call, CatalogChange::PassEpoch, |is_done| is_done).await
     }
 
     async fn report_losses(
         self: Arc<Self>,
         context: Context,
         call: ReportLosses,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), RpcError> {
         permit(context.role.keeps(call.region))?;
-        self.log_call(&context, call, Amendment::ReportLosses, drop).await
+        self.log_call(&context, call, CatalogChange::ReportLosses, drop).await
     }
 
     async fn accept_disks(
         self: Arc<Self>,
         context: Context,
         call: AcceptDisks,
-    ) -> Result<(), Failure> {
-        self.log_call(&context, call, Amendment::AcceptDisks, drop).await
+    ) -> Result<(), RpcError> {
+        self.log_call(&context, call, CatalogChange::AcceptDisks, drop).await
     }
 
     /// Logs a call as one amendment, from any region. `reply` is told whether it took effect.
@@ -306,9 +315,9 @@ impl Node {
         &self,
         context: &Context,
         call: C,
-        amendment: fn(C) -> Amendment,
+        amendment: fn(C) -> CatalogChange,
         reply: fn(bool) -> C::Reply,
-    ) -> Result<C::Reply, Failure> {
+    ) -> Result<C::Reply, RpcError> {
         if self.must_forward(context, GroupId::Registry) {
             return self.forward(GroupId::Registry, &call).await;
         }

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidewater_namespace::shard::{Awaited, Command, HeldVersion};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::losses::ListDoubts;
 use tidewater_protocol::read::GetExtents;
 use tidewater_protocol::upkeep::{AreKept, AreReplicated, FindTails};
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{
-    Call, DirId, Failure, FileId, GroupId, Layout, RegionId, RegionState, ShardId, Tail, Time,
+    Call, DirId, FileId, GroupId, Layout, RegionId, RegionState, RpcError, ShardId, Tail, Time,
 };
-use tidewater_tree::shard::{Awaited, Command, HeldVersion};
 
 use crate::node::Node;
 use crate::pruning::MAX_BATCHES;
@@ -30,7 +30,7 @@ impl Node {
         self: Arc<Self>,
         _: Context,
         AreReplicated { shard, files, saved_by, heard_within }: AreReplicated,
-    ) -> Result<Vec<bool>, Failure> {
+    ) -> Result<Vec<bool>, RpcError> {
         self.until_final(shard, files.iter().map(|it| it.home()), saved_by).await?;
 
         let (map, marks) = (self.map(), self.marks());
@@ -67,7 +67,7 @@ impl Node {
         self: Arc<Self>,
         _: Context,
         FindTails { shard, files }: FindTails,
-    ) -> Result<Vec<Option<Tail>>, Failure> {
+    ) -> Result<Vec<Option<Tail>>, RpcError> {
         let latest = files.iter().map(|&(_, time)| time).max().unwrap_or_default();
         self.until_final(shard, files.iter().map(|(file, _)| file.home()), latest).await?;
         let mut tails = Vec::new();
@@ -83,7 +83,7 @@ impl Node {
         self: Arc<Self>,
         _: Context,
         AreKept { shard, dirs, removed_by }: AreKept,
-    ) -> Result<Vec<bool>, Failure> {
+    ) -> Result<Vec<bool>, RpcError> {
         self.until_final(shard, dirs.iter().map(|&dir| self.shards.of(dir)), removed_by).await?;
         let mut kept = Vec::new();
         for dir in dirs {
@@ -101,9 +101,9 @@ impl Node {
         shard: ShardId,
         mut homes: impl ExactSizeIterator<Item = ShardId>,
         time: Time,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), RpcError> {
         if homes.len() > AreReplicated::MAX_FILES || homes.any(|home| home != shard) {
-            return Err(Failure::Malformed("too many files, or not of that shard".into()));
+            return Err(RpcError::Malformed("too many files, or not of that shard".into()));
         }
         if self.is_primary() {
             self.host.confirm(shard.into()).await?;
@@ -119,7 +119,7 @@ impl Node {
         &self,
         id: ShardId,
         mut from: Option<Removed>,
-    ) -> Result<Option<Removed>, Failure> {
+    ) -> Result<Option<Removed>, RpcError> {
         for _ in 0..MAX_BATCHES {
             let held = self.read(id, |shard, state, _| shard.held(state, from.as_ref()))?;
             from = held.get(HeldVersion::BATCH - 1).map(|last| last.version.clone());
@@ -172,7 +172,7 @@ impl Node {
         &self,
         shard: ShardId,
         waits: Vec<(DirId, &HeldVersion)>,
-    ) -> Result<Vec<Removed>, Failure> {
+    ) -> Result<Vec<Removed>, RpcError> {
         let removed_by = waits.iter().map(|(_, held)| held.version.until).max().unwrap_or_default();
         let dirs = waits.iter().map(|&(dir, _)| dir).collect();
         let kept = self.ask_home(shard, &AreKept { shard, dirs, removed_by }).await?;
@@ -185,7 +185,7 @@ impl Node {
         &self,
         home: ShardId,
         waits: Vec<(FileId, &HeldVersion)>,
-    ) -> Result<Vec<Removed>, Failure> {
+    ) -> Result<Vec<Removed>, RpcError> {
         let replaced = waits.iter().map(|(_, held)| held.version.until).max().unwrap_or_default();
         let files = waits.iter().map(|&(file, _)| file).collect();
         let call =
@@ -207,7 +207,7 @@ impl Node {
     }
 
     /// Whether the tail that a version is `held` for is in two regions or is purged.
-    async fn is_tail_replicated(&self, tail: Tail, held: &HeldVersion) -> Result<bool, Failure> {
+    async fn is_tail_replicated(&self, tail: Tail, held: &HeldVersion) -> Result<bool, RpcError> {
         let (home, mut next) = (tail.id.home(), Some(0));
         while let Some(offset) = next {
             let call = GetExtents { tail, offset, seen: held.since };
@@ -224,7 +224,7 @@ impl Node {
         Ok(true)
     }
 
-    async fn ask_home<C: Call>(&self, home: ShardId, call: &C) -> Result<C::Reply, Failure> {
+    async fn ask_home<C: Call>(&self, home: ShardId, call: &C) -> Result<C::Reply, RpcError> {
         self.call_any(self.map().replicas(home.into(), RegionId::PRIMARY), call).await
     }
 }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_consensus::Seat;
+use tidewater_consensus::RoleState;
 use tidewater_net::Peer;
-use tidewater_protocol::{Call, Failure, GroupId, HashMap, NodeId, RegionId};
+use tidewater_protocol::{Call, GroupId, HashMap, NodeId, RegionId, RpcError};
 use tokio::time::timeout;
 
 use crate::node::{Node, within};
@@ -30,7 +30,7 @@ impl Node {
         &self,
         group: GroupId,
         call: &C,
-    ) -> Result<C::Reply, Failure> {
+    ) -> Result<C::Reply, RpcError> {
         let mut target = self.likely_leader(group);
         for _ in 0..MAX_TRIES {
             // The call would be given up before it had left, and yet count as one that may have been applied.
@@ -48,9 +48,9 @@ impl Node {
                 Err(failure) => failure,
             };
             target = match failure {
-                Failure::NotLeader { hint: Some(leader) } => leader,
-                Failure::Unreachable => self.successor_of(group, target).await,
-                Failure::NotLeader { .. } | Failure::NotHere | Failure::Lost => {
+                RpcError::NotLeader { hint: Some(leader) } => leader,
+                RpcError::Unreachable => self.successor_of(group, target).await,
+                RpcError::NotLeader { .. } | RpcError::NotHere | RpcError::Lost => {
                     self.voter_after(group, target)
                 }
                 _ => return Err(failure),
@@ -60,7 +60,7 @@ impl Node {
                 return Err(failure);
             }
         }
-        Err(Failure::NotLeader { hint: None })
+        Err(RpcError::NotLeader { hint: None })
     }
 
     /// The node that is most likely to lead `group`.
@@ -70,7 +70,11 @@ impl Node {
     }
 
     /// Sends `call`, which changes nothing, to one of `nodes` after another until one answers.
-    pub async fn call_any<C: Call>(&self, nodes: &[NodeId], call: &C) -> Result<C::Reply, Failure> {
+    pub async fn call_any<C: Call>(
+        &self,
+        nodes: &[NodeId],
+        call: &C,
+    ) -> Result<C::Reply, RpcError> {
         let first = nodes.iter().position(|&node| node == self.id);
         let first = first.unwrap_or_else(|| self.env.random() as usize % nodes.len().max(1));
         for &node in nodes.iter().cycle().skip(first).take(nodes.len()) {
@@ -78,7 +82,7 @@ impl Node {
                 return Ok(reply);
             }
         }
-        Err(Failure::Behind)
+        Err(RpcError::Behind)
     }
 
     /// Another voter of `group`, drawn from those that are not known to be silent.
@@ -91,12 +95,12 @@ impl Node {
     }
 
     /// Sends `call` once, and gives up on a node that falls silent.
-    pub async fn call_node<C: Call>(&self, node: NodeId, call: &C) -> Result<C::Reply, Failure> {
+    pub async fn call_node<C: Call>(&self, node: NodeId, call: &C) -> Result<C::Reply, RpcError> {
         self.call_peer(self.peer(node)?, call).await
     }
 
     /// The same, for a node that need not be in the map.
-    pub async fn call_peer<C: Call>(&self, peer: Peer, call: &C) -> Result<C::Reply, Failure> {
+    pub async fn call_peer<C: Call>(&self, peer: Peer, call: &C) -> Result<C::Reply, RpcError> {
         self.call_unless_silent(peer, call, MAX_SILENCE).await
     }
 
@@ -106,11 +110,11 @@ impl Node {
         peer: Peer,
         call: &C,
         silence: Duration,
-    ) -> Result<C::Reply, Failure> {
+    ) -> Result<C::Reply, RpcError> {
         tokio::select! {
             biased;
-            reply = within(MAX_WAIT, Failure::Lost, peer.call(call)) => reply,
-            () = peer.until_silent(silence) => Err(Failure::Lost),
+            reply = within(MAX_WAIT, RpcError::Lost, peer.call(call)) => reply,
+            () = peer.until_silent(silence) => Err(RpcError::Lost),
         }
     }
 
@@ -118,7 +122,7 @@ impl Node {
     /// only point back at it, a round trip each. So this waits for that, as long as for a silent node.
     async fn successor_of(&self, group: GroupId, node: NodeId) -> NodeId {
         let silence = self.peer(node).map_or(MAX_SILENCE, |peer| peer.silence());
-        let other = |seat: &Seat| seat.leader.filter(|&leader| leader != node);
+        let other = |seat: &RoleState| seat.leader.filter(|&leader| leader != node);
         let mut seats = self.host.seats();
         let elected =
             seats.wait_for(|seats| seats.get(&group).is_none_or(|it| other(it).is_some()));

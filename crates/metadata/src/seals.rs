@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_net::Router;
-use tidewater_protocol::{Failure, RegionId, Time, call};
+use tidewater_protocol::{RegionId, RpcError, Time, call};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -62,7 +62,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 
 impl Node {
     /// In the primary, sees to it that `group` will reach a time that a client wants to read at.
-    pub async fn bring_to(&self, group: impl Group, time: Time) -> Result<(), Failure> {
+    pub async fn bring_to(&self, group: impl Group, time: Time) -> Result<(), RpcError> {
         if self.is_primary() && self.read(group, |_, _, now| Ok(now < time))? {
             self.wait_for_clock(time).await?;
             self.seals.want(time);

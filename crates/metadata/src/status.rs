@@ -7,7 +7,7 @@ use tidewater_net::{Context, Router};
 use tidewater_protocol::node::{
     Hello, ListRevoked, NodeStatus, ReplicaStatus, Status, TakeNumber, Vouch, Welcome,
 };
-use tidewater_protocol::{Failure, RegionId};
+use tidewater_protocol::{RegionId, RpcError};
 
 use crate::machine::Machine;
 use crate::node::Node;
@@ -24,7 +24,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 impl Node {
-    async fn hello(self: Arc<Self>, _: Context, hello: Hello) -> Result<Welcome, Failure> {
+    async fn hello(self: Arc<Self>, _: Context, hello: Hello) -> Result<Welcome, RpcError> {
         let (map, seats) = (self.map(), self.host.seats());
         let leaders =
             seats.borrow().iter().filter_map(|(&group, it)| Some((group, it.leader?))).collect();
@@ -38,13 +38,13 @@ impl Node {
         })
     }
 
-    async fn vouch(self: Arc<Self>, _: Context, _: Vouch) -> Result<(), Failure> {
+    async fn vouch(self: Arc<Self>, _: Context, _: Vouch) -> Result<(), RpcError> {
         self.vouch_for_tide();
         self.vouch_for_replicas().await;
         Ok(())
     }
 
-    async fn status(self: Arc<Self>, _: Context, _: Status) -> Result<NodeStatus, Failure> {
+    async fn status(self: Arc<Self>, _: Context, _: Status) -> Result<NodeStatus, RpcError> {
         let serves_reads = self.is_primary() || self.can_read_at_mark().await;
         let (statuses, mut disk) = (self.host.status().await, self.data_disk());
         disk.is_stalled |= statuses.iter().any(|status| status.is_disk_hung);

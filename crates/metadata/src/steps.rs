@@ -11,11 +11,11 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
+use tidewater_namespace::coordinator::Driver;
+use tidewater_namespace::shard::{Command, Output};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::txn::{Fact, Lock, Prepare, Question, Steps, Vote, Wave};
-use tidewater_protocol::{Failure, HashMap, No, NodeId, ShardId, call};
-use tidewater_tree::coordinator::Driver;
-use tidewater_tree::shard::{Command, Output};
+use tidewater_protocol::{FsError, HashMap, NodeId, RpcError, ShardId, call};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
@@ -163,7 +163,7 @@ impl Node {
         replies
     }
 
-    async fn log_steps(&self, steps: Steps) -> Result<Vec<Vote>, Failure> {
+    async fn log_steps(&self, steps: Steps) -> Result<Vec<Vote>, RpcError> {
         // The shard knows only its own leases, and not those of the node's other shards.
         let lacks_room = |prepare: &&Prepare| {
             prepare.locks.iter().any(|lock| {
@@ -175,7 +175,7 @@ impl Node {
         match self.propose(steps.shard, &Command::Steps(steps)).await? {
             Output::Votes(mut votes) => {
                 for vote in votes.iter_mut().filter(|vote| refused.contains(&vote.txn)) {
-                    vote.facts.push(Fact::No(No::NoSpace));
+                    vote.facts.push(Fact::FsError(FsError::NoSpace));
                 }
                 Ok(votes)
             }

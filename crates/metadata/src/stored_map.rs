@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use tidewater_consensus::SERVER_KEY;
+use tidewater_kv::{KvError, Store};
 use tidewater_protocol::{ClusterMap, codec};
-use tidewater_store::{Fault, Store};
 
 use crate::node::Node;
 
@@ -15,9 +15,9 @@ fn key() -> Vec<u8> {
     [SERVER_KEY, b"map"].concat()
 }
 
-pub fn load(store: &dyn Store) -> Result<Option<ClusterMap>, Fault> {
+pub fn load(store: &dyn Store) -> Result<Option<ClusterMap>, KvError> {
     let stored = store.get(&key())?.map(|bytes| codec::decode(&bytes)).transpose();
-    stored.map_err(|error| Fault(error.to_string()))
+    stored.map_err(|error| KvError(error.to_string()))
 }
 
 impl Node {

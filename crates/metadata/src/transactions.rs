@@ -1,7 +1,7 @@
 //! The coordinator's leader: it takes requests, runs the driver, and answers at the decision.
 //!
 //! The [`Driver`] knows what to do next, but can neither wait nor talk. One loop,
-//! [`Reigning::run`], feeds it requests, votes and verdicts. It takes the driver's batches to the
+//! [`CoordinatorLeader::run`], feeds it requests, votes and verdicts. It takes the driver's batches to the
 //! shards by `steps`, its commands to the coordinator's log, and its answers to the clients.
 
 use std::sync::Arc;
@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidewater_consensus::{MAX_COMMAND_BYTES, Seat, Seats};
+use tidewater_consensus::{MAX_COMMAND_BYTES, RoleState, Seats};
+use tidewater_namespace::coordinator::{Command, Driver, Output, Reply, Txn};
 use tidewater_protocol::write::{Mutate, Op, RequestId};
-use tidewater_protocol::{DirId, Failure, GroupId, HashMap, codec};
-use tidewater_tree::coordinator::{Command, Driver, Output, Reply, Txn};
+use tidewater_protocol::{DirId, GroupId, HashMap, RpcError, codec};
 use tokio::sync::{Mutex, Notify, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
@@ -61,12 +61,12 @@ impl Node {
     pub async fn transact(&self, request: Mutate) -> Reply {
         self.require_leader(GroupId::Coordinator)?;
         if codec::size(&request) > MAX_REQUEST_BYTES {
-            return Err(Failure::Malformed("the request is too long".into()));
+            return Err(RpcError::Malformed("the request is too long".into()));
         }
         let txn = Txn { new_dir: self.new_dir_id(&request.op), request };
         let (waiter, reply) = oneshot::channel();
-        self.requests.sender.try_send((txn, waiter)).map_err(|_| Failure::Busy)?;
-        within(PATIENCE, Failure::Lost, reply.map(|it| it.unwrap_or(Err(Failure::Lost)))).await
+        self.requests.sender.try_send((txn, waiter)).map_err(|_| RpcError::Busy)?;
+        within(PATIENCE, RpcError::Lost, reply.map(|it| it.unwrap_or(Err(RpcError::Lost)))).await
     }
 
     /// The id for the directory that `op` makes. It is drawn here, since a state machine has no
@@ -100,31 +100,31 @@ impl Node {
     /// Reigns if this node leads, and otherwise turns requests away. It ends only if a reign fails.
     async fn serve(
         &self,
-        seat: Option<Seat>,
+        seat: Option<RoleState>,
         requests: &mut mpsc::Receiver<Request>,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), RpcError> {
         let hint = seat.and_then(|seat| seat.leader);
-        if let Some(Seat { term, leading: true, .. }) = seat {
+        if let Some(RoleState { term, leading: true, .. }) = seat {
             let Output::TookOver(driver) = self.log(Command::TakeOver { term }).await? else {
                 unreachable!("taking over cannot fail")
             };
-            return Reigning::new(self, *driver).run(requests).await;
+            return CoordinatorLeader::new(self, *driver).run(requests).await;
         }
         // A node that has just been elected leaves the requests in the queue, for the driver it is
         // about to run.
         while hint != Some(self.id)
             && let Some((_, waiter)) = requests.recv().await
         {
-            drop(waiter.send(Err(Failure::NotLeader { hint })));
+            drop(waiter.send(Err(RpcError::NotLeader { hint })));
         }
         std::future::pending().await
     }
 
     /// Tries again only while the command has certainly not been logged.
-    async fn log(&self, command: Command) -> Result<Output, Failure> {
+    async fn log(&self, command: Command) -> Result<Output, RpcError> {
         loop {
             match self.propose(TheCoordinator, &command).await {
-                Err(Failure::Busy | Failure::NotLeader { .. }) => sleep(RETRY_PAUSE).await,
+                Err(RpcError::Busy | RpcError::NotLeader { .. }) => sleep(RETRY_PAUSE).await,
                 result => return result,
             }
         }
@@ -132,7 +132,7 @@ impl Node {
 }
 
 /// A driver, and all that it has under way.
-struct Reigning<'a> {
+struct CoordinatorLeader<'a> {
     node: &'a Node,
     driver: Driver,
     deliveries: Deliveries<'a>,
@@ -144,13 +144,20 @@ struct Reigning<'a> {
     waiters: HashMap<RequestId, oneshot::Sender<Reply>>,
 }
 
-impl<'a> Reigning<'a> {
-    fn new(node: &'a Node, driver: Driver) -> Reigning<'a> {
+impl<'a> CoordinatorLeader<'a> {
+    fn new(node: &'a Node, driver: Driver) -> CoordinatorLeader<'a> {
         let (window, arrived, waiters) = Default::default();
-        Reigning { node, driver, deliveries: Deliveries::new(node), window, arrived, waiters }
+        CoordinatorLeader {
+            node,
+            driver,
+            deliveries: Deliveries::new(node),
+            window,
+            arrived,
+            waiters,
+        }
     }
 
-    async fn run(mut self, requests: &mut mpsc::Receiver<Request>) -> Result<(), Failure> {
+    async fn run(mut self, requests: &mut mpsc::Receiver<Request>) -> Result<(), RpcError> {
         let mut commands = FuturesUnordered::new();
         let (mut tidy, mut is_time_to_tidy) = (interval(TIDY_PERIOD), false);
         tidy.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -202,7 +209,7 @@ impl<'a> Reigning<'a> {
         Some(command)
     }
 
-    fn start_transactions(&mut self) -> Result<(), Failure> {
+    fn start_transactions(&mut self) -> Result<(), RpcError> {
         self.arrived.retain(|(_, waiter)| !waiter.is_closed());
         if self.arrived.is_empty() && !self.driver.can_move_up() {
             return Ok(());
@@ -216,8 +223,8 @@ impl<'a> Reigning<'a> {
         })
     }
 
-    fn handle_output(&mut self, output: Output) -> Result<(), Failure> {
-        let Output::Advanced(verdicts) = output else { return Err(Failure::Lost) };
+    fn handle_output(&mut self, output: Output) -> Result<(), RpcError> {
+        let Output::Advanced(verdicts) = output else { return Err(RpcError::Lost) };
         self.window.handle_return(verdicts.len());
         self.driver.handle_verdicts(verdicts);
         Ok(())

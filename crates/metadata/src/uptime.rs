@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Failure, GroupId, ShardId, Time};
-use tidewater_tree::shard::Command;
+use tidewater_namespace::shard::Command;
+use tidewater_protocol::{GroupId, RpcError, ShardId, Time};
 use tokio::time::sleep;
 
 use crate::node::Node;
@@ -68,7 +68,7 @@ impl Node {
     }
 
     /// Logs what has been counted, if that is due. A shard in which nothing ages logs nothing.
-    pub async fn log_uptime(&self, id: ShardId) -> Result<(), Failure> {
+    pub async fn log_uptime(&self, id: ShardId) -> Result<(), RpcError> {
         let period = LONGEST_PERIOD.min(self.map().retention / PERIODS_IN_RETENTION);
         let now = self.now();
         let is_due = self.read(id, |shard, state, _| {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use thread_local::ThreadLocal;
 use tidewater_net::Router;
-use tidewater_protocol::vitals::{Duties, NodeVitals, Vitals};
+use tidewater_protocol::vitals::{NodeVitals, RoleStats, Vitals};
 use tidewater_protocol::{ShardCount, ShardId};
 
 use crate::node::Node;
@@ -17,7 +17,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
             uptime: traffic.uptime(),
             calls: traffic.tallies(),
             expiries: node.env.platform().expiries(),
-            duties: Duties::Meta { reads: node.reads.sums() },
+            duties: RoleStats::Meta { reads: node.reads.sums() },
             wall_clock: node.env.wall_time(),
             clock: Some(node.date_offset().date_of(node.estimated_now())),
         })

@@ -2,7 +2,7 @@
 
 use std::{fmt, io};
 
-use tidewater_client::No;
+use tidewater_client::FsError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -44,7 +44,7 @@ impl fmt::Display for Error {
 
 impl From<tidewater_client::Error> for Error {
     fn from(error: tidewater_client::Error) -> Error {
-        if !matches!(error, tidewater_client::Error::No(..)) {
+        if !matches!(error, tidewater_client::Error::FsError(..)) {
             // An errno has no room for the reason.
             tracing::warn!(%error, "a call failed");
         }
@@ -52,8 +52,8 @@ impl From<tidewater_client::Error> for Error {
     }
 }
 
-impl From<No> for Error {
-    fn from(no: No) -> Error {
+impl From<FsError> for Error {
+    fn from(no: FsError) -> Error {
         tidewater_client::Error::from(no).into()
     }
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
-use tidewater_client::{Client, DirId, Listing, Name, No, Stat, Time};
+use tidewater_client::{Client, DirId, FsError, Listing, Name, Stat, Time};
 
 use crate::draft::Draft;
 use crate::error::{Error, Result};
@@ -82,7 +82,7 @@ impl Cursor {
                 None => self.client.at(listing.time).list_page(self.dir, after.cloned()).await,
             };
             let next = match next {
-                Err(error) if error.is(No::Pruned) => {
+                Err(error) if error.is(FsError::Pruned) => {
                     // If the way back here takes longer than the retention period, it would never end.
                     if std::mem::replace(&mut is_renewed, true) {
                         return Err(Error(libc::ESTALE));

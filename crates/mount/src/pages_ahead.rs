@@ -69,7 +69,7 @@ async fn read(snapshot: Client, dir: DirId, kept: Arc<Mutex<Kept>>) {
                     kept.pages.insert(after, (page, room));
                 }
             }
-            Err(Error::No(..) | Error::Forbidden) => return,
+            Err(Error::FsError(..) | Error::Forbidden) => return,
             Err(_) => tokio::time::sleep(RETRY_AFTER).await,
         }
     }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tidewater_client::{Client, Found, Name, No, Time, Timed, Trace};
+use tidewater_client::{Client, Found, FsError, Name, Time, Timed, Trace};
 use tidewater_protocol::Entry;
 use tokio::sync::Semaphore;
 
@@ -30,9 +30,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const LIFETIME: Duration = Duration::from_secs(10);
 
 /// What a lookup finds.
-pub type Answer = Result<Timed<Found>, No>;
+pub type Answer = Result<Timed<Found>, FsError>;
 
-pub struct Scout {
+pub struct PathPrefetcher {
     trails: Mutex<HashMap<Pid, Trail>>,
     /// Reading a caller's memory can wait for a file system, this one even. So some threads never do.
     readers: Semaphore,
@@ -48,10 +48,14 @@ pub struct Trail {
     begun_at: Instant,
 }
 
-impl Scout {
+impl PathPrefetcher {
     /// At most `readers` threads read the memory of callers at a time. With none, the scout is off.
-    pub fn new(readers: usize) -> Scout {
-        Scout { trails: Mutex::default(), readers: Semaphore::new(readers), is_on: readers > 0 }
+    pub fn new(readers: usize) -> PathPrefetcher {
+        PathPrefetcher {
+            trails: Mutex::default(),
+            readers: Semaphore::new(readers),
+            is_on: readers > 0,
+        }
     }
 
     /// Takes away a thread's trail, because it has made another request.

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use tidewater_client::{Client, DirId, Hop, No, Passed, Time};
+use tidewater_client::{Client, DirId, FsError, Hop, Passed, Time};
 use tidewater_protocol::Entry;
 
 use crate::error::{Error, Result};
@@ -81,7 +81,7 @@ impl Step {
         Ok(match (found.map(|found| found.value), self.hop.to) {
             (Ok(found), Passed::Directory(id)) => found.entry == Entry::Directory(id),
             (Ok(found), Passed::Link(since)) => found.since == since,
-            (Err(tidewater_client::Error::No(no, _)), _) => no != No::NotFound,
+            (Err(tidewater_client::Error::FsError(no, _)), _) => no != FsError::NotFound,
             (Err(error), _) => return Err(error.before_write().into()),
         })
     }

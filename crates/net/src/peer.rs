@@ -8,10 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::{Mutex, RwLock};
-use tidewater_protocol::{Call, Failure, HashMap, NodeId, codec};
+use tidewater_protocol::{Call, HashMap, NodeId, RpcError, codec};
 use tokio::time::Instant;
 
-use crate::link::{Audience, Expected, Link, PING_INTERVAL, Place, SILENCE, STARVED_SILENCE};
+use crate::link::{Expected, Link, PING_INTERVAL, Place, PushHandler, SILENCE, STARVED_SILENCE};
 use crate::{Env, Frame, FrameKind, Task};
 
 /// A pool of connections, each made when it is first used. Clones share the pool.
@@ -19,7 +19,7 @@ use crate::{Env, Frame, FrameKind, Task};
 pub struct Peers {
     env: Env,
     max_silence: Duration,
-    audience: Audience,
+    audience: PushHandler,
     by_address: Arc<RwLock<HashMap<String, Vec<Peer>>>>,
 }
 
@@ -86,7 +86,7 @@ struct Lanes {
     address: Arc<str>,
     expected: Expected,
     max_silence: Duration,
-    audience: Audience,
+    audience: PushHandler,
     links: Mutex<BTreeMap<u8, (Arc<Link>, Task)>>,
 }
 
@@ -158,24 +158,24 @@ impl Peer {
 
     /// Queues a call at once, and returns a future for its reply. Dropping that frees its slot.
     ///
-    /// Besides the server's own failures there are [`Failure::Unreachable`], [`Failure::Busy`] and
-    /// [`Failure::Untrusted`], after which the call certainly did not run, and [`Failure::Lost`],
+    /// Besides the server's own failures there are [`RpcError::Unreachable`], [`RpcError::Busy`] and
+    /// [`RpcError::Untrusted`], after which the call certainly did not run, and [`RpcError::Lost`],
     /// after which it may have. A server that is silent for two seconds, or six if it is
     /// [near](Peer::near), fails its calls. One that is alive may take any time to answer.
     pub fn call<C: Call>(
         &self,
         call: &C,
-    ) -> impl Future<Output = Result<C::Reply, Failure>> + Send + use<C> {
+    ) -> impl Future<Output = Result<C::Reply, RpcError>> + Send + use<C> {
         self.call_with(call, Bytes::new()).map_ok(|(reply, _)| reply)
     }
 
-    /// Like [`Peer::call`], but an answer that takes longer than `patience` is [`Failure::Lost`].
+    /// Like [`Peer::call`], but an answer that takes longer than `patience` is [`RpcError::Lost`].
     pub fn call_within<C: Call>(
         &self,
         patience: Duration,
         call: &C,
-    ) -> impl Future<Output = Result<C::Reply, Failure>> + Send + use<C> {
-        tokio::time::timeout(patience, self.call(call)).unwrap_or_else(|_| Err(Failure::Lost))
+    ) -> impl Future<Output = Result<C::Reply, RpcError>> + Send + use<C> {
+        tokio::time::timeout(patience, self.call(call)).unwrap_or_else(|_| Err(RpcError::Lost))
     }
 
     /// Like [`Peer::call`], with raw bytes beside the call and beside the reply.
@@ -183,7 +183,7 @@ impl Peer {
         &self,
         call: &C,
         payload: Bytes,
-    ) -> impl Future<Output = Result<(C::Reply, Bytes), Failure>> + Send + use<C> {
+    ) -> impl Future<Output = Result<(C::Reply, Bytes), RpcError>> + Send + use<C> {
         let opened = frame(FrameKind::Call, call, payload)
             .and_then(|frame| self.link.call(frame))
             .map(|(id, answer)| (Slot { peer: self.clone(), id: Some(id) }, answer));
@@ -191,12 +191,12 @@ impl Peer {
             let (slot, answer) = opened?;
             let answer = answer.await;
             slot.answered();
-            let frame = answer.map_err(|_| Failure::Lost)??;
+            let frame = answer.map_err(|_| RpcError::Lost)??;
             // An answer that cannot be read says nothing about whether the call ran.
-            if frame.kind == FrameKind::Failure {
-                return Err(codec::decode(&frame.message).unwrap_or(Failure::Lost));
+            if frame.kind == FrameKind::RpcError {
+                return Err(codec::decode(&frame.message).unwrap_or(RpcError::Lost));
             }
-            Ok((codec::decode(&frame.message).map_err(|_| Failure::Lost)?, frame.payload))
+            Ok((codec::decode(&frame.message).map_err(|_| RpcError::Lost)?, frame.payload))
         }
     }
 
@@ -254,7 +254,7 @@ impl Turn {
     }
 }
 
-fn frame<C: Call>(kind: FrameKind, call: &C, payload: Bytes) -> Result<Frame, Failure> {
+fn frame<C: Call>(kind: FrameKind, call: &C, payload: Bytes) -> Result<Frame, RpcError> {
     let message = codec::encode_shared(call);
     Frame::check_size(message.len(), payload.len())?;
     Ok(Frame { kind, method: C::METHOD as u8, id: 0, message, payload })

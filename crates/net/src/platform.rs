@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tidewater_protocol::{Date, Failure, Role};
+use tidewater_protocol::{Date, Role, RpcError};
 
 /// The largest encoded call or reply.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -33,9 +33,9 @@ pub trait Platform: Send + Sync + 'static {
 
     /// Connects to a node of this cluster. This may take forever, so the caller sets a timeout.
     ///
-    /// It fails with [`Failure::Untrusted`] if trying again is pointless, and otherwise with
-    /// [`Failure::Unreachable`].
-    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Connection, Failure>>;
+    /// It fails with [`RpcError::Untrusted`] if trying again is pointless, and otherwise with
+    /// [`RpcError::Unreachable`].
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Connection, RpcError>>;
 
     /// When the credentials that callers have shown expire, the soonest first, and for which roles.
     fn expiries(&self) -> Vec<(Date, String)> {
@@ -94,7 +94,7 @@ pub struct Frame {
 /// What a [`Frame`] is for. The numbers are those on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FrameKind {
-    /// From the dialer: asks for a `Reply` or a `Failure`.
+    /// From the dialer: asks for a `Reply` or a `RpcError`.
     Call = 1,
     /// From the dialer: asks for nothing. From the server: news that nobody asked for.
     Notice = 2,
@@ -103,7 +103,7 @@ pub enum FrameKind {
     /// From the server: a call succeeded.
     Reply = 4,
     /// From the server: a call failed.
-    Failure = 5,
+    RpcError = 5,
     /// From the server: a sign of life.
     Pong = 6,
 }
@@ -120,9 +120,9 @@ impl Frame {
     }
 
     /// Refuses sizes that the other end would close the connection for.
-    pub(crate) fn check_size(message_bytes: usize, payload_bytes: usize) -> Result<(), Failure> {
+    pub(crate) fn check_size(message_bytes: usize, payload_bytes: usize) -> Result<(), RpcError> {
         if message_bytes > MAX_MESSAGE_BYTES || payload_bytes > MAX_PAYLOAD_BYTES {
-            return Err(Failure::Malformed(format!(
+            return Err(RpcError::Malformed(format!(
                 "a message of {message_bytes} bytes with a payload of {payload_bytes} is too large"
             )));
         }

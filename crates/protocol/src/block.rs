@@ -95,7 +95,7 @@ impl BlockId {
 /// Why a storage node did not do what it was asked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
-pub enum Refusal {
+pub enum BlockServiceError {
     #[error("the node has no such disk")]
     NoSuchDisk,
     #[error("the disk is failing")]
@@ -179,15 +179,15 @@ pub struct WriteBlock {
     /// A node of the disk's region needs none. It passes on only what writers have proved.
     pub proof: Option<WriterProof>,
 }
-call!(WriteBlock => Result<(), Refusal>);
+call!(WriteBlock => Result<(), BlockServiceError>);
 
 /// Like [`WriteBlock`], for repair: it overwrites what is there, and may use the disk's slack.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplaceBlock(pub WriteBlock);
-call!(ReplaceBlock => Result<(), Refusal>);
+call!(ReplaceBlock => Result<(), BlockServiceError>);
 
 /// Acknowledges a block that is there already, as a [`WriteBlock`] of it would. Of one that is not,
-/// it says [`Refusal::Missing`], or [`Refusal::Full`] if writing it would be in vain.
+/// it says [`BlockServiceError::Missing`], or [`BlockServiceError::Full`] if writing it would be in vain.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConfirmBlock {
     /// Where.
@@ -197,7 +197,7 @@ pub struct ConfirmBlock {
     /// The block.
     pub block: BlockId,
 }
-call!(ConfirmBlock => Result<(), Refusal>);
+call!(ConfirmBlock => Result<(), BlockServiceError>);
 
 /// Reads pages of a block. The reply is their checksums, and its payload their bytes. The node does
 /// not compare the two: the reader has to anyway.
@@ -210,12 +210,12 @@ pub struct ReadBlock {
     /// Which pages.
     pub pages: Range<u32>,
 }
-call!(ReadBlock => Result<Bytes, Refusal>);
+call!(ReadBlock => Result<Bytes, BlockServiceError>);
 
-/// Like [`ReadBlock`], for a reader that can go elsewhere if it is told [`Refusal::Crowded`].
+/// Like [`ReadBlock`], for a reader that can go elsewhere if it is told [`BlockServiceError::Crowded`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TryReadBlock(pub ReadBlock);
-call!(TryReadBlock => Result<Bytes, Refusal>);
+call!(TryReadBlock => Result<Bytes, BlockServiceError>);
 
 /// Reads pages of a crowded block from the memory of one of its [`lenders`](crate::fetch::lenders),
 /// which replies as to a [`ReadBlock`]. Its refusal says nothing of the block's disk.
@@ -226,12 +226,12 @@ pub struct BorrowBlock {
     /// Which pages.
     pub pages: Range<u32>,
 }
-call!(BorrowBlock => Result<Bytes, Refusal>);
+call!(BorrowBlock => Result<Bytes, BlockServiceError>);
 
 /// Reads pages of a block whose span cannot be read in this region. The node brings the span from
 /// another one, once however many ask, and replies as to a [`ReadBlock`]. It answers within a second
-/// or so, with [`Refusal::Pending`] if need be, and with [`Refusal::Missing`] if no region has it now.
-/// After [`Refusal::OutOfReach`] the next courier may do better.
+/// or so, with [`BlockServiceError::Pending`] if need be, and with [`BlockServiceError::Missing`] if no region has it now.
+/// After [`BlockServiceError::OutOfReach`] the next courier may do better.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FetchBlock {
     /// The region that the file was written in.
@@ -241,7 +241,7 @@ pub struct FetchBlock {
     /// Which pages.
     pub pages: Range<u32>,
 }
-call!(FetchBlock => Result<Bytes, Refusal>);
+call!(FetchBlock => Result<Bytes, BlockServiceError>);
 
 /// A notice that a reader found a block damaged or missing. The node takes nobody's word for it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -278,7 +278,7 @@ pub struct EnforceEpoch {
     /// The epoch.
     pub epoch: Epoch,
 }
-call!(EnforceEpoch => Result<Epoch, Refusal>);
+call!(EnforceEpoch => Result<Epoch, BlockServiceError>);
 
 /// Lists a page of the blocks that a disk durably holds of a volume, in the order of their ids.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -290,7 +290,7 @@ pub struct ListBlocks {
     /// The last block of the previous page.
     pub after: Option<BlockId>,
 }
-call!(ListBlocks => Result<Listing, Refusal>);
+call!(ListBlocks => Result<Listing, BlockServiceError>);
 
 /// The reply to [`ListBlocks`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -316,4 +316,4 @@ pub struct EraseBlocks {
     /// The blocks.
     pub blocks: Vec<BlockId>,
 }
-call!(EraseBlocks => Result<(), Refusal>);
+call!(EraseBlocks => Result<(), BlockServiceError>);

@@ -9,7 +9,7 @@ use crate::Role;
 pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Its number on the wire, and who may send it.
     const METHOD: Method;
-    /// The answer, unless the call ends in a [`Failure`](crate::Failure).
+    /// The answer, unless the call ends in a [`RpcError`](crate::RpcError).
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 

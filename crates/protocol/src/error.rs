@@ -7,7 +7,7 @@ use crate::{NodeId, Time};
 /// A definite no. It is an answer like any other: it has a time, and a repeated request gets it again.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
-pub enum No {
+pub enum FsError {
     #[error("no such file or directory")]
     NotFound,
     #[error("already exists")]
@@ -77,7 +77,7 @@ pub enum No {
 /// Why a call got no answer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
-pub enum Failure {
+pub enum RpcError {
     #[error("the node cannot be reached")]
     Unreachable,
     #[error("the request may have been taken, but no answer came")]
@@ -110,20 +110,23 @@ pub enum Failure {
     Purged,
 }
 
-impl Failure {
+impl RpcError {
     /// Whether an attempt at a write that failed this way may still take effect, or have done so.
     pub fn may_have_applied(&self) -> bool {
-        *self == Failure::Lost
+        *self == RpcError::Lost
     }
 
     /// Whether the same call can succeed later, or at another node.
     pub fn is_transient(&self) -> bool {
         !matches!(
             self,
-            Failure::Expired | Failure::Forbidden | Failure::Untrusted(_) | Failure::Malformed(_)
+            RpcError::Expired
+                | RpcError::Forbidden
+                | RpcError::Untrusted(_)
+                | RpcError::Malformed(_)
         )
     }
 }
 
 #[cfg(test)]
-tidewater_formats::pin!(Wire: |samples| _ = samples.of::<Failure>());
+tidewater_formats::pin!(Wire: |samples| _ = samples.of::<RpcError>());

@@ -8,13 +8,13 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::block::{BlockId, Refusal, SpanId};
+use crate::block::{BlockId, BlockServiceError, SpanId};
 use crate::{ClusterMap, NodeId, NodeKind, RegionId, call};
 
 /// Has a span stored on every disk of its volume in the answering node's region, from wherever it
 /// can be read. Like a [`FetchBlock`](crate::block::FetchBlock), it goes to the first of the span's
-/// [`couriers`] that answers. [`Refusal::Pending`] means that it should be asked again, and
-/// [`Refusal::OutOfReach`] that the next one should.
+/// [`couriers`] that answers. [`BlockServiceError::Pending`] means that it should be asked again, and
+/// [`BlockServiceError::OutOfReach`] that the next one should.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopySpan {
     /// The span.
@@ -22,7 +22,7 @@ pub struct CopySpan {
     /// The region that its file was written in.
     pub origin: RegionId,
 }
-call!(CopySpan => Result<(), Refusal>);
+call!(CopySpan => Result<(), BlockServiceError>);
 
 /// Whether asking for a span costs more than moving its bytes.
 pub fn is_short(span: SpanId) -> bool {

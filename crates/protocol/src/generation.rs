@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::block::Refusal;
+use crate::block::BlockServiceError;
 use crate::{DiskId, NodeId, call};
 
 /// How far a disk has got in its life.
@@ -52,12 +52,12 @@ pub struct Generations {
 }
 
 /// Asks a storage node whether one of its disks has been rolled back, and is yet to be repaired. The
-/// refusal is [`Refusal::Pending`] if the node cannot tell yet.
+/// refusal is [`BlockServiceError::Pending`] if the node cannot tell yet.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IsRolledBack(pub DiskId);
-call!(IsRolledBack => Result<bool, Refusal>);
+call!(IsRolledBack => Result<bool, BlockServiceError>);
 
 /// Asks a storage node whether one of its disks has been compared with its peers since it last started.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IsChecked(pub DiskId);
-call!(IsChecked => Result<bool, Refusal>);
+call!(IsChecked => Result<bool, BlockServiceError>);

@@ -51,7 +51,7 @@ id! {
 id! {
     /// One leader's spell at the head of the coordinator, named by the index of the log entry with
     /// which it took over.
-    Reign(u64), "{}"
+    CoordinatorEpoch(u64), "{}"
 }
 id! {
     /// One life of one client. Drawn at random.
@@ -78,7 +78,7 @@ id! {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxnId {
     /// The reign that began it.
-    pub reign: Reign,
+    pub reign: CoordinatorEpoch,
     /// A number that is used once in that reign.
     pub number: u64,
 }

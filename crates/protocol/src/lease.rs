@@ -108,7 +108,7 @@ pub struct LockRequest {
     /// Zero to take the lock, and then higher for each change, so that one that arrives late does nothing.
     pub turn: u64,
     /// The holder's lock of the other kind, which is not in the way. If that is a shared lock that has been
-    /// lost, the answer is [`No::Outdated`](crate::No::Outdated).
+    /// lost, the answer is [`FsError::Outdated`](crate::FsError::Outdated).
     pub beside: Option<LeaseId>,
     /// Whether it only asks if the lock would be granted.
     pub is_test: bool,

@@ -6,7 +6,7 @@
 //! 1. The nouns: `ids`, `time`, `date` (and the [`calendar`] between the two), `name` (whose
 //!    [`Resolved`] is how a request names a directory) and `entry`. `version` says how a file is
 //!    written again, and [`lease`] how it is locked.
-//! 2. `error`, which tells a definite [`No`] from a [`Failure`] to get any answer.
+//! 2. `error`, which tells a definite [`FsError`] from a [`RpcError`] to get any answer.
 //! 3. What clients ask of the tree: [`read`] and [`write`](mod@write). [`by_path`] and `lineage`
 //!    save a request when the client has never seen the directory.
 //! 4. [`txn`]: what the coordinator and the shards say to each other during a move.
@@ -61,16 +61,16 @@ pub use entry::{
     Contents, Directory, Entry, File, Kind, Layout, MAX_INLINE_BYTES, MAX_REPEATED_SPANS,
     MAX_SPANS, MAX_SYMLINK_BYTES, Span, SpanDigest, Special, Stored, Times,
 };
-pub use error::{Failure, No};
+pub use error::{FsError, RpcError};
 pub use ids::{
-    ClientId, ClusterId, DirId, DiskId, FileId, GroupId, LeaseId, NodeId, RegionId, Reign, Serial,
-    ShardCount, ShardId, TxnId, VolumeId,
+    ClientId, ClusterId, CoordinatorEpoch, DirId, DiskId, FileId, GroupId, LeaseId, NodeId,
+    RegionId, Serial, ShardCount, ShardId, TxnId, VolumeId,
 };
 pub use map::{ClusterMap, Node, NodeKind, Region, RegionState};
 pub use name::{MAX_DEPTH, MAX_NAME_BYTES, Name, Place, Resolved};
 pub use role::Role;
 pub use time::{Time, Timed};
-pub use veil::{Veil, is_closed_to};
+pub use veil::{Redact, is_closed_to};
 pub use version::{Branch, Extent, Inode, InodeNumber, Tail, Version};
 pub use xattrs::{MAX_XATTR_BYTES, XattrChange, Xattrs};
 

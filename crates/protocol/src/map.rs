@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::registry::Care;
+use crate::registry::StoragePolicy;
 use crate::{ClusterId, GroupId, NodeId, RegionId, Role, Serial, ShardCount};
 
 /// The shape of a cluster. The registry keeps it; everyone else caches it.
@@ -21,7 +21,7 @@ pub struct ClusterMap {
     /// How long removed and replaced files are kept.
     pub retention: Duration,
     /// When disks are given up and blocks are checked.
-    pub care: Care,
+    pub care: StoragePolicy,
     /// The regions, the primary first.
     pub regions: Vec<Region>,
     /// Every node.

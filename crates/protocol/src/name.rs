@@ -6,7 +6,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use crate::{DirId, No, Time, Timed};
+use crate::{DirId, FsError, Time, Timed};
 
 /// The longest name.
 pub const MAX_NAME_BYTES: usize = 255;
@@ -24,15 +24,15 @@ pub struct Name(SmallVec<[u8; SHORT_NAME_BYTES]>);
 
 impl Name {
     /// Checks and copies `bytes`.
-    pub fn new(bytes: impl AsRef<[u8]>) -> Result<Name, No> {
+    pub fn new(bytes: impl AsRef<[u8]>) -> Result<Name, FsError> {
         // Looking at every byte is quicker than stopping at the first bad one, as it takes many at
         // once.
         let has_bad_byte =
             |name: &[u8]| name.iter().fold(false, |bad, &b| bad | (b == 0) | (b == b'/'));
         match bytes.as_ref() {
-            name if name.len() > MAX_NAME_BYTES => Err(No::NameTooLong),
-            b"" | b"." | b".." => Err(No::BadName),
-            name if has_bad_byte(name) => Err(No::BadName),
+            name if name.len() > MAX_NAME_BYTES => Err(FsError::NameTooLong),
+            b"" | b"." | b".." => Err(FsError::BadName),
+            name if has_bad_byte(name) => Err(FsError::BadName),
             name => Ok(Name(SmallVec::from_slice(name))),
         }
     }
@@ -77,7 +77,7 @@ impl fmt::Debug for Name {
 /// A directory, and what the client relied on to find it.
 ///
 /// The server checks, in the same step as the operation, that nothing in `via` has been moved,
-/// removed or closed to searching since `at`. If something has, it answers [`No::StalePath`].
+/// removed or closed to searching since `at`. If something has, it answers [`FsError::StalePath`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Resolved {
     /// The directory.
@@ -106,8 +106,8 @@ impl Resolved {
     }
 
     /// The answer if the directory no longer exists: its path may lead to a new one.
-    pub fn gone(&self) -> No {
-        if self.via.is_empty() { No::NotFound } else { No::StalePath }
+    pub fn gone(&self) -> FsError {
+        if self.via.is_empty() { FsError::NotFound } else { FsError::StalePath }
     }
 }
 

@@ -153,7 +153,7 @@ pub struct ReplicaStatus {
     /// Its log time.
     pub time: Time,
     /// Which entries it has.
-    pub log: Outline,
+    pub log: LogSummary,
     /// The [witnesses](crate::witness) that knew of a later entry, when the node started.
     pub witnesses_ahead: Vec<NodeId>,
     /// A shard's intents, or the coordinator's transactions that are decided and not yet settled.
@@ -173,7 +173,7 @@ pub struct ReplicaStatus {
 
 /// Enough of a log to tell whether it goes with another. Each entry is named by its term and index.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outline {
+pub struct LogSummary {
     /// The last entry that was cut, then the first of each later term.
     pub terms: Vec<(u64, u64)>,
     /// Its last entry.
@@ -182,7 +182,7 @@ pub struct Outline {
     pub applied: (u64, u64),
 }
 
-impl Outline {
+impl LogSummary {
     /// Whether nothing has been logged since the group began.
     pub fn is_empty(&self) -> bool {
         self.last <= (1, 1)

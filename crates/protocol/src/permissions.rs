@@ -3,7 +3,7 @@
 //! Servers apply them to what is saved, and a mount to its drafts, so the two must agree.
 
 use crate::write::{Change, Opened, SetTime};
-use crate::{Access, Date, No, Times, User};
+use crate::{Access, Date, FsError, Times, User};
 
 const ALL_BITS: u16 = 0o7777;
 const SET_UID: u16 = 0o4000;
@@ -40,7 +40,7 @@ pub fn may_be_planted(dir: Access, file: Access, user: &User) -> bool {
 }
 
 /// In a sticky directory only the entry's owner, or the directory's, may remove an entry.
-pub fn check_sticky(dir: Access, entry: Access, user: &User) -> Result<(), No> {
+pub fn check_sticky(dir: Access, entry: Access, user: &User) -> Result<(), FsError> {
     permit(dir.mode & STICKY == 0 || dir.is_owned_by(user) || entry.is_owned_by(user))
 }
 
@@ -50,7 +50,7 @@ pub fn changed_access(
     user: &User,
     change: &Change,
     is_dir: bool,
-) -> Result<Access, No> {
+) -> Result<Access, FsError> {
     let owns = old.is_owned_by(user);
     let (uid, gid) = (change.uid.unwrap_or(old.uid), change.gid.unwrap_or(old.gid));
     let times = [change.mtime, change.atime];
@@ -58,7 +58,7 @@ pub fn changed_access(
     permit(owns || !(change.touches_access() || names_a_time))?;
     permit(user.is_root() || (uid == old.uid && (gid == old.gid || user.is_in(gid))))?;
     if !owns && times != [None, None] && !old.allows(user, Access::WRITE) {
-        return Err(No::AccessDenied);
+        return Err(FsError::AccessDenied);
     }
     let changes_hands = !is_dir && (change.uid.is_some() || change.gid.is_some());
     let mode = match change.mode {
@@ -84,7 +84,7 @@ pub fn in_place_of(
     dir: Access,
     user: &User,
     rights: u16,
-) -> Result<Access, No> {
+) -> Result<Access, FsError> {
     let meant = opened.access;
     let (group, others) = (meant.mode >> 3 & rights, meant.mode & rights);
     let (anyone, is_same_group) = (group & others, found.gid == meant.gid);
@@ -98,7 +98,9 @@ pub fn in_place_of(
         true => found == meant,
         false => is_owner_allowed && (excess == 0 || found.uid == user.uid),
     };
-    is_allowed.then_some(Access { mode: found.mode & !excess, ..found }).ok_or(No::AccessDenied)
+    is_allowed
+        .then_some(Access { mode: found.mode & !excess, ..found })
+        .ok_or(FsError::AccessDenied)
 }
 
 /// Whether `new` may give a right to a user who had none under `old`, and could not have taken it.
@@ -112,9 +114,9 @@ fn without_privileges(mode: u16) -> u16 {
 }
 
 /// Checks that `user` may change the extended attributes of a file or directory.
-pub fn check_xattr_change(access: Access, user: &User, is_dir: bool) -> Result<(), No> {
+pub fn check_xattr_change(access: Access, user: &User, is_dir: bool) -> Result<(), FsError> {
     permit(!is_dir || access.mode & STICKY == 0 || access.is_owned_by(user))?;
-    if access.allows(user, Access::WRITE) { Ok(()) } else { Err(No::AccessDenied) }
+    if access.allows(user, Access::WRITE) { Ok(()) } else { Err(FsError::AccessDenied) }
 }
 
 /// Applies the times of a `change` that is made at `now`.
@@ -129,8 +131,8 @@ pub fn changed_times(old: Times, change: &Change, now: Date) -> Times {
     }
 }
 
-fn permit(permitted: bool) -> Result<(), No> {
-    if permitted { Ok(()) } else { Err(No::NotPermitted) }
+fn permit(permitted: bool) -> Result<(), FsError> {
+    if permitted { Ok(()) } else { Err(FsError::NotPermitted) }
 }
 
 #[test]

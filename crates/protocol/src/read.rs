@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::write::Bulk;
 use crate::{
-    Access, ClientId, Date, DirId, Directory, Entry, Extent, FileId, Inode, InodeNumber, Kind,
-    Layout, Name, No, Resolved, ShardId, Tail, Time, Timed, Times, User, call,
+    Access, ClientId, Date, DirId, Directory, Entry, Extent, FileId, FsError, Inode, InodeNumber,
+    Kind, Layout, Name, Resolved, ShardId, Tail, Time, Timed, Times, User, call,
 };
 
 /// The answer to a read. In the primary its time is the shard's, which on an idle shard is earlier
@@ -13,7 +13,7 @@ use crate::{
 ///
 /// The path that the request relied on was still good at the answer's time. So the client may cache
 /// that path, and a directory found below it, as of then.
-pub type Answer<T> = Timed<Result<T, No>>;
+pub type Answer<T> = Timed<Result<T, FsError>>;
 
 /// Which state of the tree a read wants.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +74,7 @@ pub struct Found {
     pub entry: Entry,
 }
 
-/// Asks what has become of a file that had a name at some time. The answer is [`No::NotFound`] if it
+/// Asks what has become of a file that had a name at some time. The answer is [`FsError::NotFound`] if it
 /// has not had that name since, or left it before the history begins.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Locate {
@@ -237,7 +237,7 @@ pub struct GetLayout {
     /// The time of the answer in which the client found it, or a later one.
     pub seen: Time,
 }
-call!(GetLayout => Result<Layout, No>);
+call!(GetLayout => Result<Layout, FsError>);
 
 /// Reads one page of the extents of a tail, at its home shard. The reply begins with the extent that
 /// holds the byte at `offset`, and gives the offset at which each ends.
@@ -250,7 +250,7 @@ pub struct GetExtents {
     /// The time of the answer in which the client found a version that long, or a later one.
     pub seen: Time,
 }
-call!(GetExtents => Result<Vec<(u64, Extent)>, No>);
+call!(GetExtents => Result<Vec<(u64, Extent)>, FsError>);
 
 /// Asks a tail's home how far it had grown at some time, however long ago. The reply is `None` if the
 /// file's last whole save was all that it had.
@@ -265,7 +265,7 @@ pub struct GetTailAt {
     /// The time of the answer in which the client found that later version.
     pub seen: Time,
 }
-call!(GetTailAt => Result<Option<Tail>, No>);
+call!(GetTailAt => Result<Option<Tail>, FsError>);
 
 /// Tells the home of some files that they are open. Any that is removed is kept for a retention period
 /// from now. The reply is whether that is known to have been logged: a node that cannot reach the primary

@@ -13,7 +13,7 @@ use crate::{ClusterMap, DiskId, NodeId, RegionId, Time, VolumeId, call};
 
 /// How patient a cluster is with its disks, writers and regions. It is part of the cluster map.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Care {
+pub struct StoragePolicy {
     /// How long a disk may be silent before it is rebuilt on others. It should outlast a reboot.
     pub repair_grace: Duration,
     /// How long a file may stay open before it is fenced and its blocks are erased.
@@ -24,9 +24,9 @@ pub struct Care {
     pub region_grace: Duration,
 }
 
-impl Care {
+impl StoragePolicy {
     /// For a cluster in production.
-    pub const DEFAULT: Care = Care {
+    pub const DEFAULT: StoragePolicy = StoragePolicy {
         repair_grace: Duration::from_secs(15 * 60),
         abandon_after: Duration::from_secs(24 * 60 * 60),
         scrub_period: Duration::from_secs(14 * 24 * 60 * 60),
@@ -34,11 +34,11 @@ impl Care {
     };
 
     /// For a cluster on one machine.
-    pub const DEV: Care = Care {
+    pub const DEV: StoragePolicy = StoragePolicy {
         repair_grace: Duration::from_secs(10),
         abandon_after: Duration::from_secs(60 * 60),
         scrub_period: Duration::from_secs(5 * 60),
-        region_grace: Care::DEFAULT.region_grace,
+        region_grace: StoragePolicy::DEFAULT.region_grace,
     };
 }
 

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::lease::{Grant, Leased, Ranges};
 use crate::write::{Bulk, Change, Removed};
 use crate::{
-    Access, DateOffset, DirId, Entry, Extent, File, FileId, Inode, Layout, LeaseId, Name, No,
-    Reign, ShardId, Tail, Time, TxnId, Xattrs, call,
+    Access, CoordinatorEpoch, DateOffset, DirId, Entry, Extent, File, FileId, FsError, Inode,
+    Layout, LeaseId, Name, ShardId, Tail, Time, TxnId, Xattrs, call,
 };
 
 /// Everything that the coordinator has for one shard at the moment. It becomes one log entry.
@@ -23,7 +23,7 @@ pub struct Steps {
     /// The shard.
     pub shard: ShardId,
     /// The reign that it comes from.
-    pub reign: Reign,
+    pub reign: CoordinatorEpoch,
     /// It rises within a reign. A shard takes no prepares from a batch once it has had a later one.
     pub number: u64,
     /// Applied first, since they free what the prepares may need.
@@ -129,7 +129,7 @@ pub enum Fact {
     /// The directory whose extended attributes are being changed has these.
     Xattrs(Xattrs),
     /// An entry that was [`Lock::Passed`] has changed, or the answer to a [`Question`] is no.
-    No(No),
+    FsError(FsError),
     /// The first directory is in the second, and has these permissions.
     Directory(DirId, DirId, Access),
     /// The first directory lists the second under this name, or not at all.

@@ -16,7 +16,7 @@ use crate::{FileId, Layout, RegionId, ShardId, Time, call};
 
 /// Something that a region must do about a file.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Chore {
+pub struct ReplicationTask {
     /// Its place in the queue of its shard. Later chores have higher numbers.
     pub number: u64,
     /// When the file was saved or purged.
@@ -62,7 +62,7 @@ pub struct ChorePage {
     /// The time of the region's latest [`Task::Suspect`] on this shard, or zero.
     pub suspected: Time,
     /// The chores, in order.
-    pub chores: Vec<Chore>,
+    pub chores: Vec<ReplicationTask>,
 }
 
 /// Asks when the shards of the answering node last dropped erasures that its region had not done.

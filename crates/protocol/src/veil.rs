@@ -33,7 +33,7 @@ impl DirId {
 }
 
 /// The value of a read.
-pub trait Veil {
+pub trait Redact {
     /// Takes out what would let `user` read a file against its permissions.
     fn veil(&mut self, user: &User);
 }
@@ -46,7 +46,7 @@ pub fn is_closed_to(user: &User, kind: Kind, access: Access) -> bool {
         && !access.allows(user, Access::SEARCH)
 }
 
-impl Veil for Found {
+impl Redact for Found {
     fn veil(&mut self, user: &User) {
         if let Entry::File(file) = &self.entry
             && is_closed_to(user, file.contents.kind(), file.access)
@@ -73,7 +73,7 @@ impl Found {
     }
 }
 
-impl Veil for Whereabouts {
+impl Redact for Whereabouts {
     fn veil(&mut self, user: &User) {
         if let Whereabouts::Here(found) | Whereabouts::Ended(found, _) = self {
             found.veil(user);
@@ -81,7 +81,7 @@ impl Veil for Whereabouts {
     }
 }
 
-impl Veil for Listed {
+impl Redact for Listed {
     fn veil(&mut self, user: &User) {
         if let Listed::File(file) = self
             && is_closed_to(user, file.kind, file.access)
@@ -91,14 +91,14 @@ impl Veil for Listed {
     }
 }
 
-impl Veil for Page {
+impl Redact for Page {
     fn veil(&mut self, user: &User) {
         self.entries.iter_mut().for_each(|(_, listed)| listed.veil(user));
     }
 }
 
 /// A version is restored by its name and time, so nobody needs its id.
-impl Veil for RemovedPage {
+impl Redact for RemovedPage {
     fn veil(&mut self, _: &User) {
         for (.., listed) in &mut self.entries {
             if let Listed::File(file) = listed {
@@ -108,7 +108,7 @@ impl Veil for RemovedPage {
     }
 }
 
-impl Veil for Directory {
+impl Redact for Directory {
     fn veil(&mut self, user: &User) {
         if !self.access.allows(user, Access::READ) {
             self.xattrs = Xattrs::default();

@@ -27,12 +27,12 @@ pub struct NodeVitals {
     /// The credentials that it has been shown and that expire soonest: when, and for which role.
     pub expiries: Vec<(Date, String)>,
     /// What only its kind of node has.
-    pub duties: Duties,
+    pub duties: RoleStats,
 }
 
 /// The part of [`NodeVitals`] that depends on the kind of node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Duties {
+pub enum RoleStats {
     /// Those of a metadata node.
     Meta {
         /// How many reads of each shard it has been asked for.
@@ -68,7 +68,7 @@ pub struct Tally {
     pub waits: [u64; Tally::BOUNDS_US.len() + 1],
     /// All their waits together.
     pub waited_us: u64,
-    /// How many of them ended in a [`Failure`](crate::Failure).
+    /// How many of them ended in a [`RpcError`](crate::RpcError).
     pub failures: u64,
     /// How many of those were turned away because the node was overloaded.
     pub busy: u64,

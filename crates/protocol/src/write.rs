@@ -10,7 +10,7 @@ use crate::block::WriteKey;
 use crate::lease::{Lease, Leased, LockRequest};
 use crate::volume::Epoch;
 use crate::{
-    Access, ClientId, DirId, FileId, GroupId, InodeNumber, Layout, LeaseId, Name, No, Place,
+    Access, ClientId, DirId, FileId, FsError, GroupId, InodeNumber, Layout, LeaseId, Name, Place,
     Resolved, ShardCount, Special, Time, Timed, User, Version, VolumeId, XattrChange, Xattrs, call,
 };
 
@@ -35,9 +35,9 @@ pub struct Mutate {
     /// What else must still hold for the caller's paths to lead to the operation's directories.
     pub detours: Vec<Detour>,
     /// The latest time at which the operation may take effect. After that its outcome is
-    /// [`No::TooLate`], so a request that was held up on its way cannot undo what was written since.
+    /// [`FsError::TooLate`], so a request that was held up on its way cannot undo what was written since.
     pub not_after: Time,
-    /// Whether the coordinator decides it even if one shard could, after [`No::NeedsCoordinator`].
+    /// Whether the coordinator decides it even if one shard could, after [`FsError::NeedsCoordinator`].
     pub to_coordinator: bool,
     /// Whether a removal is one of many by which its directory is emptied. Other operations ignore it.
     pub bulk: Option<Bulk>,
@@ -55,7 +55,7 @@ pub enum Bulk {
 }
 
 /// Something that a path relied on, other than the directories above its end. If it has changed, the
-/// outcome is [`No::StalePath`].
+/// outcome is [`FsError::StalePath`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Detour {
     /// An entry, such as a symbolic link, as it had been since that time.
@@ -112,7 +112,7 @@ impl Mutate {
 }
 
 /// What became of an operation, and its time.
-pub type Outcome = Timed<Result<Option<Made>, No>>;
+pub type Outcome = Timed<Result<Option<Made>, FsError>>;
 
 /// What an operation made, if the client could not have known.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,7 +148,7 @@ pub enum Op {
     /// that a restore can leave out what had been removed before.
     RemoveDir { at: Place, emptied_after: Option<Time> },
     /// Renames or moves. Without `maybe_directory`, a move within one shard takes one log entry,
-    /// and ends in [`No::NeedsCoordinator`] if it finds a directory.
+    /// and ends in [`FsError::NeedsCoordinator`] if it finds a directory.
     Move { from: Place, to: Place, replace: bool, maybe_directory: bool },
     /// Changes the attributes of anything but a directory. With `only`, of no other file than that.
     ChangeFile { at: Place, only: Option<InodeNumber>, change: Change },
@@ -157,7 +157,7 @@ pub enum Op {
     /// Brings back a removed or replaced file. What is at `to` is replaced only if `replace` is set.
     ///
     /// With `last_as_of`, the client chose the version for being the last one removed under its name
-    /// at that time. If it no longer is, the answer is [`No::StalePath`]. `to` is then that name.
+    /// at that time. If it no longer is, the answer is [`FsError::StalePath`]. `to` is then that name.
     Restore { from: Removed, to: Place, replace: bool, last_as_of: Option<Time> },
     /// Changes an extended attribute of a regular file. With `only`, of no other file than that.
     ChangeFileXattr { at: Place, only: Option<InodeNumber>, change: XattrChange },
@@ -165,10 +165,10 @@ pub enum Op {
     ChangeDirXattr { dir: Resolved, change: XattrChange },
     /// Claims a free name for an empty `file`, and lists nothing.
     Claim { at: Place, file: NewFile, id: LeaseId },
-    /// Lists the empty file of a claim, if there is one. It ends in [`No::Claimed`] unless the holder
+    /// Lists the empty file of a claim, if there is one. It ends in [`FsError::Claimed`] unless the holder
     /// has shown that it still wants the name, by a renewal after the time `met`.
     ListClaim { at: Place, met: Time },
-    /// Has saves onto the file at a name wait, but for an [`Onto::Carry`]. They are told [`No::Claimed`] until the
+    /// Has saves onto the file at a name wait, but for an [`Onto::Carry`]. They are told [`FsError::Claimed`] until the
     /// file is rewritten, or for [`MAX_PAUSE`](crate::lease::MAX_PAUSE).
     Pause { at: Place, id: LeaseId },
     /// Takes a lock on a file, or changes what it covers.
@@ -195,7 +195,7 @@ pub enum Onto {
     Overwrite,
     /// Like `Overwrite`, for a writer that truncated the file when it held this version, or none. Of two
     /// who overwrite the last wins, and a file that was created whole is replaced. But an append or update
-    /// since then, of that file or of another that has taken the name, makes it [`No::Outdated`].
+    /// since then, of that file or of another that has taken the name, makes it [`FsError::Outdated`].
     Truncate(Option<Version>),
     /// Like `Follow`, for a truncation that keeps what others have appended since. So many of its last bytes are a
     /// copy of those.
@@ -362,7 +362,7 @@ pub struct NewFile {
     /// What it holds.
     pub contents: NewContents,
     /// The epochs of the sites on which its writer found its blocks. The primary takes them out if the
-    /// registry confirms them. A save that is logged with any left ends in [`No::SiteChanged`].
+    /// registry confirms them. A save that is logged with any left ends in [`FsError::SiteChanged`].
     pub epochs: BTreeMap<VolumeId, Epoch>,
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{No, codec};
+use crate::{FsError, codec};
 
 /// The most bytes of names and values on one file or directory. ext4 allows about as many.
 pub const MAX_XATTR_BYTES: usize = 4096;
@@ -61,12 +61,12 @@ impl Xattrs {
     }
 
     /// Makes `change`, or nothing.
-    pub fn apply(&mut self, change: &XattrChange) -> Result<(), No> {
+    pub fn apply(&mut self, change: &XattrChange) -> Result<(), FsError> {
         let must_exist = change.value.as_ref().map_or(Some(true), |_| change.expect);
         let mut map: BTreeMap<_, _> = self.pairs().collect();
         match (must_exist, map.contains_key(&change.name)) {
-            (Some(true), false) => return Err(No::NoXattr),
-            (Some(false), true) => return Err(No::Exists),
+            (Some(true), false) => return Err(FsError::NoXattr),
+            (Some(false), true) => return Err(FsError::Exists),
             _ => {}
         }
         match &change.value {
@@ -78,22 +78,22 @@ impl Xattrs {
     }
 
     /// Checks the names, and the size of the whole.
-    pub fn validate(&self) -> Result<(), No> {
+    pub fn validate(&self) -> Result<(), FsError> {
         self.pairs().try_fold(0, |bytes, (name, value)| add(bytes, &name, &value)).map(drop)
     }
 }
 
 impl XattrChange {
     /// Checks what is wrong with it whatever attributes there are.
-    pub fn validate(&self) -> Result<(), No> {
+    pub fn validate(&self) -> Result<(), FsError> {
         add(0, &self.name, self.value.as_deref().unwrap_or_default()).map(drop)
     }
 }
 
-fn add(bytes: usize, name: &[u8], value: &[u8]) -> Result<usize, No> {
+fn add(bytes: usize, name: &[u8], value: &[u8]) -> Result<usize, FsError> {
     match bytes + name.len() + value.len() {
-        _ if name.is_empty() || name.contains(&0) => Err(No::Invalid),
+        _ if name.is_empty() || name.contains(&0) => Err(FsError::Invalid),
         bytes @ ..=MAX_XATTR_BYTES => Ok(bytes),
-        _ => Err(No::NoSpace),
+        _ => Err(FsError::NoSpace),
     }
 }

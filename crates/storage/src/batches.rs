@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{Stream, StreamExt, stream};
 use tidewater_blocks::{Block, Disk};
 use tidewater_net::{Env, Task};
-use tidewater_protocol::block::Refusal;
+use tidewater_protocol::block::BlockServiceError;
 use tidewater_protocol::volume::Epoch;
 use tokio::sync::{mpsc, oneshot};
 
@@ -14,7 +14,7 @@ use crate::Urgency;
 /// The most blocks in a batch, and the most that users or nodes queue. Others wait outside, in turn.
 const BATCH_BLOCKS: usize = 64;
 
-type Write = (Block, Epoch, oneshot::Sender<Result<(), Refusal>>);
+type Write = (Block, Epoch, oneshot::Sender<Result<(), BlockServiceError>>);
 
 /// The short blocks on their way to one disk.
 pub(crate) struct Batches {
@@ -32,11 +32,16 @@ impl Batches {
         Batches { of_users, of_nodes, _writing: writing }
     }
 
-    pub async fn write(&self, urgency: Urgency, block: Block, epoch: Epoch) -> Result<(), Refusal> {
+    pub async fn write(
+        &self,
+        urgency: Urgency,
+        block: Block,
+        epoch: Epoch,
+    ) -> Result<(), BlockServiceError> {
         let queue = if urgency == Urgency::Write { &self.of_users } else { &self.of_nodes };
         let (writer, outcome) = oneshot::channel();
-        queue.send((block, epoch, writer)).await.map_err(|_| Refusal::Broken)?;
-        outcome.await.unwrap_or(Err(Refusal::Broken))
+        queue.send((block, epoch, writer)).await.map_err(|_| BlockServiceError::Broken)?;
+        outcome.await.unwrap_or(Err(BlockServiceError::Broken))
     }
 }
 

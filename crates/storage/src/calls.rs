@@ -5,10 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_blocks::{Block, Disk, cross_checksum, is_packable};
 use tidewater_net::{Context, Router};
-use tidewater_protocol::Failure;
+use tidewater_protocol::RpcError;
 use tidewater_protocol::block::{
-    ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, Listing, PAGE_BYTES, ReadBlock, Refusal,
-    ReplaceBlock, ReportDamage, ReportLeftover, TryReadBlock, WriteBlock,
+    BlockServiceError, ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, Listing, PAGE_BYTES,
+    ReadBlock, ReplaceBlock, ReportDamage, ReportLeftover, TryReadBlock, WriteBlock,
 };
 use tidewater_protocol::node::{AskPast, Past};
 use tidewater_protocol::volume::Epoch;
@@ -28,7 +28,7 @@ enum Existing {
     IsReplaced,
 }
 
-type Answer<T> = Result<Result<T, Refusal>, Failure>;
+type Answer<T> = Result<Result<T, BlockServiceError>, RpcError>;
 
 /// Whatever another node asks for is background work.
 fn urgency(context: &Context, of_a_user: Urgency) -> Urgency {
@@ -58,10 +58,10 @@ impl Storage {
         router
     }
 
-    async fn past(self: Arc<Self>, _: Context, _: AskPast) -> Result<Past, Failure> {
+    async fn past(self: Arc<Self>, _: Context, _: AskPast) -> Result<Past, RpcError> {
         for disk in self.disks() {
             let volumes = self.on_disk(disk, Urgency::Background, Disk::volumes).await;
-            if !volumes.map_err(|_| Failure::Busy)?.is_empty() {
+            if !volumes.map_err(|_| RpcError::Busy)?.is_empty() {
                 return Ok(Past::Used);
             }
         }
@@ -89,7 +89,7 @@ impl Storage {
         let stored = if existing == Existing::Stays && is_packable(block) {
             let write =
                 async { self.drive(disk, urgency)?.batches.write(urgency, check()?, epoch).await };
-            timeout(DISK_PATIENCE, write).await.unwrap_or(Err(Refusal::Broken))
+            timeout(DISK_PATIENCE, write).await.unwrap_or(Err(BlockServiceError::Broken))
         } else {
             let how = if existing == Existing::Stays { Disk::write } else { Disk::replace };
             self.on_disk(disk, urgency, move |disk| how(disk, &check()?, epoch)).await
@@ -100,8 +100,8 @@ impl Storage {
 
     /// Only the nodes of its own region may change what a disk holds, so that one machine in the wrong
     /// hands cannot destroy every copy.
-    fn require_keeper(&self, context: &Context) -> Result<(), Failure> {
-        if context.role.keeps(self.region) { Ok(()) } else { Err(Failure::Forbidden) }
+    fn require_keeper(&self, context: &Context) -> Result<(), RpcError> {
+        if context.role.keeps(self.region) { Ok(()) } else { Err(RpcError::Forbidden) }
     }
 
     fn note_leftover(&self, ReportLeftover { disk, block, key }: ReportLeftover) {
@@ -116,10 +116,10 @@ impl Storage {
         self: Arc<Self>,
         context: Context,
         TryReadBlock(call): TryReadBlock,
-    ) -> Result<(Result<Bytes, Refusal>, Bytes), Failure> {
+    ) -> Result<(Result<Bytes, BlockServiceError>, Bytes), RpcError> {
         let bytes = call.block.span.block_bytes().min(call.pages.len() * PAGE_BYTES);
         if let Some(lenders) = self.crowds.lock().count(call.block, bytes, Instant::now()) {
-            return Ok((Err(Refusal::Crowded(lenders)), Bytes::new()));
+            return Ok((Err(BlockServiceError::Crowded(lenders)), Bytes::new()));
         }
         self.read(context, call).await
     }
@@ -128,7 +128,7 @@ impl Storage {
         self: Arc<Self>,
         context: Context,
         ReadBlock { disk, block, pages }: ReadBlock,
-    ) -> Result<(Result<Bytes, Refusal>, Bytes), Failure> {
+    ) -> Result<(Result<Bytes, BlockServiceError>, Bytes), RpcError> {
         let urgency = urgency(&context, Urgency::Read);
         let drive = self.drive(disk, urgency).ok().filter(|_| pages.len() <= MAX_PROMPT_PAGES);
         let read = match drive.and_then(|drive| drive.disk.read_cached(block, &pages)) {
@@ -145,7 +145,7 @@ impl Storage {
         let urgency = urgency(&context, Urgency::Write);
         let drive = self.drive(call.disk, urgency);
         if drive.is_ok_and(|drive| drive.disk.has_room_for_missing(call.block, call.epoch)) {
-            return Ok(Err(Refusal::Missing));
+            return Ok(Err(BlockServiceError::Missing));
         }
         let work = move |disk: &Disk| disk.confirm(call.block, call.epoch);
         Ok(self.on_disk(call.disk, urgency, work).await)
@@ -165,7 +165,7 @@ impl Storage {
     async fn erase(self: Arc<Self>, context: Context, call: EraseBlocks) -> Answer<()> {
         self.require_keeper(&context)?;
         if call.blocks.len() > Listing::MAX_BLOCKS {
-            return Err(Failure::Malformed("too many blocks to erase at once".into()));
+            return Err(RpcError::Malformed("too many blocks to erase at once".into()));
         }
         call.blocks.iter().for_each(|&block| self.leftovers.lock().handle_done(block));
         Ok(self.on_disk(call.disk, Urgency::Background, move |disk| disk.erase(&call.blocks)).await)

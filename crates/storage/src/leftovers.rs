@@ -12,14 +12,14 @@ use tidewater_protocol::{DiskId, FileId, VolumeId};
 const MAX_KEPT: usize = 65_536;
 
 #[derive(Default)]
-pub struct Leftovers {
+pub struct Orphans {
     /// The files that lately were done with a volume, and the same with the oldest first.
     done: BTreeSet<(FileId, VolumeId)>,
     by_age: VecDeque<(FileId, VolumeId)>,
     blocks: BTreeSet<(DiskId, BlockId)>,
 }
 
-impl Leftovers {
+impl Orphans {
     /// Notes that the block's file has no more use for its volume.
     pub fn handle_done(&mut self, block: BlockId) {
         let key = (block.span.file, block.span.volume);

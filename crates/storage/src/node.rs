@@ -12,7 +12,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_blocks::{Disk, FileSystem, LocalDirectory, OpenError, Usage};
 use tidewater_net::Env;
-use tidewater_protocol::block::{BlockId, Refusal};
+use tidewater_protocol::block::{BlockId, BlockServiceError};
 use tidewater_protocol::generation::Generation;
 use tidewater_protocol::{ClusterId, DiskId, RegionId, Time, VolumeId};
 use tokio::sync::Semaphore;
@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::batches::Batches;
 use crate::crowds::Crowds;
-use crate::leftovers::Leftovers;
+use crate::leftovers::Orphans;
 use crate::probes::Probes;
 use crate::suspects::Suspects;
 
@@ -100,7 +100,7 @@ pub struct Storage {
     /// Held while a slot is filled, so that no two get the same disk.
     admitting: Mutex<()>,
     pub(crate) suspects: Suspects,
-    pub(crate) leftovers: Mutex<Leftovers>,
+    pub(crate) leftovers: Mutex<Orphans>,
     pub(crate) crowds: Mutex<Crowds>,
     user_calls: AtomicU64,
     damaged_blocks: AtomicU64,
@@ -182,8 +182,8 @@ impl Storage {
         &self,
         disk: DiskId,
         urgency: Urgency,
-        work: impl FnOnce(&Disk) -> Result<T, Refusal> + Send + 'static,
-    ) -> Result<T, Refusal> {
+        work: impl FnOnce(&Disk) -> Result<T, BlockServiceError> + Send + 'static,
+    ) -> Result<T, BlockServiceError> {
         let Drive { disk, turns, .. } = self.drive(disk, urgency)?;
         let run = async {
             let turn = turns[urgency as usize].clone().acquire_owned().await;
@@ -195,18 +195,22 @@ impl Storage {
             };
             self.env.blocking(work).await
         };
-        timeout(DISK_PATIENCE, run).await.unwrap_or(Err(Refusal::Broken))
+        timeout(DISK_PATIENCE, run).await.unwrap_or(Err(BlockServiceError::Broken))
     }
 
     /// Finds a disk for a piece of work, and counts that if it is a user's.
-    pub(crate) fn drive(&self, disk: DiskId, urgency: Urgency) -> Result<&Drive, Refusal> {
+    pub(crate) fn drive(
+        &self,
+        disk: DiskId,
+        urgency: Urgency,
+    ) -> Result<&Drive, BlockServiceError> {
         if matches!(urgency, Urgency::Read | Urgency::Write) {
             self.user_calls.fetch_add(1, Relaxed);
         }
-        let drive = self.find(disk).ok_or(Refusal::NoSuchDisk)?;
+        let drive = self.find(disk).ok_or(BlockServiceError::NoSuchDisk)?;
         // A reader may yet be served from memory, and asks other disks if this one is slow.
         if urgency != Urgency::Read && drive.probes.hangs() {
-            Err(Refusal::Broken)
+            Err(BlockServiceError::Broken)
         } else {
             Ok(drive)
         }
@@ -261,8 +265,8 @@ impl Storage {
             let (disk, block) = self.suspects.next().await;
             let check = self.on_disk(disk, Urgency::Background, move |disk| disk.read_block(block));
             match check.await {
-                Err(Refusal::Damaged) => self.note_damage(disk, block),
-                Err(Refusal::Missing) => {}
+                Err(BlockServiceError::Damaged) => self.note_damage(disk, block),
+                Err(BlockServiceError::Missing) => {}
                 _ => continue,
             }
             return (disk, block);

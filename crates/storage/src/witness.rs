@@ -7,9 +7,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_blocks::Disk;
 use tidewater_net::Context;
-use tidewater_protocol::block::Refusal;
+use tidewater_protocol::block::BlockServiceError;
 use tidewater_protocol::witness::{AskWitness, TellWitness, Testimony};
-use tidewater_protocol::{Failure, Time};
+use tidewater_protocol::{RpcError, Time};
 use tokio::time::{sleep, timeout};
 
 use crate::{Storage, Urgency};
@@ -25,7 +25,7 @@ impl Storage {
         self: Arc<Self>,
         _: Context,
         _: AskWitness,
-    ) -> Result<Testimony, Failure> {
+    ) -> Result<Testimony, RpcError> {
         self.testimony().await
     }
 
@@ -33,7 +33,7 @@ impl Storage {
         self: Arc<Self>,
         _: Context,
         TellWitness(news): TellWitness,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), RpcError> {
         if news.groups.is_empty() {
             return self.add_tide_mark(news.tide_mark, Urgency::Write).await;
         }
@@ -41,14 +41,14 @@ impl Storage {
     }
 
     /// All that the disks can testify to.
-    pub async fn testimony(&self) -> Result<Testimony, Failure> {
+    pub async fn testimony(&self) -> Result<Testimony, RpcError> {
         let mut all = Testimony::default();
         self.on_all_disks(Disk::testimony).await?.iter().for_each(|it| all.merge(it));
         Ok(all)
     }
 
     /// Stores a tide mark. These come all the time, so each goes to one disk, which is drawn at random.
-    pub async fn add_tide_mark(&self, tide_mark: Time, urgency: Urgency) -> Result<(), Failure> {
+    pub async fn add_tide_mark(&self, tide_mark: Time, urgency: Urgency) -> Result<(), RpcError> {
         let add =
             move |disk: &Disk| disk.add_testimony(&Testimony { tide_mark, ..Testimony::default() });
         let (mut disks, mut started) = (self.disks(), FuturesUnordered::new());
@@ -61,23 +61,23 @@ impl Storage {
             }
         }
         let is_stored = started.any(|result| std::future::ready(result.is_ok())).await;
-        is_stored.then_some(()).ok_or(Failure::Busy)
+        is_stored.then_some(()).ok_or(RpcError::Busy)
     }
 
     /// Takes back every stored tide mark that is later than `latest`.
-    pub async fn lower_tide_mark(&self, latest: Time) -> Result<(), Failure> {
+    pub async fn lower_tide_mark(&self, latest: Time) -> Result<(), RpcError> {
         self.on_all_disks(move |disk| disk.lower_tide_mark(latest)).await.map(drop)
     }
 
     /// Fails unless one disk at least does the work.
     async fn on_all_disks<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Disk) -> Result<T, Refusal> + Clone + Send + 'static,
-    ) -> Result<Vec<T>, Failure> {
+        work: impl FnOnce(&Disk) -> Result<T, BlockServiceError> + Clone + Send + 'static,
+    ) -> Result<Vec<T>, RpcError> {
         let start = |disk| self.on_disk(disk, Urgency::Background, work.clone());
         let started: FuturesUnordered<_> = self.disks().into_iter().map(start).collect();
         let mut done = started.filter_map(|result| std::future::ready(result.ok()));
-        let mut results = vec![done.next().await.ok_or(Failure::Busy)?];
+        let mut results = vec![done.next().await.ok_or(RpcError::Busy)?];
         results.extend(done.take_until(sleep(STRAGGLER_PATIENCE)).collect::<Vec<_>>().await);
         Ok(results)
     }

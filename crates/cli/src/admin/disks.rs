@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use tidewater_deploy::{Deployment, Disk};
 use tidewater_protocol::registry::{self, ConfirmDisks, DiskStatus, ListDisks};
-use tidewater_protocol::vitals::{Duties, Vitals};
+use tidewater_protocol::vitals::{RoleStats, Vitals};
 use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{ClusterMap, GroupId};
 
@@ -112,7 +112,7 @@ impl AcceptDisks {
             let vitals = peer.call_within(CALL_PATIENCE, &Vitals).await;
             let vitals =
                 vitals.map_err(|failure| Exit::retry_later(format!("{name}: {failure}")))?;
-            let Duties::Storage { disks, .. } = vitals.duties else {
+            let RoleStats::Storage { disks, .. } = vitals.duties else {
                 bail!(Exit::no(format!("{name} is not a storage node")));
             };
             let disks = disks.iter().map(|disk| DiskAt { node, disk: disk.id }).collect();

@@ -7,9 +7,9 @@ use futures::future::join_all;
 use tidewater_client::Client;
 use tidewater_protocol::node::Status;
 use tidewater_protocol::registry::{DiskReport, DiskStatus, ListDisks};
-use tidewater_protocol::vitals::{Duties, NodeVitals, Vitals};
+use tidewater_protocol::vitals::{NodeVitals, RoleStats, Vitals};
 use tidewater_protocol::volume::{DiskAt, OpenVolumes, Probe, ProbedHealth, RegionHealth};
-use tidewater_protocol::{Failure, GroupId, NodeId, NodeKind, RegionId};
+use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId, RpcError};
 
 /// Enough to connect to a node on another continent and ask it.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -40,10 +40,12 @@ impl Storage {
                 peer.call_within(PATIENCE, &Status),
                 peer.call_within(PATIENCE, &Vitals)
             );
-            let is_absent =
-                matches!(status, Err(Failure::Unreachable | Failure::Lost | Failure::Untrusted(_)));
+            let is_absent = matches!(
+                status,
+                Err(RpcError::Unreachable | RpcError::Lost | RpcError::Untrusted(_))
+            );
             let working = match vitals {
-                Ok(NodeVitals { duties: Duties::Storage { disks, .. }, .. }) => Some(disks),
+                Ok(NodeVitals { duties: RoleStats::Storage { disks, .. }, .. }) => Some(disks),
                 _ => is_absent.then(Vec::new),
             };
             (id, is_absent, working)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tidewater_bench::{Phase, Plan, Progress, Report, Stage, Workload};
-use tidewater_client::{Change, Client, Listed, No, Result, SetTime, Stat};
+use tidewater_client::{Change, Client, FsError, Listed, Result, SetTime, Stat};
 use tidewater_dev::Signal;
 use tokio::time::sleep;
 
@@ -135,7 +135,7 @@ fn a_directory_that_is_found_by_its_old_path_or_not_by_its_new_one_is_caught() {
                 let (from, to) = (format!("{top}/there/{name}"), format!("{top}/here/{stem}-0"));
                 match vandal.rename(&from, &to).await {
                     // Only the jobs' own move, to another name, may have taken it away.
-                    Err(error) if error.is(No::NotFound) => {
+                    Err(error) if error.is(FsError::NotFound) => {
                         let mut now = files_below(&vandal, top.clone()).await?;
                         now.retain(|path| path.contains(&format!("/{stem}-")));
                         assert_eq!(now.len(), 1, "{from}: {now:?}");

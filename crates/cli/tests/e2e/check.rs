@@ -9,7 +9,7 @@ use tidewater_protocol::block::{EraseBlocks, ReplaceBlock, SpanId, WriteBlock};
 use tidewater_protocol::txn::{Effect, Prepare, Settle, Steps};
 use tidewater_protocol::volume::{DiskAt, Epoch, GetVolumes};
 use tidewater_protocol::{
-    Access, Call, Contents, Entry, File, GroupId, NodeId, Reign, Role, ShardId, TxnId,
+    Access, Call, Contents, CoordinatorEpoch, Entry, File, GroupId, NodeId, Role, ShardId, TxnId,
 };
 
 use crate::harness::{Cluster, PATIENCE, noise};
@@ -36,7 +36,7 @@ impl Rogue<'_> {
     fn of(cluster: &Cluster) -> Rogue<'_> {
         let file = cluster.dev.deployment().issue(&Role::Meta(NodeId(99)), "vandal", None).unwrap();
         let client = cluster.block_on(Client::from_file(&file, None, PATIENCE)).unwrap();
-        Rogue { cluster, client, txn: TxnId { reign: Reign(u64::MAX), number: 0 } }
+        Rogue { cluster, client, txn: TxnId { reign: CoordinatorEpoch(u64::MAX), number: 0 } }
     }
 
     fn entry(&self, path: &str) -> Entry {
@@ -107,7 +107,7 @@ pub fn strand_an_intent(cluster: &Cluster) {
     cluster.ok("mkdir /moves-the-log");
     let status = cluster.block_on(rogue.client.status()).unwrap();
     let last = status.replicas(GroupId::Coordinator).map(|it| it.log.applied.1).max();
-    rogue.txn.reign = Reign(last.unwrap());
+    rogue.txn.reign = CoordinatorEpoch(last.unwrap());
     rogue.prepare();
 }
 

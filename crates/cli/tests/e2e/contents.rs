@@ -7,7 +7,7 @@ use std::process::Stdio;
 
 use futures::FutureExt;
 use rustix::process::Signal;
-use tidewater_client::{Client, No};
+use tidewater_client::{Client, FsError};
 use tidewater_protocol::block::{MAX_SPAN_BYTES, PAGE_BYTES};
 use tidewater_protocol::volume::Geometry;
 use walkdir::WalkDir;
@@ -177,7 +177,7 @@ fn a_full_cluster_says_so_keeps_what_it_has_and_serves_reads_and_removes() {
     let (client, file) = (cluster.client("east"), |number: u64| noise(number, 2_000_000));
     let put = |number: u64| cluster.block_on(client.put(&format!("/{number}"), file(number)));
     let (count, error) = (0..).find_map(|number| Some((number, put(number).err()?))).unwrap();
-    assert!(error.is(No::NoSpace), "{error}");
+    assert!(error.is(FsError::NoSpace), "{error}");
     // There is room for 42, if all disks were to fill evenly.
     assert!(count >= 32, "full after {count} files");
 

@@ -4,7 +4,9 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tidewater_client::{Client, DirId, Error, Id, Kind, Listed, No, Onto, Result, Special, User};
+use tidewater_client::{
+    Client, DirId, Error, FsError, Id, Kind, Listed, Onto, Result, Special, User,
+};
 
 use crate::harness::Cluster;
 
@@ -16,7 +18,7 @@ fn with_two_clients(test: impl AsyncFnOnce(Client, Client) -> Result<()>) {
 }
 
 #[track_caller]
-fn assert_no<T: Debug>(result: Result<T>, no: No) {
+fn assert_no<T: Debug>(result: Result<T>, no: FsError) {
     assert!(result.as_ref().is_err_and(|error| error.is(no)), "{result:?} instead of {no:?}");
 }
 
@@ -39,13 +41,13 @@ fn a_trace_shows_each_step_as_far_as_directories_lead() {
             assert_eq!((&trace.dirs[..], trace.end), (dirs, end), "{path:?}");
         };
         check((DirId::ROOT, "a/b/link/x"), &ids[..2], Ok(link)).await;
-        check((DirId::ROOT, "a/b/c/x/y"), &ids, Err(No::NotFound)).await;
-        check((ids[0], "b/c/x"), &ids[1..], Err(No::NotFound)).await;
+        check((DirId::ROOT, "a/b/c/x/y"), &ids, Err(FsError::NotFound)).await;
+        check((ids[0], "b/c/x"), &ids[1..], Err(FsError::NotFound)).await;
 
         writer.rename("/a/b", "/b").await?;
-        check((DirId::ROOT, "a/b/c/x"), &ids[..1], Err(No::NotFound)).await;
-        check((ids[0], "b/c/x"), &[], Err(No::NotFound)).await;
-        assert_no(reader.trace("/b/../a").await, No::Invalid);
+        check((DirId::ROOT, "a/b/c/x"), &ids[..1], Err(FsError::NotFound)).await;
+        check((ids[0], "b/c/x"), &[], Err(FsError::NotFound)).await;
+        assert_no(reader.trace("/b/../a").await, FsError::Invalid);
         Ok(())
     });
 }
@@ -78,16 +80,16 @@ fn a_cached_path_is_no_use_once_another_client_has_moved_or_replaced_it() {
         for round in 0..10 {
             let (old, moved) =
                 (mover.make_dir_all("/a/b/c", 0o755).await?.value, format!("/moved-{round}"));
-            assert_no(other.stat("/a/b/c/file").await, No::NotFound);
+            assert_no(other.stat("/a/b/c/file").await, FsError::NotFound);
             other.put("/a/b/c/file", "old").await?;
             assert_eq!(other.stat("/a/b/c").await?.id, Id::Directory(old));
 
             mover.rename("/a", &moved).await?;
             match round % 5 {
-                0 => assert_no(other.get("/a/b/c/file").await, No::NotFound),
-                1 => assert_no(other.put("/a/b/c/late", "").await, No::NotFound),
-                2 => assert_no(other.list("/a/b/c").await, No::NotFound),
-                3 => assert_no(other.rename("/a/b/c/file", "/stolen").await, No::NotFound),
+                0 => assert_no(other.get("/a/b/c/file").await, FsError::NotFound),
+                1 => assert_no(other.put("/a/b/c/late", "").await, FsError::NotFound),
+                2 => assert_no(other.list("/a/b/c").await, FsError::NotFound),
+                3 => assert_no(other.rename("/a/b/c/file", "/stolen").await, FsError::NotFound),
                 _ => {}
             }
             // An id means the directory wherever it is.
@@ -119,20 +121,20 @@ fn links_dots_and_trailing_slashes_work_as_in_posix() {
         assert_eq!(client.read_link("/abs/up").await?.value, "../file");
         assert_eq!(client.stat("/a/..").await?.id, Id::Directory(DirId::ROOT));
 
-        assert_no(client.stat("/loop").await, No::SymlinkLoop);
-        assert_no(client.stat("/dangling").await, No::NotFound);
-        assert_no(client.stat("/missing/../a").await, No::NotFound);
-        assert_no(client.stat("/a/file/").await, No::NotDirectory);
-        assert_no(client.stat("/a/file/..").await, No::NotDirectory);
-        assert_no(client.stat((a, "..")).await, No::Invalid);
-        assert_no(client.get("/abs").await, No::IsDirectory);
-        assert_no(client.read_link("/a/file").await, No::Invalid);
-        assert_no(client.remove("/a/file/").await, No::NotDirectory);
-        assert_no(client.remove_dir("/a/b/.").await, No::Invalid);
-        assert_no(client.make_dir("/a/.", 0o755).await, No::Exists);
-        assert_no(client.make_dir_all("/a/file", 0o755).await, No::Exists);
-        assert_no(client.rename("/a/file", "/a/other/").await, No::NotDirectory);
-        assert_no(client.rename("/missing/x", "/a/file/x").await, No::NotFound);
+        assert_no(client.stat("/loop").await, FsError::SymlinkLoop);
+        assert_no(client.stat("/dangling").await, FsError::NotFound);
+        assert_no(client.stat("/missing/../a").await, FsError::NotFound);
+        assert_no(client.stat("/a/file/").await, FsError::NotDirectory);
+        assert_no(client.stat("/a/file/..").await, FsError::NotDirectory);
+        assert_no(client.stat((a, "..")).await, FsError::Invalid);
+        assert_no(client.get("/abs").await, FsError::IsDirectory);
+        assert_no(client.read_link("/a/file").await, FsError::Invalid);
+        assert_no(client.remove("/a/file/").await, FsError::NotDirectory);
+        assert_no(client.remove_dir("/a/b/.").await, FsError::Invalid);
+        assert_no(client.make_dir("/a/.", 0o755).await, FsError::Exists);
+        assert_no(client.make_dir_all("/a/file", 0o755).await, FsError::Exists);
+        assert_no(client.rename("/a/file", "/a/other/").await, FsError::NotDirectory);
+        assert_no(client.rename("/missing/x", "/a/file/x").await, FsError::NotFound);
 
         client.chmod("/abs/up", 0o600).await?;
         assert_eq!(client.stat("/a/file").await?.access.mode, 0o600);
@@ -153,13 +155,13 @@ fn a_cached_path_lends_no_permission_to_another_user_or_a_later_time() {
 
         other_root.chmod("/a", 0o700).await?;
         assert_eq!(root.get("/a/b/c/file").await?, "secret");
-        assert_no(user.get("/a/b/c/file").await, No::AccessDenied);
-        assert_no(user.stat("/a/../a").await, No::AccessDenied);
+        assert_no(user.get("/a/b/c/file").await, FsError::AccessDenied);
+        assert_no(user.stat("/a/../a").await, FsError::AccessDenied);
 
         other_root.chmod("/a", 0o755).await?;
         other_root.chmod("/a/b/c/file", 0o600).await?;
         assert_eq!(user.stat("/a/b/c/file").await?.size, 6);
-        assert_no(user.get("/a/b/c/file").await, No::AccessDenied);
+        assert_no(user.get("/a/b/c/file").await, FsError::AccessDenied);
         Ok(())
     });
 }
@@ -246,7 +248,7 @@ fn a_view_of_the_past_follows_the_paths_of_its_time() {
 
         assert_eq!(then.get("/a/b/file").await?, "old");
         assert_eq!(tree(&then, "/").await?, ["a", "a/b", "a/b/file"]);
-        assert_no(then.remove("/a/b/file").await, No::NotPermitted);
+        assert_no(then.remove("/a/b/file").await, FsError::NotPermitted);
         assert_eq!(client.get("/a/b/file").await?, "new");
         Ok(())
     });
@@ -268,7 +270,7 @@ fn a_file_appears_only_at_close_and_where_its_writer_then_says() {
         let saved = writer.close().await?;
         let reader = other.open("/elsewhere/final").await?;
         assert_eq!((reader.stat().id, reader.stat().access.mode), (Id::File(saved.value), 0o600));
-        assert_no(other.put("/elsewhere/final", "").await, No::Exists);
+        assert_no(other.put("/elsewhere/final", "").await, FsError::Exists);
         other.replace("/elsewhere/final", "three").await?;
         assert_eq!(reader.read_at(4, 100).await?, "two");
         Ok(())
@@ -291,7 +293,7 @@ fn a_removed_tree_is_restored_with_its_files_and_permissions() {
         assert_eq!(tree(&client, "/").await?, before);
         assert_eq!(client.stat("/top/a/file").await?.id, Id::File(last));
         assert_eq!(client.stat("/top/a/b").await?.access.mode, 0o750);
-        assert_no(client.restore("/top/never").await, No::NotFound);
+        assert_no(client.restore("/top/never").await, FsError::NotFound);
         Ok(())
     });
 }
@@ -311,7 +313,7 @@ fn a_restored_directory_has_what_its_last_removal_took_and_no_more() {
             client.restore("/top").await?;
             assert_eq!(tree(&client, "/top").await?, ["a", "a/kept"]);
             assert_eq!(client.get("/top/a/kept").await?, "bytes");
-            assert_no(client.restore("/top").await, No::Exists);
+            assert_no(client.restore("/top").await, FsError::Exists);
             client.rename("/top", moved).await?;
         }
 
@@ -372,5 +374,5 @@ fn in_another_region_a_new_client_sees_earlier_writes_and_a_cut_refuses_only_wri
 
     cluster.block_on(cluster.dev.heal()).unwrap();
     cluster.block_on(west.sync()).unwrap();
-    assert_no(cluster.block_on(west.stat(refused)), No::NotFound);
+    assert_no(cluster.block_on(west.stat(refused)), FsError::NotFound);
 }

@@ -6,7 +6,7 @@ use tidewater_client::{Client, ClusterFile, Error};
 use tidewater_deploy::NodeConfig;
 use tidewater_net::{Env, Peer, Peers, Router, serve};
 use tidewater_protocol::node::{ListRevoked, SetMap};
-use tidewater_protocol::{ClusterMap, Failure, GroupId};
+use tidewater_protocol::{ClusterMap, GroupId, RpcError};
 
 use crate::harness::{Cluster, PATIENCE, eventually};
 
@@ -26,7 +26,7 @@ fn is_refused(cluster: &Cluster, peer: &Peer) -> bool {
     loop {
         match cluster.block_on(async { peer.call(&ListRevoked).await }) {
             Ok(_) => return false,
-            Err(Failure::Untrusted(reason)) if reason.contains("has been revoked") => return true,
+            Err(RpcError::Untrusted(reason)) if reason.contains("has been revoked") => return true,
             Err(failure) => assert!(std::time::Instant::now() < deadline, "{failure}"),
         }
         std::thread::sleep(std::time::Duration::from_millis(1));

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use tidewater_client::{Client, ClusterFile, Error, User};
 use tidewater_protocol::node::SetMap;
 use tidewater_protocol::upkeep::Chores;
-use tidewater_protocol::{Failure, GroupId, Role};
+use tidewater_protocol::{GroupId, Role, RpcError};
 
 use crate::harness::{Cluster, PATIENCE};
 
@@ -51,7 +51,7 @@ fn only_a_host_speaks_for_others_and_no_client_for_a_node() {
         assert_eq!(host.call_leader(GroupId::Registry, &set_map).await, Err(Error::Forbidden));
         let node = admin.peers().at(&cluster.node("east-meta-1").address);
         let chores = Chores { from: Vec::new(), limit: 1 };
-        assert_eq!(node.call(&chores).await, Err(Failure::Forbidden));
+        assert_eq!(node.call(&chores).await, Err(RpcError::Forbidden));
     });
 }
 

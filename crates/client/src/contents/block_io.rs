@@ -12,12 +12,12 @@ use bytes::Bytes;
 use tidewater_blocks::{Block, Pages};
 use tidewater_net::{Env, Peer, Peers};
 use tidewater_protocol::block::{
-    BlockId, BorrowBlock, ConfirmBlock, FetchBlock, PAGE_BYTES, ReadBlock, Refusal, ReplaceBlock,
-    TryReadBlock, WriteBlock, WriteKey, WriterProof,
+    BlockId, BlockServiceError, BorrowBlock, ConfirmBlock, FetchBlock, PAGE_BYTES, ReadBlock,
+    ReplaceBlock, TryReadBlock, WriteBlock, WriteKey, WriterProof,
 };
 use tidewater_protocol::fetch::lenders;
 use tidewater_protocol::volume::{DiskAt, Epoch};
-use tidewater_protocol::{Call, ClusterMap, Failure, NodeId, RegionId};
+use tidewater_protocol::{Call, ClusterMap, NodeId, RegionId, RpcError};
 use tokio::time::{Instant, timeout};
 
 use super::latency::Latencies;
@@ -44,16 +44,16 @@ const MAX_IDLE: Duration = Duration::from_secs(60);
 pub enum BlockError {
     /// The node said no, or sent bytes that do not match their checksums.
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    Refused(#[from] BlockServiceError),
     /// The node did not answer.
     #[error(transparent)]
-    Failed(#[from] Failure),
+    Failed(#[from] RpcError),
 }
 
 impl BlockError {
     /// Whether the block is known to be missing or damaged, and not merely out of reach.
     pub fn is_loss(&self) -> bool {
-        matches!(self, BlockError::Refused(Refusal::Missing | Refusal::Damaged))
+        matches!(self, BlockError::Refused(BlockServiceError::Missing | BlockServiceError::Damaged))
     }
 }
 
@@ -187,11 +187,11 @@ impl BlockIo {
         tokio::select! {
             biased;
             answer = self.call(&peer, &call, Bytes::new()) => answer.map(drop),
-            () = peer.until_silent(self.patience.write_silence) => Err(Failure::Lost.into()),
+            () = peer.until_silent(self.patience.write_silence) => Err(RpcError::Lost.into()),
         }
     }
 
-    pub(super) async fn put<C: Call<Reply = Result<(), Refusal>>>(
+    pub(super) async fn put<C: Call<Reply = Result<(), BlockServiceError>>>(
         &self,
         map: &ClusterMap,
         at: DiskAt,
@@ -206,7 +206,7 @@ impl BlockIo {
         tokio::select! {
             biased;
             answer = self.call(&peer, &call, block.data().clone()) => answer.map(drop),
-            () = peer.until_silent(self.patience.write_silence) => Err(Failure::Lost.into()),
+            () = peer.until_silent(self.patience.write_silence) => Err(RpcError::Lost.into()),
         }
     }
 
@@ -218,7 +218,7 @@ impl BlockIo {
         call: ReadBlock,
     ) -> Result<Pages, BlockError> {
         let (sums, data) = match self.call(peer, &TryReadBlock(call.clone()), Bytes::new()).await {
-            Err(BlockError::Refused(Refusal::Crowded(count))) => {
+            Err(BlockError::Refused(BlockServiceError::Crowded(count))) => {
                 if let Some(pages) = self.borrow_pages(map, node, count, &call).await {
                     return Ok(pages);
                 }
@@ -283,8 +283,8 @@ impl BlockIo {
         map: &ClusterMap,
         node: NodeId,
         bytes: usize,
-    ) -> Result<Peer, Failure> {
-        let address = &map.nodes.get(&node).ok_or(Failure::Unreachable)?.address;
+    ) -> Result<Peer, RpcError> {
+        let address = &map.nodes.get(&node).ok_or(RpcError::Unreachable)?.address;
         let lane = match self.lanes.len() as u64 {
             count if count > 1 && bytes > BULK_BYTES => 1 + self.env.random() % (count - 1),
             _ => 0,
@@ -293,7 +293,7 @@ impl BlockIo {
         Ok(NonZeroU8::new(lane).map(|lane| peer.bulk_lane(lane)).unwrap_or(peer))
     }
 
-    async fn call<T, C: Call<Reply = Result<T, Refusal>>>(
+    async fn call<T, C: Call<Reply = Result<T, BlockServiceError>>>(
         &self,
         peer: &Peer,
         call: &C,
@@ -316,7 +316,7 @@ impl BlockIo {
                 idle += LOOK_INTERVAL;
             }
         }
-        Err(Failure::Lost.into())
+        Err(RpcError::Lost.into())
     }
 
     /// Codes or checks that many bytes, on another thread if that would hold up other tasks.

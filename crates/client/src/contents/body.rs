@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewater_protocol::{Failure, FileId, No, Stored, Time};
+use tidewater_protocol::{FileId, FsError, RpcError, Stored, Time};
 
 use super::download::{Download, mismatch};
 use super::stored_file::StoredFile;
@@ -46,7 +46,7 @@ impl Body {
                 }
             }
             Body::Unrecorded(_) if range.is_empty() => {}
-            Body::Unrecorded(seen) => return Err(Error::No(No::NotFound, *seen)),
+            Body::Unrecorded(seen) => return Err(Error::FsError(FsError::NotFound, *seen)),
         }
         Ok(())
     }
@@ -59,7 +59,7 @@ impl Body {
                 Err(error) => Err(unless_purged(download, *seen, error).await),
                 chunk => chunk,
             },
-            Body::Unrecorded(seen) => Err(Error::No(No::NotFound, *seen)),
+            Body::Unrecorded(seen) => Err(Error::FsError(FsError::NotFound, *seen)),
         }
     }
 }
@@ -67,7 +67,7 @@ impl Body {
 /// Blocks that cannot be read may come back, unless their file has been purged. Its home knows.
 async fn unless_purged(download: &Download, seen: Time, error: Error) -> Error {
     let (client, file) = download.file();
-    let is_purged = error == Error::RetryLater(Failure::Unreadable)
-        && Box::pin(client.layout(file, seen)).await.is_no(No::NotFound);
-    if is_purged { Error::No(No::NotFound, seen) } else { error }
+    let is_purged = error == Error::RetryLater(RpcError::Unreadable)
+        && Box::pin(client.layout(file, seen)).await.is_no(FsError::NotFound);
+    if is_purged { Error::FsError(FsError::NotFound, seen) } else { error }
 }

@@ -11,9 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tidewater_protocol::block::{BlockId, Refusal, ReportLeftover, SpanId, WriteKey};
+use tidewater_protocol::block::{BlockId, BlockServiceError, ReportLeftover, SpanId, WriteKey};
 use tidewater_protocol::volume::{ChangedSites, DiskAt, Epoch, GetVolumes, Site};
-use tidewater_protocol::{Failure, GroupId, Span, VolumeId};
+use tidewater_protocol::{GroupId, RpcError, Span, VolumeId};
 use tokio::time::{Instant, timeout_at};
 
 use super::BlockError;
@@ -147,7 +147,7 @@ impl Whereabouts {
             if self.due(since).is_empty() {
                 return Ok(());
             }
-            retry.recover(Failure::Unreadable, 1).await.map_err(Error::before_write)?;
+            retry.recover(RpcError::Unreadable, 1).await.map_err(Error::before_write)?;
         }
     }
 
@@ -193,7 +193,7 @@ impl Whereabouts {
         } {
             match answer {
                 Ok(()) => answers.push((index, at, true)),
-                Err(BlockError::Refused(Refusal::Missing | Refusal::Full)) => {
+                Err(BlockError::Refused(BlockServiceError::Missing | BlockServiceError::Full)) => {
                     answers.push((index, at, false));
                 }
                 Err(_) => _ = silent.lock().insert(at),

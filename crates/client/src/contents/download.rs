@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_blocks::crc32c_extend;
 use tidewater_net::Task;
-use tidewater_protocol::{Failure, FileId};
+use tidewater_protocol::{FileId, RpcError};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::stored_file::StoredFile;
@@ -185,5 +185,5 @@ impl Ahead {
 
 /// The error for a file whose parts are each sound, but do not add up to what its entry says.
 pub(crate) fn mismatch(file: FileId) -> Error {
-    Error::RetryLater(Failure::Malformed(format!("file {file} does not match its checksum")))
+    Error::RetryLater(RpcError::Malformed(format!("file {file} does not match its checksum")))
 }

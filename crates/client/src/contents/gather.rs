@@ -52,7 +52,7 @@ impl Ask {
     }
 }
 
-pub(super) struct Gather {
+pub(super) struct ReadPlan {
     geometry: Geometry,
     wanted: Vec<Piece>,
     /// The order in which blocks are preferred when there is a choice.
@@ -61,9 +61,9 @@ pub(super) struct Gather {
     pub asks: Vec<Ask>,
 }
 
-impl Gather {
+impl ReadPlan {
     /// `slowness` says, for each block, how many times as long as usual its node has been taking.
-    pub fn new(span: SpanId, range: Range<usize>, slowness: &[f32], random: u64) -> Gather {
+    pub fn new(span: SpanId, range: Range<usize>, slowness: &[f32], random: u64) -> ReadPlan {
         let (geometry, width) = (span.geometry, span.geometry.width());
         // Among those that are not busy it is left to chance, so that readers spread over all disks.
         let mut preference: Vec<_> =
@@ -88,10 +88,10 @@ impl Gather {
                 }
             }
         }
-        Gather { geometry, preference, asks, wanted }
+        ReadPlan { geometry, preference, asks, wanted }
     }
 
-    /// Adds a further read to [`Gather::asks`], if one would help.
+    /// Adds a further read to [`ReadPlan::asks`], if one would help.
     pub fn ask_more(&mut self) {
         let is_prompt =
             |state: &State| matches!(state, State::Waiting | State::Queued | State::Got(_));

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_protocol::block::Refusal;
+use tidewater_protocol::block::BlockServiceError;
 use tidewater_protocol::volume::{DiskAt, Geometry, OpenVolumes, Opening, Site, Volume};
-use tidewater_protocol::{DiskId, GroupId, No, NodeId, VolumeId};
+use tidewater_protocol::{DiskId, FsError, GroupId, NodeId, VolumeId};
 use tokio::time::Instant;
 
 use super::{BlockError, Unwritten};
@@ -44,7 +44,7 @@ struct State {
     /// Until when the sample is used, unless it is spent.
     expires: Option<Instant>,
     failed_nodes: BTreeMap<NodeId, Instant>,
-    failed_disks: BTreeMap<DiskId, (Instant, Refusal)>,
+    failed_disks: BTreeMap<DiskId, (Instant, BlockServiceError)>,
 }
 
 /// A volume to write to.
@@ -87,7 +87,7 @@ impl Client {
         let state = open.state.lock();
         match state.choose(len, random) {
             _ if state.expires.is_none() => Ok(None),
-            None if state.sample.full => Err(No::NoSpace.into()),
+            None if state.sample.full => Err(FsError::NoSpace.into()),
             choice => Ok(choice),
         }
     }
@@ -104,7 +104,11 @@ impl Open {
         let (mut state, now) = (self.state.lock(), Instant::now());
         match *error {
             BlockError::Failed(_) => drop(state.failed_nodes.insert(at.node, now)),
-            BlockError::Refused(why @ (Refusal::Full | Refusal::Broken | Refusal::NoSuchDisk)) => {
+            BlockError::Refused(
+                why @ (BlockServiceError::Full
+                | BlockServiceError::Broken
+                | BlockServiceError::NoSuchDisk),
+            ) => {
                 state.failed_disks.insert(at.disk, (now, why));
             }
             BlockError::Refused(_) => {}
@@ -150,7 +154,7 @@ impl State {
         let is_poor = sample.copies.is_empty() || sample.coded.is_empty();
         // The registry hears that a disk is full a moment after the writer does. A lack of coded volumes
         // says nothing of room, since a small region has none.
-        let met_full = self.failed_disks.values().any(|&(_, why)| why == Refusal::Full);
+        let met_full = self.failed_disks.values().any(|&(_, why)| why == BlockServiceError::Full);
         self.sample =
             Opening { full: sample.full || sample.copies.is_empty() && met_full, ..sample };
         self.samples += 1;

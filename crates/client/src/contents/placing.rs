@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{BlockId, SpanId, WriteKey};
 use tidewater_protocol::volume::{DiskAt, Site};
-use tidewater_protocol::{Failure, FileId};
+use tidewater_protocol::{FileId, RpcError};
 use tokio::time::Instant;
 
 use super::BlockError;
@@ -32,7 +32,7 @@ impl Client {
         loop {
             match self.choose_volume(None, deadline).await.map_err(Error::before_write)? {
                 Some(choice) => return Ok(choice.geometry.data()),
-                None => retry.recover(Failure::NoVolume, 1).await.map_err(Error::before_write)?,
+                None => retry.recover(RpcError::NoVolume, 1).await.map_err(Error::before_write)?,
             }
         }
     }
@@ -53,13 +53,13 @@ impl Client {
             let Some(Choice { volume, geometry, site }) =
                 self.choose_volume(Some(len), deadline).await?
             else {
-                retry.recover(Failure::NoVolume, 1).await?;
+                retry.recover(RpcError::NoVolume, 1).await?;
                 continue;
             };
             let stretches = stretches.clone();
             let code = move || CodedSpan::new(volume, geometry, file, number, &stretches);
             let span = contents.io.compute(len, code).await.expect("the volume was chosen to fit");
-            let (map, late) = (self.map(), Error::Refused(Failure::NoVolume));
+            let (map, late) = (self.map(), Error::Refused(RpcError::NoVolume));
             let written = progress.wait(deadline, self.timeout, io.write_span(&map, &site, &span));
             let Err(unwritten) = written.await.ok_or(late)? else {
                 return Ok(Placed { span: span.id(), site, at: Instant::now(), left_behind });
@@ -69,7 +69,7 @@ impl Client {
             contents.open.failed(volume, &unwritten);
             let failure = match unwritten.error {
                 BlockError::Failed(failure) if !failure.is_transient() => failure,
-                _ => Failure::NoVolume,
+                _ => RpcError::NoVolume,
             };
             // A node may have moved to another address.
             self.refresh_aside();

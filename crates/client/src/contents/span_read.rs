@@ -1,4 +1,4 @@
-//! Reads part of a span from one region's disks, by sending what a [`Gather`] asks for.
+//! Reads part of a span from one region's disks, by sending what a [`ReadPlan`] asks for.
 
 use std::ops::Range;
 
@@ -7,13 +7,13 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_blocks::CodedSpan;
 use tidewater_net::{Peer, Turn};
-use tidewater_protocol::block::{PAGE_BYTES, ReadBlock, Refusal, ReportDamage, SpanId};
+use tidewater_protocol::block::{BlockServiceError, PAGE_BYTES, ReadBlock, ReportDamage, SpanId};
 use tidewater_protocol::volume::DiskAt;
-use tidewater_protocol::{ClusterMap, Failure, NodeId};
+use tidewater_protocol::{ClusterMap, NodeId, RpcError};
 use tokio::time::{Instant, timeout_at};
 
 use super::block_io::{LOOK_INTERVAL, MAX_LULL};
-use super::gather::{Gather, State};
+use super::gather::{ReadPlan, State};
 use super::{BlockError, BlockIo};
 
 /// A span that could not be read, and what was wrong with the blocks that were tried.
@@ -28,7 +28,7 @@ pub struct Unreadable {
 /// What is known of a read that was sent.
 struct Sent {
     node: NodeId,
-    peer: Result<Peer, Failure>,
+    peer: Result<Peer, RpcError>,
     turn: Option<Turn>,
     at: Instant,
     due: Instant,
@@ -52,8 +52,8 @@ impl BlockIo {
         let assembly = self.gather(map, disks, span, range.clone(), &mut errors).await;
         for (index, error) in &errors {
             // If too many are missing, the span has simply not been copied here yet.
-            let is_damage =
-                *error == Refusal::Damaged.into() || error.is_loss() && assembly.is_some();
+            let is_damage = *error == BlockServiceError::Damaged.into()
+                || error.is_loss() && assembly.is_some();
             if is_damage && let Ok(peer) = self.peer(map, disks[*index].node, 0) {
                 peer.notify(&ReportDamage { disk: disks[*index].disk, block: span.block(*index) });
             }
@@ -85,7 +85,7 @@ impl BlockIo {
         errors: &mut Vec<(usize, BlockError)>,
     ) -> Option<impl FnOnce() -> Vec<Bytes> + use<>> {
         let mut gather =
-            Gather::new(span, range, &self.latencies.slowness(disks), self.env.random());
+            ReadPlan::new(span, range, &self.latencies.slowness(disks), self.env.random());
         let (mut sent, mut answers) = (Vec::new(), FuturesUnordered::new());
         while !gather.is_hopeless() {
             if let Some(ask) = gather.asks.get(sent.len()) {
@@ -107,12 +107,12 @@ impl BlockIo {
                 return Some(assembly);
             }
             gather.ask_more();
-            if errors.iter().any(|(_, error)| *error == Refusal::Missing.into())
+            if errors.iter().any(|(_, error)| *error == BlockServiceError::Missing.into())
                 && sent[0].at.elapsed() >= self.patience.after_missing
                 && gather.asks.iter().all(|ask| !ask.is_open() || ask.state == State::Late)
             {
                 let late = gather.asks.iter().filter(|ask| ask.is_open());
-                errors.extend(late.map(|ask| (ask.index, Failure::Lost.into())));
+                errors.extend(late.map(|ask| (ask.index, RpcError::Lost.into())));
                 return None;
             }
             if gather.asks.len() == sent.len()
@@ -160,7 +160,7 @@ impl BlockIo {
     }
 
     /// Marks the reads that are overdue or whose nodes are silent, and says when to look again.
-    fn mark_late(&self, gather: &mut Gather, sent: &[Sent]) -> Instant {
+    fn mark_late(&self, gather: &mut ReadPlan, sent: &[Sent]) -> Instant {
         let now = Instant::now();
         let silence_limit = self.latencies.silence_limit(self.patience.read_silence);
         let is_silent = |peer: &Peer| peer.silence() >= silence_limit;

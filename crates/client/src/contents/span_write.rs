@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_blocks::CodedSpan;
-use tidewater_protocol::block::{Refusal, WriterProof};
+use tidewater_protocol::block::{BlockServiceError, WriterProof};
 use tidewater_protocol::volume::{DiskAt, Site};
-use tidewater_protocol::{ClusterMap, Failure};
+use tidewater_protocol::{ClusterMap, RpcError};
 use tokio::time::{Instant, sleep};
 
 use super::{BlockError, BlockIo};
@@ -56,7 +56,7 @@ impl BlockIo {
         let write = |(&at, block)| async move {
             loop {
                 match io.put(map, at, site.epoch, block, proof.clone(), |call| call).await {
-                    Err(BlockError::Failed(Failure::Busy)) => sleep(BUSY_PAUSE).await,
+                    Err(BlockError::Failed(RpcError::Busy)) => sleep(BUSY_PAUSE).await,
                     answer => return (at, answer),
                 }
             }
@@ -71,8 +71,8 @@ impl BlockIo {
             };
             let (at, answer) =
                 match progress.wait(Instant::now() + patience, patience, answers.next()).await {
-                    Some(answer) => answer.unwrap_or((straggler, Err(Failure::Lost.into()))),
-                    None => (straggler, Err(Refusal::Broken.into())),
+                    Some(answer) => answer.unwrap_or((straggler, Err(RpcError::Lost.into()))),
+                    None => (straggler, Err(BlockServiceError::Broken.into())),
                 };
             answer.map_err(|error| Unwritten { at, error })?;
             waiting.retain(|&other| other != at);

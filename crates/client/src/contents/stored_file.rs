@@ -7,10 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewater_blocks::{Piece, pieces};
-use tidewater_protocol::block::{Refusal, ReportDamage, SpanId};
+use tidewater_protocol::block::{BlockServiceError, ReportDamage, SpanId};
 use tidewater_protocol::fetch::couriers;
 use tidewater_protocol::volume::Volume;
-use tidewater_protocol::{Failure, FileId, Layout, NodeId};
+use tidewater_protocol::{FileId, Layout, NodeId, RpcError};
 use tokio::time::{Instant, sleep_until};
 
 use super::{BlockError, BlockIo};
@@ -46,7 +46,7 @@ impl StoredFile {
     pub async fn read_span(&self, number: usize, range: Range<usize>) -> Result<Vec<Bytes>> {
         let (began, deadline) = (Instant::now(), deadline_after(self.client.timeout));
         let mut retry = self.client.retry(Purpose::Read, deadline);
-        let unreadable = Error::RetryLater(Failure::Unreadable);
+        let unreadable = Error::RetryLater(RpcError::Unreadable);
         let (mut io, progress) = self.client.shared.contents.io.watched();
         if self.layout.origin != self.client.region() {
             io.patience.after_missing = UNCOPIED_PATIENCE;
@@ -63,7 +63,7 @@ impl StoredFile {
                 None => return Err(unreadable),
             }
             io.patience.after_missing = Duration::MAX;
-            retry.recover(Failure::Unreadable, 1).await?;
+            retry.recover(RpcError::Unreadable, 1).await?;
         }
     }
 
@@ -140,10 +140,10 @@ impl StoredFile {
                 Ok(stretches) => {
                     return io.assemble(span, range, || stretches).await.ok_or(Miss::Lost);
                 }
-                Err(BlockError::Refused(Refusal::Missing)) => return Err(Miss::Lost),
-                Err(BlockError::Failed(Failure::Busy)) => return Err(Miss::OutOfReach),
+                Err(BlockError::Refused(BlockServiceError::Missing)) => return Err(Miss::Lost),
+                Err(BlockError::Failed(RpcError::Busy)) => return Err(Miss::OutOfReach),
                 // If no courier can reach the disks, those are taken to have failed.
-                Err(BlockError::Refused(Refusal::OutOfReach)) => miss = Miss::Lost,
+                Err(BlockError::Refused(BlockServiceError::OutOfReach)) => miss = Miss::Lost,
                 Err(_) => {}
             }
         }
@@ -163,7 +163,7 @@ impl StoredFile {
         loop {
             let again = Instant::now() + MIN_POLL_INTERVAL;
             match io.fetch_pages(&map, courier, origin, block, piece.pages()).await {
-                Err(BlockError::Refused(Refusal::Pending)) => sleep_until(again).await,
+                Err(BlockError::Refused(BlockServiceError::Pending)) => sleep_until(again).await,
                 answer => return Ok(piece.cut(piece.pages().start, answer?.data())),
             }
         }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::read::{GetExtents, GetTailAt};
-use tidewater_protocol::{Extent, File, FileId, No, Tail, Time, Timed};
+use tidewater_protocol::{Extent, File, FileId, FsError, Tail, Time, Timed};
 
 use super::body::Body;
 use super::download::mismatch;
@@ -89,7 +89,7 @@ impl TailReader {
         };
         if let Some(earlier) = unproven {
             if !self.client.tail_follows(longest.value, longest.time, earlier).await? {
-                return Err(Error::No(No::NotFound, longest.time));
+                return Err(Error::FsError(FsError::NotFound, longest.time));
             }
             // It may have grown again meanwhile.
             let (now, mut unproven) = (self.longest.lock(), self.unproven.lock());
@@ -139,7 +139,7 @@ impl TailReader {
         let seen = seen.max(time);
         let call = GetExtents { tail, offset, seen };
         let extents = self.client.call_replica(self.id.home().into(), &call).await?;
-        let extents = extents.map_err(|no| Error::No(no, seen))?.into_iter();
+        let extents = extents.map_err(|no| Error::FsError(no, seen))?.into_iter();
         let page: Option<Page> =
             extents.map(|(end, it)| Some((end.checked_sub(it.size())?..end, it))).collect();
         let has_no_gap = |page: &Page| page.windows(2).all(|pair| pair[0].0.end == pair[1].0.start);

@@ -11,7 +11,7 @@ use tidewater_net::Task;
 use tidewater_protocol::block::{MAX_BLOCK_BYTES, WriteKey};
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::write::NewContents;
-use tidewater_protocol::{Failure, FileId, Layout, MAX_INLINE_BYTES, MAX_SPANS, No};
+use tidewater_protocol::{FileId, FsError, Layout, MAX_INLINE_BYTES, MAX_SPANS, RpcError};
 use tokio::time::Instant;
 
 use super::append;
@@ -73,7 +73,7 @@ impl Upload {
     pub async fn write(&mut self, bytes: Bytes) -> Result<()> {
         self.broken.clone().map_or(Ok(()), Err)?;
         // This stays if the caller drops the future halfway.
-        self.broken = Some(No::Invalid.into());
+        self.broken = Some(FsError::Invalid.into());
         let result = self.take(bytes).await;
         self.broken = result.clone().err();
         result
@@ -102,7 +102,7 @@ impl Upload {
 
     /// Waits until every block is durable, and returns what to save.
     pub async fn finish(&mut self) -> Result<NewContents> {
-        self.broken.replace(No::Invalid.into()).map_or(Ok(()), Err)?;
+        self.broken.replace(FsError::Invalid.into()).map_or(Ok(()), Err)?;
         let (crc, rest) = (self.digest.finalize() as u32, std::mem::take(&mut self.partial));
         if self.digest.get_amount() <= MAX_INLINE_BYTES as u64 {
             return Ok(NewContents::Inline { bytes: rest, crc });
@@ -113,7 +113,7 @@ impl Upload {
         }
         self.wait_for_all_but(0).await?;
         if self.stored.crc != crc {
-            return Err(Error::Refused(Failure::Malformed(
+            return Err(Error::Refused(RpcError::Malformed(
                 "bytes changed in the writer's memory".into(),
             )));
         }
@@ -128,7 +128,7 @@ impl Upload {
         self.wait_for_all_but(self.window - 1).await?;
         let number = self.stored.spans.len() + self.storing.len();
         if number == MAX_SPANS {
-            return Err(No::TooLarge.into());
+            return Err(FsError::TooLarge.into());
         }
         let (client, file, stretches) =
             (self.client.clone(), (self.file, self.key), std::mem::take(&mut self.full));

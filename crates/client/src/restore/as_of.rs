@@ -6,7 +6,7 @@
 use tidewater_protocol::read::{FileStat, Found, GetTailAt, Listed};
 use tidewater_protocol::write::{Change, Op, Removed};
 use tidewater_protocol::{
-    Access, Contents, Date, DirId, Entry, File, FileId, Name, No, Resolved, Time, Timed,
+    Access, Contents, Date, DirId, Entry, File, FileId, FsError, Name, Resolved, Time, Timed,
 };
 
 use super::under_another_group;
@@ -31,10 +31,10 @@ impl Client {
         // A region that lags could show the file as it was, and have nothing to undo.
         self.sync().await?;
         let old = match self.at(time).lookup(&path).await {
-            Err(error) if error.is(No::Pruned) => self.oldest_kept(&path, time, error).await?,
+            Err(error) if error.is(FsError::Pruned) => self.oldest_kept(&path, time, error).await?,
             // A file that was moved here can no longer be found by the name that it had then.
             Err(error)
-                if error.is(No::NotFound) && self.now().since(time) > self.map().retention =>
+                if error.is(FsError::NotFound) && self.now().since(time) > self.map().retention =>
             {
                 match self.shortened(self.present_file(&path).await?, time).await? {
                     Some(shortened) => shortened,
@@ -52,7 +52,7 @@ impl Client {
         let onto = match current.as_ref().map(file_of).transpose()? {
             // What a link leads to may have changed, and is not restored.
             Some(it) if it.id == file.id && matches!(it.contents, Contents::Symlink(_)) => {
-                return Err(Error::No(No::NotFound, self.seen()));
+                return Err(Error::FsError(FsError::NotFound, self.seen()));
             }
             Some(it) if is_same(it.id, it.size()) => return Ok(self.seen()),
             // The next version would keep the present permissions, under which more users may read.
@@ -65,7 +65,7 @@ impl Client {
         let removed = self.removed_after(self, &path, time).await?;
         if let Some((from, _)) = removed.into_iter().find(|(_, it)| is_same(it.id, it.size)) {
             let restored = self.reclaim(from, &path).await;
-            if !restored.is_no(No::NotFound) {
+            if !restored.is_no(FsError::NotFound) {
                 return restored;
             }
         }
@@ -82,7 +82,7 @@ impl Client {
     ) -> Result<Timed<Found>> {
         let current = self.present_file(&path).await?;
         let removed = match self.removed_after(&self.at(time), &path, time).await {
-            Err(Error::No(..)) => self.removed_in_later_parent(&path, time).await?,
+            Err(Error::FsError(..)) => self.removed_in_later_parent(&path, time).await?,
             removed => removed?,
         };
         let Some((version, listed)) = removed.into_iter().next() else {
@@ -98,7 +98,7 @@ impl Client {
         let kept = match (current.filter(is_back), found) {
             (Some(current), _) => current,
             // Its directory has changed since, so it can be read only once it is back.
-            (None, Err(Error::No(..))) => {
+            (None, Err(Error::FsError(..))) => {
                 self.remake_parents(&path, time).await?;
                 self.reclaim(version, &path).await?;
                 self.lookup(&path).await?
@@ -112,8 +112,8 @@ impl Client {
     async fn came_with_its_directory(&self, path: impl AsPath, time: Time) -> Result<bool> {
         for (dir, name) in self.later_places(path, time).await? {
             match self.at(time).lookup((dir, &name)).await {
-                Err(error) if error.is(No::NotFound) => {}
-                Ok(_) | Err(Error::No(..)) => return Ok(true),
+                Err(error) if error.is(FsError::NotFound) => {}
+                Ok(_) | Err(Error::FsError(..)) => return Ok(true),
                 Err(error) => return Err(error),
             }
         }
@@ -129,14 +129,15 @@ impl Client {
     ) -> Result<Vec<(Removed, FileStat)>> {
         let present = self.removed_after(self, &path, time).await;
         // An interrupted run may have made the directory again.
-        let has_none = present.is_no(No::NotFound) || present.as_ref().is_ok_and(Vec::is_empty);
+        let has_none =
+            present.is_no(FsError::NotFound) || present.as_ref().is_ok_and(Vec::is_empty);
         if !has_none || self.present_file(&path).await?.is_some() {
             return present;
         }
         for (dir, name) in self.later_places(&path, time).await? {
             match self.removed_after(self, (dir, &name), time).await {
                 Ok(removed) if !removed.is_empty() => return Ok(removed),
-                Ok(_) | Err(Error::No(..)) => {}
+                Ok(_) | Err(Error::FsError(..)) => {}
                 Err(error) => return Err(error),
             }
         }
@@ -154,11 +155,11 @@ impl Client {
             for dir in std::mem::take(&mut dirs) {
                 match self.stat((dir, name)).await {
                     Ok(Stat { id: Id::Directory(there), .. }) => dirs.push(there),
-                    Ok(_) | Err(Error::No(..)) => {}
+                    Ok(_) | Err(Error::FsError(..)) => {}
                     Err(error) => return Err(error),
                 }
                 let removed = match walk.versions(Resolved::handle(dir), Some(name)).await {
-                    Err(Error::No(..)) => continue,
+                    Err(Error::FsError(..)) => continue,
                     removed => removed?.value.entries,
                 };
                 dirs.extend(removed.into_iter().filter_map(|(until, .., listed)| match listed {
@@ -189,14 +190,14 @@ impl Client {
         {
             let call = GetTailAt { tail, time, max_len: tail.len, seen };
             let earlier = self.call_replica(tail.id.home().into(), &call).await?;
-            file.tail = earlier.map_err(|no| Error::No(no, seen))?;
+            file.tail = earlier.map_err(|no| Error::FsError(no, seen))?;
         }
         Ok(found)
     }
 
     async fn present_file(&self, path: impl AsPath) -> Result<Option<Timed<Found>>> {
         match self.lookup(path).await {
-            Err(error) if error.is(No::NotFound) => Ok(None),
+            Err(error) if error.is(FsError::NotFound) => Ok(None),
             found => found.and_then(|found| file_of(&found).map(drop).map(|()| Some(found))),
         }
     }
@@ -213,7 +214,7 @@ impl Client {
         let mut walk = Walk::new(view, &path, Purpose::Read);
         let (dir, name, all) = loop {
             let listed = async {
-                let place = walk.place(No::Invalid).await?;
+                let place = walk.place(FsError::Invalid).await?;
                 let id = place.dir.id;
                 let dir = if view.past.is_some() { Resolved::handle(id) } else { place.dir };
                 let now = Walk::new(self, &path, Purpose::Read);
@@ -237,7 +238,7 @@ impl Client {
     /// Hands the file of a removed version to `path`.
     async fn reclaim(&self, from: Removed, path: impl AsPath) -> Result<Time> {
         let restore = |to| Op::Restore { from: from.clone(), to, replace: true, last_as_of: None };
-        self.write_file_at(&Path::new(path)?, No::Invalid, restore).await
+        self.write_file_at(&Path::new(path)?, FsError::Invalid, restore).await
     }
 
     /// Makes the directories above `path` that have gone. Each gets the permissions that it had at `time`, if
@@ -246,17 +247,17 @@ impl Client {
         let path = Path::new(path)?;
         for component in path.components(0..path.before(path.end())) {
             let at = (path.base, path.prefix(component.end - 1));
-            if !self.lstat(at).await.is_no(No::NotFound) {
+            if !self.lstat(at).await.is_no(FsError::NotFound) {
                 continue;
             }
             let access = match self.at(time).lstat(at).await {
                 Ok(old) if matches!(old.id, Id::Directory(_)) => Some(old.access),
-                Ok(_) => return Err(Error::No(No::NotFound, self.seen())),
-                Err(error) if error.is(No::Pruned) || error.is(No::NotFound) => None,
+                Ok(_) => return Err(Error::FsError(FsError::NotFound, self.seen())),
+                Err(error) if error.is(FsError::Pruned) || error.is(FsError::NotFound) => None,
                 Err(error) => return Err(error),
             };
             let made = match self.make_dir(at, 0o700).await {
-                Err(error) if error.is(No::Exists) => continue,
+                Err(error) if error.is(FsError::Exists) => continue,
                 made => made?.value,
             };
             if let Some(old) = access {
@@ -281,7 +282,7 @@ impl Client {
 fn file_of(found: &Timed<Found>) -> Result<&File> {
     match &found.value.entry {
         Entry::File(file) => Ok(file),
-        Entry::Directory(_) => Err(Error::No(No::IsDirectory, found.time)),
+        Entry::Directory(_) => Err(Error::FsError(FsError::IsDirectory, found.time)),
     }
 }
 

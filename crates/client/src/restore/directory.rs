@@ -11,7 +11,7 @@ use futures::FutureExt;
 use tidewater_protocol::read::{Emptied, Listed};
 use tidewater_protocol::write::{Bulk, Op, Removed};
 use tidewater_protocol::{
-    Access, DirId, Directory, Name, No, Resolved, Time, Timed, XattrChange, Xattrs,
+    Access, DirId, Directory, FsError, Name, Resolved, Time, Timed, XattrChange, Xattrs,
 };
 
 use crate::error::IsNo;
@@ -87,19 +87,19 @@ impl Client {
         let survey = async |Timed { time, value }| {
             self.at(time).survey(value, time).await.map_err(Error::before_write)
         };
-        let mut taken = survey(removed.pop().ok_or(No::NotFound)?).await?;
+        let mut taken = survey(removed.pop().ok_or(FsError::NotFound)?).await?;
         while taken.access.mode & 0o1777 == UNFINISHED_MODE
             && let Some(earlier) = removed.pop()
         {
             match survey(earlier).await {
                 // Its name is only held, as the way to a version whose replacement is lost.
-                Err(error) if error.is(No::Pruned) => break,
+                Err(error) if error.is(FsError::Pruned) => break,
                 earlier => taken.finish_from(earlier?),
             }
         }
         let is_partial = taken.is_partial;
         let new = self.fill(at, taken).await?;
-        if is_partial { Err(Error::No(No::PartlyPruned, new.time)) } else { Ok(new) }
+        if is_partial { Err(Error::FsError(FsError::PartlyPruned, new.time)) } else { Ok(new) }
     }
 
     /// Finds what the removal of `dir` took, which ended at `until`. This view is of a time after that
@@ -123,18 +123,18 @@ impl Client {
             if bulk.is_none() && page.emptied.after.is_none() {
                 match self.at(until).has(dir, &name).await {
                     Ok(false) => {}
-                    Err(error) if !error.is(No::Pruned) => return Err(error),
+                    Err(error) if !error.is(FsError::Pruned) => return Err(error),
                     _ => continue,
                 }
             }
             let (began, part) = match listed {
                 Listed::File(_) => (until, Part::File(Removed { dir, name: name.clone(), until })),
                 Listed::Directory(child) => match Box::pin(self.survey(child, until)).await {
-                    Err(error) if error.is(No::Pruned) => {
+                    Err(error) if error.is(FsError::Pruned) => {
                         taken.is_partial = true;
                         continue;
                     }
-                    Err(error) if error.is(No::AccessDenied) => (until, Part::Closed(error)),
+                    Err(error) if error.is(FsError::AccessDenied) => (until, Part::Closed(error)),
                     Err(error) => return Err(error),
                     Ok(child) => {
                         taken.is_partial |= child.is_partial;
@@ -152,7 +152,7 @@ impl Client {
 
     async fn has(&self, dir: DirId, name: &Name) -> Result<bool> {
         let found = self.lookup((dir, name)).await;
-        if found.is_no(No::NotFound) { Ok(false) } else { found.map(|_| true) }
+        if found.is_no(FsError::NotFound) { Ok(false) } else { found.map(|_| true) }
     }
 
     async fn fill(&self, at: (DirId, &[u8]), taken: Taken) -> Result<Timed<DirId>> {
@@ -187,7 +187,7 @@ impl Client {
     /// Makes the directory, or finds the one that an earlier run of this user has left.
     async fn unfinished_dir(&self, at: (DirId, &[u8])) -> Result<DirId> {
         let made = self.make_dir(at, UNFINISHED_MODE).await;
-        if made.is_no(No::Exists) {
+        if made.is_no(FsError::Exists) {
             let there = self.lstat(at).await.map_err(Error::before_write)?;
             if let Id::Directory(dir) = there.id
                 && there.access.mode & 0o1777 == UNFINISHED_MODE
@@ -202,8 +202,8 @@ impl Client {
     async fn restore_into(&self, dir: DirId, from: Removed) -> Result<()> {
         let restore = |to| Op::Restore { from: from.clone(), to, replace: false, last_as_of: None };
         let to = (dir, &from.name);
-        let restored = self.write_file_at(&Path::new(to)?, No::Invalid, restore).await;
-        if !restored.is_no(No::NotFound) && !restored.is_no(No::NotPermitted) {
+        let restored = self.write_file_at(&Path::new(to)?, FsError::Invalid, restore).await;
+        if !restored.is_no(FsError::NotFound) && !restored.is_no(FsError::NotPermitted) {
             return unless_there(restored);
         }
         // An earlier run has restored it, or it is another user's. Unless it is there, this is a copy.
@@ -216,13 +216,15 @@ impl Client {
 }
 
 fn unless_there<T>(restored: Result<T>) -> Result<()> {
-    if restored.is_no(No::Exists) { Ok(()) } else { restored.map(drop) }
+    if restored.is_no(FsError::Exists) { Ok(()) } else { restored.map(drop) }
 }
 
 /// A file that is closed to the user, or a device, leaves its directory unfinished. It does not keep the rest from coming back.
 fn denial_in(restored: Result<()>) -> Result<Option<Error>> {
     match restored {
-        Err(error) if error.is(No::AccessDenied) || error.is(No::NotPermitted) => Ok(Some(error)),
+        Err(error) if error.is(FsError::AccessDenied) || error.is(FsError::NotPermitted) => {
+            Ok(Some(error))
+        }
         restored => restored.map(|()| None),
     }
 }

@@ -6,7 +6,7 @@ mod directory;
 use tidewater_protocol::permissions::of_new_file;
 use tidewater_protocol::read::{FileStat, Found, ListRemoved, Listed, RemovedPage};
 use tidewater_protocol::write::{Change, NewContents, Op, Removed, SetTime};
-use tidewater_protocol::{Access, Contents, DirId, Entry, Name, No, Resolved, Time, Timed};
+use tidewater_protocol::{Access, Contents, DirId, Entry, FsError, Name, Resolved, Time, Timed};
 
 use crate::path::Path;
 use crate::retry::Purpose;
@@ -26,7 +26,7 @@ impl Client {
     ///
     /// A file replaces the one that is there, which can be restored in its turn. A directory is made
     /// anew, with what it held when its removal began. If that is interrupted, another call finishes it.
-    /// If some of that is past its retention, the rest is restored and the answer is [`No::PartlyPruned`].
+    /// If some of that is past its retention, the rest is restored and the answer is [`FsError::PartlyPruned`].
     pub async fn restore(&self, path: impl AsPath) -> Result<Timed<Listed>> {
         let parsed = Path::new(&path)?;
         let mut walk = self.walk_to_write(&parsed)?;
@@ -49,7 +49,7 @@ impl Client {
     /// Saves a copy of a version that was found in the past, with its attributes unless it follows another.
     async fn copy_version(&self, old: Timed<Found>, to: impl AsPath, onto: Onto) -> Result<Time> {
         let Entry::File(file) = old.value.entry.clone() else {
-            return Err(Error::No(No::IsDirectory, old.time));
+            return Err(Error::FsError(FsError::IsDirectory, old.time));
         };
         let mut writer = self.writer(&to, onto).await?;
         if onto.is_new_file() {
@@ -72,7 +72,7 @@ impl Client {
             Contents::Symlink(target) => writer.set_contents(NewContents::Symlink(target)),
             Contents::Special(special) => writer.set_contents(NewContents::Special(special)),
             _ if !file.access.allows(self.user(), Access::READ) => {
-                return Err(Error::No(No::AccessDenied, old.time));
+                return Err(Error::FsError(FsError::AccessDenied, old.time));
             }
             _ => {
                 let mut reader = self.open_found(old).await.map_err(Error::before_write)?;
@@ -118,10 +118,11 @@ fn under_another_group(mode: u16) -> u16 {
 impl Walk<'_> {
     /// Restores the last version if that is a file.
     async fn restore_file(&mut self) -> Result<Last> {
-        let to = self.place(No::Invalid).await?;
+        let to = self.place(FsError::Invalid).await?;
         let Timed { time: as_of, value: all } =
             self.versions(to.dir.clone(), Some(&to.name)).await?;
-        let (until, .., last) = all.entries.last().ok_or(Error::No(No::NotFound, as_of))?;
+        let (until, .., last) =
+            all.entries.last().ok_or(Error::FsError(FsError::NotFound, as_of))?;
         let Listed::File(file) = *last else {
             let directories = all.entries.iter().filter_map(|&(time, .., listed)| match listed {
                 Listed::Directory(value) => Some(Timed { time, value }),
@@ -134,8 +135,8 @@ impl Walk<'_> {
         let restore = Op::Restore { from, to, replace: true, last_as_of: Some(as_of) };
         let time = match self.mutate(restore).await {
             // A version that has gone makes the path stale. One that is closed to the user is not found.
-            Err(Error::No(No::NotFound, time)) if self.client.stat(dir).await.is_ok() => {
-                return Err(Error::No(No::AccessDenied, time));
+            Err(Error::FsError(FsError::NotFound, time)) if self.client.stat(dir).await.is_ok() => {
+                return Err(Error::FsError(FsError::AccessDenied, time));
             }
             restored => restored?.time,
         };

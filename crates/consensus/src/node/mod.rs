@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_protocol::witness::{Milestones, Testimony};
-use tidewater_protocol::{Date, DateOffset, Failure, GroupId, HashMap, NodeId, Time};
+use tidewater_protocol::{Date, DateOffset, GroupId, HashMap, NodeId, RpcError, Time};
 use tokio::sync::oneshot;
 
 use crate::links::BEAT_PULSES;
@@ -66,7 +66,7 @@ impl<M: Machine> Node<M> {
         match request {
             Request::Propose(group, proposal) => match self.wake(group) {
                 Some((replica, cx)) => replica.handle_proposal(cx, proposal),
-                None => proposal.fail(Failure::NotHere),
+                None => proposal.fail(RpcError::NotHere),
             },
             Request::Hurry(group) => {
                 if let Some((replica, cx)) = self.wake(group) {
@@ -225,7 +225,7 @@ impl<M: Machine> Node<M> {
         // Seals come for every group many times a second, and leave nothing for the end of the turn.
         if !matches!(
             message,
-            Message::Motion { .. } | Message::Uphold { .. } | Message::Sealed { .. }
+            Message::CloseTime { .. } | Message::CloseTimeAck { .. } | Message::TimeClosed { .. }
         ) {
             activate(&mut self.active, replica);
         }

@@ -3,17 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use tidewater_kv::KvError;
 use tidewater_protocol::{GroupId, HashMap, codec};
-use tidewater_store::Fault;
 
 use super::{Node, Schedule, Serials};
 use crate::group::Shared;
 use crate::job::Job;
 use crate::layout::{self, Applied, Checkpoint, Header, Record};
 use crate::machine::Loader;
-use crate::members::Part;
-use crate::replica::{Context, Remains, Replica};
-use crate::{Config, Disks, LogWrite, Machine, Mark};
+use crate::members::MemberRole;
+use crate::replica::{Context, RecoveredGroup, Replica};
+use crate::{Config, Disks, LogWrite, Machine, WalWriteId};
 
 impl<M: Machine> Node<M> {
     /// Reads and writes `disks`, and so blocks. `boot` is a nonce that was drawn for this process.
@@ -23,7 +23,7 @@ impl<M: Machine> Node<M> {
         boot: u64,
         shared: Arc<Shared<M>>,
         load: Loader<M>,
-    ) -> Result<Node<M>, Fault> {
+    ) -> Result<Node<M>, KvError> {
         let recovered = disks.log.recover()?;
         let old: Option<Header> = recovered.header.as_deref().map(layout::decode).transpose()?;
         let lineage = old.as_ref().filter(|old| is_whole(old, disks)).map(|old| old.lineage);
@@ -40,7 +40,7 @@ impl<M: Machine> Node<M> {
             old.map(|old| (old.clock, old.seals, old.serials, old.silences)).unwrap_or_default();
         let mut serials = Serials::new(boot, serials, lineage.is_some());
         shared.clock.observe(clock);
-        let (mark, found_mark) = (Mark { boot, writes: 0 }, disks.high_water.get());
+        let (mark, found_mark) = (WalWriteId { boot, writes: 0 }, disks.high_water.get());
         let lineage = lineage.unwrap_or(boot);
         let mut header = Header {
             mark,
@@ -68,7 +68,7 @@ impl<M: Machine> Node<M> {
         let mut replicas = HashMap::default();
         for (group, remains) in groups {
             if !cx.shared.has_place_for(group) {
-                return Err(Fault(format!("the disks hold {group}, which cannot be")));
+                return Err(KvError(format!("the disks hold {group}, which cannot be")));
             }
             let replica = Replica::recover(&mut cx, group, remains, &*disks.log)?;
             replicas.insert(group, Box::new(replica));
@@ -106,17 +106,20 @@ fn is_rolled_back(header: &Header, disks: &Disks) -> bool {
     disks.high_water.get().is_some_and(is_missed)
 }
 
-fn reaches(header: &Header, mark: Mark) -> bool {
+fn reaches(header: &Header, mark: WalWriteId) -> bool {
     header.mark.boot == mark.boot && header.mark.writes >= mark.writes
 }
 
-fn remains_in_store(config: &Config, disks: &Disks) -> Result<BTreeMap<GroupId, Remains>, Fault> {
-    let mut groups = BTreeMap::<_, Remains>::new();
+fn remains_in_store(
+    config: &Config,
+    disks: &Disks,
+) -> Result<BTreeMap<GroupId, RecoveredGroup>, KvError> {
+    let mut groups = BTreeMap::<_, RecoveredGroup>::new();
     for (&group, founders) in &config.founding {
         if !founders.is_valid() {
-            return Err(Fault(format!("{group} cannot be founded by {founders:?}")));
+            return Err(KvError(format!("{group} cannot be founded by {founders:?}")));
         }
-        if founders.part(config.node) != Part::Outsider {
+        if founders.part(config.node) != MemberRole::Outsider {
             let applied = Applied::founding(founders.clone());
             groups.entry(group).or_default().checkpoint = Checkpoint { applied, generation: 0 };
         }

@@ -10,15 +10,15 @@ use std::sync::Arc;
 use tidewater_protocol::{GroupId, NodeId};
 use tokio::sync::Notify;
 
-use super::Stance;
-use super::bulletin::{Ask, Mirror, Update};
+use super::ReadVote;
+use super::bulletin::{Ask, PeerReadVotes, ReadIndexResponse};
 
 /// An ask that outlasts this many retries may have been lost, and makes room for another.
 const ASK_RETRIES: u64 = 40;
 
 /// Numbers the asks in the order in which they leave. A reader takes the number of the next ask, so
 /// an answer speaks for it only if the ask has that number or a higher one, and so left after it came.
-pub type Ticket = u64;
+pub type RoundId = u64;
 
 pub type Voters = BTreeSet<NodeId>;
 
@@ -26,7 +26,7 @@ pub type Voters = BTreeSet<NodeId>;
 /// named. This node counts as heard, if it is a voter.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Need {
-    pub ticket: Ticket,
+    pub ticket: RoundId,
     pub count: usize,
     pub leader: Option<NodeId>,
 }
@@ -37,7 +37,7 @@ impl Need {
 }
 
 /// The readers that have the same need of the same voters.
-struct Company {
+struct WaiterGroup {
     need: Need,
     voters: Voters,
     bell: Arc<Notify>,
@@ -46,17 +46,17 @@ struct Company {
 /// A state machine with no socket or timer of its own.
 pub struct Asks {
     me: NodeId,
-    pub next_ticket: Ticket,
+    pub next_ticket: RoundId,
     pub retries: u64,
     peers: BTreeMap<NodeId, Peer>,
-    companies: Vec<Company>,
+    companies: Vec<WaiterGroup>,
 }
 
 #[derive(Default)]
 struct Peer {
-    mirror: Mirror,
+    mirror: PeerReadVotes,
     /// The last ask that it has answered.
-    answered: Ticket,
+    answered: RoundId,
     asked: Option<Asked>,
     /// Whether it is to be asked as soon as it is free.
     is_wanted: bool,
@@ -65,7 +65,7 @@ struct Peer {
 }
 
 struct Asked {
-    ticket: Ticket,
+    ticket: RoundId,
     /// The count of retries when it left, and the one at which it is given up.
     at_retry: u64,
     last_retry: u64,
@@ -77,7 +77,7 @@ impl Asks {
     }
 
     /// Whether `node` speaks for a reader with that ticket. This node always does.
-    pub fn has_heard(&self, node: NodeId, ticket: Ticket) -> bool {
+    pub fn has_heard(&self, node: NodeId, ticket: RoundId) -> bool {
         node == self.me || self.peers.get(&node).is_some_and(|peer| peer.answered >= ticket)
     }
 
@@ -85,8 +85,8 @@ impl Asks {
     pub fn heard(
         &self,
         group: GroupId,
-        ticket: Ticket,
-    ) -> impl Iterator<Item = (NodeId, Stance)> + Clone {
+        ticket: RoundId,
+    ) -> impl Iterator<Item = (NodeId, ReadVote)> + Clone {
         let fresh = self.peers.iter().filter(move |(_, peer)| peer.answered >= ticket);
         fresh.map(move |(&node, peer)| (node, peer.mirror.stance(group)))
     }
@@ -103,7 +103,7 @@ impl Asks {
         ranked.sort_by_key(|&node| self.rank(node, need));
         ranked.into_iter().take(need.count).for_each(|node| self.want(node, need.ticket));
         let bell = Arc::<Notify>::default();
-        self.companies.push(Company { need, voters: voters.clone(), bell: bell.clone() });
+        self.companies.push(WaiterGroup { need, voters: voters.clone(), bell: bell.clone() });
         bell
     }
 
@@ -120,7 +120,7 @@ impl Asks {
     }
 
     /// Sees to it that `node` gets an ask with that ticket or a later one.
-    pub fn want(&mut self, node: NodeId, ticket: Ticket) {
+    pub fn want(&mut self, node: NodeId, ticket: RoundId) {
         if !self.has_heard(node, ticket) {
             let peer = self.peers.entry(node).or_default();
             peer.is_wanted |= peer.asked.as_ref().is_none_or(|asked| asked.ticket < ticket);
@@ -128,7 +128,7 @@ impl Asks {
     }
 
     /// An ask takes the place of any that is still open at that peer.
-    pub fn poll_ask(&mut self) -> Option<(NodeId, Ticket, Ask)> {
+    pub fn poll_ask(&mut self) -> Option<(NodeId, RoundId, Ask)> {
         let (&node, peer) =
             self.peers.iter_mut().find(|(_, peer)| peer.is_wanted && peer.asked.is_none())?;
         let (ticket, at_retry) = (self.next_ticket, self.retries);
@@ -142,8 +142,8 @@ impl Asks {
     pub fn handle_answer(
         &mut self,
         from: NodeId,
-        ticket: Ticket,
-        update: Update,
+        ticket: RoundId,
+        update: ReadIndexResponse,
     ) -> Vec<Arc<Notify>> {
         let Some(peer) = self.peers.get_mut(&from) else { return Vec::new() };
         let Some(asked) = peer.asked.take_if(|it| it.ticket == ticket) else { return Vec::new() };
@@ -155,7 +155,7 @@ impl Asks {
         bells
     }
 
-    fn has_met(&self, Company { need, voters, .. }: &Company) -> bool {
+    fn has_met(&self, WaiterGroup { need, voters, .. }: &WaiterGroup) -> bool {
         let has_heard = |node: &NodeId| self.has_heard(*node, need.ticket);
         need.leader.iter().all(has_heard)
             && voters.iter().copied().filter(has_heard).count() >= need.count

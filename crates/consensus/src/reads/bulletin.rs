@@ -6,83 +6,86 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{GroupId, HashMap, call};
 
-use super::Stance;
+use super::ReadVote;
 
 /// Names the stances of one process at one moment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Edition {
+struct TableVersion {
     boot: u64,
     changes: u64,
 }
 
 /// Asks a node for all its stances, but for those that are still as they were in this edition.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Ask(Option<Edition>);
-call!(Ask => Update);
+pub struct Ask(Option<TableVersion>);
+call!(Ask => ReadIndexResponse);
 
 /// The answer to an [`Ask`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Update {
-    edition: Edition,
-    stances: Vec<(GroupId, Stance)>,
+pub struct ReadIndexResponse {
+    edition: TableVersion,
+    stances: Vec<(GroupId, ReadVote)>,
 }
 
 /// The stances of this node's replicas.
 #[derive(Default)]
-pub struct Bulletin(Mutex<Posted>);
+pub struct ReadVoteTable(Mutex<Posted>);
 
 #[derive(Default)]
 struct Posted {
     changes: u64,
     /// Both by the number of the group: which change was its last, and what that made of it.
     changed_at: Vec<u64>,
-    stances: Vec<Stance>,
+    stances: Vec<ReadVote>,
 }
 
-impl Bulletin {
-    pub fn post(&self, group: GroupId, stance: Stance) {
+impl ReadVoteTable {
+    pub fn post(&self, group: GroupId, stance: ReadVote) {
         let (posted, number) = (&mut *self.0.lock(), group.number() as usize);
         if number >= posted.stances.len() {
             posted.changed_at.resize(number + 1, 0);
-            posted.stances.resize(number + 1, Stance::default());
+            posted.stances.resize(number + 1, ReadVote::default());
         }
         posted.changes += 1;
         (posted.changed_at[number], posted.stances[number]) = (posted.changes, stance);
     }
 
     /// `boot` tells this process from all others of its node.
-    pub fn answer(&self, boot: u64, Ask(known): Ask) -> Update {
+    pub fn answer(&self, boot: u64, Ask(known): Ask) -> ReadIndexResponse {
         let known = known.filter(|known| known.boot == boot).map_or(0, |known| known.changes);
         let posted = self.0.lock();
         let changed = (0..).zip(&posted.changed_at).filter(|&(_, &at)| at > known);
         let stances = changed.filter_map(|(number, _)| {
             Some((GroupId::from_number(number)?, posted.stances[number as usize]))
         });
-        Update { edition: Edition { boot, changes: posted.changes }, stances: stances.collect() }
+        ReadIndexResponse {
+            edition: TableVersion { boot, changes: posted.changes },
+            stances: stances.collect(),
+        }
     }
 }
 
 /// The stances of a peer, as they were when it last answered.
 #[derive(Default)]
-pub struct Mirror {
-    edition: Option<Edition>,
-    stances: HashMap<GroupId, Stance>,
+pub struct PeerReadVotes {
+    edition: Option<TableVersion>,
+    stances: HashMap<GroupId, ReadVote>,
 }
 
-impl Mirror {
+impl PeerReadVotes {
     pub fn ask(&self) -> Ask {
         Ask(self.edition)
     }
 
     /// Takes the answer to an ask that was made since the last update.
-    pub fn update(&mut self, Update { edition, stances }: Update) {
+    pub fn update(&mut self, ReadIndexResponse { edition, stances }: ReadIndexResponse) {
         if self.edition.replace(edition).is_some_and(|last| last.boot != edition.boot) {
             self.stances.clear();
         }
         self.stances.extend(stances);
     }
 
-    pub fn stance(&self, group: GroupId) -> Stance {
+    pub fn stance(&self, group: GroupId) -> ReadVote {
         self.stances.get(&group).copied().unwrap_or_default()
     }
 }
@@ -94,9 +97,10 @@ mod tests {
     #[test]
     fn a_mirror_is_sent_only_changes_and_keeps_nothing_of_an_earlier_process() {
         let groups = [GroupId::Coordinator, GroupId::Registry];
-        let at = |term| Stance { term: Some(term), ..Stance::default() };
-        let (first, second, mut mirror) = <(Bulletin, Bulletin, Mirror)>::default();
-        let mut sent_and_known = |bulletin: &Bulletin, boot| {
+        let at = |term| ReadVote { term: Some(term), ..ReadVote::default() };
+        let (first, second, mut mirror) =
+            <(ReadVoteTable, ReadVoteTable, PeerReadVotes)>::default();
+        let mut sent_and_known = |bulletin: &ReadVoteTable, boot| {
             let update = bulletin.answer(boot, mirror.ask());
             let sent = update.stances.len();
             mirror.update(update);

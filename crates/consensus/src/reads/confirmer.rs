@@ -7,16 +7,16 @@ use std::task::{Context, Poll};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
-use tidewater_protocol::{Failure, NodeId};
+use tidewater_protocol::{NodeId, RpcError};
 use tokio::time::{Instant, sleep};
 
-use super::{RETRY_PERIOD, Reads, Ticket, Update};
+use super::{RETRY_PERIOD, ReadIndexResponse, Reads, RoundId};
 use crate::addresses::{ASK_LANE, Addresses};
 
-type Answer = Result<Update, Failure>;
+type Answer = Result<ReadIndexResponse, RpcError>;
 
 /// The open ask at each peer.
-type Calls = BTreeMap<NodeId, (Ticket, BoxFuture<'static, Answer>)>;
+type Calls = BTreeMap<NodeId, (RoundId, BoxFuture<'static, Answer>)>;
 
 /// Never returns. The timer runs only while a reader waits, so an idle node is not woken.
 pub async fn confirm_reads(reads: Arc<Reads>, addresses: Arc<Addresses>) {
@@ -49,7 +49,7 @@ pub async fn confirm_reads(reads: Arc<Reads>, addresses: Arc<Addresses>) {
 
 /// The next ask that has ended. There is one for each peer at most, so polling them all is cheap.
 /// A `FuturesUnordered` would wake this task once more for each ask, and with it another thread.
-fn poll_answer(calls: &mut Calls, context: &mut Context) -> Poll<(NodeId, Ticket, Answer)> {
+fn poll_answer(calls: &mut Calls, context: &mut Context) -> Poll<(NodeId, RoundId, Answer)> {
     for (&from, (ticket, call)) in calls.iter_mut() {
         if let (ticket, Poll::Ready(answer)) = (*ticket, call.poll_unpin(context)) {
             calls.remove(&from);

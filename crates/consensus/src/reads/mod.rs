@@ -2,7 +2,7 @@
 //!
 //! A reader needs to hear from a majority of the voters, in answers to asks that left after it came.
 //! One [`Ask`] to a peer speaks for all groups, and for all readers that came before it. Each reader
-//! then draws its own conclusion, on its own thread. Both ends go by each replica's [`Standing`], so
+//! then draws its own conclusion, on its own thread. Both ends go by each replica's [`ReadState`], so
 //! no read waits for a driver's turn.
 //!
 //! Read `standing` first, which says why this is safe. The rest makes it cheap: `bulletin` keeps
@@ -18,17 +18,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Failure, GroupId, NodeId};
+use tidewater_protocol::{GroupId, NodeId, RpcError};
 use tokio::sync::Notify;
 use tokio::sync::futures::OwnedNotified;
 
 use crate::group::Group;
 use crate::message::Position;
-pub use asks::Ticket;
+pub use asks::RoundId;
 use asks::{Asks, Need, Voters};
-pub use bulletin::{Ask, Bulletin, Update};
+pub use bulletin::{Ask, ReadIndexResponse, ReadVoteTable};
 pub use confirmer::confirm_reads;
-pub use standing::{Claim, Stance, Standing};
+pub use standing::{LeaderCommit, ReadState, ReadVote};
 
 /// How often all voters are asked for the readers that still wait.
 pub const RETRY_PERIOD: Duration = Duration::from_millis(10);
@@ -47,7 +47,7 @@ pub struct Reads {
 /// When a reader came: the first ask that can speak for it, and how many retries there had been.
 #[derive(Clone, Copy)]
 struct Arrival {
-    ticket: Ticket,
+    ticket: RoundId,
     retries: u64,
 }
 
@@ -65,7 +65,7 @@ impl Reads {
     }
 
     /// Waits until `replica` has applied all that was committed before this was first polled.
-    pub async fn confirm<M>(&self, group: GroupId, replica: &Group<M>) -> Result<(), Failure> {
+    pub async fn confirm<M>(&self, group: GroupId, replica: &Group<M>) -> Result<(), RpcError> {
         let mut arrival = None;
         loop {
             let finding = self.look(group, &replica.standing.lock(), &mut arrival)?;
@@ -84,9 +84,9 @@ impl Reads {
     fn look(
         &self,
         group: GroupId,
-        standing: &Standing,
+        standing: &ReadState,
         arrival: &mut Option<Arrival>,
-    ) -> Result<Finding, Failure> {
+    ) -> Result<Finding, RpcError> {
         if arrival.is_none() {
             standing.admit_reader()?;
         }
@@ -100,7 +100,7 @@ impl Reads {
             Some(entry) if standing.has_applied(entry) => return Ok(Finding::Confirmed),
             Some(entry) => return Ok(Finding::Unapplied(entry)),
             None if asks.retries >= retries + MAX_RETRIES => {
-                return Err(Failure::NotLeader { hint: standing.other_leader });
+                return Err(RpcError::NotLeader { hint: standing.other_leader });
             }
             None => {}
         }
@@ -125,7 +125,7 @@ impl Reads {
     }
 
     /// Counts the confirmer's retries to give up, so that no reader needs a timer of its own.
-    async fn until_applied<M>(&self, replica: &Group<M>, entry: Position) -> Result<(), Failure> {
+    async fn until_applied<M>(&self, replica: &Group<M>, entry: Position) -> Result<(), RpcError> {
         let mut changes = replica.time.subscribe();
         let mut applied = pin!(changes.wait_for(|_| replica.standing.lock().has_applied(entry)));
         for _ in 0..MAX_RETRIES {
@@ -136,15 +136,15 @@ impl Reads {
                 () = retry => {}
             }
         }
-        Err(Failure::Behind)
+        Err(RpcError::Behind)
     }
 
     /// The next call to make.
-    pub fn poll_ask(&self) -> Option<(NodeId, Ticket, Ask)> {
+    pub fn poll_ask(&self) -> Option<(NodeId, RoundId, Ask)> {
         self.asks.lock().poll_ask()
     }
 
-    pub fn handle_answer(&self, from: NodeId, ticket: Ticket, update: Update) {
+    pub fn handle_answer(&self, from: NodeId, ticket: RoundId, update: ReadIndexResponse) {
         let bells = self.asks.lock().handle_answer(from, ticket, update);
         ring(&bells);
     }

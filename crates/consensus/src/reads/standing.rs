@@ -1,6 +1,6 @@
 //! What replicas say of themselves, and what a reader may conclude from it.
 //!
-//! A reader asks just enough voters to make a majority, and each answers with its [`Stance`].
+//! A reader asks just enough voters to make a majority, and each answers with its [`ReadVote`].
 //! Either of two findings will do, if every stance was taken after the reader arrived:
 //!
 //! * None of their logs goes beyond what is applied here. A committed entry is in one of those logs,
@@ -13,7 +13,7 @@
 //! others have given up (`history.rs`).
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Failure, NodeId};
+use tidewater_protocol::{NodeId, RpcError};
 
 use crate::history::Landmarks;
 use crate::layout::Applied;
@@ -22,15 +22,15 @@ use crate::message::Position;
 
 /// What a replica tells readers elsewhere.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stance {
+pub struct ReadVote {
     /// Its term, if it is proven.
     pub term: Option<u64>,
     /// Where its log ends, if it also holds all that it has ever acknowledged.
     pub last: Option<Position>,
-    pub claim: Option<Claim>,
+    pub claim: Option<LeaderCommit>,
 }
 
-impl Stance {
+impl ReadVote {
     /// Whether no reader who goes by this could miss the entry at `index`.
     pub fn covers(&self, index: u64) -> bool {
         self.last.is_none_or(|last| last.index >= index)
@@ -40,7 +40,7 @@ impl Stance {
 
 /// The word of a leader that has committed in its term.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
+pub struct LeaderCommit {
     pub term: u64,
     /// The entry that set the voters that it goes by. A reader must count the same ones.
     pub members_index: u64,
@@ -50,8 +50,8 @@ pub struct Claim {
 /// All that confirming needs to know of a replica. The driver shows a stance here before it
 /// lets anything that follows from it be seen.
 #[derive(Debug, Default)]
-pub struct Standing {
-    pub stance: Stance,
+pub struct ReadState {
+    pub stance: ReadVote,
     pub members: Members,
     /// Zero while the replica is blank.
     pub applied: Position,
@@ -62,10 +62,10 @@ pub struct Standing {
 }
 
 /// What each of some nodes, this one among them, has said since a reader arrived.
-pub trait Stances: Iterator<Item = (NodeId, Stance)> + Clone {}
-impl<T: Iterator<Item = (NodeId, Stance)> + Clone> Stances for T {}
+pub trait Stances: Iterator<Item = (NodeId, ReadVote)> + Clone {}
+impl<T: Iterator<Item = (NodeId, ReadVote)> + Clone> Stances for T {}
 
-impl Standing {
+impl ReadState {
     /// The members must change in the same step as the index, or a reader could count former voters.
     pub fn follow(&mut self, applied: &Applied) {
         if std::mem::replace(&mut self.applied, applied.position).term != applied.position.term {
@@ -77,10 +77,10 @@ impl Standing {
     }
 
     /// Turns away a reader who had better ask another replica.
-    pub fn admit_reader(&self) -> Result<(), Failure> {
+    pub fn admit_reader(&self) -> Result<(), RpcError> {
         match self {
-            Standing { applied: Position { index: 0, .. }, .. } => Err(Failure::NotHere),
-            Standing { is_behind: true, .. } => Err(Failure::Behind),
+            ReadState { applied: Position { index: 0, .. }, .. } => Err(RpcError::NotHere),
+            ReadState { is_behind: true, .. } => Err(RpcError::Behind),
             _ => Ok(()),
         }
     }
@@ -99,7 +99,7 @@ impl Standing {
         }
         let claims = stances.clone().filter_map(|(_, stance)| stance.claim);
         let claim = claims.max_by_key(|claim| claim.term)?;
-        let upholds = |stance: &Stance| stance.term.is_some_and(|term| term <= claim.term);
+        let upholds = |stance: &ReadVote| stance.term.is_some_and(|term| term <= claim.term);
         (claim.members_index == self.members.index && self.most_of(stances, upholds))
             .then_some(Position { term: claim.term, index: claim.commit })
     }
@@ -115,14 +115,14 @@ impl Standing {
         self.members.placement.voters.len() / 2 + 1
     }
 
-    fn has_applied_all_of(&self, stance: &Stance) -> bool {
+    fn has_applied_all_of(&self, stance: &ReadVote) -> bool {
         stance.last.is_some_and(|last| self.has_applied(last))
     }
 
     /// Whether a majority of the voters, as this replica knows them, pass the test. If the voters
     /// have changed since, most of these hold the entry that changed them, which is not applied
     /// here. So the first finding fails, and a claim names other members.
-    fn most_of(&self, stances: impl Stances, test: impl Fn(&Stance) -> bool) -> bool {
+    fn most_of(&self, stances: impl Stances, test: impl Fn(&ReadVote) -> bool) -> bool {
         let voters = &self.members.placement.voters;
         stances.filter(|(node, stance)| test(stance) && voters.contains(node)).count()
             >= self.majority()

@@ -11,11 +11,11 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::OFlags;
 use rustix::process::geteuid;
+use tidewater_kv::KvError;
 use tidewater_protocol::{ClusterId, NodeId, Time};
-use tidewater_store::Fault;
 
 use super::{OpenError, at};
-use crate::{HighWater, Mark};
+use crate::{HighWater, WalWriteId};
 
 const DIRECTORY: &str = "/dev/shm";
 
@@ -87,22 +87,22 @@ impl SharedMemory {
         self.0.as_ref()?.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
     }
 
-    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), Fault> {
+    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), KvError> {
         let Some(file) = &self.0 else { return Ok(()) };
         // A mark that cannot be raised, as when the memory is full, has to go.
         let raised = file.write_all_at(bytes, offset).or_else(|_| file.set_len(0));
-        raised.map_err(|error| Fault(format!("cannot raise the high-water mark: {error}")))
+        raised.map_err(|error| KvError(format!("cannot raise the high-water mark: {error}")))
     }
 }
 
 impl HighWater for SharedMemory {
-    fn get(&self) -> Option<Mark> {
+    fn get(&self) -> Option<WalWriteId> {
         // A file that has been given only a time has a hole here.
         let both = Some(u128::from_be_bytes(self.read(MARK_OFFSET)?)).filter(|&it| it != 0)?;
-        Some(Mark { boot: (both >> 64) as u64, writes: both as u64 })
+        Some(WalWriteId { boot: (both >> 64) as u64, writes: both as u64 })
     }
 
-    fn raise(&self, Mark { boot, writes }: Mark) -> Result<(), Fault> {
+    fn raise(&self, WalWriteId { boot, writes }: WalWriteId) -> Result<(), KvError> {
         self.write(MARK_OFFSET, &(u128::from(boot) << 64 | u128::from(writes)).to_be_bytes())
     }
 
@@ -110,7 +110,7 @@ impl HighWater for SharedMemory {
         self.read(TIME_OFFSET).map(|bytes| Time(u64::from_be_bytes(bytes)))
     }
 
-    fn raise_time(&self, time: Time) -> Result<(), Fault> {
+    fn raise_time(&self, time: Time) -> Result<(), KvError> {
         self.write(TIME_OFFSET, &time.0.to_be_bytes())
     }
 }

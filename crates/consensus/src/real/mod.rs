@@ -16,15 +16,15 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use tidewater_kv::{CorruptionGuard, DiskStore, KvError, Source};
 use tidewater_protocol::node::DataDisk;
 use tidewater_protocol::{ClusterId, GroupId, NodeId};
-use tidewater_store::{DiskStore, Fault, Source, Ward};
 
 use crate::layout::{Checkpoint, checkpoint_key};
 use crate::{Disks, Log};
 use identity::{FORMAT, check_identity};
 use lock::Lock;
-pub use log::{FileLog, Ring};
+pub use log::{FileLog, WalConfig};
 
 /// What a data directory may hold, each with any extension. The process keeps `revoked` there.
 const OWN_NAMES: [&str; 6] = ["identity", "lock", "log", "store", "revoked", "lost+found"];
@@ -49,7 +49,7 @@ pub enum OpenError {
     #[error("cannot use {}: {error}", .path.display())]
     Io { path: PathBuf, error: io::Error },
     #[error(transparent)]
-    Fault(#[from] Fault),
+    KvError(#[from] KvError),
 }
 
 /// Opens a node's data directory, or makes it. A damaged log or store is set aside, and the node
@@ -66,7 +66,7 @@ pub fn open(
     check_unoccupied(directory)?;
     let lock = Arc::new(Lock::take(directory)?);
     check_identity(directory, &format!("node {node} of cluster {cluster}"))?;
-    let ([log_ward, store], ring) = (wards(directory), Ring::of(log_bytes));
+    let ([log_ward, store], ring) = (wards(directory), WalConfig::of(log_bytes));
     let mut log = FileLog::open_with_gaps(log_ward.clone(), lock.clone(), ring)?;
     let logged: Vec<_> = log.recover()?.records.into_iter().map(|(group, _)| group).collect();
     let salvage = |it: &_| salvage::sound_groups(it, &logged);
@@ -91,7 +91,7 @@ pub fn open(
 }
 
 /// Whether the stored states have applied these entries, so that a log which lacks them has lost nothing.
-fn has_applied(store: &DiskStore, entries: &[(GroupId, u64)]) -> Result<bool, Fault> {
+fn has_applied(store: &DiskStore, entries: &[(GroupId, u64)]) -> Result<bool, KvError> {
     for &(group, index) in entries {
         let stored = store.get(&checkpoint_key(group))?.and_then(|it| Checkpoint::decode(&it).ok());
         if stored.is_none_or(|checkpoint| checkpoint.applied.position.index < index) {
@@ -103,7 +103,7 @@ fn has_applied(store: &DiskStore, entries: &[(GroupId, u64)]) -> Result<bool, Fa
 
 /// Whether damage has been found that the next [`open`] will set aside. If so, starting again helps.
 pub fn is_damaged(directory: &Path) -> bool {
-    wards(directory).iter().any(Ward::is_damaged)
+    wards(directory).iter().any(CorruptionGuard::is_damaged)
 }
 
 /// Says how an open data directory is, once its disk has taken a write.
@@ -132,8 +132,8 @@ pub fn forget_high_water(cluster: ClusterId, node: NodeId) -> io::Result<()> {
     high_water::forget(cluster, node)
 }
 
-fn wards(directory: &Path) -> [Ward; 2] {
-    ["log", "store"].map(|name| Ward::new(directory.join(name)))
+fn wards(directory: &Path) -> [CorruptionGuard; 2] {
+    ["log", "store"].map(|name| CorruptionGuard::new(directory.join(name)))
 }
 
 fn at(path: &Path) -> impl Fn(io::Error) -> OpenError {

@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use tidewater_kv::{Salvage, Trouble, successor};
 use tidewater_protocol::GroupId;
-use tidewater_store::{Salvage, Trouble, successor};
 
 use crate::SERVER_KEY;
 use crate::layout::{CHECKPOINT_KEYS, Checkpoint, checkpoint_key, group_in, state_keys};

@@ -131,14 +131,14 @@ fn into_raft(message: Message) -> Option<eraftpb::Message> {
             reject_hint: hint.index,
             ..new(MsgAppendResponse, term, Position { term: hint.term, index }, nowhere)
         },
-        Message::Canvass { term, trial, last, commit, .. } => {
+        Message::RequestVote { term, trial, last, commit, .. } => {
             new(if trial { MsgRequestPreVote } else { MsgRequestVote }, term, last, commit)
         }
         Message::Vote { term, trial, granted, commit } => {
             let kind = if trial { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse };
             eraftpb::Message { reject: !granted, ..new(kind, term, nowhere, commit) }
         }
-        Message::Succeed { term } => new(MsgTimeoutNow, term, nowhere, nowhere),
+        Message::TimeoutNow { term } => new(MsgTimeoutNow, term, nowhere, nowhere),
         _ => return None,
     })
 }
@@ -167,7 +167,7 @@ impl<M: Machine> Replica<M> {
             },
             MsgAppendResponse => self.acceptance(term, index),
             MsgRequestPreVote | MsgRequestVote => {
-                Message::Canvass { term, trial, last: at, commit, landmarks: self.landmarks() }
+                Message::RequestVote { term, trial, last: at, commit, landmarks: self.landmarks() }
             }
             MsgRequestPreVoteResponse | MsgRequestVoteResponse => {
                 Message::Vote { term, trial, granted: !reject, commit }

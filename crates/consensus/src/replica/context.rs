@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_kv::{Cache, Store, Writes};
 use tidewater_protocol::{Date, GroupId, HashMap, NodeId, Time};
-use tidewater_store::{Cache, Store, Writes};
 use tokio::sync::Semaphore;
 
 use super::download::MAX_DOWNLOADS;

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use tidewater_kv::KvError;
 use tidewater_protocol::NodeId;
-use tidewater_store::Fault;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::bridge::new_raft;
@@ -210,7 +210,7 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Switches to the new state, now that the store has synced its checkpoint.
-    pub(super) fn end_install(&mut self, cx: &mut Context<M>) -> Result<(), Fault> {
+    pub(super) fn end_install(&mut self, cx: &mut Context<M>) -> Result<(), KvError> {
         let Some(Download { checkpoint, .. }) = self.download.take() else { return Ok(()) };
         cx.garbage.push_back(state_keys(self.group, self.state.generation));
         cx.pacing.forget(self.group);
@@ -245,7 +245,7 @@ impl<M: Machine> Replica<M> {
             let shares = if from.is_empty() { MAX_DOWNLOADS } else { running };
             let max_bytes = (cx.limits.window_bytes / shares) as u32;
             let (index, from) = (checkpoint.applied.position.index, from.clone());
-            cx.links.send(*source, self.group, Message::Pull { index, from, max_bytes });
+            cx.links.send(*source, self.group, Message::SnapshotRequest { index, from, max_bytes });
         }
     }
 

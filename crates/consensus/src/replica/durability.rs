@@ -91,7 +91,7 @@ impl<M: Machine> Replica<M> {
             // A leader writes its entries while its followers do, but never under a term that it
             // could forget and then lead again.
             Message::Append { term, .. } => term == self.durability.synced_term,
-            Message::Canvass { trial, .. } | Message::Vote { trial, .. } => trial,
+            Message::RequestVote { trial, .. } | Message::Vote { trial, .. } => trial,
             _ => false,
         };
         if !promises_nothing && self.needs_write() {

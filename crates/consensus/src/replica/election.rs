@@ -99,21 +99,21 @@ impl<M: Machine> Replica<M> {
     /// Gives Raft a message about an election, unless this replica must stay out of it.
     pub(super) fn handle_ballot(&mut self, cx: &mut Context<M>, from: NodeId, message: Message) {
         let takes_part = match message {
-            Message::Canvass { trial: true, .. } if self.is_loyal() => false,
-            Message::Canvass { last, .. } if !self.may_vote_for(last) => {
+            Message::RequestVote { trial: true, .. } if self.is_loyal() => false,
+            Message::RequestVote { last, .. } if !self.may_vote_for(last) => {
                 // This replica may not even know that it is a voter, or who the others are. The
                 // candidate's report starts its survey.
-                cx.links.send(from, self.group, Message::Inquire);
+                cx.links.send(from, self.group, Message::RecoveryRequest);
                 false
             }
-            Message::Canvass { last, ref landmarks, .. }
+            Message::RequestVote { last, ref landmarks, .. }
                 if last >= self.tail().last()
                     && landmarks.iter().any(|&it| self.is_contradicted_by(it)) =>
             {
                 // Raft would take this log for the better one, but it lacks committed entries.
                 false
             }
-            Message::Canvass { last, .. } => {
+            Message::RequestVote { last, .. } => {
                 if last >= self.tail().last() {
                     self.wait_for_election(cx);
                 }

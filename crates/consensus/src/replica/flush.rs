@@ -2,12 +2,12 @@
 //!
 //! Entries are applied in memory. A *flush* syncs the changes since the last one, together with a
 //! checkpoint that says how far they go. Until then the log is the only durable copy of them, so it
-//! is never cut beyond the last flush. Nor is it cut beyond the last that has [settled](tidewater_store::Writes), or
+//! is never cut beyond the last flush. Nor is it cut beyond the last that has [settled](tidewater_kv::Writes), or
 //! one bad bit in each voter's store would lose all that was flushed after it.
 
 use std::collections::VecDeque;
 
-use tidewater_store::{Changes, Fault};
+use tidewater_kv::{Changes, KvError};
 
 use super::{Context, Replica};
 use crate::Machine;
@@ -51,7 +51,7 @@ impl<M: Machine> Replica<M> {
         Some((checkpoint, Some(state.begin_flush())))
     }
 
-    pub fn handle_flushed(&mut self, cx: &mut Context<M>) -> Result<(), Fault> {
+    pub fn handle_flushed(&mut self, cx: &mut Context<M>) -> Result<(), KvError> {
         if self.is_installing() {
             return self.end_install(cx);
         }

@@ -7,8 +7,8 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_kv::Room;
 use tidewater_protocol::GroupId;
-use tidewater_store::Room;
 
 use crate::layout::state_prefix;
 

@@ -94,7 +94,7 @@ impl<M: Machine> Replica<M> {
         let is_repeat = is_due && self.leader().is_none();
         for node in self.surveyed(cx) {
             if is_repeat || !self.reports.contains_key(&node) {
-                cx.links.call_on(node, self.group, Message::Inquire);
+                cx.links.call_on(node, self.group, Message::RecoveryRequest);
             }
         }
         self.conclude_survey(cx);

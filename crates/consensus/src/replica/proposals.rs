@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tidewater_protocol::{Failure, NodeId, Time};
+use tidewater_protocol::{NodeId, RpcError, Time};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::{Context, Replica};
@@ -19,7 +19,7 @@ const PARK_PULSES: u64 = 5;
 const MAX_UNAPPLIED_ENTRIES: u64 = 8192;
 const MAX_UNAPPLIED_BYTES: usize = 16 << 20;
 
-type Outcome<M> = Result<(<M as Machine>::Output, Time), Failure>;
+type Outcome<M> = Result<(<M as Machine>::Output, Time), RpcError>;
 
 /// A command, and the way back to its caller.
 pub struct Proposal<M: Machine> {
@@ -43,7 +43,7 @@ impl<M: Machine> Proposal<M> {
         drop(self.reply.send(Ok(outcome)));
     }
 
-    pub fn fail(self, failure: Failure) {
+    pub fn fail(self, failure: RpcError) {
         drop(self.reply.send(Err(failure)));
     }
 }
@@ -70,7 +70,7 @@ impl<M: Machine> Proposals<M> {
     /// Stops waiting for the entries after `index`, whose fate is now up to another leader.
     pub fn abandon_after(&mut self, index: u64) {
         while let Some((_, proposal)) = self.logged.pop_back_if(|(at, _)| at.index > index) {
-            proposal.fail(Failure::Lost);
+            proposal.fail(RpcError::Lost);
         }
     }
 }
@@ -88,11 +88,11 @@ impl<M: Machine> Replica<M> {
         let is_due = |(since, _): &mut (u64, _)| is_settled || cx.pulse - *since >= PARK_PULSES;
         while let Some((_, mut proposal)) = self.proposals.parked.pop_front_if(is_due) {
             if self.is_blank() {
-                proposal.fail(Failure::NotHere);
+                proposal.fail(RpcError::NotHere);
             } else if !is_open {
-                proposal.fail(Failure::NotLeader { hint });
+                proposal.fail(RpcError::NotLeader { hint });
             } else if self.is_full() {
-                proposal.fail(Failure::Busy);
+                proposal.fail(RpcError::Busy);
             } else {
                 let command = std::mem::take(&mut proposal.command);
                 let index = self.append(&Payload::Command(cx.shared.clock.now(), command));

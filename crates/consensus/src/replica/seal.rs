@@ -23,7 +23,7 @@ use crate::message::{Message, Position};
 const REPEAT_PULSES: u64 = 4;
 
 /// A seal that a leader has yet to have upheld.
-pub struct Motion {
+pub struct CloseTime {
     seal: Seal,
     upheld_by: Vec<NodeId>,
     repeat_at: u64,
@@ -48,7 +48,7 @@ impl<M: Machine> Replica<M> {
         if reign.motion.is_none() && reign.sealed < cx.seal_wanted {
             let seal = Seal { index, time: cx.shared.clock.now() };
             cx.shared.clock.observe(seal.time.next());
-            reign.motion = Some(Motion { seal, upheld_by: Vec::new(), repeat_at: cx.pulse });
+            reign.motion = Some(CloseTime { seal, upheld_by: Vec::new(), repeat_at: cx.pulse });
         }
         let Some(motion) = reign.motion.as_mut().filter(|it| it.repeat_at <= cx.pulse) else {
             return;
@@ -58,7 +58,7 @@ impl<M: Machine> Replica<M> {
         for &voter in &self.members().voters {
             match voter == cx.me {
                 true => self.handle_motion(cx, voter, term, time),
-                false => cx.links.send(voter, self.group, Message::Motion { term, time }),
+                false => cx.links.send(voter, self.group, Message::CloseTime { term, time }),
             }
         }
     }
@@ -66,7 +66,11 @@ impl<M: Machine> Replica<M> {
     pub(super) fn handle_motion(&self, cx: &mut Context<M>, from: NodeId, term: u64, time: Time) {
         if self.counted_proof().is_some() && self.raft.term <= term {
             cx.shared.clock.observe(time.next());
-            cx.after_clock_is_written.push((from, self.group, Message::Uphold { term, time }));
+            cx.after_clock_is_written.push((
+                from,
+                self.group,
+                Message::CloseTimeAck { term, time },
+            ));
         }
     }
 
@@ -91,15 +95,15 @@ impl<M: Machine> Replica<M> {
     fn conclude_motion(&mut self, cx: &mut Context<M>) {
         let (committed, members) = (self.committed_index(), &self.state.applied.members.placement);
         let Some(reign) = &mut self.reign else { return };
-        let is_carried = |motion: &mut Motion| {
+        let is_carried = |motion: &mut CloseTime| {
             motion.seal.index <= committed
                 && members.has_majority(|voter| motion.upheld_by.contains(&voter))
         };
-        let Some(Motion { seal, .. }) = reign.motion.take_if(is_carried) else { return };
+        let Some(CloseTime { seal, .. }) = reign.motion.take_if(is_carried) else { return };
         reign.sealed = seal.time;
         let term = self.raft.term;
         for &node in reign.followers.keys() {
-            cx.links.send(node, self.group, Message::Sealed { term, seal });
+            cx.links.send(node, self.group, Message::TimeClosed { term, seal });
         }
         self.handle_sealed(cx, term, seal);
     }

@@ -3,7 +3,7 @@
 use tidewater_protocol::NodeId;
 
 use super::{Context, Replica};
-use crate::members::Part;
+use crate::members::MemberRole;
 use crate::message::{Message, Report};
 use crate::payload::Payload;
 use crate::{Machine, Placement};
@@ -37,7 +37,7 @@ impl<M: Machine> Replica<M> {
             let voters = self.wanted(cx).voters.clone();
             voters
                 .into_iter()
-                .for_each(|node| cx.links.call_on(node, self.group, Message::Inquire));
+                .for_each(|node| cx.links.call_on(node, self.group, Message::RecoveryRequest));
         }
         let Some(reign) = &mut self.reign else { return };
         let is_late = |hand_over: &mut HandOver| cx.pulse - hand_over.started_at > HAND_OVER_PULSES;
@@ -67,7 +67,7 @@ impl<M: Machine> Replica<M> {
     /// Only a leader lets its log grow for those who are catching up, so its successor might have to
     /// send them a whole snapshot. An even spread of leaders can wait. A change of members cannot.
     fn should_stay(&self, cx: &Context<M>) -> bool {
-        self.is_feeding_a_laggard(cx) && self.wanted(cx).part(cx.me) == Part::Voter
+        self.is_feeding_a_laggard(cx) && self.wanted(cx).part(cx.me) == MemberRole::Voter
     }
 
     /// A node that is far behind in one group is too busy to be handed others, however well it
@@ -89,7 +89,7 @@ impl<M: Machine> Replica<M> {
             && (applied == last || cx.is_disk_stalled)
         {
             *is_sent = true;
-            cx.links.send(*to, self.group, Message::Succeed { term: self.raft.term });
+            cx.links.send(*to, self.group, Message::TimeoutNow { term: self.raft.term });
         }
     }
 
@@ -117,7 +117,7 @@ impl<M: Machine> Replica<M> {
             && report.last >= self.tail().last()
             && report.members.index >= self.state.applied.members.index
             && report.members.placement.is_valid()
-            && report.members.placement.part(cx.me) == Part::Outsider
+            && report.members.placement.part(cx.me) == MemberRole::Outsider
         {
             self.step_down(cx);
             self.vacate(report.members.clone());
@@ -125,7 +125,7 @@ impl<M: Machine> Replica<M> {
     }
 
     fn is_unwanted(&self, cx: &Context<M>) -> bool {
-        !self.is_blank() && self.wanted(cx).part(cx.me) == Part::Outsider
+        !self.is_blank() && self.wanted(cx).part(cx.me) == MemberRole::Outsider
     }
 
     fn wanted<'a>(&'a self, cx: &'a Context<M>) -> &'a Placement {

@@ -9,8 +9,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tidewater_protocol::{Date, Failure, GroupId, NodeId, ShardId, codec};
-use tidewater_store::Fault;
+use tidewater_kv::KvError;
+use tidewater_protocol::{Date, GroupId, NodeId, RpcError, ShardId, codec};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
@@ -22,7 +22,7 @@ use crate::links::PULSE;
 use crate::memory::MemoryDisks;
 use crate::message::{Envelope, Message};
 use crate::node::Node;
-use crate::reads::{Ask, RETRY_PERIOD, Reads, Ticket, Update};
+use crate::reads::{Ask, RETRY_PERIOD, ReadIndexResponse, Reads, RoundId};
 use crate::{Config, Disks, Limits, Placement};
 
 /// The true wall time when a test starts.
@@ -78,8 +78,8 @@ pub struct Parcel {
 pub enum Content {
     Envelope(Envelope),
     /// A call and its reply belong to a connection of the asking process, which has that boot nonce.
-    Ask(u64, Ticket, Ask),
-    Answer(u64, Ticket, Update),
+    Ask(u64, RoundId, Ask),
+    Answer(u64, RoundId, ReadIndexResponse),
 }
 
 impl Parcel {
@@ -113,7 +113,7 @@ pub struct Server {
     /// The same for its batches, as when they wait for a read of the store.
     pub are_reads_stuck: bool,
     /// What stopped its last process.
-    pub fault: Option<Fault>,
+    pub fault: Option<KvError>,
 }
 
 pub struct Process {
@@ -127,7 +127,7 @@ pub struct Process {
     jobs: Vec<(u64, Job)>,
     /// Batches that will run in the next turn, and those that have run, with when the node will hear.
     batches: Vec<Batch<Ledger>>,
-    applied: Vec<(u64, Result<Vec<Progress>, Fault>)>,
+    applied: Vec<(u64, Result<Vec<Progress>, KvError>)>,
     next_pulse_ms: u64,
 }
 
@@ -271,7 +271,7 @@ impl Server {
         now_ms: u64,
         rng: &mut StdRng,
         sent: &mut Vec<Parcel>,
-    ) -> Result<(), Fault> {
+    ) -> Result<(), KvError> {
         let Some(process) = &mut self.process else { return Ok(()) };
         process.confirm(id, now_ms, sent);
         let Process { node, disks, inbox, jobs, batches, applied, next_pulse_ms, .. } = process;
@@ -321,7 +321,7 @@ impl Server {
 
 impl Process {
     /// The reader arrives now, and goes on in each turn.
-    pub fn add_reader(&mut self, group: GroupId, reply: oneshot::Sender<Result<(), Failure>>) {
+    pub fn add_reader(&mut self, group: GroupId, reply: oneshot::Sender<Result<(), RpcError>>) {
         let (reads, shared) = (self.reads.clone(), self.shared.clone());
         let confirm = async move { reads.confirm(group, shared.group(group)?).await };
         let mut reader = confirm.map(|outcome| drop(reply.send(outcome))).boxed();

@@ -1,6 +1,6 @@
 //! Elections, failover, and the spread of leaders.
 
-use tidewater_protocol::{Failure, NodeId};
+use tidewater_protocol::{NodeId, RpcError};
 use tokio::sync::oneshot;
 
 use super::cluster::{Cluster, placement};
@@ -53,7 +53,7 @@ fn leaders_move_back_to_a_returning_node_without_losing_a_call() {
         cluster.step();
         assert!(cluster.now_ms < 8000);
     }
-    let redirected = Failure::NotLeader { hint: Some(NodeId(1)) };
+    let redirected = RpcError::NotLeader { hint: Some(NodeId(1)) };
     let failures: Vec<_> = pending.into_iter().filter_map(|p| cluster.answer(p).err()).collect();
     assert!(!failures.is_empty() && failures.iter().all(|f| *f == redirected), "{failures:?}");
 }
@@ -88,7 +88,7 @@ fn a_leader_that_can_only_hear_or_only_speak_is_replaced_and_says_so() {
         cluster.cuts.extend([cut(second), cut(third)]);
         let mut pending = cluster.propose(leader, FIRST, "doubtful");
         cluster.run(1100);
-        assert_eq!(poll(&mut pending), Some(Err(Failure::Lost)));
+        assert_eq!(poll(&mut pending), Some(Err(RpcError::Lost)));
         assert!(cluster.leader_of(FIRST).is_some_and(|new| new != leader));
     }
 }
@@ -184,7 +184,7 @@ fn a_leader_that_cannot_commit_says_busy_instead_of_growing() {
     let mut cluster = Cluster::of(3);
     let [leader] = cluster.cast();
     let mut pending: Vec<_> = (0..10_000).map(|_| cluster.propose(leader, FIRST, "x")).collect();
-    assert_eq!(poll(&mut pending[9_999]), Some(Err(Failure::Busy)));
+    assert_eq!(poll(&mut pending[9_999]), Some(Err(RpcError::Busy)));
     assert!(cluster.answer(pending.remove(0)).is_ok());
 }
 
@@ -203,17 +203,17 @@ fn impossible_messages_are_dropped() {
             entries: vec![(term, "x".into())],
             commit: 0,
         },
-        Message::Canvass {
+        Message::RequestVote {
             term: 0,
             trial: false,
             last: at(far, far),
             commit: at(far, far),
             landmarks: Vec::new(),
         },
-        Message::Lead { term: far, commit: far, needed_after: far, suspended: None },
+        Message::Heartbeat { term: far, commit: far, needed_after: far, suspended: None },
         Message::Accepted { term, at: at(term, far), unproven_at: None },
         Message::Rejected { term, index: far, hint: at(far, 1 << 40) },
-        Message::Offer { term, cut: at(0, 0) },
+        Message::SnapshotOffer { term, cut: at(0, 0) },
     ];
     for mut parcel in cluster.tape.take().unwrap() {
         let envelope = parcel.envelope().unwrap();

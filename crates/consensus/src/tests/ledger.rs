@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidewater_kv::{KvError, State, Write};
 use tidewater_protocol::{GroupId, Time};
-use tidewater_store::{Fault, State, Write};
 
 use crate::Machine;
 use crate::machine::Loader;
@@ -67,7 +67,7 @@ impl Witness {
     }
 }
 
-pub fn lines(state: &dyn State) -> Result<Vec<Bytes>, Fault> {
+pub fn lines(state: &dyn State) -> Result<Vec<Bytes>, KvError> {
     state.scan(&[], &[0xff]).map(|pair| Ok(pair?.1)).collect()
 }
 
@@ -80,7 +80,7 @@ impl Machine for Ledger {
         _: u64,
         now: &mut Time,
         command: &[u8],
-    ) -> Result<usize, Fault> {
+    ) -> Result<usize, KvError> {
         let line = (Bytes::copy_from_slice(command), *now);
         let mut all = self.witness.0.lock();
         let History { lines: applied, shown } = all.entry(self.group).or_default();
@@ -92,7 +92,7 @@ impl Machine for Ledger {
         assert_eq!(applied[self.count], line, "{} forked at line {}", self.group, self.count);
         state.write(&self.count.to_be_bytes(), Write::Put(&line.0));
         if self.is_doomed {
-            return Err(Fault("the store cannot be read".into()));
+            return Err(KvError("the store cannot be read".into()));
         }
         self.count += 1;
         Ok(self.count)

@@ -9,7 +9,7 @@ use super::script::{FIRST, poll};
 use crate::Limits;
 use crate::members::Members;
 use crate::message::{Message, Position};
-use crate::reads::{Claim, Stance, Standing};
+use crate::reads::{LeaderCommit, ReadState, ReadVote};
 
 #[test]
 fn every_member_reads_the_last_write() {
@@ -120,7 +120,8 @@ fn a_voter_that_has_forgotten_an_entry_does_not_speak_for_its_log() {
     cluster.write("line");
 
     // A survey proves it, but it gets no entries, and then the leader is lost.
-    cluster.filter = Some(|message| matches!(message, Message::Inquire | Message::Report(_)));
+    cluster.filter =
+        Some(|message| matches!(message, Message::RecoveryRequest | Message::Report(_)));
     cluster.server(forgetful).disks.restore(old);
     [forgetful, reader].into_iter().for_each(|id| cluster.start(id));
     cluster.wait(|cluster| cluster.status(forgetful).proven);
@@ -133,12 +134,12 @@ fn a_voter_that_has_forgotten_an_entry_does_not_speak_for_its_log() {
 fn a_claim_counts_only_among_the_voters_that_it_goes_by() {
     let members = Members { term: 1, index: 5, placement: placement(1, &[1, 2, 3], &[]) };
     let at = |index| Position { term: 2, index };
-    let mut standing = Standing::default();
+    let mut standing = ReadState::default();
     (standing.members, standing.applied) = (members, at(6));
     let needed = |members_index| {
-        let follower = Stance { term: Some(2), last: Some(at(9)), claim: None };
-        let claim = Some(Claim { term: 2, members_index, commit: 9 });
-        let leader = Stance { claim, ..follower };
+        let follower = ReadVote { term: Some(2), last: Some(at(9)), claim: None };
+        let claim = Some(LeaderCommit { term: 2, members_index, commit: 9 });
+        let leader = ReadVote { claim, ..follower };
         standing.needed_entry([(NodeId(1), leader), (NodeId(2), follower)].into_iter())
     };
     assert_eq!([4, 5, 8].map(needed), [None, Some(at(9)), None]);

@@ -10,14 +10,14 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
+use tidewater_kv::KvError;
 use tidewater_protocol::{ClusterId, GroupId, NodeId, ShardId, Time, codec};
-use tidewater_store::Fault;
 
 use super::script::{FIRST, seeds};
 use crate::layout::{self, Checkpoint, checkpoint_key, state_keys};
 use crate::message::Position;
 use crate::{
-    Disks, Entry, GroupWrite, LogWrite, Mark, OpenError, forget_high_water, is_damaged, open,
+    Disks, Entry, GroupWrite, LogWrite, OpenError, WalWriteId, forget_high_water, is_damaged, open,
 };
 
 pub const LOG_BYTES: u64 = 256 << 20;
@@ -155,7 +155,7 @@ fn damage_to_old_entries_costs_the_log_only_if_the_store_lacks_what_they_did() {
 #[test]
 fn the_high_water_mark_outlives_the_process_and_the_directory() {
     let site = Site::new(NodeId(1));
-    let mark = Mark { boot: 7, writes: 9 };
+    let mark = WalWriteId { boot: 7, writes: 9 };
     assert_eq!(site.open().unwrap().high_water.get(), None);
     site.open().unwrap().high_water.raise(mark).unwrap();
     assert_eq!(site.open().unwrap().high_water.time(), None);
@@ -183,7 +183,10 @@ fn a_high_water_mark_that_another_user_could_have_written_is_not_believed() {
         let site = Site::new(NodeId(1));
         let path = PathBuf::from(format!("/dev/shm/tidewater-{}-1.mark", site.cluster));
         let planted = site.open().unwrap().high_water;
-        planted.raise(Mark { boot: 7, writes: 9 }).and(planted.raise_time(Time::MAX)).unwrap();
+        planted
+            .raise(WalWriteId { boot: 7, writes: 9 })
+            .and(planted.raise_time(Time::MAX))
+            .unwrap();
         if let Err(error) = expose(&path) {
             eprintln!("not tested: only root can give a file away: {error}");
             continue;
@@ -265,8 +268,9 @@ fn a_flipped_bit_in_the_store_makes_it_old_or_empty_and_never_wrong() {
         drop(store);
         site.flip("store", &mut StdRng::seed_from_u64(seed));
 
-        let read =
-            || -> Result<Vec<_>, Fault> { site.open().unwrap().store.scan(&[], &[0xff]).collect() };
+        let read = || -> Result<Vec<_>, KvError> {
+            site.open().unwrap().store.scan(&[], &[0xff]).collect()
+        };
         let mut pairs = read().unwrap_or_else(|_| {
             assert!(is_damaged(site.path()));
             read().unwrap()

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tidewater_net::{Authority, Env, Peers, RegionEntry, Router, Server, serve};
-use tidewater_protocol::{ClusterId, Failure, NodeId, Role, Time};
+use tidewater_protocol::{ClusterId, NodeId, Role, RpcError, Time};
 use tokio::time::{sleep, timeout};
 
 use super::cluster::{TINY, placement};
@@ -116,7 +116,7 @@ async fn hosts_write_read_wait_hand_over_and_restart() {
         tokio::join!(hosts.host(2).wait_past(FIRST, first), hosts.write("second"));
     assert!(woken.unwrap() > first && second > first);
     let huge = vec![0; MAX_COMMAND_BYTES + 1].into();
-    assert!(matches!(hosts.host(1).propose(FIRST, huge).await, Err(Failure::Malformed(_))));
+    assert!(matches!(hosts.host(1).propose(FIRST, huge).await, Err(RpcError::Malformed(_))));
 
     let leader = hosts.leader().await;
     hosts.host(leader).hand_over().await;

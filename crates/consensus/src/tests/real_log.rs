@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tidewater_kv::CorruptionGuard;
 use tidewater_protocol::{GroupId, NodeId, ShardId};
-use tidewater_store::Ward;
 
 use super::cluster::{TINY, placement};
 use super::ledger::Witness;
@@ -18,10 +18,10 @@ use super::script::{FIRST, seeds};
 use crate::group::Shared;
 use crate::memory::MemoryDisks;
 use crate::node::Node;
-use crate::real::{FileLog, Ring};
+use crate::real::{FileLog, WalConfig};
 use crate::{Config, Entry, GroupWrite, Log, LogWrite, is_damaged};
 
-const RING: Ring = Ring { segment_bytes: 600, segments: 8 };
+const RING: WalConfig = WalConfig { segment_bytes: 600, segments: 8 };
 const GROUPS: u16 = 4;
 
 /// The header, and each group's record and entries.
@@ -39,7 +39,7 @@ struct Pair {
 }
 
 fn open(site: &Site) -> FileLog {
-    FileLog::open(Ward::new(site.path().join("log")), (), RING).unwrap()
+    FileLog::open(CorruptionGuard::new(site.path().join("log")), (), RING).unwrap()
 }
 
 impl Pair {
@@ -312,8 +312,10 @@ fn a_disk_that_fills_under_the_log_loses_no_write_and_is_no_damage() {
         return assert!(said.contains("ok. 1 passed"), "{said}");
     }
     let (site, mut written) = (Site::new(NodeId(1)), Vec::new());
-    let open =
-        || FileLog::open(Ward::new(site.path().join("log")), (), Ring::of(LOG_BYTES)).unwrap();
+    let open = || {
+        FileLog::open(CorruptionGuard::new(site.path().join("log")), (), WalConfig::of(LOG_BYTES))
+            .unwrap()
+    };
     for round in 1..=3 {
         let log = open();
         let write = |index| {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_protocol::{Failure, GroupId, ShardId, Time};
+use tidewater_protocol::{GroupId, RpcError, ShardId, Time};
 use tokio::sync::oneshot::error::TryRecvError;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -19,16 +19,16 @@ pub const FIRST: GroupId = GroupId::Shard(ShardId(0));
 /// Whatever can happen at all happens within this time.
 pub const LONG_MS: u64 = 20_000;
 
-pub type Pending<T> = oneshot::Receiver<Result<T, Failure>>;
+pub type Pending<T> = oneshot::Receiver<Result<T, RpcError>>;
 
 /// Yields the number of the line, and its log time.
 pub type Written = Pending<(usize, Time)>;
 
 /// The answer, if it has come. A process that has died gives none.
-pub fn poll<T>(pending: &mut Pending<T>) -> Option<Result<T, Failure>> {
+pub fn poll<T>(pending: &mut Pending<T>) -> Option<Result<T, RpcError>> {
     match pending.try_recv() {
         Ok(answer) => Some(answer),
-        Err(TryRecvError::Closed) => Some(Err(Failure::Lost)),
+        Err(TryRecvError::Closed) => Some(Err(RpcError::Lost)),
         Err(TryRecvError::Empty) => None,
     }
 }
@@ -166,7 +166,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    pub fn answer<T>(&mut self, mut pending: Pending<T>) -> Result<T, Failure> {
+    pub fn answer<T>(&mut self, mut pending: Pending<T>) -> Result<T, RpcError> {
         self.until(|_| poll(&mut pending))
     }
 
@@ -176,7 +176,7 @@ impl Cluster {
         self.until(|cluster| {
             let pending = cluster.propose(cluster.leader_of(group)?, group, line);
             let answer = cluster.answer(pending);
-            assert_ne!(answer, Err(Failure::Lost));
+            assert_ne!(answer, Err(RpcError::Lost));
             Some(answer.ok()?.1)
         })
     }
@@ -201,7 +201,7 @@ impl Cluster {
     }
 
     /// What a replica holds now, however old.
-    pub fn held(&mut self, id: u32, group: GroupId) -> Result<Vec<Bytes>, Failure> {
+    pub fn held(&mut self, id: u32, group: GroupId) -> Result<Vec<Bytes>, RpcError> {
         self.process(id).shared.group(group)?.read(|_, state, _| lines(state).unwrap())
     }
 
@@ -215,7 +215,7 @@ impl Cluster {
 
     /// A linearizable read.
     #[track_caller]
-    pub fn read(&mut self, id: u32) -> Result<Vec<Bytes>, Failure> {
+    pub fn read(&mut self, id: u32) -> Result<Vec<Bytes>, RpcError> {
         let pending = self.confirm(id, FIRST);
         self.answer(pending)?;
         self.held(id, FIRST)

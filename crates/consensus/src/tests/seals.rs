@@ -68,7 +68,7 @@ fn a_deposed_leader_seals_nothing() {
     let mut others = (1..=3).filter(|&id| id != leader);
     // Its motion goes out before it hears of the new term, and only upholds come back.
     cluster.filter =
-        Some(|message| matches!(message, Message::Motion { .. } | Message::Uphold { .. }));
+        Some(|message| matches!(message, Message::CloseTime { .. } | Message::CloseTimeAck { .. }));
     let time = cluster.shown_time(others.next().unwrap(), FIRST).unwrap() + HOUR;
     cluster.ask(leader, Request::Seal(time));
     cluster.run(100);
@@ -122,8 +122,8 @@ fn a_seal_waits_until_its_index_is_committed() {
     cluster.run(100);
     let tape = cluster.tape.take().unwrap();
     let sent = || tape.iter().flat_map(|parcel| parcel.messages()).map(|(_, message)| message);
-    assert!(sent().any(|message| matches!(message, Message::Uphold { .. })));
-    assert!(!sent().any(|message| matches!(message, Message::Sealed { .. })));
+    assert!(sent().any(|message| matches!(message, Message::CloseTimeAck { .. })));
+    assert!(!sent().any(|message| matches!(message, Message::TimeClosed { .. })));
 
     cluster.filter = None;
     cluster.answer(pending).unwrap();
@@ -131,5 +131,8 @@ fn a_seal_waits_until_its_index_is_committed() {
 }
 
 fn is_about_a_seal(message: &Message) -> bool {
-    matches!(message, Message::Motion { .. } | Message::Uphold { .. } | Message::Sealed { .. })
+    matches!(
+        message,
+        Message::CloseTime { .. } | Message::CloseTimeAck { .. } | Message::TimeClosed { .. }
+    )
 }

@@ -2,7 +2,7 @@
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tidewater_protocol::{Failure, NodeId};
+use tidewater_protocol::{NodeId, RpcError};
 
 use super::cluster::{Cluster, Server, TINY, placement};
 use super::script::FIRST;
@@ -60,7 +60,7 @@ fn half_an_entry_is_neither_flushed_nor_shown_before_the_node_hears_of_the_fault
     cluster.server(failing).batch_delay_ms = 0;
     cluster.start(failing);
     cluster.expect(failing, &["a", "b", "c"]);
-    assert_eq!(shown.read(|ledger, _, _| ledger.count), Err(Failure::NotHere));
+    assert_eq!(shown.read(|ledger, _, _| ledger.count), Err(RpcError::NotHere));
 }
 
 #[test]

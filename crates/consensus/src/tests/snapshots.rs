@@ -8,7 +8,7 @@ use super::cluster::{Cluster, TINY, placement};
 use super::script::{FIRST, LONG_MS};
 use crate::message::{Message, Position};
 use crate::node::Request;
-use crate::{Limits, Seat, Status};
+use crate::{Limits, RoleState, Status};
 
 /// Node 4, a learner, holds 5 lines and is down. The others hold 100, and have cut their logs.
 fn with_laggard(groups: u16) -> Cluster {
@@ -234,8 +234,8 @@ fn a_snapshot_that_the_log_overtakes_is_given_up_while_writes_go_on() {
     let mut parcel = tape.into_iter().rfind(|it| (it.from, it.to) == (leader, follower)).unwrap();
 
     // An offer that was on its way when the entries got through after all.
-    let Status { seat: Seat { term, .. }, applied, .. } = cluster.status(leader);
-    let offer = Message::Offer { term, cut: Position { term, index: applied + 1 } };
+    let Status { seat: RoleState { term, .. }, applied, .. } = cluster.status(leader);
+    let offer = Message::SnapshotOffer { term, cut: Position { term, index: applied + 1 } };
     parcel.envelope().unwrap().messages = vec![(FIRST, offer)];
     cluster.deliver(parcel);
     cluster.step();

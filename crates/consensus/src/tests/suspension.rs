@@ -1,6 +1,6 @@
 //! One voter that is dead for long, and what the others can and cannot do without it.
 
-use tidewater_protocol::{Failure, NodeId};
+use tidewater_protocol::{NodeId, RpcError};
 
 use super::cluster::{Cluster, placement};
 use super::script::{FIRST, LONG_MS, poll};
@@ -126,7 +126,7 @@ fn a_second_voter_is_never_suspended_and_the_quorum_does_not_shrink() {
 
     cluster.kill(third);
     let pending = cluster.propose(leader, FIRST, "on two disks of five");
-    assert_eq!(cluster.answer(pending), Err(Failure::Lost));
+    assert_eq!(cluster.answer(pending), Err(RpcError::Lost));
     cluster.start(third);
     cluster.start(fifth);
     cluster.wait(|cluster| suspended(cluster, third) == Some(fourth));
@@ -174,7 +174,7 @@ fn a_leader_counts_it_for_no_commit_and_no_seal_and_sends_it_nothing_uncommitted
     let (mut pending, time) =
         (cluster.propose(leader, FIRST, "new"), cluster.shown_time(leader, FIRST));
     cluster.run(1000);
-    assert_eq!(poll(&mut pending), Some(Err(Failure::Lost)));
+    assert_eq!(poll(&mut pending), Some(Err(RpcError::Lost)));
     assert_eq!(cluster.witness.lines(FIRST), ["precious"]);
     assert_eq!(cluster.status(dead).log.last, committed);
     assert_eq!(cluster.shown_time(leader, FIRST), time);

@@ -12,9 +12,9 @@ use nix::errno::Errno;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use supply::{Cut, Supply};
-use tidewater_consensus::{Disks, Entry, FileLog, GroupWrite, Log, LogWrite, Ring};
+use tidewater_consensus::{Disks, Entry, FileLog, GroupWrite, Log, LogWrite, WalConfig};
+use tidewater_kv::{CorruptionGuard, DiskStore, KvError, Store, Trouble};
 use tidewater_protocol::{ClusterId, GroupId, NodeId, ShardId};
-use tidewater_store::{DiskStore, Fault, Store, Trouble, Ward};
 
 const GROUP: GroupId = GroupId::Shard(ShardId(0));
 
@@ -42,7 +42,7 @@ fn entry(index: u64) -> Entry {
     Entry { index, term: 1, data: value(index) }
 }
 
-fn append(log: &dyn Log, index: u64) -> Result<(), Fault> {
+fn append(log: &dyn Log, index: u64) -> Result<(), KvError> {
     let (entries, first_index) = (vec![entry(index)], first_kept(index));
     let group = GroupWrite { group: GROUP, clear: false, entries, first_index, record: key(index) };
     log.write(LogWrite { header: key(index), groups: vec![group] })
@@ -58,7 +58,7 @@ fn last_in_log(log: &dyn Log) -> u64 {
     last
 }
 
-fn put(store: &dyn Store, number: u64, sync: bool) -> Result<(), Fault> {
+fn put(store: &dyn Store, number: u64, sync: bool) -> Result<(), KvError> {
     let batch = vec![(key(number), Some(value(number))), ("last".into(), Some(key(number)))];
     store.write(batch, sync)
 }
@@ -120,14 +120,14 @@ const FAILURES: [u32; 2] = [u32::MAX, 1];
 /// `write` makes a numbered write durable, and `last` gives the number of the last.
 fn kill_again_and_again<T>(
     (seeds, max_syncs): (Range<u64>, u32),
-    open: impl Fn(Ward) -> Result<T, Fault>,
-    write: impl Fn(&T, u64) -> Result<(), Fault>,
+    open: impl Fn(CorruptionGuard) -> Result<T, KvError>,
+    write: impl Fn(&T, u64) -> Result<(), KvError>,
     last: impl Fn(&T) -> u64,
 ) {
     let open = |directory: &Path| {
-        let opened = open(Ward::new(directory.join("ward")))?;
+        let opened = open(CorruptionGuard::new(directory.join("ward")))?;
         let synced = File::open(directory).and_then(|names| names.sync_all());
-        synced.map(|()| opened).map_err(|error| Fault(error.to_string()))
+        synced.map(|()| opened).map_err(|error| KvError(error.to_string()))
     };
     for (seed, failures) in seeds.flat_map(|seed| FAILURES.map(|failures| (seed, failures))) {
         let (supply, mut rng) = (Supply::new(seed), StdRng::seed_from_u64(seed));
@@ -149,7 +149,7 @@ fn kill_again_and_again<T>(
 
 #[test]
 fn a_log_keeps_all_that_was_synced_though_its_writer_is_killed_again_and_again() {
-    let ring = Ring { segment_bytes: 8000, segments: 8 };
+    let ring = WalConfig { segment_bytes: 8000, segments: 8 };
     let write = |log: &FileLog, index: u64| {
         if index.is_multiple_of(8) {
             log.tidy(0)?;
@@ -212,8 +212,8 @@ fn a_store_that_does_not_open_keeps_all_though_its_rebuilding_is_cut_short() {
     });
 }
 
-fn cut_salvage_short(harm: impl Fn(&Ward, &Path)) {
-    let ward = |directory: &Path| Ward::new(directory.join("ward"));
+fn cut_salvage_short(harm: impl Fn(&CorruptionGuard, &Path)) {
+    let ward = |directory: &Path| CorruptionGuard::new(directory.join("ward"));
     let open = |directory: &Path| {
         let everything = || Bytes::new()..Bytes::from_static(&[0xff]);
         DiskStore::open_or_salvage(ward(directory), CACHE_BYTES, |it| {

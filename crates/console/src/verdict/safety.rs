@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_protocol::vitals::{Duties, NodeVitals};
+use tidewater_protocol::vitals::{NodeVitals, RoleStats};
 
 use super::Level::{Down, Good, Risk, Warn};
 use super::{Finding, Verdict};
@@ -117,8 +117,8 @@ fn copying(region: &Region) -> Option<Finding> {
 /// Damage is mended at once, so it is only worth a mention when it is over.
 fn damage(node: &str, before: &NodeVitals, now: &NodeVitals) -> Option<Finding> {
     let [before, now] = [before, now].map(|vitals| match vitals.duties {
-        Duties::Storage { damaged_blocks, .. } => damaged_blocks,
-        Duties::Meta { .. } => 0,
+        RoleStats::Storage { damaged_blocks, .. } => damaged_blocks,
+        RoleStats::Meta { .. } => 0,
     });
     let (level, blocks) = (if now > before { Warn } else { Good }, several(now, "damaged block"));
     (now > 0).then(|| level.says(format!("{node} has found {blocks} since it started.")))

@@ -10,13 +10,13 @@ mod known;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewater_namespace::coordinator;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::by_path::{ByPath, Link, PathRead, Walked, follow};
 use tidewater_protocol::read::{List, Lookup, Resolve, When};
 use tidewater_protocol::{
-    DirId, Failure, GroupId, MAX_DEPTH, Name, No, Resolved, Time, Timed, call,
+    DirId, FsError, GroupId, MAX_DEPTH, Name, Resolved, RpcError, Time, Timed, call,
 };
-use tidewater_tree::coordinator;
 
 use crate::hindsight::PastRead;
 use crate::machine::TheCoordinator;
@@ -57,7 +57,7 @@ impl Node {
         self: Arc<Self>,
         context: Context,
         call: Resolve,
-    ) -> Result<Timed<Vec<DirId>>, Failure> {
+    ) -> Result<Timed<Vec<DirId>>, RpcError> {
         authorize(&context, &call.user)?;
         let latest = self.latest_for_paths(call.when)?;
         self.read_or_fetch(TheCoordinator, |_, state, now| {
@@ -67,7 +67,7 @@ impl Node {
     }
 
     /// No path that is resolved for a read at `when` may be dated later than this.
-    fn latest_for_paths(&self, when: When) -> Result<Time, Failure> {
+    fn latest_for_paths(&self, when: When) -> Result<Time, RpcError> {
         Ok(match self.in_region(when)? {
             When::Latest { .. } => Time::MAX,
             When::At(time) => time,
@@ -78,11 +78,11 @@ impl Node {
         self: Arc<Self>,
         context: Context,
         ByPath { names, read }: ByPath<R>,
-    ) -> Result<Walked<R::Found>, Failure> {
+    ) -> Result<Walked<R::Found>, RpcError> {
         let user = &read.scope().user;
         authorize(&context, user)?;
         if names.len() > MAX_DEPTH {
-            return Err(Failure::Malformed("the path is too deep".into()));
+            return Err(RpcError::Malformed("the path is too deep".into()));
         }
         let latest = self.latest_for_paths(read.scope().when)?;
         let open = |chain: Timed<Vec<Link>>| follow(&chain.value, user, latest.min(chain.time));
@@ -92,7 +92,7 @@ impl Node {
         let known = chain.filter(|chain| self.is_worth_trying(chain)).map(open);
         if let Some(dirs) = known.filter(|dirs| dirs.value.len() == names.len()) {
             let walked = self.read_at_end(&context, &names, dirs, &read).await?;
-            if !matches!(walked.answer, Some(Timed { value: Err(No::StalePath), .. })) {
+            if !matches!(walked.answer, Some(Timed { value: Err(FsError::StalePath), .. })) {
                 return Ok(walked);
             }
         }
@@ -106,7 +106,7 @@ impl Node {
         names: &[Name],
         dirs: Timed<Vec<DirId>>,
         read: &R,
-    ) -> Result<Walked<R::Found>, Failure> {
+    ) -> Result<Walked<R::Found>, RpcError> {
         let (dir, mut answer) = (Resolved::along(dirs.clone()), None);
         if dirs.value.len() == names.len() && self.holds(self.shards.of(dir.id)) {
             let mut read = read.clone();
@@ -127,7 +127,7 @@ impl Node {
     }
 
     /// The links along a path as far as the coordinator has them, and its time.
-    async fn trace(&self, call: Trace) -> Result<Timed<Vec<Link>>, Failure> {
+    async fn trace(&self, call: Trace) -> Result<Timed<Vec<Link>>, RpcError> {
         let Timed { time, value: Traced { links, siblings } } =
             match self.trace_here(&call.names, false).await {
                 Ok(traced) => traced,
@@ -152,7 +152,7 @@ impl Node {
         &self,
         names: &[Name],
         with_siblings: bool,
-    ) -> Result<Timed<Traced>, Failure> {
+    ) -> Result<Timed<Traced>, RpcError> {
         self.read_or_fetch(TheCoordinator, |_, state, time| {
             let links = coordinator::trace(state, names)?;
             let siblings = match &links[..] {

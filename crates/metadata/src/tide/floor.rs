@@ -12,9 +12,9 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use tidewater_consensus::SERVER_KEY;
+use tidewater_kv::{KvError, Store};
 use tidewater_protocol::witness::{TellWitness, Testimony};
-use tidewater_protocol::{Failure, NodeId, Time, codec};
-use tidewater_store::{Fault, Store};
+use tidewater_protocol::{NodeId, RpcError, Time, codec};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
@@ -35,9 +35,9 @@ pub struct Floors {
     shared: Mutex<Time>,
 }
 
-pub fn load(store: &dyn Store) -> Result<Time, Fault> {
+pub fn load(store: &dyn Store) -> Result<Time, KvError> {
     let stored = store.get(SERVER_KEY)?.map(|bytes| codec::decode(&bytes)).transpose();
-    Ok(stored.map_err(|error| Fault(error.to_string()))?.unwrap_or_default())
+    Ok(stored.map_err(|error| KvError(error.to_string()))?.unwrap_or_default())
 }
 
 impl Node {
@@ -68,16 +68,16 @@ impl Node {
     }
 
     /// Returns once this node has stored a floor at `mark`, which must be visible, or later.
-    pub async fn raise_floor(&self, mark: Time) -> Result<(), Failure> {
+    pub async fn raise_floor(&self, mark: Time) -> Result<(), RpcError> {
         self.floors.wanted.send_modify(|wanted| *wanted = mark.max(*wanted));
         let mut stored = self.floors.stored.subscribe();
         let waited = timeout(PATIENCE, stored.wait_for(|&stored| stored >= mark)).await;
-        waited.map(drop).map_err(|_| Failure::Busy)
+        waited.map(drop).map_err(|_| RpcError::Busy)
     }
 
     /// Returns once most of every set have. Nodes that go by their disks have heard all of some set, and so
     /// one of those whose disk is not old.
-    pub async fn raise_floors(&self, time: Time) -> Result<(), Failure> {
+    pub async fn raise_floors(&self, time: Time) -> Result<(), RpcError> {
         let raise = async {
             let mut shared = self.floors.shared.lock().await;
             if *shared < time {
@@ -88,10 +88,10 @@ impl Node {
             }
             Ok(())
         };
-        within(PATIENCE, Failure::Lost, raise).await
+        within(PATIENCE, RpcError::Lost, raise).await
     }
 
-    async fn raise_floors_of_most(&self, set: &[NodeId], tide_mark: Time) -> Result<(), Failure> {
+    async fn raise_floors_of_most(&self, set: &[NodeId], tide_mark: Time) -> Result<(), RpcError> {
         let call = &TellWitness(Testimony { tide_mark, ..Testimony::default() });
         let tell = |&node: &NodeId| async move {
             match node == self.id {
@@ -101,7 +101,7 @@ impl Node {
         };
         let (mut calls, mut stored) = (FuturesUnordered::from_iter(set.iter().map(tell)), 0);
         while stored <= set.len() / 2 {
-            stored += usize::from(calls.next().await.ok_or(Failure::Lost)?.is_ok());
+            stored += usize::from(calls.next().await.ok_or(RpcError::Lost)?.is_ok());
         }
         Ok(())
     }

@@ -22,7 +22,7 @@ const GIVEN_FOR: Duration = Duration::from_millis(500);
 
 /// An instant that only the process that made it can read.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct LeaseToken {
     boot: u64,
     after: Duration,
 }
@@ -34,7 +34,7 @@ pub struct Leases {
     started: Instant,
     /// This node's set, if it has one.
     set: Vec<NodeId>,
-    mates: BTreeMap<NodeId, Mate>,
+    mates: BTreeMap<NodeId, LeasePeer>,
     held_until: Option<Instant>,
     /// The marks of the last [`GIVEN_FOR`], and the one before. Every living lease came with that one
     /// or a later one.
@@ -44,10 +44,10 @@ pub struct Leases {
 
 /// Another member of the set, or one that was lately.
 #[derive(Debug)]
-struct Mate {
+struct LeasePeer {
     heard: Instant,
     mark: Time,
-    ticket: Option<Ticket>,
+    ticket: Option<LeaseToken>,
     /// When the last ticket that it has echoed was sent.
     echoed: Option<Instant>,
 }
@@ -74,7 +74,7 @@ impl Leases {
             // The process before this one may have given any of them a lease.
             for &node in set.iter().filter(|&&node| node != self.me) {
                 let mate =
-                    Mate { heard: self.started, mark: Time::ZERO, ticket: None, echoed: None };
+                    LeasePeer { heard: self.started, mark: Time::ZERO, ticket: None, echoed: None };
                 self.mates.entry(node).or_insert(mate);
             }
         }
@@ -84,8 +84,8 @@ impl Leases {
         &mut self,
         from: NodeId,
         mark: Time,
-        ticket: Ticket,
-        echo: Option<Ticket>,
+        ticket: LeaseToken,
+        echo: Option<LeaseToken>,
         now: Instant,
     ) {
         let Some(mate) = self.mates.get_mut(&from).filter(|_| self.set.contains(&from)) else {
@@ -93,7 +93,7 @@ impl Leases {
         };
         let own = echo.filter(|echo| echo.boot == self.boot);
         let echoed = own.and_then(|echo| self.started.checked_add(echo.after)).max(mate.echoed);
-        *mate = Mate { heard: now, mark, ticket: Some(ticket), echoed };
+        *mate = LeasePeer { heard: now, mark, ticket: Some(ticket), echoed };
 
         let mut echoes: Vec<_> =
             self.set.iter().filter_map(|it| self.mates.get(it)?.echoed).collect();
@@ -106,11 +106,11 @@ impl Leases {
         self.set.len() == 1 || self.held_until.is_some_and(|until| now < until)
     }
 
-    pub fn ticket(&self, now: Instant) -> Ticket {
-        Ticket { boot: self.boot, after: now - self.started }
+    pub fn ticket(&self, now: Instant) -> LeaseToken {
+        LeaseToken { boot: self.boot, after: now - self.started }
     }
 
-    pub fn echo_to(&self, node: NodeId) -> Option<Ticket> {
+    pub fn echo_to(&self, node: NodeId) -> Option<LeaseToken> {
         self.mates.get(&node)?.ticket
     }
 

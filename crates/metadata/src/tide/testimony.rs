@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_protocol::witness::{TellWitness, Testimony};
-use tidewater_protocol::{Failure, NodeId, Time};
+use tidewater_protocol::{NodeId, RpcError, Time};
 use tokio::sync::watch;
 
 use crate::node::Node;
@@ -47,7 +47,7 @@ struct Witness {
 impl Node {
     /// Waits until the mark of `time`, which must be visible, would outlast a rollback of the region's
     /// metadata nodes, or at least of a minority of each set. That takes two calls to a storage node at most.
-    pub async fn until_witnessed(&self, time: Time) -> Result<(), Failure> {
+    pub async fn until_witnessed(&self, time: Time) -> Result<(), RpcError> {
         let Telling { wanted, told } = &self.telling;
         wanted.send_modify(|wanted| *wanted = time.max(*wanted));
         _ = told.subscribe().wait_for(|it| it.to_most.max(it.tried) >= time).await;
@@ -85,7 +85,7 @@ impl Node {
         }
     }
 
-    async fn tell_of_tide(&self, node: NodeId, tide_mark: Time) -> (NodeId, Result<(), Failure>) {
+    async fn tell_of_tide(&self, node: NodeId, tide_mark: Time) -> (NodeId, Result<(), RpcError>) {
         let call = TellWitness(Testimony { tide_mark, ..Testimony::default() });
         let tell = async { self.call_unless_silent(self.peer(node)?, &call, MAX_SILENCE).await };
         (node, tell.await)

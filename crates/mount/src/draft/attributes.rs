@@ -5,7 +5,7 @@
 //! whose save would otherwise undo them. So does what lets more users in, if the name still holds bytes that it is not meant for.
 //! The save then leaves alone whatever another has set in the meantime.
 
-use tidewater_client::{Change, InodeNumber, No, Opened, Time, XattrChange, Xattrs};
+use tidewater_client::{Change, FsError, InodeNumber, Opened, Time, XattrChange, Xattrs};
 use tidewater_protocol::permissions::{changed_access, widens};
 use tidewater_protocol::{Access, Entry, File};
 
@@ -126,7 +126,7 @@ impl Draft {
         self.saved_access().await?;
         let mut outline = self.outline.lock();
         outline.opened.is_shared = true;
-        outline.access_as_of.map(drop).ok_or(No::AccessDenied.into())
+        outline.access_as_of.map(drop).ok_or(FsError::AccessDenied.into())
     }
 
     /// Makes the file that it now follows the one that was opened. This is for an open that has shown no other.
@@ -180,8 +180,8 @@ impl Draft {
         };
         let Some((place, version)) = place.zip(version) else { return Ok(false) };
         match change(place, version.inode.number()).await {
-            Err(error) if error.is(No::NotFound) && is_dirty => Ok(false),
-            Err(error) if error.is(No::NotFound) => Err(Error::CONFLICT),
+            Err(error) if error.is(FsError::NotFound) && is_dirty => Ok(false),
+            Err(error) if error.is(FsError::NotFound) => Err(Error::CONFLICT),
             changed => Ok(changed.map(|()| true)?),
         }
     }

@@ -6,7 +6,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use tidewater_client::{Client, FileId, Found, No, Pin, Reader, Time, Timed, User, Version};
+use tidewater_client::{Client, FileId, Found, FsError, Pin, Reader, Time, Timed, User, Version};
 use tidewater_protocol::{Access, Entry};
 use tokio::sync::OnceCell;
 
@@ -185,7 +185,7 @@ impl Base {
             ..
         } = self;
         let locate = async || match client.locate((*dir, name), *time, *inode, Some(*id)).await {
-            Err(tidewater_client::Error::No(..)) => Err(Error::GONE),
+            Err(tidewater_client::Error::FsError(..)) => Err(Error::GONE),
             located => Ok(located?.found),
         };
         found.get_or_try_init(locate).await.inspect(|_| self.pin_if_found(client))
@@ -208,7 +208,7 @@ impl Base {
         match &found.value.entry {
             Entry::File(file) if file.size() >= self.version.size => {
                 if !may_read(user, file.access) {
-                    return Err(No::AccessDenied.into());
+                    return Err(FsError::AccessDenied.into());
                 }
                 Ok(client.open_found(found.clone()).await?)
             }

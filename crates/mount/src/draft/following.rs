@@ -134,7 +134,7 @@ impl Draft {
         for since in [since, Time::ZERO] {
             match self.desk.client.locate((place.dir, &place.name), since, own.inode, only).await {
                 Ok(located) => return Ok(Some(located)),
-                Err(ClientError::No(..) | ClientError::Forbidden) => {}
+                Err(ClientError::FsError(..) | ClientError::Forbidden) => {}
                 Err(_) => return Err(Error::OUT_OF_REACH),
             }
         }

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tidewater_client::{Found, Guard, Inode, InodeNumber, Located, No, Onto, Timed, Version};
+use tidewater_client::{Found, FsError, Guard, Inode, InodeNumber, Located, Onto, Timed, Version};
 use tidewater_protocol::{Access, Entry};
 
 use super::{Base, Draft, Origin, Work};
@@ -36,7 +36,7 @@ impl Draft {
                     self.outline.lock().follow(Origin::Claimed(claim.version()));
                     work.claim = Some(claim);
                 }
-                Err(error) if error.is(No::Exists) => self.adopt(&place).await?,
+                Err(error) if error.is(FsError::Exists) => self.adopt(&place).await?,
                 Err(error) => return Err(error.into()),
             }
         }
@@ -45,9 +45,9 @@ impl Draft {
     /// Makes it a draft of the file that another has created at `place`, as that was while still empty.
     async fn adopt(&self, place: &Place) -> Result<()> {
         let Some(found) = self.look_up(place).await? else { return Ok(()) };
-        let Entry::File(file) = found.value.entry else { return Err(No::IsDirectory.into()) };
+        let Entry::File(file) = found.value.entry else { return Err(FsError::IsDirectory.into()) };
         if !file.access.allows(self.outline.lock().client.user(), Access::WRITE) {
-            return Err(No::AccessDenied.into());
+            return Err(FsError::AccessDenied.into());
         }
         self.outline.lock().adopt(&file);
         Ok(())
@@ -76,7 +76,7 @@ impl Draft {
         let doubtful: Vec<_> = guards.iter().filter(|it| it.may_be_lost()).cloned().collect();
         if !doubtful.is_empty() {
             let client = self.outline.lock().client.guarded_by(doubtful);
-            if client.require_guards().await.is_err_and(|error| error.is(No::LeaseLost)) {
+            if client.require_guards().await.is_err_and(|error| error.is(FsError::LeaseLost)) {
                 let is_log = self.writers.lock().is_log();
                 return Err(if is_log {
                     Error::CONFLICT

@@ -47,7 +47,7 @@ impl Draft {
         };
         let file = match found.map(|found| found.value.entry) {
             Ok(Entry::File(file)) => Some(file),
-            Ok(Entry::Directory(_)) | Err(tidewater_client::Error::No(..)) => None,
+            Ok(Entry::Directory(_)) | Err(tidewater_client::Error::FsError(..)) => None,
             Err(error) => return Err(error.before_write().into()),
         };
         self.outline.lock().see(file.as_ref());
@@ -148,7 +148,7 @@ impl Draft {
         }
         let client = self.outline.lock().client.clone();
         let pause = match client.pause(place).await {
-            Err(tidewater_client::Error::No(..)) => None,
+            Err(tidewater_client::Error::FsError(..)) => None,
             pause => Some(pause?),
         };
         let Some(kept) = self.find_kept(place).await? else { return Ok(None) };

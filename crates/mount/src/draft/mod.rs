@@ -45,7 +45,7 @@ use resize::Undo;
 use save::Unsettled;
 pub use spool::Room;
 pub use table::Desk;
-use tidewater_client::{Claim, Found, No, Stat, Timed};
+use tidewater_client::{Claim, Found, FsError, Stat, Timed};
 use upload::Upload;
 
 use crate::attributes::Attributes;
@@ -248,7 +248,7 @@ impl Draft {
     /// What the cluster has at `place`.
     async fn look_up(&self, place: &Place) -> Result<Option<Timed<Found>>> {
         match self.desk.client.lookup(place).await {
-            Err(error) if error.is(No::NotFound) => Ok(None),
+            Err(error) if error.is(FsError::NotFound) => Ok(None),
             found => Ok(Some(found?)),
         }
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewater_client::{Claim, Client, DirId, Error as ClientError, No};
+use tidewater_client::{Claim, Client, DirId, Error as ClientError, FsError};
 use tidewater_protocol::lease::LIST_CLAIM_AFTER;
 use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::timeout;
@@ -79,7 +79,7 @@ impl Desk {
         let mut exists = occupancy.exists.subscribe();
         let answer = async { exists.wait_for(Option::is_some).await.ok().and_then(|it| *it) };
         match self.unless_out_of_reach(dir, answer).await.flatten() {
-            Some(false) => return Err(No::NotFound.into()),
+            Some(false) => return Err(FsError::NotFound.into()),
             Some(true) => {}
             None => occupancy.exists.send_modify(|it| _ = it.get_or_insert(true)),
         }
@@ -93,9 +93,9 @@ impl Desk {
             match &held {
                 None => {
                     let claim = client.occupy(dir).await;
-                    let is_gone = claim.as_ref().is_err_and(|error| error.is(No::NotFound));
+                    let is_gone = claim.as_ref().is_err_and(|error| error.is(FsError::NotFound));
                     occupancy.exists.send_replace(Some(!is_gone));
-                    if let Err(ClientError::No(..) | ClientError::Forbidden) = claim {
+                    if let Err(ClientError::FsError(..) | ClientError::Forbidden) = claim {
                         self.occupancies.all.lock().remove(&key);
                         return;
                     }
@@ -103,7 +103,7 @@ impl Desk {
                 }
                 Some(claim) if sent_at.elapsed() >= LIST_CLAIM_AFTER => {
                     sent_at = Instant::now();
-                    if claim.renew().await.is_err_and(|error| error.is(No::LeaseLost)) {
+                    if claim.renew().await.is_err_and(|error| error.is(FsError::LeaseLost)) {
                         held = None;
                     }
                 }

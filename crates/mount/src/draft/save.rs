@@ -8,9 +8,9 @@ use std::time::Instant;
 
 use futures::{TryFutureExt, future};
 use tidewater_client::{
-    Error as ClientError, FileId, Found, No, Onto, Pause, Timed, Version, Writer,
+    Error as ClientError, FileId, Found, FsError, Onto, Pause, Timed, Version, Writer,
 };
-use tidewater_protocol::{Entry, Failure};
+use tidewater_protocol::{Entry, RpcError};
 
 use super::body::Base;
 use super::lines::FailedClose;
@@ -273,11 +273,11 @@ impl Draft {
             };
             drop(pause);
             self.note_not_saved();
-            if error.is(No::Outdated) && self.find_home(onto, sending.writer.id()).await? {
+            if error.is(FsError::Outdated) && self.find_home(onto, sending.writer.id()).await? {
                 continue;
             }
             drop(sending);
-            let is_overtaken = error.is(No::Outdated) || error.is(No::Exists);
+            let is_overtaken = error.is(FsError::Outdated) || error.is(FsError::Exists);
             if is_overtaken
                 && (self.undo_truncation(work).await? || self.merge(onto, &mut carrying).await?)
             {
@@ -286,19 +286,24 @@ impl Draft {
             let may_overwrite_claim = self.outline.lock().may_overwrite_claim();
             match error {
                 // What was sent long ago may have been given up or lost since.
-                ClientError::No(No::Fenced, _) | ClientError::Refused(Failure::Unreadable)
+                ClientError::FsError(FsError::Fenced, _)
+                | ClientError::Refused(RpcError::Unreadable)
                     if was_streamed => {}
-                ClientError::No(No::LeaseLost, _) if fence.is_some_and(|it| it.is_lifted()) => {}
-                ClientError::No(No::LeaseLost, _)
+                ClientError::FsError(FsError::LeaseLost, _)
+                    if fence.is_some_and(|it| it.is_lifted()) => {}
+                ClientError::FsError(FsError::LeaseLost, _)
                     if onto.appends() && self.spare_for_bystander(work) => {}
-                ClientError::No(No::Outdated, _) if may_overwrite_claim => {
+                ClientError::FsError(FsError::Outdated, _) if may_overwrite_claim => {
                     self.outline.lock().give_up_claim();
                     work.claim = None;
                 }
-                ClientError::No(No::Exists, _) if self.outline.lock().is_exclusive => {
-                    return Err(self.fail(work, No::Exists.into()));
+                ClientError::FsError(FsError::Exists, _) if self.outline.lock().is_exclusive => {
+                    return Err(self.fail(work, FsError::Exists.into()));
                 }
-                ClientError::No(No::Outdated | No::LeaseLost | No::Exists, _) => {
+                ClientError::FsError(
+                    FsError::Outdated | FsError::LeaseLost | FsError::Exists,
+                    _,
+                ) => {
                     return Err(self.fail(work, Error::CONFLICT));
                 }
                 error => return Err(error.into()),
@@ -342,8 +347,8 @@ impl Draft {
         let Some(unsettled) = &mut work.unsettled else { return Ok(()) };
         let saved = match unsettled.writer.ask_again().await {
             Ok(version) => Some(version),
-            Err(ClientError::No(..)) => None,
-            Err(ClientError::OutcomeUnknown(Failure::Expired)) => {
+            Err(ClientError::FsError(..)) => None,
+            Err(ClientError::OutcomeUnknown(RpcError::Expired)) => {
                 match self.look_for(unsettled).await {
                     Err(Error::OUT_OF_REACH) => return Err(Error(libc::ETIMEDOUT)),
                     saved => saved.map_err(|_| self.fail(work, Error(libc::ETIMEDOUT)))?,

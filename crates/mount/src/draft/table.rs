@@ -94,7 +94,7 @@ impl Desk {
         // The time is too late if it is that of a version which was itself located.
         for since in [time, Time::ZERO] {
             match self.client.locate((place.dir, &place.name), since, file, None).await {
-                Err(tidewater_client::Error::No(..)) => {}
+                Err(tidewater_client::Error::FsError(..)) => {}
                 located => return Ok(Some(located?)),
             }
         }

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::{DirId, Error as ClientError, Id, No, Stat, Time};
+use tidewater_client::{DirId, Error as ClientError, FsError, Id, Stat, Time};
 use tidewater_protocol::MAX_DEPTH;
 
 use super::files::Open;
@@ -131,10 +131,10 @@ impl FileSystem {
         };
         match checked {
             Some(Ok(())) => steps.iter().for_each(|step| step.confirm()),
-            Some(Err(ClientError::No(No::Outdated | No::NotFound, _))) => {
+            Some(Err(ClientError::FsError(FsError::Outdated | FsError::NotFound, _))) => {
                 return Err(Error::WALK_AGAIN);
             }
-            Some(Err(ClientError::No(..) | ClientError::Forbidden)) => {}
+            Some(Err(ClientError::FsError(..) | ClientError::Forbidden)) => {}
             Some(Err(_)) | None => outwait_doubt(&self.client, &steps).await,
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use tidewater_client::{Inode, No, RegionId, Timed, Version};
+use tidewater_client::{FsError, Inode, RegionId, Timed, Version};
 use tidewater_protocol::lease::Ranges;
 use tidewater_protocol::{Entry, Name};
 use tokio::sync::Notify;
@@ -126,7 +126,7 @@ impl FileSystem {
                     (wanted.is_exposed, unasked) = (true, Some(file));
                 }
                 Ok(Answer::Taken | Answer::Unasked) => return Ok(Attempt::Taken),
-                Err(error) if error.is(No::LeaseLost) || error.is(No::NoSpace) => {
+                Err(error) if error.is(FsError::LeaseLost) || error.is(FsError::NoSpace) => {
                     return Err(Error(libc::ENOLCK));
                 }
                 Err(error) => return Err(error.into()),
@@ -267,7 +267,7 @@ impl FileSystem {
                         return Ok(true);
                     }
                 }
-                Ok(_) | Err(tidewater_client::Error::No(..)) => {}
+                Ok(_) | Err(tidewater_client::Error::FsError(..)) => {}
                 Err(error) => return Err(Error::from(error)),
             }
             let newest = self.newest(open).await?.map(|it| it.found.value.entry);

@@ -10,7 +10,7 @@
 use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, Instant};
 
-use tidewater_client::{DirId, Kind, Name, No, Passed};
+use tidewater_client::{DirId, FsError, Kind, Name, Passed};
 use tidewater_protocol::Access;
 
 use super::FileSystem;
@@ -117,7 +117,9 @@ impl FileSystem {
         }
         match call.action {
             // The kernel would not walk again for this lookup. It does when the primary refuses the write.
-            Action::Make if call.is_end(place.name.as_bytes()) => return Err(No::NotFound.into()),
+            Action::Make if call.is_end(place.name.as_bytes()) => {
+                return Err(FsError::NotFound.into());
+            }
             Action::Open(flags) if !call.action.is_exclusive() => {
                 self.open_again(caller, flags, Error::WALK_AGAIN);
             }

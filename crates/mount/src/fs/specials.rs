@@ -5,7 +5,7 @@
 //! `stat`, `chmod`, `rename` and `unlink` cannot tell from the real one. A look at the caller's system call supplies the
 //! right error, and lets in those who may only read a pipe or only write it.
 
-use tidewater_client::{Kind, No, Special, Stat};
+use tidewater_client::{FsError, Kind, Special, Stat};
 use tidewater_protocol::Access;
 
 use crate::caller::Caller;
@@ -28,12 +28,12 @@ pub async fn may_reach_special(caller: &Caller, stat: &Stat) -> Result<bool> {
         None => None,
     };
     match wanted {
-        Some(wanted) if !allows(&wanted) => Err(No::AccessDenied.into()),
+        Some(wanted) if !allows(&wanted) => Err(FsError::AccessDenied.into()),
         // An owner could change the mode anyway.
         _ if is_owner => Ok(true),
         Some(wanted) => Ok(wanted != 0 && has_any),
         // If this is an open that is allowed, a decoy would leave it waiting for ever.
-        None if has_any => Err(No::AccessDenied.into()),
+        None if has_any => Err(FsError::AccessDenied.into()),
         None => Ok(false),
     }
 }

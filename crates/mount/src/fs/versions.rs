@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fuser::INodeNo;
 use tidewater_client::{
-    Error as ClientError, Found, Id, Kind, Located, No, Reader, Stat, Time, Timed,
+    Error as ClientError, Found, FsError, Id, Kind, Located, Reader, Stat, Time, Timed,
 };
 use tidewater_protocol::{Entry, File};
 use tokio::sync::OwnedMutexGuard;
@@ -51,7 +51,7 @@ impl FileSystem {
         let place = inode.place.as_ref().ok_or(Error::WALK_AGAIN)?;
         let found = match caller.client().lookup(place).await {
             // It is for the kernel's walk to find the name free, since an open may then create the file.
-            Err(error) if error.is(No::NotFound) => return Err(Error::WALK_AGAIN),
+            Err(error) if error.is(FsError::NotFound) => return Err(Error::WALK_AGAIN),
             found => found?,
         };
         let stat = stat_of_found(&found);
@@ -382,8 +382,8 @@ impl Inode {
 fn if_there<T>(answer: tidewater_client::Result<T>) -> Result<Option<T>> {
     match answer {
         Ok(found) => Ok(Some(found)),
-        Err(error) if error.is(No::Pruned) => Err(Error::OUT_OF_REACH),
-        Err(ClientError::No(..) | ClientError::Forbidden) => Ok(None),
+        Err(error) if error.is(FsError::Pruned) => Err(Error::OUT_OF_REACH),
+        Err(ClientError::FsError(..) | ClientError::Forbidden) => Ok(None),
         Err(_) => Err(Error::OUT_OF_REACH),
     }
 }

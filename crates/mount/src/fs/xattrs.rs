@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_client::{Id, No, XattrChange, Xattrs};
+use tidewater_client::{FsError, Id, XattrChange, Xattrs};
 use tidewater_protocol::Access;
 
 use super::FileSystem;
@@ -18,7 +18,7 @@ impl FileSystem {
     pub async fn xattr(&self, caller: &Caller, ino: Ino, name: &[u8]) -> Result<Bytes> {
         require_namespace(name)?;
         self.access(caller, ino, Access::READ).await?;
-        self.xattrs(caller, ino).await?.get(name).ok_or(No::NoXattr.into())
+        self.xattrs(caller, ino).await?.get(name).ok_or(FsError::NoXattr.into())
     }
 
     /// The names, each followed by a zero byte.
@@ -55,7 +55,7 @@ impl FileSystem {
             }
             (_, None) => return Err(Error::WALK_AGAIN),
         };
-        if changed.as_ref().is_err_and(|error| error.is(No::NotFound)) {
+        if changed.as_ref().is_err_and(|error| error.is(FsError::NotFound)) {
             return Err(Error::WALK_AGAIN);
         }
         changed?;
@@ -70,7 +70,7 @@ impl FileSystem {
 
 fn require_namespace(name: &[u8]) -> Result<()> {
     match name.strip_prefix(NAMESPACE) {
-        Some([]) => Err(No::Invalid.into()),
+        Some([]) => Err(FsError::Invalid.into()),
         Some(_) => Ok(()),
         None => Err(Error(libc::EOPNOTSUPP)),
     }

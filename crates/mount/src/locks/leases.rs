@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use tidewater_client::{Client, Error, FileLock, Inode, No, Result, Wanted};
-use tidewater_protocol::Failure;
+use tidewater_client::{Client, Error, FileLock, FsError, Inode, Result, Wanted};
+use tidewater_protocol::RpcError;
 use tidewater_protocol::lease::Ranges;
 
 use super::{FileLocks, Lock};
@@ -56,9 +56,9 @@ impl FileLocks {
             let (own, beside) = (self.lease(!is_shared), self.lease(is_shared));
             let asked = Wanted { is_shared, ranges: ranges.clone(), beside: beside.as_deref() };
             match client.test_lock(file, asked, own.as_deref().filter(|_| !is_shared)).await {
-                Err(error) if error.is(No::Outdated) => self.lose_share(),
+                Err(error) if error.is(FsError::Outdated) => self.lose_share(),
                 // Another mount has taken it.
-                Err(error) if error.is(No::LeaseLost) => return Ok(Answer::Taken),
+                Err(error) if error.is(FsError::LeaseLost) => return Ok(Answer::Taken),
                 outcome => return answer(outcome, client, file, wanted).await,
             }
         }
@@ -81,7 +81,8 @@ impl FileLocks {
             *self.leases.lock().of(is_exclusive) = None;
             self.given_back.fetch_add(is_exclusive.into(), SeqCst);
             let lease = Arc::into_inner(lease).expect("only whoever has the turn uses a lease");
-            if lease.unlock().await.is_err_and(|error| error.is(No::LeaseLost)) && is_exclusive {
+            if lease.unlock().await.is_err_and(|error| error.is(FsError::LeaseLost)) && is_exclusive
+            {
                 tracing::warn!(
                     "a lock was lost while it was held: this mount was silent for too long"
                 );
@@ -116,7 +117,7 @@ impl FileLocks {
             let (own, beside) = (self.lease(is_exclusive), self.lease(!is_exclusive));
             let (ranges, beside) = (ranges.clone(), beside.as_deref());
             let outcome = match own {
-                Some(own) if own.is_lost() => Err(No::LeaseLost.into()),
+                Some(own) if own.is_lost() => Err(FsError::LeaseLost.into()),
                 Some(own) => own.cover(ranges, beside).await,
                 None => {
                     let wanted = Wanted { is_shared: !is_exclusive, ranges, beside };
@@ -124,7 +125,7 @@ impl FileLocks {
                     lease.map(|lease| *self.leases.lock().of(is_exclusive) = Some(lease.into()))
                 }
             };
-            let share_is_lost = if is_exclusive { No::Outdated } else { No::LeaseLost };
+            let share_is_lost = if is_exclusive { FsError::Outdated } else { FsError::LeaseLost };
             match outcome {
                 Err(error) if error.is(share_is_lost) => self.lose_share(),
                 Err(Error::Forbidden) => {
@@ -158,7 +159,7 @@ async fn answer(
     }
     match outcome {
         Ok(()) => Ok(Answer::Granted),
-        Err(error) if error.is(No::Locked) => Ok(Answer::Taken),
+        Err(error) if error.is(FsError::Locked) => Ok(Answer::Taken),
         Err(error) if cannot_ask(&error) && !wanted.is_exclusive => Ok(Answer::Unasked),
         Err(error) => Err(error),
     }
@@ -167,7 +168,7 @@ async fn answer(
 /// Whether the primary is out of reach, or closed to this credential's writes.
 pub fn cannot_ask(error: &Error) -> bool {
     match error {
-        Error::Refused(why) => *why != Failure::Busy,
+        Error::Refused(why) => *why != RpcError::Busy,
         _ => matches!(error, Error::OutcomeUnknown(_) | Error::RetryLater(_) | Error::Forbidden),
     }
 }

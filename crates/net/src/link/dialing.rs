@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tidewater_protocol::Failure;
+use tidewater_protocol::RpcError;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Link;
@@ -75,7 +75,7 @@ impl Link {
                     }
                 },
                 () = &mut patience, if !is_down => {
-                    self.fail_calls(Some(Failure::Unreachable));
+                    self.fail_calls(Some(RpcError::Unreachable));
                     // Nor is a slow dial a reason for another, unless a later call asks for one.
                     if is_near {
                         dialed = after_now();
@@ -93,15 +93,15 @@ impl Link {
         }
     }
 
-    async fn dial(&self) -> Result<Connection, Failure> {
+    async fn dial(&self) -> Result<Connection, RpcError> {
         let dial = timeout(DIAL_TIMEOUT, self.env.platform().connect(&self.address));
-        let connection = dial.await.map_err(|_| Failure::Unreachable)??;
+        let connection = dial.await.map_err(|_| RpcError::Unreachable)??;
         match connection.role.node() {
             _ if self.expected.admits(&connection.role) => Ok(connection),
             // The address has passed to another node, and the caller's map will catch up.
             found => {
                 tracing::debug!(address = %self.address, ?found, ?self.expected, "wrong node");
-                Err(Failure::Unreachable)
+                Err(RpcError::Unreachable)
             }
         }
     }

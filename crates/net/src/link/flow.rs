@@ -44,7 +44,7 @@ impl Flow {
         for frame in frames {
             match frame.kind {
                 FrameKind::Pong if frame.id == 0 => self.delivered = Some(now),
-                FrameKind::Reply | FrameKind::Failure => self.answers += 1,
+                FrameKind::Reply | FrameKind::RpcError => self.answers += 1,
                 _ => {}
             }
             self.read_up_to = self.read_up_to.max(frame.id);

@@ -5,7 +5,7 @@
 //! (`lag`), and whether a slow call is only waiting behind bytes that are moving (`flow`).
 //!
 //! When a connection ends, a call that had not left the outbox certainly did not run. One that had
-//! left is [`Failure::Lost`]. Callers rely on that difference to know what is safe to try again.
+//! left is [`RpcError::Lost`]. Callers rely on that difference to know what is safe to try again.
 
 mod dialing;
 mod flow;
@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Failure, HashMap, NodeId, Role};
+use tidewater_protocol::{HashMap, NodeId, Role, RpcError};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
@@ -43,10 +43,10 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 const MAX_BARREN_CONNECTIONS: u32 = 3;
 
 /// The frame that answers a call, or why none will come.
-pub type Answer = Result<Frame, Failure>;
+pub type Answer = Result<Frame, RpcError>;
 
 /// Who is given the news that servers send, once anybody wants it.
-pub type Audience = Arc<OnceLock<Box<dyn Fn(&[u8]) + Send + Sync>>>;
+pub type PushHandler = Arc<OnceLock<Box<dyn Fn(&[u8]) + Send + Sync>>>;
 
 /// Who must answer at an address.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,7 +72,7 @@ pub struct Link {
     /// The node that must be at the address, if any one must.
     expected: Expected,
     max_silence: Duration,
-    audience: Audience,
+    audience: PushHandler,
     state: Mutex<State>,
     /// Pushed to only under the lock on `state`, so its frames are in order of id.
     outbox: Outbox,
@@ -104,7 +104,7 @@ struct State {
 
 /// Why calls are being turned away, and when the last one was.
 struct Down {
-    failure: Failure,
+    failure: RpcError,
     last_tried: Instant,
 }
 
@@ -120,18 +120,18 @@ impl Link {
         address: Arc<str>,
         expected: Expected,
         max_silence: Duration,
-        audience: Audience,
+        audience: PushHandler,
     ) -> Link {
         let (state, outbox, used, witness) = Default::default();
         Link { env, address, expected, max_silence, audience, state, outbox, used, witness }
     }
 
     /// Queues a call, and returns its id and where its answer will arrive.
-    pub fn call(&self, frame: Frame) -> Result<(u64, oneshot::Receiver<Answer>), Failure> {
+    pub fn call(&self, frame: Frame) -> Result<(u64, oneshot::Receiver<Answer>), RpcError> {
         let (sender, answer) = oneshot::channel();
         let mut state = self.state.lock();
         if state.calls.len() >= MAX_OPEN_CALLS {
-            return Err(Failure::Busy);
+            return Err(RpcError::Busy);
         }
         let id = self.queue(&mut state, frame)?;
         if state.is_near && !state.calls.is_empty() {
@@ -208,7 +208,7 @@ impl Link {
         self.outbox.holds(MAX_QUEUED_FRAMES, MAX_QUEUED_BYTES)
     }
 
-    fn queue(&self, state: &mut State, mut frame: Frame) -> Result<u64, Failure> {
+    fn queue(&self, state: &mut State, mut frame: Frame) -> Result<u64, RpcError> {
         if let Some(down) = &mut state.down {
             down.last_tried = Instant::now();
             self.used.notify_one();
@@ -259,7 +259,7 @@ impl Link {
             }
             () = self.until_silent() => {
                 tracing::debug!(address = %self.address, "peer fell silent");
-                Some(Failure::Unreachable)
+                Some(RpcError::Unreachable)
             }
         };
         if down.is_none() {
@@ -270,17 +270,17 @@ impl Link {
     }
 
     /// Fails every open call. With a failure the link goes down, and without one it rests.
-    fn fail_calls(&self, down: Option<Failure>) {
+    fn fail_calls(&self, down: Option<RpcError>) {
         let mut state = self.state.lock();
         state.is_connected = false;
-        let unsent = down.clone().unwrap_or(Failure::Unreachable);
+        let unsent = down.clone().unwrap_or(RpcError::Unreachable);
         for frame in self.outbox.withdraw_all() {
             if let Some(caller) = state.calls.remove(&frame.id) {
                 drop(caller.send(Err(unsent.clone())));
             }
         }
         for (_, caller) in take(&mut state.calls) {
-            drop(caller.send(Err(Failure::Lost)));
+            drop(caller.send(Err(RpcError::Lost)));
         }
         let last_tried = state.down.as_ref().map_or_else(Instant::now, |down| down.last_tried);
         state.down = down.map(|failure| Down { failure, last_tried });
@@ -309,7 +309,7 @@ impl End for &Link {
         }
         let answers: Vec<_> = frames
             .into_iter()
-            .filter(|frame| matches!(frame.kind, FrameKind::Reply | FrameKind::Failure))
+            .filter(|frame| matches!(frame.kind, FrameKind::Reply | FrameKind::RpcError))
             .filter_map(|frame| Some((state.calls.remove(&frame.id)?, frame)))
             .collect();
         drop(state);

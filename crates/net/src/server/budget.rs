@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use tidewater_protocol::Failure;
+use tidewater_protocol::RpcError;
 
 /// Room for a number of calls and a number of bytes, within the room of a wider budget.
 ///
@@ -40,12 +40,12 @@ impl Budget {
     }
 
     /// Charges for `payload` until its last copy is dropped, or refuses it if it does not fit.
-    pub fn hold(self: &Arc<Self>, payload: Bytes) -> Result<Bytes, Failure> {
+    pub fn hold(self: &Arc<Self>, payload: Bytes) -> Result<Bytes, RpcError> {
         if payload.is_empty() {
             return Ok(payload);
         }
         if !self.has_room(payload.len()) {
-            return Err(Failure::Busy);
+            return Err(RpcError::Busy);
         }
         Ok(Bytes::from_owner(Charged { _charge: self.charge(1, payload.len()), payload }))
     }

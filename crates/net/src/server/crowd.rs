@@ -23,7 +23,7 @@ const RESERVE_PARTS: usize = 6;
 const OTHERS_PARTS: usize = 8;
 
 /// The connections of one kind of caller. Dropping it dismisses them all.
-pub struct Crowd {
+pub struct ConnectionLimiter {
     limit: usize,
     roll_calls: watch::Sender<()>,
     next_roll_call: Instant,
@@ -37,10 +37,10 @@ pub struct Admission {
     _of_user: Option<Arc<()>>,
 }
 
-impl Crowd {
-    pub fn new(limit: usize) -> Crowd {
+impl ConnectionLimiter {
+    pub fn new(limit: usize) -> ConnectionLimiter {
         let (roll_calls, by_uid) = Default::default();
-        Crowd { limit, roll_calls, next_roll_call: Instant::now(), by_uid }
+        ConnectionLimiter { limit, roll_calls, next_roll_call: Instant::now(), by_uid }
     }
 
     /// A place for a new connection, if there is one. `uid` is that of a user's credential.
@@ -74,10 +74,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_full_server_makes_room_by_closing_only_what_is_idle() {
-        let (mut crowd, [busy, idle]) = (Crowd::new(2), [true; 2].map(AtomicBool::new));
+        let (mut crowd, [busy, idle]) = (ConnectionLimiter::new(2), [true; 2].map(AtomicBool::new));
         let [mut of_busy, mut of_idle] =
             [&busy, &idle].map(|it| Box::pin(crowd.admit(None).unwrap().until_dismissed(it)));
-        let mut dismissed_after_a_try = |crowd: &mut Crowd| {
+        let mut dismissed_after_a_try = |crowd: &mut ConnectionLimiter| {
             busy.store(true, Ordering::Relaxed);
             assert!(crowd.admit(None).is_none());
             [&mut of_busy, &mut of_idle].map(|it| it.now_or_never().is_some())
@@ -91,7 +91,7 @@ mod tests {
 
     #[tokio::test]
     async fn one_user_leaves_room_for_the_others() {
-        let mut crowd = Crowd::new(16);
+        let mut crowd = ConnectionLimiter::new(16);
         let mut admissions: Vec<_> = std::iter::from_fn(|| crowd.admit(Some(1))).collect();
         assert_eq!(admissions.len(), 14);
         assert!(crowd.admit(Some(2)).is_some() && crowd.admit(None).is_some());

@@ -24,12 +24,12 @@ use crate::link::MAX_OPEN_CALLS;
 use crate::{Env, Listener, Task};
 use budget::Budget;
 pub use budget::Charge;
-use crowd::Crowd;
+use crowd::ConnectionLimiter;
 pub use line::Line;
 pub use router::{Context, Router};
 use session::converse;
 pub use traffic::Traffic;
-use turns::Turns;
+use turns::FairScheduler;
 
 /// What a server holds for all clients together. Nodes have as much again to themselves, so that
 /// clients cannot starve them.
@@ -70,17 +70,18 @@ pub fn serve(env: &Env, address: &str, router: Router) -> io::Result<Server> {
 /// The nodes or the clients of one server.
 struct Callers {
     budget: Arc<Budget>,
-    by_uid: BTreeMap<u32, (Arc<Budget>, Turns)>,
-    crowd: Crowd,
+    by_uid: BTreeMap<u32, (Arc<Budget>, FairScheduler)>,
+    crowd: ConnectionLimiter,
 }
 
 impl Callers {
     /// What a connection shares with others.
-    fn share_of(&mut self, env: &Env, uid: Option<u32>) -> (Arc<Budget>, Option<Turns>) {
+    fn share_of(&mut self, env: &Env, uid: Option<u32>) -> (Arc<Budget>, Option<FairScheduler>) {
         let all = self.budget.clone();
         let Some(uid) = uid else { return (all, None) };
         let new = || Budget::new(SERVER_CALLS / USER_PARTS, SERVER_BYTES / USER_PARTS, Some(all));
-        let (budget, turns) = self.by_uid.entry(uid).or_insert_with(|| (new(), Turns::new(env)));
+        let (budget, turns) =
+            self.by_uid.entry(uid).or_insert_with(|| (new(), FairScheduler::new(env)));
         (budget.clone(), Some(turns.clone()))
     }
 }
@@ -89,7 +90,7 @@ async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<R
     let [mut nodes, mut clients] = [usize::MAX, MAX_CLIENT_CONNECTIONS].map(|limit| Callers {
         budget: Budget::new(SERVER_CALLS, SERVER_BYTES, None),
         by_uid: BTreeMap::new(),
-        crowd: Crowd::new(limit),
+        crowd: ConnectionLimiter::new(limit),
     });
     loop {
         let connection = listener.accept().await;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::BoxFuture;
-use tidewater_protocol::{Call, Failure, Method, Role, codec};
+use tidewater_protocol::{Call, Method, Role, RpcError, codec};
 use tokio::sync::watch;
 
 use super::budget::{Budget, Charge};
@@ -29,23 +29,23 @@ pub struct Context {
 
 impl Context {
     /// Counts memory that the handler takes beyond the call against the caller's share, until the result is dropped.
-    pub fn charge(&self, bytes: usize) -> Result<Charge, Failure> {
-        self.budget.has_room(bytes).then(|| self.budget.charge(0, bytes)).ok_or(Failure::Busy)
+    pub fn charge(&self, bytes: usize) -> Result<Charge, RpcError> {
+        self.budget.has_room(bytes).then(|| self.budget.charge(0, bytes)).ok_or(RpcError::Busy)
     }
 }
 
 /// An encoded reply and its payload.
-pub(crate) type Handled = Result<(Bytes, Bytes), Failure>;
+pub(crate) type Handled = Result<(Bytes, Bytes), RpcError>;
 
 /// A running handler.
 pub(crate) type Handling = BoxFuture<'static, Handled>;
 
-type Handler<T> = Box<dyn Fn(Context, &[u8]) -> Result<T, Failure> + Send + Sync>;
+type Handler<T> = Box<dyn Fn(Context, &[u8]) -> Result<T, RpcError> + Send + Sync>;
 
 /// The handlers of one server.
 ///
 /// Each handler gets a clone of the `state` that it was added with, so a method such as
-/// `async fn stat(self: Arc<Self>, _: Context, call: Stat) -> Result<Attributes, Failure>` is added
+/// `async fn stat(self: Arc<Self>, _: Context, call: Stat) -> Result<Attributes, RpcError>` is added
 /// by `router.on(&node, Node::stat)`.
 ///
 /// A handler runs on its connection's task, so it must neither block nor compute for long. It runs to
@@ -73,7 +73,7 @@ impl Router {
     where
         C: Call,
         S: Clone + Send + Sync + 'static,
-        F: Future<Output = Result<C::Reply, Failure>> + Send + 'static,
+        F: Future<Output = Result<C::Reply, RpcError>> + Send + 'static,
     {
         self.on_with(state, move |state, context, call| {
             handler(state, context, call).map_ok(|reply| (reply, Bytes::new()))
@@ -82,7 +82,7 @@ impl Router {
 
     /// Answers calls of type `C` with raw bytes beside the reply.
     ///
-    /// A server that holds too many unsent bytes turns such a reply into [`Failure::Busy`], so only
+    /// A server that holds too many unsent bytes turns such a reply into [`RpcError::Busy`], so only
     /// calls that change nothing should return a payload.
     pub fn on_with<C, S, F>(
         &mut self,
@@ -92,7 +92,7 @@ impl Router {
     where
         C: Call,
         S: Clone + Send + Sync + 'static,
-        F: Future<Output = Result<(C::Reply, Bytes), Failure>> + Send + 'static,
+        F: Future<Output = Result<(C::Reply, Bytes), RpcError>> + Send + 'static,
     {
         let state = state.clone();
         self.calls.insert(move |context, call: C| -> Handling {
@@ -128,7 +128,7 @@ impl Router {
         line: &Line,
         budget: &Arc<Budget>,
         frame: Frame,
-    ) -> Result<Handling, Failure> {
+    ) -> Result<Handling, RpcError> {
         self.calls.dispatch(role, line, budget, frame)
     }
 
@@ -138,7 +138,7 @@ impl Router {
         line: &Line,
         budget: &Arc<Budget>,
         frame: Frame,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), RpcError> {
         self.notices.dispatch(role, line, budget, frame)
     }
 }
@@ -156,7 +156,7 @@ impl<T> Table<T> {
     fn insert<C: Call>(&mut self, handler: impl Fn(Context, C) -> T + Send + Sync + 'static) {
         let handler: Handler<T> = Box::new(move |context, message| match codec::decode(message) {
             Ok(call) => Ok(handler(context, call)),
-            Err(error) => Err(Failure::Malformed(format!("{:?}: {error}", C::METHOD))),
+            Err(error) => Err(RpcError::Malformed(format!("{:?}: {error}", C::METHOD))),
         });
         let replaced = self.0[C::METHOD as usize].replace((C::METHOD, handler));
         assert!(replaced.is_none(), "two handlers for {:?}", C::METHOD);
@@ -168,17 +168,17 @@ impl<T> Table<T> {
         line: &Line,
         budget: &Arc<Budget>,
         frame: Frame,
-    ) -> Result<T, Failure> {
+    ) -> Result<T, RpcError> {
         let Some((method, handler)) = &self.0[usize::from(frame.method)] else {
-            return Err(Failure::Malformed(format!("this node has no method {}", frame.method)));
+            return Err(RpcError::Malformed(format!("this node has no method {}", frame.method)));
         };
         // This comes first, so that a client's bytes never reach the decoders meant for nodes.
         if !method.allows(role) {
-            return Err(Failure::Forbidden);
+            return Err(RpcError::Forbidden);
         }
         let is_user = role.node().is_none() && **role != Role::Admin;
         if is_user && frame.message.len() > MAX_USER_MESSAGE_BYTES {
-            return Err(Failure::Malformed(format!("{method:?}: it is too long")));
+            return Err(RpcError::Malformed(format!("{method:?}: it is too long")));
         }
         let (role, line, budget) = (role.clone(), line.clone(), budget.clone());
         let context = Context { role, payload: frame.payload, line, budget };

@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_protocol::{Failure, Method, Role, codec};
+use tidewater_protocol::{Method, Role, RpcError, codec};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -20,7 +20,7 @@ use super::receipts::Receipts;
 use super::repeats::Repeats;
 use super::router::Handled;
 use super::traffic::{Answered, Arrival};
-use super::turns::Turns;
+use super::turns::FairScheduler;
 use super::waiting::{Started, Waiting};
 use crate::exchange::{End, exchange};
 use crate::link::MAX_GAP;
@@ -54,7 +54,7 @@ pub async fn converse(
     env: Env,
     router: Arc<Router>,
     budget: Arc<Budget>,
-    turns: Option<Turns>,
+    turns: Option<FairScheduler>,
     connection: Connection,
     admission: Admission,
 ) {
@@ -126,7 +126,7 @@ struct Session<'a> {
     /// What the calls that are waiting take of the budget.
     charge: Charge,
     /// Nothing unless the caller is a user, since only a user's costly calls take turns.
-    turns: Option<Turns>,
+    turns: Option<FairScheduler>,
 }
 
 impl End for Session<'_> {
@@ -180,7 +180,7 @@ impl Session<'_> {
                     tracing::debug!(role = ?self.role, %failure, "dropped a notice");
                 }
             }
-            FrameKind::Reply | FrameKind::Failure | FrameKind::Pong => {}
+            FrameKind::Reply | FrameKind::RpcError | FrameKind::Pong => {}
         }
     }
 
@@ -197,7 +197,7 @@ impl Session<'_> {
         let is_long = frame.size_bytes() >= INLINE_BYTES;
         let bytes = frame.size_bytes() + growth * frame.message.len();
         if !self.budget.has_room(bytes) {
-            return self.answer(arrival, Err(Failure::Busy));
+            return self.answer(arrival, Err(RpcError::Busy));
         }
         let handling = match self.router.call(&self.role, &self.line, &self.budget, frame) {
             Ok(handling) if is_long => Box::pin(self.env.spawn_owned(handling)),
@@ -228,7 +228,7 @@ impl Session<'_> {
         self.answered.push(Answered::new(arrival, reply.as_ref().err()));
         self.outbox.push(reply.unwrap_or_else(|failure| Frame {
             message: codec::encode_shared(&failure),
-            ..Frame::empty(FrameKind::Failure, id)
+            ..Frame::empty(FrameKind::RpcError, id)
         }));
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use thread_local::ThreadLocal;
-use tidewater_protocol::Failure;
+use tidewater_protocol::RpcError;
 use tidewater_protocol::vitals::Tally;
 use tokio::time::Instant;
 
@@ -35,11 +35,11 @@ pub(crate) struct Answered {
 }
 
 impl Answered {
-    pub fn new(arrival: Arrival, failure: Option<&Failure>) -> Answered {
+    pub fn new(arrival: Arrival, failure: Option<&RpcError>) -> Answered {
         Answered {
             arrival,
             has_failed: failure.is_some(),
-            was_busy: matches!(failure, Some(Failure::Busy)),
+            was_busy: matches!(failure, Some(RpcError::Busy)),
         }
     }
 }

@@ -18,14 +18,14 @@ const STEPS_AT_ONCE: usize = 32;
 
 /// The turns of one user, on all of their connections.
 #[derive(Clone)]
-pub struct Turns {
+pub struct FairScheduler {
     free: Arc<Semaphore>,
     spent: mpsc::Sender<OwnedSemaphorePermit>,
 }
 
-impl Turns {
+impl FairScheduler {
     /// A task of its own frees the spent turns, so that no call waits while any is left.
-    pub fn new(env: &Env) -> Turns {
+    pub fn new(env: &Env) -> FairScheduler {
         let (spent, mut to_free) = mpsc::channel(STEPS_AT_ONCE);
         env.spawn(async move {
             let mut turns = Vec::new();
@@ -34,7 +34,7 @@ impl Turns {
                 turns.clear();
             }
         });
-        Turns { free: Arc::new(Semaphore::new(STEPS_AT_ONCE)), spent }
+        FairScheduler { free: Arc::new(Semaphore::new(STEPS_AT_ONCE)), spent }
     }
 
     /// Runs each step of a handler in a turn. It holds none while it waits, as for a new leader.

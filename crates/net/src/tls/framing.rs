@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures::future::BoxFuture;
-use tidewater_buffers::Spares;
+use tidewater_buffers::BufferPool;
 use tidewater_protocol::Role;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -44,7 +44,7 @@ pub fn connection<S>(
     stream: S,
     role: Role,
     rooms: impl IntoIterator<Item = Arc<Semaphore>>,
-    spares: Spares,
+    spares: BufferPool,
 ) -> Connection
 where
     S: AsyncRead + AsyncWrite + Send + 'static,
@@ -78,7 +78,7 @@ impl Header {
             return Ok(None);
         }
         let number = bytes.get_u8();
-        let kind = [Call, Reply, Notice, Failure, Ping, Pong]
+        let kind = [Call, Reply, Notice, RpcError, Ping, Pong]
             .into_iter()
             .find(|&kind| kind as u8 == number)
             .ok_or_else(|| io::Error::other(format!("a frame of unknown kind {number}")))?;
@@ -134,7 +134,7 @@ impl<W: AsyncWrite + Unpin> Sender<W> {
 struct Receiver<R> {
     reader: R,
     rooms: Vec<Arc<Semaphore>>,
-    spares: Spares,
+    spares: BufferPool,
     buffer: BytesMut,
     long: Option<LongFrame>,
 }
@@ -257,7 +257,7 @@ fn check_open(read_bytes: usize) -> io::Result<()> {
 #[cfg(test)]
 tidewater_formats::pin!(Wire: |samples| {
     use FrameKind::*;
-    for kind in [Call, Reply, Notice, Failure, Ping, Pong] {
+    for kind in [Call, Reply, Notice, RpcError, Ping, Pong] {
         let (message, payload, mut header) = ("abc".into(), "defg".into(), Vec::new());
         Header::write(&Frame { kind, method: 1, id: 2, message, payload }, &mut header);
         samples.bytes(&format!("header of {kind:?}"), header);

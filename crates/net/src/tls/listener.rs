@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tidewater_buffers::Spares;
+use tidewater_buffers::BufferPool;
 use tidewater_protocol::Role;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
@@ -33,21 +33,25 @@ const ARRIVING_BYTES: usize = 1 << 30;
 pub struct TlsListener {
     tcp: TcpListener,
     address: SocketAddr,
-    greeter: Arc<Greeter>,
+    greeter: Arc<Acceptor>,
     handshakes: JoinSet<Option<Connection>>,
     oldest_first: VecDeque<AbortHandle>,
 }
 
-struct Greeter {
+struct Acceptor {
     identity: Arc<Identity>,
-    spares: Spares,
+    spares: BufferPool,
     room_for_nodes: Arc<Semaphore>,
     room_for_clients: Arc<Semaphore>,
     room_by_uid: Mutex<BTreeMap<u32, Arc<Semaphore>>>,
 }
 
 impl TlsListener {
-    pub fn bind(address: &str, identity: Arc<Identity>, spares: Spares) -> io::Result<TlsListener> {
+    pub fn bind(
+        address: &str,
+        identity: Arc<Identity>,
+        spares: BufferPool,
+    ) -> io::Result<TlsListener> {
         let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -57,7 +61,7 @@ impl TlsListener {
         Ok(TlsListener {
             address: tcp.local_addr()?,
             tcp,
-            greeter: Arc::new(Greeter {
+            greeter: Arc::new(Acceptor {
                 identity,
                 spares,
                 room_for_nodes: room(),
@@ -86,7 +90,7 @@ impl TlsListener {
     }
 }
 
-impl Greeter {
+impl Acceptor {
     async fn greet(&self, tcp: TcpStream) -> io::Result<Connection> {
         let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.identity.accept(tcp));
         let (stream, role) = Box::pin(handshake).await??;

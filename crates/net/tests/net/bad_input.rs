@@ -16,7 +16,7 @@ use super::*;
 
 async fn assert_untrusted(peer: &Peer, expected: &str) {
     match echo(peer).await {
-        Err(Failure::Untrusted(reason)) if reason.contains(expected) => {}
+        Err(RpcError::Untrusted(reason)) if reason.contains(expected) => {}
         other => panic!("expected `{expected}`, got {other:?}"),
     }
 }
@@ -93,9 +93,9 @@ async fn a_client_cannot_send_what_is_meant_for_nodes() {
     let server = serve(&env, "127.0.0.1:0", router).unwrap();
     let admin = Peers::new(Env::real(&fixture.file(&Role::Admin)).unwrap()).at(server.address());
     let node = Peers::new(env).at(server.address());
-    assert_eq!(admin.call(&Steps(1)).await, Err(Failure::Forbidden));
-    assert_eq!(admin.call(&Undecodable(())).await, Err(Failure::Forbidden));
-    assert!(matches!(node.call(&Undecodable(())).await, Err(Failure::Malformed(_))));
+    assert_eq!(admin.call(&Steps(1)).await, Err(RpcError::Forbidden));
+    assert_eq!(admin.call(&Undecodable(())).await, Err(RpcError::Forbidden));
+    assert!(matches!(node.call(&Undecodable(())).await, Err(RpcError::Malformed(_))));
     assert_eq!(node.call(&Steps(1)).await, Ok(()));
 }
 
@@ -105,16 +105,16 @@ async fn unknown_and_oversized_calls_fail_alone() {
     let fixture = Fixture::new();
     let peer = fixture.peer(&Role::Host);
     let huge = Bytes::from(vec![0; MAX_PAYLOAD_BYTES + 1]);
-    assert!(matches!(peer.call(&Unknown(())).await, Err(Failure::Malformed(_))));
-    assert!(matches!(peer.call(&Fetch(huge.len())).await, Err(Failure::Malformed(_))));
-    assert!(matches!(peer.call_with(&Wait(()), huge).await, Err(Failure::Malformed(_))));
+    assert!(matches!(peer.call(&Unknown(())).await, Err(RpcError::Malformed(_))));
+    assert!(matches!(peer.call(&Fetch(huge.len())).await, Err(RpcError::Malformed(_))));
+    assert!(matches!(peer.call_with(&Wait(()), huge).await, Err(RpcError::Malformed(_))));
     echo(&peer).await.unwrap();
 }
 
 #[tokio::test]
 async fn only_nodes_and_operators_may_make_very_long_calls() {
     let (fixture, long) = (Fixture::new(), Echo("x".repeat(3 << 20)));
-    assert!(matches!(fixture.peer(&Role::Host).call(&long).await, Err(Failure::Malformed(_))));
+    assert!(matches!(fixture.peer(&Role::Host).call(&long).await, Err(RpcError::Malformed(_))));
     fixture.peer(&Role::Admin).call(&long).await.unwrap();
 }
 
@@ -250,7 +250,7 @@ async fn a_dialer_is_told_that_the_server_speaks_another_wire_version() {
     let (answer, _stream) = tokio::join!(echo(&peer), refuse);
     let expected = format!("wire version {}; run the same release", tidewater_net::WIRE_VERSION);
     assert!(
-        matches!(&answer, Err(Failure::Untrusted(why)) if why.contains(&expected)),
+        matches!(&answer, Err(RpcError::Untrusted(why)) if why.contains(&expected)),
         "{answer:?}"
     );
 }

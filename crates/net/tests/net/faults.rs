@@ -50,8 +50,8 @@ async fn a_dead_server_loses_sent_calls_and_is_found_again() {
     fixture.until_waits(1).await;
 
     drop(fixture.server);
-    assert_eq!(sent.await, Err(Failure::Lost));
-    assert_eq!(echo(&peer).await, Err(Failure::Unreachable));
+    assert_eq!(sent.await, Err(RpcError::Lost));
+    assert_eq!(echo(&peer).await, Err(RpcError::Unreachable));
 
     let _server = fixture.service.serve(&env, &address).unwrap();
     eventually(async || echo(&peer).await.is_ok()).await;
@@ -69,7 +69,7 @@ async fn a_server_that_is_down_is_dialed_only_as_often_as_it_is_tried() {
         }
     };
     let try_once = async {
-        assert_eq!(echo(&peer).await, Err(Failure::Unreachable));
+        assert_eq!(echo(&peer).await, Err(RpcError::Unreachable));
         tokio::time::sleep(Duration::from_secs(1)).await;
     };
     tokio::select! { () = hang_up_on_all => {}, () = try_once => {} }
@@ -85,7 +85,7 @@ async fn calls_that_have_begun_run_to_their_end_without_their_connection() {
     fixture.until_waits(2).await;
 
     drop(fixture.server);
-    assert_eq!((short.await, long.await), (Err(Failure::Lost), Err(Failure::Lost)));
+    assert_eq!((short.await, long.await), (Err(RpcError::Lost), Err(RpcError::Lost)));
     fixture.service.gate.send_replace(true);
     eventually(async || fixture.service.ended_waits.load(SeqCst) == 2).await;
 }
@@ -99,9 +99,9 @@ async fn a_silent_link_fails_its_calls_then_fails_fast_then_heals() {
     cut.send_replace(true);
     let sent = peer.call(&Wait(()));
     peer.until_silent(Duration::from_millis(300)).await;
-    assert_eq!(sent.await, Err(Failure::Lost));
+    assert_eq!(sent.await, Err(RpcError::Lost));
     assert!(peer.silence() >= Duration::from_secs(2));
-    assert_eq!(futures::FutureExt::now_or_never(echo(&peer)), Some(Err(Failure::Unreachable)));
+    assert_eq!(futures::FutureExt::now_or_never(echo(&peer)), Some(Err(RpcError::Unreachable)));
     assert!(!peer.notify(&Note(0)));
 
     cut.send_replace(false);
@@ -125,7 +125,7 @@ async fn calls_on_a_link_that_never_connects_were_certainly_not_sent() {
     let fixture = Fixture::new();
     let (peer, cut) = proxied(&fixture, Duration::ZERO).await;
     cut.send_replace(true);
-    assert_eq!(echo(&peer).await, Err(Failure::Unreachable));
+    assert_eq!(echo(&peer).await, Err(RpcError::Unreachable));
 }
 
 #[tokio::test]
@@ -155,7 +155,7 @@ async fn another_node_at_the_address_is_not_called() {
     let fixture = Fixture::new();
     let peers = Peers::new(Env::real(&fixture.file(&Role::Host)).unwrap());
     let address = fixture.server.address();
-    assert_eq!(echo(&peers.node(NodeId(9), address)).await, Err(Failure::Unreachable));
+    assert_eq!(echo(&peers.node(NodeId(9), address)).await, Err(RpcError::Unreachable));
     assert_eq!(echo(&peers.at(address)).await, Ok(()));
 }
 
@@ -177,7 +177,7 @@ async fn a_reply_never_reaches_a_call_of_another_connection_or_process() {
     let lost = peer.call(&Queue(1));
     fixture.until_waits(1).await;
     cut.send_replace(true);
-    assert_eq!(lost.await, Err(Failure::Lost));
+    assert_eq!(lost.await, Err(RpcError::Lost));
     cut.send_replace(false);
     eventually(async || echo(&peer).await.is_ok()).await;
 

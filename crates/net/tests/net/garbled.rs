@@ -3,7 +3,7 @@
 use std::io;
 
 use futures::future::{BoxFuture, pending};
-use tidewater_buffers::Spares;
+use tidewater_buffers::BufferPool;
 use tidewater_net::{Connection, Listener, Platform, frames_over};
 use tidewater_protocol::Date;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split};
@@ -80,16 +80,16 @@ impl Platform for End {
         Ok(Box::new(self.clone()))
     }
 
-    fn connect<'a>(&'a self, _: &'a str) -> BoxFuture<'a, Result<Connection, Failure>> {
-        Box::pin(async { self.0.lock().take().ok_or(Failure::Unreachable) })
+    fn connect<'a>(&'a self, _: &'a str) -> BoxFuture<'a, Result<Connection, RpcError>> {
+        Box::pin(async { self.0.lock().take().ok_or(RpcError::Unreachable) })
     }
 }
 
 /// Has a server echo a payload, and gives the outcome and how long it took.
-async fn echo_over(up: Way, down: Way, payload: Bytes) -> (Result<Bytes, Failure>, Duration) {
+async fn echo_over(up: Way, down: Way, payload: Bytes) -> (Result<Bytes, RpcError>, Duration) {
     let [(caller, callers_end), (server, servers_end)] = [(); 2].map(|()| {
         let (near, far) = duplex(RECORD_BYTES);
-        let connection = frames_over(near, OTHER_NODE, [], Spares::new(0));
+        let connection = frames_over(near, OTHER_NODE, [], BufferPool::new(0));
         (Env::new(Arc::new(End(Arc::new(Some(connection).into())))), split(far))
     });
     tokio::spawn(up.carry(callers_end.0, servers_end.1));
@@ -108,7 +108,7 @@ async fn pings_and_pongs_do_not_pass_for_the_rest_of_an_enlarged_frame() {
     for (up, down) in [(garbled, sound), (sound, garbled)] {
         for bytes in [100, 5000, 60_000] {
             let (answer, took) = echo_over(up, down, vec![7; bytes].into()).await;
-            assert_eq!(answer, Err(Failure::Lost));
+            assert_eq!(answer, Err(RpcError::Lost));
             assert!(took < Duration::from_secs(3), "it took {took:?}");
         }
     }

@@ -20,7 +20,7 @@ async fn a_user_who_fills_a_server_with_calls_leaves_room_for_others() {
     let _calls: Vec<_> = lanes.map(|lane| lane.call(&Wait(()))).collect();
     fixture.until_waits(SHARE).await;
 
-    assert_eq!(echo(&fixture.peer(&user(1))).await, Err(Failure::Busy));
+    assert_eq!(echo(&fixture.peer(&user(1))).await, Err(RpcError::Busy));
     assert_eq!(echo(&fixture.peer(&user(2))).await, Ok(()));
 }
 
@@ -33,7 +33,7 @@ async fn a_users_messages_are_charged_for_what_they_may_take_when_decoded() {
     while kept.len() < 26 {
         let mut answer = Box::pin(peer.lane(kept.len() as u8 % 8).call(&call));
         tokio::select! {
-            answer = &mut answer => return assert_eq!(answer, Err(Failure::Busy)),
+            answer = &mut answer => return assert_eq!(answer, Err(RpcError::Busy)),
             () = fixture.until_waits(kept.len() + 1) => kept.push(answer),
         }
     }

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Authority, ClusterFile, Context, Env, Peer, Peers, RegionEntry, Router};
 use tidewater_net::{Server, serve};
-use tidewater_protocol::{Call, ClusterId, Failure, Method, NodeId, RegionId, Role};
+use tidewater_protocol::{Call, ClusterId, Method, NodeId, RegionId, Role, RpcError};
 use tokio::sync::watch;
 
 const SERVER: NodeId = NodeId(1);
@@ -78,14 +78,14 @@ struct Service {
 }
 
 impl Service {
-    async fn wait(self: Arc<Self>, _: Context, _: Wait) -> Result<(), Failure> {
+    async fn wait(self: Arc<Self>, _: Context, _: Wait) -> Result<(), RpcError> {
         self.waits.fetch_add(1, SeqCst);
         self.gate.subscribe().wait_for(|&open| open).await.unwrap();
         self.ended_waits.fetch_add(1, SeqCst);
         Ok(())
     }
 
-    async fn queue(self: Arc<Self>, _: Context, Queue(number): Queue) -> Result<u32, Failure> {
+    async fn queue(self: Arc<Self>, _: Context, Queue(number): Queue) -> Result<u32, RpcError> {
         self.waits.fetch_add(1, SeqCst);
         self.let_go.subscribe().wait_for(|&count| count >= number).await.unwrap();
         Ok(number)
@@ -148,7 +148,7 @@ fn issue(authority: &Authority, role: &Role) -> ClusterFile {
     authority.issue(role, None, vec![east]).unwrap()
 }
 
-async fn echo(peer: &Peer) -> Result<(), Failure> {
+async fn echo(peer: &Peer) -> Result<(), RpcError> {
     peer.call(&Echo("hello".into())).await.map(|(text, _)| assert_eq!(text, "hello"))
 }
 

@@ -11,11 +11,11 @@ async fn a_full_connection_is_busy_and_dropped_calls_free_only_the_callers_slots
     let fixture = Fixture::new();
     let peer = fixture.peer(&Role::Host);
     let calls: Vec<_> = (0..CALLS_PER_CONNECTION).map(|_| peer.call(&Wait(()))).collect();
-    assert_eq!(echo(&peer).await, Err(Failure::Busy));
+    assert_eq!(echo(&peer).await, Err(RpcError::Busy));
     fixture.until_waits(CALLS_PER_CONNECTION).await;
 
     drop(calls);
-    assert_eq!(echo(&peer).await, Err(Failure::Busy));
+    assert_eq!(echo(&peer).await, Err(RpcError::Busy));
     assert_eq!(echo(&peer.lane(1)).await, Ok(()));
 
     fixture.service.gate.send_replace(true);
@@ -30,7 +30,7 @@ async fn clients_that_fill_a_server_do_not_starve_nodes() {
     let calls: Vec<_> = lanes.map(|lane| lane.call(&Wait(()))).collect();
     fixture.until_waits(calls.len()).await;
 
-    assert_eq!(echo(&fixture.peer(&Role::Host)).await, Err(Failure::Busy));
+    assert_eq!(echo(&fixture.peer(&Role::Host)).await, Err(RpcError::Busy));
     assert_eq!(echo(&fixture.peer(&OTHER_NODE)).await, Ok(()));
 
     fixture.service.gate.send_replace(true);
@@ -45,8 +45,8 @@ async fn bytes_in_flight_are_bounded_both_ways() {
     let held: Vec<_> = (0..16).map(|_| peer.call_with(&Wait(()), block.slice(1024..))).collect();
     fixture.until_waits(held.len()).await;
 
-    assert_eq!(peer.call_with(&Wait(()), block.clone()).await, Err(Failure::Busy));
-    assert_eq!(peer.call(&Fetch(block.len())).await, Err(Failure::Busy));
+    assert_eq!(peer.call_with(&Wait(()), block.clone()).await, Err(RpcError::Busy));
+    assert_eq!(peer.call(&Fetch(block.len())).await, Err(RpcError::Busy));
     assert_eq!(echo(&peer).await, Ok(()));
 
     fixture.service.gate.send_replace(true);

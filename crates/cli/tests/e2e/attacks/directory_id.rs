@@ -2,7 +2,7 @@
 
 use tidewater_protocol::read::{List, ListRemoved, Listed, Locate, Lookup, Scope, StatDir, When};
 use tidewater_protocol::write::{Change, Onto, Outcome, Removed};
-use tidewater_protocol::{Inode, No, Timed};
+use tidewater_protocol::{FsError, Inode, Timed};
 
 use super::user::{ALICE, Mallory, put};
 use super::*;
@@ -19,7 +19,7 @@ fn chmod(mode: u16) -> Change {
 
 impl Mallory {
     /// What a lookup of `f`, a listing and a stat of `dir` come to.
-    async fn reads(&self, dir: DirId, when: When) -> [Result<(), No>; 3] {
+    async fn reads(&self, dir: DirId, when: When) -> [Result<(), FsError>; 3] {
         let scope = || Scope { when, ..self.scope(Resolved::handle(dir)) };
         let lookup = self.ask(&Lookup { scope: scope(), name: name("f") }).await;
         let list = self.ask(&List { scope: scope(), after: None, limit: 9 }).await;
@@ -36,7 +36,7 @@ impl Mallory {
         loop {
             let request = self.request(op.clone());
             let outcome = self.ask(&request).await.unwrap();
-            if outcome.value != Err(No::StalePath) {
+            if outcome.value != Err(FsError::StalePath) {
                 return (request, outcome);
             }
         }
@@ -80,9 +80,9 @@ fn what_was_hidden_stays_so(opens: impl AsyncFn(&Client)) {
     for mallory in Mallory::in_each_region(&cluster) {
         cluster.block_on(async {
             // The present comes first, so that the node has the open path in its cache.
-            let now = [Err(No::NotFound), Ok(()), Ok(())];
+            let now = [Err(FsError::NotFound), Ok(()), Ok(())];
             assert_eq!(mallory.reads(dir, When::Latest { seen: open }).await, now);
-            assert_eq!(mallory.reads(dir, When::At(hidden)).await, [Err(No::AccessDenied); 3]);
+            assert_eq!(mallory.reads(dir, When::At(hidden)).await, [Err(FsError::AccessDenied); 3]);
             assert_eq!(mallory.reads(dir, When::At(open)).await, now);
 
             let removed = mallory.removed(dir).await;
@@ -92,7 +92,7 @@ fn what_was_hidden_stays_so(opens: impl AsyncFn(&Client)) {
             let from = Removed { dir, name: name("f"), until: f_until };
             let restore =
                 Op::Restore { from, to: place(dir, "f"), replace: true, last_as_of: None };
-            assert_eq!(mallory.attempt(restore).await, Err(No::NotFound));
+            assert_eq!(mallory.attempt(restore).await, Err(FsError::NotFound));
         });
     }
     cluster.block_on(async {
@@ -125,7 +125,7 @@ fn a_region_that_lags_does_not_show_the_past_to_an_id_from_the_present() {
         alice.remove((dir, "f")).await.unwrap();
         alice.rename("/closed/mid/d", "/open").await.unwrap();
         let latest = When::Latest { seen: Time::ZERO };
-        assert_eq!(west.reads(dir, latest).await, [Err(No::AccessDenied); 3]);
+        assert_eq!(west.reads(dir, latest).await, [Err(FsError::AccessDenied); 3]);
     });
 }
 
@@ -147,16 +147,16 @@ fn an_id_gets_past_no_closed_ancestor_but_a_repeated_write_keeps_its_outcome() {
             let (from, to) = (place(dir, "f"), place(DirId::ROOT, "loot"));
             let steal = Op::Move { from, to, replace: false, maybe_directory: true };
             for op in [steal, Op::Remove { at: place(dir, "g") }] {
-                assert_eq!(mallory.write(op).await.1.value, Err(No::NotFound));
+                assert_eq!(mallory.write(op).await.1.value, Err(FsError::NotFound));
             }
-            let denied = [Err(No::AccessDenied); 3];
+            let denied = [Err(FsError::AccessDenied); 3];
             assert_eq!(mallory.reads(dir, When::Latest { seen }).await, denied);
         });
     }
 }
 
 /// Mallory learns the inode of `/top/d/f` while all is open. Then Alice `acts`, and Mallory asks what became of it.
-fn locating_after(acts: impl AsyncFn(&Client)) -> [Result<(), No>; 2] {
+fn locating_after(acts: impl AsyncFn(&Client)) -> [Result<(), FsError>; 2] {
     let cluster = Cluster::up(NO_STORAGE);
     let alice = client_for(&cluster, &issue(&cluster, ALICE), "east");
     let (dir, saved) = cluster.block_on(async {
@@ -191,13 +191,13 @@ fn an_inode_does_not_lead_to_a_version_that_was_hidden_all_its_life() {
             alice.remove("/top/d/f").await.unwrap();
             alice.change(closed, chmod(0o755)).await.unwrap();
         };
-        assert_eq!(locating_after(hides), [Err(No::AccessDenied); 2], "{closed}");
+        assert_eq!(locating_after(hides), [Err(FsError::AccessDenied); 2], "{closed}");
     }
 }
 
 #[test]
 fn an_inode_leads_to_a_new_name_only_in_a_directory_that_is_open() {
-    for (mode, outcome) in [(0o700, Err(No::AccessDenied)), (0o755, Ok(()))] {
+    for (mode, outcome) in [(0o700, Err(FsError::AccessDenied)), (0o755, Ok(()))] {
         let moves = async |alice: &Client| {
             alice.make_dir("/other", mode).await.unwrap();
             alice.rename("/top/d/f", "/other/secret").await.unwrap();

@@ -2,7 +2,7 @@
 
 use tidewater_client::XattrChange;
 use tidewater_protocol::write::{Change, Onto, Removed};
-use tidewater_protocol::{No, Timed, Version};
+use tidewater_protocol::{FsError, Timed, Version};
 
 use super::user::{ALICE, Mallory};
 use super::*;
@@ -40,7 +40,10 @@ fn a_restore_gives_back_no_right_that_was_taken() {
         for mode in [0o644, 0o622] {
             chmod(&alice, "/top/d/f", mode).await;
             let restored = mallory.restore("/top/d/f").await;
-            assert!(restored.as_ref().is_err_and(|it| it.is(No::AccessDenied)), "{restored:?}");
+            assert!(
+                restored.as_ref().is_err_and(|it| it.is(FsError::AccessDenied)),
+                "{restored:?}"
+            );
             assert_eq!(alice.stat("/top/d/f").await.unwrap().access.mode, mode);
         }
         alice.restore("/top/d/f").await.unwrap();
@@ -62,7 +65,7 @@ fn nothing_is_restored_out_of_a_directory_that_has_been_closed() {
     for mallory in Mallory::in_each_region(&cluster) {
         let (from, to) = (from.clone(), place(DirId::ROOT, "loot"));
         let restore = Op::Restore { from, to, replace: false, last_as_of: None };
-        assert_eq!(cluster.block_on(mallory.attempt(restore)), Err(No::NotFound));
+        assert_eq!(cluster.block_on(mallory.attempt(restore)), Err(FsError::NotFound));
     }
     cluster.block_on(alice.restore("/inbox/f")).unwrap();
 }

@@ -11,7 +11,7 @@ use tidewater_protocol::registry::{AcceptDisks, ConfirmSite, Succeed};
 use tidewater_protocol::txn::Wave;
 use tidewater_protocol::upkeep::{Finished, Task, Upkeep};
 use tidewater_protocol::volume::Epoch;
-use tidewater_protocol::{Failure, RegionId};
+use tidewater_protocol::{RegionId, RpcError};
 
 use super::*;
 use crate::harness::noise;
@@ -24,7 +24,7 @@ fn a_storage_node_touches_neither_the_tree_nor_another_regions_blocks() {
     let (block, DiskAt { node, disk }) = cluster.block_on(first_block(&admin, "/f"));
     let (file, volume) = (block.span.file, block.span.volume);
     let stolen = NodeConfig::load(&cluster.local("tw/nodes/west-storage-1.toml")).unwrap().cluster;
-    let forbidden = Some(Failure::Forbidden);
+    let forbidden = Some(RpcError::Forbidden);
 
     // The node in the west would pass a write on under its own credential.
     for name in ["east-meta-1", "west-meta-1"] {

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use tidewater_client::{Error, Id};
-use tidewater_protocol::block::{ReadBlock, Refusal, WriteKey};
+use tidewater_protocol::block::{BlockServiceError, ReadBlock, WriteKey};
 use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::read::{GetLayout, List, ListRemoved, Listed, Lookup, Scope, When};
 use tidewater_protocol::write::{Change, NewContents, NewFile, Onto, Removed, SetTime};
-use tidewater_protocol::{Failure, FileId, InodeNumber, No, Stored};
+use tidewater_protocol::{FileId, FsError, InodeNumber, RpcError, Stored};
 
 use super::*;
 use crate::harness::{PROGRAM, noise, run};
@@ -45,7 +45,7 @@ impl Mallory {
     }
 
     /// Asks again while the node is not ready, as a client would.
-    pub async fn ask<C: tidewater_protocol::Call>(&self, call: &C) -> Result<C::Reply, Failure> {
+    pub async fn ask<C: tidewater_protocol::Call>(&self, call: &C) -> Result<C::Reply, RpcError> {
         let deadline = std::time::Instant::now() + PATIENCE;
         loop {
             match self.node.call(call).await {
@@ -57,7 +57,7 @@ impl Mallory {
         }
     }
 
-    pub async fn attempt(&self, op: Op) -> Result<(), No> {
+    pub async fn attempt(&self, op: Op) -> Result<(), FsError> {
         self.ask(&self.request(op)).await.unwrap().value.map(drop)
     }
 }
@@ -117,17 +117,17 @@ fn a_file_that_may_not_be_read_gives_away_neither_its_bytes_nor_its_id() {
             assert!(told.iter().all(|told| ids.iter().all(|id| id.random() != told.random())));
 
             let (file, seen) = (told[0], mallory.client.seen());
-            assert_eq!(mallory.ask(&GetLayout { file, seen }).await, Ok(Err(No::NotFound)));
+            assert_eq!(mallory.ask(&GetLayout { file, seen }).await, Ok(Err(FsError::NotFound)));
             let block = SpanId { file, ..block.span }.block(0);
             let read = ReadBlock { disk: at.disk, block, pages: 0..1 };
-            assert_eq!(holder.call(&read).await, Ok(Err(Refusal::Missing)));
+            assert_eq!(holder.call(&read).await, Ok(Err(BlockServiceError::Missing)));
 
             // It is still one file to her, and she may do with it what its permissions say.
             assert_eq!(mallory.client.stat("/a/long").await.unwrap().id, Id::File(ids[0].veiled()));
             let touch = Change { mtime: Some(SetTime::Now), ..Change::default() };
             mallory.client.change_file("/a/long", InodeNumber::of(file), touch).await.unwrap();
             let opened = mallory.client.get("/a/long").await;
-            assert!(matches!(opened, Err(Error::No(No::AccessDenied, _))), "{opened:?}");
+            assert!(matches!(opened, Err(Error::FsError(FsError::AccessDenied, _))), "{opened:?}");
         });
     }
 }
@@ -146,13 +146,13 @@ fn a_request_can_claim_no_other_user_group_or_file() {
                 let mut read = mallory.lookup(place(DirId::ROOT, "hers"));
                 let mut write = mallory.request(Op::Remove { at: place(DirId::ROOT, "hers") });
                 (read.scope.user, write.user) = (user.clone(), user);
-                assert_eq!(mallory.ask(&read).await, Err(Failure::Forbidden));
-                assert_eq!(mallory.ask(&write).await, Err(Failure::Forbidden));
+                assert_eq!(mallory.ask(&read).await, Err(RpcError::Forbidden));
+                assert_eq!(mallory.ask(&write).await, Err(RpcError::Forbidden));
             }
             let key = mallory.client.new_key();
             for key in [None, Some(key)] {
                 let twin = mallory.request(save(place(DirId::ROOT, "twin"), hers, key));
-                assert_eq!(mallory.ask(&twin).await, Err(Failure::Forbidden));
+                assert_eq!(mallory.ask(&twin).await, Err(RpcError::Forbidden));
             }
         });
     }
@@ -196,8 +196,9 @@ fn to_know_the_id_of_a_closed_directory_opens_nothing() {
                     answers.push(mallory.attempt(op).await);
                 }
                 let restore = Op::Restore { from, to: loot, replace, last_as_of: None };
-                assert_eq!(mallory.attempt(restore).await, Err(No::NotFound));
-                let refusals = [No::AccessDenied, No::NotPermitted, No::StalePath].map(Err);
+                assert_eq!(mallory.attempt(restore).await, Err(FsError::NotFound));
+                let refusals =
+                    [FsError::AccessDenied, FsError::NotPermitted, FsError::StalePath].map(Err);
                 assert!(answers.iter().all(|answer| refusals.contains(answer)), "{answers:?}");
             }
             let names = ["a", "open"].map(|name| Name::new(name).unwrap()).into();
@@ -216,7 +217,7 @@ fn a_time_in_the_far_future_moves_no_clock() {
         cluster.block_on(async {
             let make = mallory.request(Op::MakeDir { at: place(DirId::ROOT, "d"), mode: 0 });
             let dated = Mutate { id: RequestId { first_sent: future, ..make.id }, ..make.clone() };
-            assert_eq!(mallory.ask(&dated).await, Err(Failure::Expired));
+            assert_eq!(mallory.ask(&dated).await, Err(RpcError::Expired));
             assert!(mallory.node.call(&Mutate { seen: future, ..make }).await.is_err());
             let mut read = mallory.lookup(place(DirId::ROOT, "d"));
             read.scope.when = When::At(future);

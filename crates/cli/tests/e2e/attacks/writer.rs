@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidewater_blocks::{Block, CodedSpan, crc32c};
-use tidewater_protocol::block::{Refusal, WriteBlock, WriterProof};
+use tidewater_protocol::block::{BlockServiceError, WriteBlock, WriterProof};
 use tidewater_protocol::volume::{Epoch, Geometry};
 use tidewater_protocol::write::{NewContents, NewFile, Onto};
 use tidewater_protocol::{FileId, Layout, RegionId, VolumeId};
@@ -48,7 +48,7 @@ fn two_texts_with_one_crc_cannot_be_put_in_two_regions() {
         volumes[0].sites[&region].disks.iter().enumerate().map(write).collect::<Vec<_>>()
     };
     for claimed in [&span, &code(&hidden)] {
-        assert_eq!(store(RegionId(1), &hidden, claimed), [Err(Refusal::Damaged); 3]);
+        assert_eq!(store(RegionId(1), &hidden, claimed), [Err(BlockServiceError::Damaged); 3]);
     }
     assert_eq!(store(RegionId::PRIMARY, &shown, &span), [Ok(()); 3]);
 

@@ -26,8 +26,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidewater_kv::{CorruptionGuard, KvError, Trouble, write_again};
 use tidewater_protocol::GroupId;
-use tidewater_store::{Fault, Trouble, Ward, write_again};
 
 use crate::{Entry, Log, LogWrite, Recovered};
 use frame::{Frame, Secret, Sequence};
@@ -36,17 +36,20 @@ use segment::{Segment, Writer};
 
 /// The sizes of a log.
 #[derive(Debug, Clone, Copy)]
-pub struct Ring {
+pub struct WalConfig {
     /// A segment is left once it is this long.
     pub segment_bytes: u64,
     /// While more than this many are in use, groups are told to cut their oldest entries.
     pub segments: usize,
 }
 
-impl Ring {
+impl WalConfig {
     /// A ring of about that size.
-    pub fn of(size_bytes: u64) -> Ring {
-        Ring { segment_bytes: SEGMENT_BYTES, segments: size_bytes.div_ceil(SEGMENT_BYTES) as usize }
+    pub fn of(size_bytes: u64) -> WalConfig {
+        WalConfig {
+            segment_bytes: SEGMENT_BYTES,
+            segments: size_bytes.div_ceil(SEGMENT_BYTES) as usize,
+        }
     }
 }
 
@@ -66,8 +69,8 @@ const SEQUENCES_AHEAD: Sequence = 1024;
 /// A [`Log`] in a directory.
 pub struct FileLog {
     directory: PathBuf,
-    ring: Ring,
-    ward: Ward,
+    ring: WalConfig,
+    ward: CorruptionGuard,
     /// Locked through a write. Each process begins a new segment, and so does a write after one that
     /// failed, so nothing ever follows a torn frame.
     writer: Mutex<Option<Writer>>,
@@ -99,10 +102,10 @@ struct State {
 impl FileLog {
     /// Opens the ward's directory, empty if it was damaged, and holds `lock` until it is dropped.
     pub fn open(
-        ward: Ward,
+        ward: CorruptionGuard,
         lock: impl Send + Sync + 'static,
-        ring: Ring,
-    ) -> Result<FileLog, Fault> {
+        ring: WalConfig,
+    ) -> Result<FileLog, KvError> {
         let whole = |directory: &Path| match State::recover(directory)? {
             state if state.gaps.is_empty() => Ok(state),
             _ => Err(Trouble::damage("some entries are missing")),
@@ -112,10 +115,10 @@ impl FileLog {
 
     /// Like [`FileLog::open`], but entries may be missing. A group's log then starts after its last gap.
     pub(super) fn open_with_gaps(
-        ward: Ward,
+        ward: CorruptionGuard,
         lock: impl Send + Sync + 'static,
-        ring: Ring,
-    ) -> Result<FileLog, Fault> {
+        ring: WalConfig,
+    ) -> Result<FileLog, KvError> {
         FileLog::open_by(ward, lock, ring, State::recover)
     }
 
@@ -125,18 +128,18 @@ impl FileLog {
     }
 
     fn open_by(
-        ward: Ward,
+        ward: CorruptionGuard,
         lock: impl Send + Sync + 'static,
-        ring: Ring,
+        ring: WalConfig,
         recover: impl Fn(&Path) -> Result<State, Trouble>,
-    ) -> Result<FileLog, Fault> {
+    ) -> Result<FileLog, KvError> {
         let (directory, state) = ward.open(|it| Ok((it.to_owned(), recover(it)?)))?;
         let _lock = Box::new(lock);
         Ok(FileLog { directory, ring, ward, writer: None.into(), state: state.into(), _lock })
     }
 
     /// It leaves no note, since the next start reads every segment anyway, and judges for itself.
-    fn fault(&self, error: io::Error) -> Fault {
+    fn fault(&self, error: io::Error) -> KvError {
         self.ward.report(Trouble::other(error))
     }
 
@@ -288,12 +291,12 @@ impl State {
 }
 
 impl Log for FileLog {
-    fn recover(&self) -> Result<Recovered, Fault> {
+    fn recover(&self) -> Result<Recovered, KvError> {
         let state = self.state.lock();
         Ok(state.index.recovered(state.lost.is_some()))
     }
 
-    fn read(&self, group: GroupId, indexes: Range<u64>, max: usize) -> Result<Vec<Entry>, Fault> {
+    fn read(&self, group: GroupId, indexes: Range<u64>, max: usize) -> Result<Vec<Entry>, KvError> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
         for index in indexes {
             let state = self.state.lock();
@@ -316,11 +319,11 @@ impl Log for FileLog {
         Ok(entries)
     }
 
-    fn write(&self, write: LogWrite) -> Result<(), Fault> {
+    fn write(&self, write: LogWrite) -> Result<(), KvError> {
         self.append(write).map_err(|error| self.fault(error))
     }
 
-    fn tidy(&self, extra_bytes: u64) -> Result<Vec<(GroupId, u64)>, Fault> {
+    fn tidy(&self, extra_bytes: u64) -> Result<Vec<(GroupId, u64)>, KvError> {
         let allowed = self.stock_up().and_then(|()| self.allowed_segments(extra_bytes));
         Ok(self.entries_beyond(allowed.map_err(|error| self.fault(error))?))
     }

@@ -1,0 +1,49 @@
+//! Ordered keys and values. This crate knows nothing of what they mean.
+//!
+//! A state machine sees a [`State`]. On a server that is an [`Overlay`], which gathers its writes in
+//! memory above one prefix of a [`Store`]. All the node's machines share the store and the [`Cache`].
+//! A read takes the first answer that it finds on the way down:
+//!
+//! ```text
+//! writes since the last flush -> the flush that is under way -> the cache -> the store
+//! ```
+//!
+//! # Reading order
+//!
+//! 1. `state` and `store`: the two interfaces, above and below.
+//! 2. `overlay` and `layer`: the writes that are still in memory, and how they are flushed.
+//! 3. `stored`: reading through the cache, and why that is never out of date. `cache`, `row` and
+//!    `run` are what it holds, and `resident` lets a reader avoid waiting for a slow disk.
+//!    `detached` lets it scan without holding up the writer.
+//! 4. `disk`: the real store, on fjall. `damage` says what becomes of files that are wrong, and
+//!    `sectors` tells those from a disk that fails. `room` is how full that disk is.
+
+mod cache;
+mod damage;
+mod detached;
+mod disk;
+mod layer;
+mod overlay;
+mod resident;
+mod room;
+mod row;
+mod run;
+mod sectors;
+mod state;
+mod store;
+mod stored;
+
+pub use cache::Cache;
+pub use damage::{CorruptionGuard, Trouble};
+pub use disk::{DiskStore, Salvage};
+pub use overlay::{Changes, Overlay};
+pub use resident::Miss;
+pub use room::Room;
+pub use run::IN_RUN;
+pub use sectors::write_again;
+pub use state::{KvError, MemoryState, Scan, State, Write};
+pub use store::{Batch, Source, Store, Writes};
+pub use stored::successor;
+
+#[cfg(test)]
+tidewater_formats::test!();

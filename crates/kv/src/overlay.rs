@@ -1,0 +1,165 @@
+//! One machine's state: its recent writes in memory, above its prefix of the store.
+
+use std::cmp::Ordering;
+use std::iter::Peekable;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+
+use crate::detached::Detached;
+use crate::layer::{Change, Layer};
+use crate::stored::{Stored, Wanted};
+use crate::{Batch, Cache, KvError, Scan, Source, State, Write};
+
+/// A write-back [`State`]. Writing to it never touches the disk.
+pub struct Overlay {
+    pub(crate) below: Arc<Stored>,
+    dirty: Layer,
+    /// On its way to the store. Until it is there, it answers for its keys.
+    flushing: Arc<Layer>,
+}
+
+/// The writes that an [`Overlay`] has handed over for the store.
+pub struct Changes {
+    below: Arc<Stored>,
+    layer: Arc<Layer>,
+}
+
+impl Changes {
+    /// Adds them to `batch`, under their prefix.
+    pub fn add_to(&self, batch: &mut Batch) {
+        // They share one buffer, which saves two allocations for each.
+        let mut buffer = BytesMut::with_capacity(self.layer.size_bytes());
+        let mut joined = |parts: &[&[u8]]| {
+            parts.iter().for_each(|part| buffer.extend_from_slice(part));
+            buffer.split().freeze()
+        };
+        for (key, value) in self.layer.all() {
+            batch.push((joined(&[&self.below.prefix, key]), value.map(|value| joined(&[value]))));
+        }
+    }
+
+    /// Tells the cache that the store has them.
+    pub fn written(&self) {
+        self.below.note_written(&self.layer);
+    }
+}
+
+impl Overlay {
+    /// The keys of `below` that start with `prefix`, which must have a byte below 0xff. Nothing else
+    /// may write to them while this is in use.
+    pub fn new(below: Arc<dyn Source>, cache: Arc<Cache>, prefix: Bytes) -> Overlay {
+        let below = Arc::new(Stored::new(below, cache, prefix));
+        Overlay { below, dirty: Layer::default(), flushing: Arc::default() }
+    }
+
+    /// About how much memory the writes since the last flush began take. Only a flush lowers it.
+    pub fn dirty_bytes(&self) -> usize {
+        self.dirty.size_bytes()
+    }
+
+    /// Hands over the writes so far. Call [`Overlay::end_flush`] after [`Changes::written`].
+    pub fn begin_flush(&mut self) -> Changes {
+        assert!(self.flushing.is_empty(), "one flush at a time");
+        self.flushing = Arc::new(std::mem::take(&mut self.dirty));
+        Changes { below: self.below.clone(), layer: self.flushing.clone() }
+    }
+
+    /// Forgets the writes that were handed over.
+    pub fn end_flush(&mut self) {
+        self.flushing = Arc::default();
+    }
+
+    /// A copy that later writes do not reach, given the store as it is at this moment.
+    pub fn freeze(&self, frozen: Arc<dyn Source>) -> Overlay {
+        let (dirty, flushing) = (self.dirty.clone(), self.flushing.clone());
+        Overlay { below: Arc::new(self.below.within(frozen)), dirty, flushing }
+    }
+
+    /// Every key from `from` on.
+    pub fn scan_from(&self, from: &[u8]) -> Scan<'_> {
+        self.range(from, None)
+    }
+
+    fn range(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
+        covered(self.below.scan(from, to), [&self.flushing, &self.dirty], from, to)
+    }
+
+    /// The value at `key`, or what must be fetched to know it.
+    pub(crate) fn in_memory(&self, key: &[u8]) -> Result<Option<Bytes>, Wanted> {
+        match self.dirty.get(key).or_else(|| self.flushing.get(key)) {
+            Some(value) => Ok(value.map(Bytes::copy_from_slice)),
+            None => self.below.cached(key),
+        }
+    }
+}
+
+impl State for Overlay {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
+        self.in_memory(key).or_else(|wanted| self.below.load_value(key, &wanted))
+    }
+
+    fn get_alone(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
+        self.in_memory(key).or_else(|_| self.below.load_row(key))
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        self.range(from, Some(to))
+    }
+
+    fn write(&mut self, key: &[u8], write: Write) {
+        self.dirty.write(key, write);
+    }
+
+    fn has_run(&self, key: &[u8]) -> bool {
+        self.below.has_run(key)
+    }
+
+    fn detach(&self, id: [u8; 8]) -> Option<Box<dyn State + Send>> {
+        let (snapshot, stored) = (self.below.snapshot_to_scan()?, self.below.clone());
+        let (dirty, flushing) = (self.dirty.of_id(id), self.flushing.clone());
+        Some(Box::new(Detached { id, dirty, flushing, snapshot, stored }))
+    }
+}
+
+/// The `stored` rows from `from` up to `to`, as `layers` change them. The last layer is the newest.
+pub(crate) fn covered<'a>(
+    stored: Result<Scan<'a>, KvError>,
+    layers: [&'a Layer; 2],
+    from: &[u8],
+    to: Option<&[u8]>,
+) -> Scan<'a> {
+    let mut scan = stored.unwrap_or_else(|fault| Box::new(std::iter::once(Err(fault))));
+    for layer in layers {
+        let mut changes = layer.range(from, to).peekable();
+        if changes.peek().is_some() {
+            scan = cover(scan, changes);
+        }
+    }
+    scan
+}
+
+/// Merges two ordered streams. Where both have a key, the change wins.
+fn cover<'a>(
+    below: Scan<'a>,
+    mut changes: Peekable<impl Iterator<Item = Change<'a>> + 'a>,
+) -> Scan<'a> {
+    let mut below = below.peekable();
+    Box::new(std::iter::from_fn(move || {
+        loop {
+            let order = match (below.peek(), changes.peek()) {
+                (Some(Ok((old, _))), Some((changed, _))) => old[..].cmp(changed),
+                (None, Some(_)) => Ordering::Greater,
+                (Some(Err(_)), _) | (_, None) => Ordering::Less,
+            };
+            match order {
+                Ordering::Less => return below.next(),
+                Ordering::Equal => drop(below.next()),
+                Ordering::Greater => {}
+            }
+            if let (key, Some(value)) = changes.next()? {
+                return Some(Ok((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))));
+            }
+        }
+    }))
+}

@@ -1,0 +1,88 @@
+//! Reading without waiting for a slow disk.
+//!
+//! A reader that waits for the disk holds up its thread. It also holds its group's lock, so the writer
+//! waits, and all later readers behind the writer. So a reader gives up at the first miss, has that
+//! fetched on another thread, and begins again. If it knows what else it will need, it asks for that
+//! before it gives up, and all of it is fetched together.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::cache::Key;
+use crate::stored::{Stored, Wanted};
+use crate::{KvError, Overlay, Scan, State};
+
+/// What a read needed and the cache did not have.
+pub struct Miss {
+    stored: Arc<Stored>,
+    wanted: Vec<Wanted>,
+}
+
+impl Miss {
+    /// Brings it into the cache. This blocks, and needs no lock on the overlay.
+    pub fn fetch(self) -> Result<(), KvError> {
+        self.wanted.iter().try_for_each(|wanted| self.stored.fetch(wanted))
+    }
+}
+
+impl Overlay {
+    /// Runs `read`, unless the store is slow and it needs a row or a run from there. Scans that no
+    /// cache could answer still go to the store.
+    pub fn if_resident<R>(&self, read: impl FnOnce(&dyn State) -> R) -> Result<R, Miss> {
+        if !self.below.is_slow() {
+            return Ok(read(self));
+        }
+        let resident = Resident { overlay: self, wanted: RefCell::default() };
+        let result = read(&resident);
+        let wanted = resident.wanted.into_inner();
+        if wanted.is_empty() {
+            Ok(result)
+        } else {
+            Err(Miss { stored: self.below.clone(), wanted })
+        }
+    }
+}
+
+struct Resident<'a> {
+    overlay: &'a Overlay,
+    wanted: RefCell<Vec<Wanted>>,
+}
+
+impl Resident<'_> {
+    /// The fault only ends the read. Nobody sees it.
+    fn give_up(&self, wanted: Wanted) -> KvError {
+        self.wanted.borrow_mut().push(wanted);
+        KvError(String::new())
+    }
+}
+
+impl State for Resident<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
+        self.overlay.in_memory(key).map_err(|wanted| self.give_up(wanted))
+    }
+
+    fn get_alone(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
+        self.overlay.in_memory(key).map_err(|_| self.give_up(Wanted::Row(Key::from_slice(key))))
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        match self.overlay.below.wanted_to_scan(from, to) {
+            Some(wanted) => Box::new(std::iter::once(Err(self.give_up(wanted)))),
+            None => self.overlay.scan(from, to),
+        }
+    }
+
+    fn has_run(&self, key: &[u8]) -> bool {
+        self.overlay.has_run(key)
+    }
+
+    fn detach(&self, id: [u8; 8]) -> Option<Box<dyn State + Send>> {
+        self.overlay.detach(id)
+    }
+
+    fn write(&mut self, _: &[u8], _: crate::Write) {
+        unreachable!("a reader is only lent the state");
+    }
+}

@@ -1,0 +1,80 @@
+//! The view of its own keys that one state machine gets.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included};
+
+use bytes::Bytes;
+
+/// The disk failed, or returned what was never written. The replica cannot be trusted after this.
+#[derive(Debug, Clone, thiserror::Error)]
+#[error("the state store failed: {0}")]
+pub struct KvError(pub String);
+
+/// Keys and their values, in key order.
+pub type Scan<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes), KvError>> + 'a>;
+
+/// One state machine's keys. Writes are visible at once, and reach the disk later, together with
+/// the index of the log entry that made them.
+pub trait State {
+    /// The value at `key`.
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError>;
+
+    /// The same, without the scan that may bring the key's whole run into memory.
+    fn get_alone(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
+        self.get(key)
+    }
+
+    /// Every key from `from` up to, but not including, `to`. Empty unless `from < to`.
+    fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_>;
+
+    /// Changes what is at `key`.
+    fn write(&mut self, key: &[u8], write: Write);
+
+    /// Whether the run of `key` is known to be wholly in memory.
+    fn has_run(&self, _key: &[u8]) -> bool {
+        false
+    }
+
+    /// A copy, for reading on another thread, of the rows whose keys have `id` after their first
+    /// byte. There is none if scans here cost no more than the rows that they return.
+    fn detach(&self, _id: [u8; 8]) -> Option<Box<dyn State + Send>> {
+        None
+    }
+}
+
+/// A change to one key.
+#[derive(Debug, Clone, Copy)]
+pub enum Write<'a> {
+    /// Sets its value.
+    Put(&'a [u8]),
+    /// Sets the value of a key that has none. If it is deleted soon, the disk hears of neither.
+    Insert(&'a [u8]),
+    /// Removes it, if it is there.
+    Delete,
+}
+
+/// A state that is kept nowhere but in memory.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct MemoryState(BTreeMap<Bytes, Bytes>);
+
+impl State for MemoryState {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
+        Ok(self.0.get(key).cloned())
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        let range = self.0.range::<[u8], _>((Included(from), Excluded(to.max(from))));
+        Box::new(range.map(|(key, value)| Ok((key.clone(), value.clone()))))
+    }
+
+    fn write(&mut self, key: &[u8], write: Write) {
+        let is_new = matches!(write, Write::Insert(_));
+        let old = match write {
+            Write::Put(value) | Write::Insert(value) => {
+                self.0.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))
+            }
+            Write::Delete => self.0.remove(key),
+        };
+        assert!(!is_new || old.is_none(), "only a new key is inserted");
+    }
+}

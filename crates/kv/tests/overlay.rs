@@ -1,0 +1,199 @@
+//! An overlay on the real store behaves like a plain map, whenever it is flushed and whatever is cached.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tempfile::TempDir;
+use tidewater_kv::{
+    Batch, Cache, Changes, CorruptionGuard, DiskStore, IN_RUN, KvError, MemoryState, Overlay, Scan,
+    Source, State, Store, Write, successor,
+};
+
+/// It ends in 0xff, and has neighbours on both sides that must never show.
+const PREFIX: &[u8] = &[1, 0xff];
+const NEIGHBOURS: [&[u8]; 2] = [&[1, 0xfe, 9], &[2]];
+
+#[derive(Debug, Clone)]
+enum Step {
+    Put(Bytes, Bytes),
+    Delete(Bytes),
+    Read(Bytes, Bytes),
+    /// Takes the next of a flush's four steps: begin, write, tell the cache and end.
+    Flush,
+    Freeze,
+    /// Copies one of the two runs, which is read at the end.
+    Detach(u8),
+}
+
+fn key() -> impl Strategy<Value = Bytes> {
+    let short = vec(prop_oneof![Just(0), Just(1), Just(0xff)], 0..3);
+    let in_run = (0xfe..=0xffu8, short.clone())
+        .prop_map(|(run, rest)| [&[IN_RUN][..], &[0; 7], &[run], &rest].concat());
+    prop_oneof![4 => short, 9 => in_run, 1 => Just(vec![7; 400])].prop_map(Bytes::from)
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        3 => (key(), key()).prop_map(|(key, value)| Step::Put(key, value)),
+        2 => key().prop_map(Step::Delete),
+        4 => (key(), key()).prop_map(|(from, to)| Step::Read(from, to)),
+        3 => Just(Step::Flush),
+        1 => Just(Step::Freeze),
+        1 => (0xfe..=0xffu8).prop_map(Step::Detach),
+    ]
+}
+
+fn all(scan: Scan<'_>) -> Vec<(Bytes, Bytes)> {
+    scan.map(Result::unwrap).collect()
+}
+
+fn open(directory: &TempDir) -> Arc<DiskStore> {
+    Arc::new(
+        DiskStore::open(CorruptionGuard::new(directory.path().join("store")), 1 << 20).unwrap(),
+    )
+}
+
+fn check(cache_bytes: u64, steps: Vec<Step>) {
+    let overlay = |store| Overlay::new(store, Arc::new(Cache::new(cache_bytes)), PREFIX.into());
+    let directory = TempDir::new().unwrap();
+    let store = open(&directory);
+    store.write(NEIGHBOURS.map(|key| (key.into(), Some("foreign".into()))).into(), false).unwrap();
+    let (mut state, mut model) = (overlay(store.clone()), MemoryState::default());
+    let (mut flushes, mut changes, mut frozen, mut detached) = (0, None, Vec::new(), Vec::new());
+    for step in steps.into_iter().chain(vec![Step::Flush; 7]) {
+        match step {
+            Step::Put(key, value) => {
+                let is_insert = model.get(&key).unwrap().is_none() && value.len() % 2 == 0;
+                let write = if is_insert { Write::Insert(&value) } else { Write::Put(&value) };
+                state.write(&key, write);
+                model.write(&key, write);
+            }
+            Step::Delete(key) => {
+                state.write(&key, Write::Delete);
+                model.write(&key, Write::Delete);
+            }
+            Step::Read(from, to) => {
+                assert_eq!(state.get(&from).unwrap(), model.get(&from).unwrap());
+                assert_eq!(all(state.scan(&from, &to)), all(model.scan(&from, &to)));
+            }
+            Step::Flush => {
+                match flushes % 4 {
+                    0 => changes = Some(state.begin_flush()),
+                    1 => {
+                        let mut batch = Batch::new();
+                        changes.as_ref().unwrap().add_to(&mut batch);
+                        store.write(batch, false).unwrap();
+                    }
+                    2 => changes.take().unwrap().written(),
+                    _ => state.end_flush(),
+                }
+                flushes += 1;
+            }
+            Step::Freeze => frozen.push((state.freeze(store.freeze()), model.clone())),
+            Step::Detach(run) => {
+                let id = u64::from(run).to_be_bytes();
+                detached.push((
+                    [&[IN_RUN][..], &id].concat(),
+                    state.detach(id).unwrap(),
+                    model.clone(),
+                ));
+            }
+        }
+    }
+    for (head, copy, model) in detached {
+        assert_eq!(copy.get(&head).unwrap(), model.get(&head).unwrap());
+        let end = successor(&head);
+        assert_eq!(all(copy.scan(&head, &end)), all(model.scan(&head, &end)));
+    }
+    let everything = |model: &MemoryState| all(model.scan(&[], &[0xff; 3]));
+    for (overlay, model) in frozen {
+        assert_eq!(all(overlay.scan_from(&[])), everything(&model));
+    }
+    drop((state, changes, store));
+    assert_eq!(all(overlay(open(&directory)).scan_from(&[])), everything(&model));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn an_overlay_is_a_map(
+        cache_bytes in prop_oneof![0..2000u64, Just(1 << 20)],
+        steps in vec(step(), 0..400),
+    ) {
+        check(cache_bytes, steps);
+    }
+}
+
+/// A store that says that it is slow, and that a flush can overtake in the middle of a read.
+struct Slow {
+    store: Arc<DiskStore>,
+    overtaking: Mutex<Option<Changes>>,
+}
+
+impl Slow {
+    fn after_reading<T>(&self, found: T) -> T {
+        if let Some(changes) = self.overtaking.lock().take() {
+            let mut batch = Batch::new();
+            changes.add_to(&mut batch);
+            self.store.write(batch, false).unwrap();
+            changes.written();
+        }
+        found
+    }
+}
+
+impl Source for Slow {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
+        self.after_reading(self.store.get(key))
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
+        Box::new(self.after_reading(all(self.store.scan(from, to))).into_iter().map(Ok))
+    }
+
+    fn is_slow(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_fetch_fills_the_cache_unless_a_flush_overtakes_it() {
+    for key in [&b"a row"[..], b"\x80 a row of a run"] {
+        let directory = TempDir::new().unwrap();
+        let slow = Arc::new(Slow { store: open(&directory), overtaking: Mutex::default() });
+        let mut state = Overlay::new(slow.clone(), Arc::new(Cache::new(1 << 20)), PREFIX.into());
+        let read = |state: &Overlay| state.if_resident(|it| it.get(key).unwrap_or_default());
+
+        let miss = read(&state).unwrap_err();
+        state.write(key, Write::Put(b"new"));
+        *slow.overtaking.lock() = Some(state.begin_flush());
+        miss.fetch().unwrap();
+        state.end_flush();
+
+        read(&state).unwrap_err().fetch().unwrap();
+        assert_eq!(read(&state).ok(), Some(Some("new".into())));
+    }
+}
+
+#[test]
+fn a_row_can_be_read_without_its_run() {
+    let (directory, key) = (TempDir::new().unwrap(), b"\x80 a row of a run");
+    let state = Overlay::new(open(&directory), Arc::new(Cache::new(1 << 20)), PREFIX.into());
+    assert!(state.get_alone(key).unwrap().is_none() && !state.has_run(key));
+    assert!(state.get(b"\x80 a row of the same").unwrap().is_none() && state.has_run(key));
+}
+
+#[test]
+fn one_fetch_brings_all_that_a_read_has_missed() {
+    let directory = TempDir::new().unwrap();
+    let slow = Arc::new(Slow { store: open(&directory), overtaking: Mutex::default() });
+    let state = Overlay::new(slow, Arc::new(Cache::new(1 << 20)), PREFIX.into());
+    let read = || state.if_resident(|it| [b"one", b"two"].map(|key| it.get(key).is_ok()));
+
+    read().unwrap_err().fetch().unwrap();
+    assert_eq!(read().ok(), Some([true; 2]));
+}

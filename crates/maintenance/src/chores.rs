@@ -1,0 +1,410 @@
+//! Working off the chores that shards keep for this region: copies and erasures.
+//!
+//! The shard's queue is the only durable state. One cursor runs ahead through new chores. Those that
+//! fail are left in the queue, where a second cursor comes back for them with an allowance of its
+//! own, so they hold up nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, ready};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tidewater_protocol::block::SpanId;
+use tidewater_protocol::fetch::claim;
+use tidewater_protocol::upkeep::{
+    ChoreKind, ChorePage, Chores, Finished, ReplicationTask, Task, Upkeep,
+};
+use tidewater_protocol::{FileId, NodeId, NodeKind, ShardId, Span, Time};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+use crate::keeper::{Maintenance, TaskError};
+
+/// How many new chores, and how many repeated ones, may be under way. At 150 ms a round trip that
+/// allows some thousands of small files a second on each node.
+const MAX_UNDER_WAY: usize = 2048;
+
+/// How many spans of one file may be under way. They are spread over the region's couriers.
+const SPANS_AT_ONCE: usize = 32;
+
+/// The most chores read from one shard in one call.
+const PAGE: u32 = 256;
+
+/// The pause between two calls for chores, unless more are waiting. Chores are far cheaper in batches,
+/// and a reader who cannot wait has its span brought at once.
+const READ_PAUSE: Pause = Pause { least_ms: 10, for_each_ms: 25, most_ms: 250 };
+
+/// How often it is worked out which shards are this node's.
+const CLAIM_PERIOD: Duration = Duration::from_millis(500);
+
+/// The pause before more finished chores are logged. Each time costs a log entry on each shard that has any.
+const REPORT_PAUSE: Pause = Pause { least_ms: 250, for_each_ms: 50, most_ms: 3000 };
+
+/// The most chores in one such entry.
+const MAX_REPORTED: usize = Task::MAX_ITEMS;
+
+/// The most finished chores remembered for one shard. Any more are found to be done a second time.
+const MAX_UNREPORTED: usize = 65_536;
+
+/// The pause before failed chores are tried again is this, and as long again as the last pass took.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const MAX_RETRY_PAUSE: Duration = Duration::from_secs(10);
+
+/// How often whole queues are read again.
+const RECHECK_PERIOD: Duration = Duration::from_secs(10);
+
+/// A pause that grows with the batch before it. So a trickle is dealt with promptly, and a flood cheaply.
+struct Pause {
+    least_ms: usize,
+    for_each_ms: usize,
+    most_ms: usize,
+}
+
+impl Pause {
+    fn after(&self, chores: usize) -> Duration {
+        Duration::from_millis((chores * self.for_each_ms).clamp(self.least_ms, self.most_ms) as u64)
+    }
+}
+
+/// How one attempt at a chore ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    Done,
+    Failed,
+    /// It failed because no region has the file, and that is news.
+    Lost,
+}
+
+/// What this node has done of one shard's chores.
+#[derive(Default)]
+struct Queue {
+    /// The lowest number that has not been seen.
+    next: u64,
+    /// The lowest number that has failed since the second cursor last set out.
+    failed: Option<u64>,
+    under_way: BTreeMap<u64, FileId>,
+    /// Those that are done, until the shard has logged that.
+    unreported: BTreeSet<(u64, FileId)>,
+    /// The [`ChorePage::suspected`] under which all of those were read.
+    suspected: Time,
+    /// Whether the last report has failed. The shard may come back from a backup, and have forgotten that the
+    /// disks lost those copies. So the chores are then done again, and not reported.
+    is_cut_off: bool,
+    /// Copies whose files were found to be lost, until the shard has been told.
+    lost: BTreeSet<(u64, FileId)>,
+}
+
+impl Queue {
+    /// The shard ignores the report of a chore that was read under another time, so all are done again.
+    fn handle_suspicion(&mut self, suspected: Time) {
+        if std::mem::replace(&mut self.suspected, suspected) != suspected {
+            self.unreported.clear();
+            self.fail(0);
+        }
+    }
+
+    /// Marks a chore as under way, unless it is so already, is done, or has to wait.
+    fn begin(&mut self, chore: &ReplicationTask) -> bool {
+        let is_done = self.unreported.contains(&(chore.number, chore.file));
+        if is_done || self.under_way.contains_key(&chore.number) {
+            return false;
+        }
+        // A copy that is overtaken by its file's erasure would leave its blocks behind.
+        if chore.kind == ChoreKind::Erase && self.under_way.values().any(|&file| file == chore.file)
+        {
+            self.fail(chore.number);
+            return false;
+        }
+        self.under_way.insert(chore.number, chore.file);
+        true
+    }
+
+    /// The chores to report next, if a report is due. One of none finds out whether the shard can be reached.
+    fn next_report(&self, late_after: Duration) -> Option<Finished> {
+        let most = if self.is_cut_off { 0 } else { MAX_REPORTED };
+        let chores = self.unreported.iter().copied().take(most).collect();
+        let report = Finished { chores, suspected: self.suspected, late_after };
+        (!self.unreported.is_empty()).then_some(report)
+    }
+
+    fn handle_report(&mut self, report: &Finished, is_logged: bool) {
+        if is_logged && self.is_cut_off {
+            self.unreported.clear();
+            self.fail(0);
+        } else if is_logged && report.suspected == self.suspected {
+            report.chores.iter().for_each(|chore| _ = self.unreported.remove(chore));
+        }
+        self.is_cut_off = !is_logged;
+    }
+
+    fn fail(&mut self, number: u64) {
+        self.failed = Some(self.failed.map_or(number, |failed| failed.min(number)));
+    }
+}
+
+/// Follows those shards of one replica set that are this node's.
+struct Follower {
+    keeper: Arc<Maintenance>,
+    queues: Mutex<BTreeMap<ShardId, Queue>>,
+    allowances: Allowances,
+}
+
+/// How many more chores each cursor may start. All of a node's followers share them.
+#[derive(Clone)]
+struct Allowances {
+    new: Arc<Semaphore>,
+    failed: Arc<Semaphore>,
+}
+
+impl Maintenance {
+    pub async fn follow_chores(self: Arc<Self>) {
+        self.mirror.caught_up().await;
+        let allowance = || Arc::new(Semaphore::new(MAX_UNDER_WAY));
+        let allowances = Allowances { new: allowance(), failed: allowance() };
+        loop {
+            let sets = self.client.map().sets(self.region).len();
+            let follow = |set| {
+                let (keeper, allowances) = (self.clone(), allowances.clone());
+                Arc::new(Follower { keeper, queues: Mutex::default(), allowances }).run(set, sets)
+            };
+            join_all((0..sets).map(follow)).await;
+        }
+    }
+
+    /// The shards to which no live storage node of this region has a better claim.
+    fn claimed_shards(&self, set: usize, sets: usize) -> BTreeSet<ShardId> {
+        let map = self.client.map();
+        let nodes = map.nodes_in(self.region, NodeKind::Storage).map(|(id, _)| id);
+        let live: Vec<NodeId> = nodes.filter(|&node| !self.mirror.is_silent(node)).collect();
+        let is_mine = |shard: &ShardId| {
+            live.iter().max_by_key(|&&node| claim(node, shard.0.into())) == Some(&self.node)
+        };
+        map.shards.all().skip(set).step_by(sets).filter(is_mine).collect()
+    }
+
+    /// The spans of a chore's file.
+    pub fn spans_of(&self, chore: &ReplicationTask) -> Result<Vec<SpanId>, TaskError> {
+        let id = |(number, &span): (usize, &Span)| {
+            let volume = self.mirror.volume(span.volume).ok_or(TaskError::NoSite)?;
+            Ok(SpanId::new(chore.file, number, span, volume.geometry))
+        };
+        chore.layout.spans.iter().enumerate().map(id).collect()
+    }
+
+    /// Copies every span that can be copied. Of those that cannot, it looks into one.
+    async fn copy(&self, chore: &ReplicationTask) -> Ending {
+        let Ok(spans) = self.spans_of(chore) else { return Ending::Failed };
+        let origin = chore.layout.origin;
+        if chore.kind == ChoreKind::CopyLost {
+            let looks = stream::iter(spans.clone()).map(|span| self.is_lost(span, origin));
+            if !looks.buffer_unordered(SPANS_AT_ONCE).any(ready).await {
+                // If this fails and the copy does too, the next attempt finds the same.
+                _ = self.report_found(vec![chore.file]).await;
+            }
+        }
+        let copy = |span| async move { self.send_for(span, origin).await.err().map(|_| span) };
+        let failures = stream::iter(spans).map(copy).buffer_unordered(SPANS_AT_ONCE);
+        match failures.fold(None, async |first, failed| first.or(failed)).await {
+            None => Ending::Done,
+            Some(span) if chore.kind == ChoreKind::Copy && self.is_lost(span, origin).await => {
+                Ending::Lost
+            }
+            Some(_) => Ending::Failed,
+        }
+    }
+}
+
+impl Follower {
+    /// Returns when the region has another number of replica sets.
+    async fn run(self: Arc<Self>, set: usize, sets: usize) {
+        let claiming = async {
+            while self.keeper.client.map().sets(self.keeper.region).len() == sets {
+                self.claim(&self.keeper.claimed_shards(set, sets));
+                sleep(CLAIM_PERIOD).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = claiming => {}
+            () = self.take_new() => {}
+            () = self.take_failed() => {}
+            () = self.recheck() => {}
+            () = self.report() => {}
+            () = self.report_lost() => {}
+        }
+    }
+
+    fn claim(&self, shards: &BTreeSet<ShardId>) {
+        let mut queues = self.queues.lock();
+        queues.retain(|shard, _| shards.contains(shard));
+        for &shard in shards {
+            queues.entry(shard).or_default();
+        }
+    }
+
+    async fn take_new(self: &Arc<Self>) {
+        loop {
+            let from = self.queues.lock().iter().map(|(&id, queue)| (id, queue.next)).collect();
+            let Some(pages) = self.read(from).await else {
+                sleep(CLAIM_PERIOD).await;
+                continue;
+            };
+            let pause = READ_PAUSE.after(pages.iter().map(|(.., page)| page.chores.len()).sum());
+            let has_more = pages.iter().any(|(.., page)| page.chores.len() == PAGE as usize);
+            for (shard, from, page) in pages {
+                // The shard may have been lost and claimed again meanwhile, and must then start over.
+                if let (Some(queue), Some(last)) =
+                    (self.queues.lock().get_mut(&shard), page.chores.last())
+                    && queue.next == from
+                {
+                    queue.next = last.number + 1;
+                }
+                self.start(shard, page, &self.allowances.new).await;
+            }
+            if !has_more {
+                sleep(pause).await;
+            }
+        }
+    }
+
+    async fn take_failed(self: &Arc<Self>) {
+        loop {
+            let began = Instant::now();
+            let failed = |(&id, queue): (&ShardId, &mut Queue)| Some((id, queue.failed.take()?));
+            let mut cursors: Vec<_> = self.queues.lock().iter_mut().filter_map(failed).collect();
+            while !cursors.is_empty() {
+                let Some(pages) = self.read(cursors.clone()).await else {
+                    for (shard, number) in cursors {
+                        self.queues.lock().entry(shard).and_modify(|queue| queue.fail(number));
+                    }
+                    break;
+                };
+                cursors.clear();
+                for (shard, _, mut page) in pages {
+                    let seen = self.queues.lock().get(&shard).map_or(0, |queue| queue.next);
+                    page.chores.retain(|chore| chore.number < seen);
+                    let next = page.chores.last().map(|last| last.number + 1);
+                    cursors.extend(next.filter(|&next| next < seen).map(|next| (shard, next)));
+                    self.start(shard, page, &self.allowances.failed).await;
+                }
+            }
+            sleep((RETRY_PAUSE + began.elapsed()).min(MAX_RETRY_PAUSE)).await;
+        }
+    }
+
+    /// Sends the second cursor through whole queues now and then. It may have missed a chore by asking
+    /// a replica that was behind, and that looks just the same as a chore that is gone.
+    async fn recheck(&self) {
+        loop {
+            sleep(RECHECK_PERIOD).await;
+            self.queues.lock().values_mut().for_each(|queue| queue.fail(0));
+        }
+    }
+
+    /// A page of each shard's chores, with the number that it was read from.
+    async fn read(&self, from: Vec<(ShardId, u64)>) -> Option<Vec<(ShardId, u64, ChorePage)>> {
+        let group = from.first()?.0.into();
+        let (mut call, mut pages) = (Chores { from, limit: PAGE }, Vec::new());
+        while !call.from.is_empty() {
+            let lists = self.keeper.client.call_replica(group, &call).await.ok()?;
+            let answered = call.from.drain(..lists.len().clamp(1, call.from.len()));
+            pages.extend(answered.zip(lists).map(|((id, from), page)| (id, from, page)));
+        }
+        Some(pages)
+    }
+
+    /// Starts those of `chores` that are neither under way nor done, as `allowance` permits.
+    async fn start(
+        self: &Arc<Self>,
+        shard: ShardId,
+        ChorePage { suspected, mut chores }: ChorePage,
+        allowance: &Arc<Semaphore>,
+    ) {
+        match self.queues.lock().get_mut(&shard) {
+            Some(queue) => {
+                queue.handle_suspicion(suspected);
+                chores.retain(|chore| queue.begin(chore));
+            }
+            None => return,
+        }
+        let (copies, erasures): (Vec<_>, Vec<_>) =
+            chores.into_iter().partition(|chore| chore.kind != ChoreKind::Erase);
+        let env = self.keeper.client.env();
+        if !erasures.is_empty() {
+            let turn = allowance.clone().acquire_many_owned(erasures.len() as u32).await;
+            let follower = self.clone();
+            env.spawn(async move {
+                let done = follower.keeper.erase_purged(&erasures).await;
+                for (chore, done) in erasures.iter().zip(done) {
+                    let ending = if done { Ending::Done } else { Ending::Failed };
+                    follower.finish(shard, suspected, chore, ending);
+                }
+                drop(turn);
+            });
+        }
+        for chore in copies {
+            let (follower, turn) = (self.clone(), allowance.clone().acquire_owned().await);
+            env.spawn(async move {
+                follower.finish(shard, suspected, &chore, follower.keeper.copy(&chore).await);
+                drop(turn);
+            });
+        }
+    }
+
+    fn finish(&self, shard: ShardId, suspected: Time, chore: &ReplicationTask, ending: Ending) {
+        let &ReplicationTask { number, file, .. } = chore;
+        if let Some(queue) = self.queues.lock().get_mut(&shard) {
+            queue.under_way.remove(&number);
+            if ending == Ending::Lost && queue.lost.len() < MAX_REPORTED {
+                queue.lost.insert((number, file));
+            }
+            let counts = ending == Ending::Done && suspected == queue.suspected;
+            if counts && queue.unreported.len() < MAX_UNREPORTED {
+                queue.unreported.insert((number, file));
+            } else {
+                queue.fail(number);
+            }
+        }
+    }
+
+    /// A report that fails is forgotten, since the next attempt at the chore finds the same.
+    async fn report_lost(&self) {
+        let Maintenance { client, region, .. } = &*self.keeper;
+        loop {
+            sleep(RETRY_PAUSE).await;
+            let calls: Vec<_> = (self.queues.lock().iter_mut())
+                .filter(|(_, queue)| !queue.lost.is_empty())
+                .map(|(&shard, queue)| {
+                    let chores =
+                        std::mem::take(&mut queue.lost).into_iter().take(MAX_REPORTED).collect();
+                    Upkeep { shard, task: Task::Lost(*region, chores) }
+                })
+                .collect();
+            join_all(calls.iter().map(|call| client.call_leader(call.shard.into(), call))).await;
+        }
+    }
+
+    /// Logs what is done. While the primary is out of reach this fails, and the copying goes on.
+    async fn report(&self) {
+        let Maintenance { client, region, .. } = &*self.keeper;
+        loop {
+            let late_after = self.keeper.longest_open();
+            let due =
+                |(&shard, queue): (&ShardId, &Queue)| Some((shard, queue.next_report(late_after)?));
+            let done: Vec<_> = self.queues.lock().iter().filter_map(due).collect();
+            let is_behind = done.iter().any(|(_, report)| report.chores.len() == MAX_REPORTED);
+            let count = done.iter().map(|(_, report)| report.chores.len()).sum();
+            let log = |(shard, report): (ShardId, Finished)| async move {
+                let call = Upkeep { shard, task: Task::Done(*region, report.clone()) };
+                let is_logged = client.call_leader(shard.into(), &call).await.is_ok();
+                if let Some(queue) = self.queues.lock().get_mut(&shard) {
+                    queue.handle_report(&report, is_logged);
+                }
+            };
+            join_all(done.into_iter().map(log)).await;
+            sleep(REPORT_PAUSE.after(if is_behind { 0 } else { count })).await;
+        }
+    }
+}

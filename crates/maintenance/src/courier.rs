@@ -1,0 +1,317 @@
+//! Bringing spans into this region, for the backlog and for readers who cannot wait for it.
+//!
+//! All who want one span ask the same node, and there they join the same *trip*. A trip asks the local
+//! disks what they lack, reads the span from the nearest place that has it, and stores what they
+//! lacked. Readers are answered from memory as soon as the span is verified, so they do not depend on
+//! the local disks being alive or having room.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_blocks::CodedSpan;
+use tidewater_protocol::block::{BlockServiceError, FetchBlock, SpanId};
+use tidewater_protocol::fetch::{CopySpan, couriers, is_short};
+use tidewater_protocol::{HashMap, RegionId, RpcError};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::calls::Lane;
+use crate::gather::DISK_PATIENCE;
+use crate::holding::SpanPresence;
+use crate::keeper::{Maintenance, TaskError};
+use crate::kept::{Limits, TtlCache};
+use crate::lending::reply;
+use crate::mirror::POLL_PERIOD;
+
+/// How many bytes of the backlog may be under way. A link of 150 ms and 400 MB/s holds 60 MB, and as
+/// much again is being coded and stored.
+const BACKLOG_BYTES: usize = 192 << 20;
+
+/// How many bytes may be under way for readers, on top of that.
+const URGENT_BYTES: usize = 256 << 20;
+
+/// The most trips under way or waiting. The last quarter is kept for readers.
+const MAX_TRIPS: usize = 16_384;
+
+/// A span that a reader wanted stays in memory this long, since it will want more of it.
+const KEPT_SPANS: Limits = Limits { age: Duration::from_secs(5), bytes: 192 << 20, copies: 1024 };
+
+/// How long a caller waits for a trip before it is told to ask again.
+const READER_PATIENCE: Duration = Duration::from_secs(1);
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(10);
+
+/// A trip that has queued for longer asks the disks again. Another node may have brought its span.
+const HOLDING_AGES: Duration = Duration::from_millis(100);
+
+/// Trips for short spans that no reader waits for make their calls on this beat. Then the calls to one
+/// node share a packet and a wake-up, and the writes to one disk share its syncs.
+const STEP: Duration = Duration::from_millis(25);
+const MIN_TRIPS_IN_STEP: usize = 8;
+
+pub struct SpanFetcher {
+    first_step: Instant,
+    trips: Mutex<HashMap<SpanId, Trip>>,
+    kept: Mutex<TtlCache<SpanId, Arc<CodedSpan>>>,
+    backlog_bytes: Semaphore,
+    urgent_bytes: Semaphore,
+}
+
+type Trip = watch::Sender<Progress>;
+
+#[derive(Default)]
+struct Progress {
+    /// Whether a reader is waiting.
+    urgent: bool,
+    /// The span or why there is none, once the trip has tried to read it.
+    span: Option<Result<Arc<CodedSpan>, BlockServiceError>>,
+    /// Once the trip is over, whether every local disk holds its block.
+    whole: Option<bool>,
+}
+
+impl SpanFetcher {
+    pub fn new() -> SpanFetcher {
+        SpanFetcher {
+            first_step: Instant::now(),
+            trips: Mutex::default(),
+            kept: Mutex::new(TtlCache::new(KEPT_SPANS)),
+            backlog_bytes: Semaphore::new(BACKLOG_BYTES),
+            urgent_bytes: Semaphore::new(URGENT_BYTES),
+        }
+    }
+
+    pub fn expire(&self) {
+        self.kept.lock().expire();
+    }
+
+    fn keep(&self, span: &Arc<CodedSpan>) {
+        self.kept.lock().keep(span.id(), span.clone(), span.id().len as usize);
+    }
+
+    /// A span that was kept, which is then kept for as long again.
+    fn recall(&self, id: SpanId) -> Option<Arc<CodedSpan>> {
+        let span = self.kept.lock().get(id);
+        span.inspect(|span| self.keep(span))
+    }
+
+    /// Waits for the next [`STEP`], if this trip is one of those that keep to it.
+    async fn keep_step(&self, id: SpanId, trip: &Trip) {
+        if is_short(id) && !trip.borrow().urgent && self.trips.lock().len() >= MIN_TRIPS_IN_STEP {
+            let now = Instant::now();
+            let into_step = (now - self.first_step).as_nanos() % STEP.as_nanos();
+            sleep_until(now + STEP - Duration::from_nanos_u128(into_step)).await;
+        }
+    }
+
+    /// Waits for room in memory. A trip that a reader joins leaves the backlog's queue for theirs.
+    async fn turn(&self, id: SpanId, trip: &Trip) -> Option<SemaphorePermit<'_>> {
+        let urgently = async {
+            until_urgent(trip).await;
+            self.urgent_bytes.acquire_many(id.len).await
+        };
+        tokio::select! {
+            biased;
+            turn = urgently => turn.ok(),
+            turn = self.backlog_bytes.acquire_many(id.len) => turn.ok(),
+        }
+    }
+}
+
+impl Maintenance {
+    /// Has a span's courier store it in this region. Succeeds once every disk holds its block.
+    pub async fn send_for(&self, span: SpanId, origin: RegionId) -> Result<(), TaskError> {
+        // A courier is tried even if the registry thinks it silent. Keepers hear that at different
+        // times, and would choose different couriers.
+        for node in couriers(&self.client.map(), self.region, span) {
+            loop {
+                match self.ask_anyway(node, CopySpan { span, origin }).await {
+                    Err(TaskError::Disk(BlockServiceError::Pending)) => {}
+                    Err(TaskError::Node(RpcError::Unreachable | RpcError::Lost)) => break,
+                    Err(TaskError::Disk(BlockServiceError::OutOfReach)) => break,
+                    answer => return answer,
+                }
+            }
+        }
+        Err(RpcError::Unreachable.into())
+    }
+
+    /// Answers [`CopySpan`].
+    pub async fn copy_span(
+        self: &Arc<Self>,
+        call: CopySpan,
+    ) -> Result<Result<(), BlockServiceError>, RpcError> {
+        let mut trip = self.join(call.span, call.origin, false)?;
+        let over = timeout(BACKLOG_PATIENCE, trip.wait_for(|progress| progress.whole.is_some()));
+        let outcome = match over.await {
+            Ok(Ok(progress)) if progress.whole == Some(true) => Ok(()),
+            Ok(Ok(progress))
+                if matches!(progress.span, Some(Err(BlockServiceError::OutOfReach))) =>
+            {
+                Err(BlockServiceError::OutOfReach)
+            }
+            Ok(_) => Err(BlockServiceError::Missing),
+            Err(_) => Err(BlockServiceError::Pending),
+        };
+        // The trip may have heard from some disks long ago. If those have lost their blocks since, they compared
+        // themselves with the others before these had any, and so noticed nothing.
+        if outcome.is_ok() && !self.holding(call.span, self.region).await.is_whole() {
+            return Ok(Err(BlockServiceError::Missing));
+        }
+        Ok(outcome)
+    }
+
+    /// Answers [`FetchBlock`].
+    pub async fn fetch_block(
+        self: &Arc<Self>,
+        FetchBlock { origin, block, pages }: FetchBlock,
+    ) -> Result<(Result<Bytes, BlockServiceError>, Bytes), RpcError> {
+        let span = match self.courier.recall(block.span) {
+            _ if !block.is_valid() => Err(BlockServiceError::Invalid),
+            Some(span) => Ok(span),
+            None => read_from(self.join(block.span, origin, true)?).await,
+        };
+        Ok(reply(span.and_then(|span| span.blocks()[usize::from(block.index)].slice(pages))))
+    }
+
+    fn join(
+        self: &Arc<Self>,
+        id: SpanId,
+        origin: RegionId,
+        urgent: bool,
+    ) -> Result<watch::Receiver<Progress>, RpcError> {
+        if !id.is_valid() {
+            return Err(RpcError::Malformed("there can be no such span".into()));
+        }
+        let mut trips = self.courier.trips.lock();
+        let limit = if urgent { MAX_TRIPS } else { MAX_TRIPS / 4 * 3 };
+        if trips.len() >= limit && !trips.contains_key(&id) {
+            return Err(RpcError::Busy);
+        }
+        let trip = trips.entry(id).or_insert_with(|| {
+            let trip = Trip::new(Progress { urgent, ..Progress::default() });
+            self.client.env().spawn(self.clone().travel(id, origin, trip.clone()));
+            trip
+        });
+        trip.send_if_modified(|progress| urgent && !std::mem::replace(&mut progress.urgent, true));
+        Ok(trip.subscribe())
+    }
+
+    async fn travel(self: Arc<Self>, id: SpanId, origin: RegionId, trip: Trip) {
+        self.mirror.caught_up().await;
+        let whole = self.bring(id, origin, &trip).await;
+        self.courier.keep_step(id, &trip).await;
+        if let Progress { urgent: true, span: Some(Ok(span)), .. } = &*trip.borrow() {
+            self.courier.keep(span);
+        }
+        self.courier.trips.lock().remove(&id);
+        trip.send_modify(|progress| progress.whole = Some(whole));
+    }
+
+    /// Returns whether every local disk now holds its block.
+    async fn bring(&self, id: SpanId, origin: RegionId, trip: &Trip) -> bool {
+        let is_wanted =
+            |holding: &SpanPresence| trip.borrow().urgent || holding.is_worth_filling(id);
+        let patience = || async {
+            until_urgent(trip).await;
+            sleep(DISK_PATIENCE).await;
+        };
+        let look = || self.holding_until(id, self.region, patience());
+        let mut holding = look().await;
+        if !is_wanted(&holding) {
+            return holding.is_whole();
+        }
+        // What is bound to fail must find that out before it takes a turn from what is not.
+        let sources = self.sources(id, origin, &holding, patience).await;
+        self.courier.keep_step(id, trip).await;
+        let queued = Instant::now();
+        let _turn = if sources.is_empty() { None } else { self.courier.turn(id, trip).await };
+        if queued.elapsed() > HOLDING_AGES {
+            holding = look().await;
+            if !is_wanted(&holding) {
+                return holding.is_whole();
+            }
+        }
+        let span = self.read_for(trip, id, sources).await.map(Arc::new);
+        trip.send_modify(|progress| progress.span = Some(span.clone()));
+        self.courier.keep_step(id, trip).await;
+        match span {
+            Ok(span) => self.store(&span, holding).await,
+            Err(refusal) => {
+                tracing::debug!(?id, %refusal, "a span cannot be brought now");
+                false
+            }
+        }
+    }
+
+    /// The backlog waits long for a node abroad that falls silent, since it may only be crowded out.
+    /// For a reader who has joined the trip, the span is then read again without that node.
+    async fn read_for(
+        &self,
+        trip: &Trip,
+        id: SpanId,
+        sources: Vec<RegionId>,
+    ) -> Result<CodedSpan, BlockServiceError> {
+        let silent_holders = || -> BTreeSet<_> {
+            let sites = sources.iter().filter_map(|&it| self.mirror.site(id.volume, it).ok());
+            let nodes = sites
+                .flat_map(|(_, site)| site.holders().map(|(_, at)| at.node).collect::<Vec<_>>());
+            nodes.filter(|&node| self.mirror.is_silent(node)).collect()
+        };
+        if !trip.borrow().urgent {
+            let avoided = silent_holders();
+            let reader_is_held_up = async {
+                until_urgent(trip).await;
+                while silent_holders().is_subset(&avoided) {
+                    sleep(POLL_PERIOD).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                span = self.read_sources(trip, id, &sources, Lane::Background) => return span,
+                () = reader_is_held_up => {}
+            }
+        }
+        self.read_sources(trip, id, &sources, Lane::Urgent).await
+    }
+
+    /// Reads a span from the first of `sources` that has it. The fault may be this node's own if disks
+    /// did not answer.
+    async fn read_sources(
+        &self,
+        trip: &Trip,
+        id: SpanId,
+        sources: &[RegionId],
+        lane: Lane,
+    ) -> Result<CodedSpan, BlockServiceError> {
+        let mut refusal = BlockServiceError::Missing;
+        for &region in sources {
+            match self.gather_for(id, region, lane, until_urgent(trip)).await {
+                Ok(span) => return Ok(span),
+                Err(TaskError::TooFewBlocks)
+                    if self.heard_holders(id, region) >= id.geometry.data() =>
+                {
+                    refusal = BlockServiceError::OutOfReach;
+                }
+                Err(_) => {}
+            }
+        }
+        Err(refusal)
+    }
+}
+
+/// Waits until a reader has joined the trip.
+async fn until_urgent(trip: &Trip) {
+    _ = trip.subscribe().wait_for(|progress| progress.urgent).await;
+}
+
+/// Waits a little for a trip's span.
+async fn read_from(
+    mut trip: watch::Receiver<Progress>,
+) -> Result<Arc<CodedSpan>, BlockServiceError> {
+    let has_news = |progress: &Progress| progress.span.is_some() || progress.whole.is_some();
+    _ = timeout(READER_PATIENCE, trip.wait_for(has_news)).await;
+    // A trip may end without reading the span, if it saw no need just before the reader joined.
+    trip.borrow().span.clone().ok_or(BlockServiceError::Pending)?
+}

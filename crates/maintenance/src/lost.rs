@@ -1,0 +1,48 @@
+//! Telling a file that no region has from one that is only out of reach.
+//!
+//! The answer erases nothing and stops no retry. It only keeps `sync --contents` from waiting for a
+//! file that will not come, and has `status` report the file.
+
+use futures::future::join_all;
+use tidewater_protocol::block::{BlockServiceError, ConfirmBlock, SpanId};
+use tidewater_protocol::upkeep::{Task, Upkeep};
+use tidewater_protocol::volume::{DiskAt, Epoch};
+use tidewater_protocol::{FileId, RegionId};
+
+use crate::keeper::{Maintenance, TaskError};
+
+impl Maintenance {
+    /// Whether every region's nodes say that they have too few blocks of a span to read it.
+    pub async fn is_lost(&self, span: SpanId, origin: RegionId) -> bool {
+        for region in [self.region].into_iter().chain(self.other_regions(origin)) {
+            let Ok((_, site)) = self.mirror.site(span.volume, region) else {
+                // The origin has a site, whether or not this node has heard of it.
+                if region == origin {
+                    return false;
+                }
+                continue;
+            };
+            let may_hold = |(index, at): (usize, DiskAt)| async move {
+                let call =
+                    ConfirmBlock { disk: at.disk, epoch: Epoch::ANY, block: span.block(index) };
+                let answer = self.ask(at.node, call).await;
+                // A node that has no such disk may only have started before that was mounted.
+                answer != Err(TaskError::Disk(BlockServiceError::Missing))
+            };
+            let answers = join_all(site.holders().map(may_hold)).await;
+            if answers.into_iter().filter(|&may_hold| may_hold).count() >= span.geometry.data() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Has the copies of `files` waited for again, if they were called lost.
+    pub async fn report_found(&self, files: Vec<FileId>) -> Result<(), TaskError> {
+        for (shard, files) in self.by_home(files) {
+            let call = Upkeep { shard, task: Task::Found(files) };
+            self.client.call_leader(shard.into(), &call).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! A whole storage node: the server for its disks, and the keeper beside it.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_client::{Client, Settings};
+use tidewater_net::{Env, Server, Task, Traffic, serve};
+use tidewater_protocol::generation::IsChecked;
+use tidewater_protocol::node::{FindMetadata, ListRevoked};
+use tidewater_protocol::registry::Summons;
+use tidewater_protocol::vitals::{NodeVitals, RoleStats, Vitals};
+use tidewater_protocol::{NodeId, NodeKind, RpcError, User};
+use tidewater_storage::Storage;
+use tokio::time::sleep;
+
+use crate::keeper::{Maintenance, disk_reports};
+
+/// How long one of the keeper's calls to the metadata nodes goes on trying. Its loops try again.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+
+/// What becomes of a node's empty disks, if it has had others before.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum NewDisks {
+    /// They wait for an operator's [`AcceptDisks`](tidewater_protocol::registry::AcceptDisks).
+    Wait,
+    /// The operator who starts the node has accepted them.
+    Accepted,
+}
+
+/// A running storage node. Dropping it stops it.
+pub struct StorageNode {
+    _server: Server,
+    _keeper: Task,
+}
+
+impl StorageNode {
+    /// Serves `storage` at `address`, as node `id` of the region called `region`.
+    ///
+    /// Blocks are served at once. The keeper starts when one of the `metadata` addresses answers,
+    /// or when a metadata node that has replaced them finds this one.
+    pub fn start(
+        env: &Env,
+        id: NodeId,
+        address: &str,
+        storage: Arc<Storage>,
+        region: &str,
+        metadata: Vec<String>,
+        new_disks: NewDisks,
+    ) -> io::Result<StorageNode> {
+        let started = Arc::new(OnceLock::<Arc<Maintenance>>::new());
+        let mut router = storage.router();
+        router.on_with(&started, |started, _, call| async move {
+            started.get().ok_or(RpcError::Unreachable)?.fetch_block(call).await
+        });
+        router.on_with(&started, |started, _, call| async move {
+            started.get().ok_or(RpcError::Unreachable)?.lend_block(call).await
+        });
+        router.on(&started, |started, _, call| async move {
+            started.get().ok_or(RpcError::Unreachable)?.copy_span(call).await
+        });
+        router.on(&started, |started, _, call| async move {
+            Ok(started.get().ok_or(RpcError::Unreachable)?.is_rolled_back(call).await)
+        });
+        router.on(&started, |started, _, IsChecked(disk)| async move {
+            Ok(Ok(started.get().is_some_and(|keeper| keeper.progress_of(disk).is_checked())))
+        });
+        router.on(&started, |started, _, FindMetadata| async move {
+            let keeper = started.get().ok_or(RpcError::Unreachable)?;
+            let map = keeper.client.map();
+            let placed = map.sets(keeper.region).iter().flatten();
+            Ok(placed.map(|node| map.nodes[node].address.clone()).collect())
+        });
+        let watched = (env.clone(), router.traffic(), storage.clone(), started.clone());
+        router.on(&watched, |(env, traffic, storage, started), _, Vitals| async move {
+            Ok(vitals(&env, &traffic, &storage, started.get().map(Arc::as_ref)).await)
+        });
+        router.on(env.revocations(), async |known, _, ListRevoked| Ok(known.list()));
+        let addresses = Arc::new(Mutex::new(metadata));
+        let (summoned, known) = (started.clone(), addresses.clone());
+        router.on_notice(move |_, Summons(map)| match (summoned.get(), map.nodes.get(&id)) {
+            (Some(keeper), _) => keeper.client.take_map(map),
+            (None, Some(own)) => {
+                let nodes = map.nodes_in(own.region, NodeKind::Meta);
+                *known.lock() = nodes.map(|(_, node)| node.address.clone()).collect();
+            }
+            (None, None) => {}
+        });
+        let server = serve(env, address, router)?;
+
+        let connecting = connect(env.clone(), region.to_owned(), addresses);
+        let keeper = env.spawn_owned(async move {
+            let keeper = Maintenance::new(id, connecting.await, storage);
+            started.get_or_init(|| keeper).run(new_disks).await;
+        });
+        Ok(StorageNode { _server: server, _keeper: keeper })
+    }
+}
+
+async fn vitals(
+    env: &Env,
+    traffic: &Traffic,
+    storage: &Storage,
+    keeper: Option<&Maintenance>,
+) -> NodeVitals {
+    let disks = disk_reports(storage, keeper).await;
+    let mending = keeper.map(|keeper| *keeper.mending.lock()).unwrap_or_default();
+    NodeVitals {
+        uptime: traffic.uptime(),
+        calls: traffic.tallies(),
+        expiries: env.platform().expiries(),
+        duties: RoleStats::Storage { disks, damaged_blocks: storage.damaged_blocks(), mending },
+        wall_clock: env.wall_time(),
+        clock: keeper.map(|keeper| keeper.client.date()),
+    }
+}
+
+async fn connect(env: Env, region: String, addresses: Arc<Mutex<Vec<String>>>) -> Client {
+    loop {
+        let (region, addresses) = (region.clone(), addresses.lock().clone());
+        let settings = Settings { region, addresses, user: User::ROOT, timeout: CALL_TIMEOUT };
+        match Client::connect(env.clone(), settings).await {
+            Ok(client) => return client,
+            Err(error) => tracing::warn!(%error, "the keeper is waiting for the metadata nodes"),
+        }
+        sleep(RECONNECT_PAUSE).await;
+    }
+}

@@ -1,0 +1,94 @@
+//! Keeping repair and scrub behind users.
+//!
+//! A node that no user is using mends as fast as its memory allows. Otherwise it mends a little at a
+//! time and rests in between, so that the queues in front of disks and links stay short. Users' load
+//! is spread evenly, so what one node sees of it tells of its peers too.
+//!
+//! The allowances are for each disk, since a node of a hundred disks has a hundred times as much to mend.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_protocol::DiskId;
+use tidewater_protocol::block::SpanId;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+/// How many bytes of spans may be mended at once for each disk. A longer span goes alone. More would only lengthen
+/// the queues that the next user finds.
+const MEMORY_BYTES: u32 = 32 << 20;
+
+/// Further disks add no memory.
+const MAX_MEMORIES: usize = 32;
+
+/// Users come in bursts, so they are expected back for this long.
+const USERS_LINGER: Duration = Duration::from_secs(5);
+
+/// How many bytes may be mended at once on a disk while there are users.
+const YIELDING_BYTES: u32 = 2 << 20;
+
+/// A short span counts as this long. It costs a seek all the same.
+const MIN_COST_BYTES: u32 = 256 << 10;
+
+/// While there are users, mending rests this many times as long as it works.
+const REST_PER_WORK: u32 = 9;
+
+/// Work that took long was probably waiting for a node, and not loading it.
+const MAX_REST: Duration = Duration::from_secs(1);
+
+pub struct Throttle {
+    memory: Semaphore,
+    yielding: Mutex<BTreeMap<DiskId, Arc<Semaphore>>>,
+    /// How many calls users have made, and when that count last rose.
+    users: Mutex<(u64, Option<Instant>)>,
+}
+
+impl Throttle {
+    pub fn new(disks: usize) -> Throttle {
+        Throttle {
+            memory: Semaphore::new(MEMORY_BYTES as usize * disks.clamp(1, MAX_MEMORIES)),
+            yielding: Mutex::default(),
+            users: Mutex::default(),
+        }
+    }
+
+    /// Takes the count of users' calls so far.
+    pub fn observe(&self, user_calls: u64) {
+        let mut users = self.users.lock();
+        if users.0 != user_calls {
+            *users = (user_calls, Some(Instant::now()));
+        }
+    }
+
+    fn has_users(&self) -> bool {
+        self.users.lock().1.is_some_and(|last| last.elapsed() < USERS_LINGER)
+    }
+
+    /// Runs `work` on a span when there is memory for it, whatever the users are doing.
+    pub async fn at_once<T>(&self, span: SpanId, work: impl Future<Output = T>) -> T {
+        let _memory = self.memory.acquire_many(span.len.min(MEMORY_BYTES)).await;
+        work.await
+    }
+
+    /// Runs `work` on a span, for one of this node's disks, when it will not be in the users' way.
+    pub async fn behind_users<T>(
+        &self,
+        disk: DiskId,
+        span: SpanId,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let new = || Arc::new(Semaphore::new(YIELDING_BYTES as usize));
+        let allowance = self.yielding.lock().entry(disk).or_insert_with(new).clone();
+        let turn = allowance.acquire_many(span.len.clamp(MIN_COST_BYTES, YIELDING_BYTES)).await;
+        if !self.has_users() {
+            drop(turn);
+            return self.at_once(span, work).await;
+        }
+        let began = Instant::now();
+        let result = self.at_once(span, work).await;
+        sleep((began.elapsed() * REST_PER_WORK).min(MAX_REST)).await;
+        result
+    }
+}

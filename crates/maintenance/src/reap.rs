@@ -1,0 +1,238 @@
+//! Erasing the blocks that no file has, and the logged decision that each such erasure rests on.
+//!
+//! | The block | The decision |
+//! |---|---|
+//! | belongs to a file that was purged | the purge, which left an erase chore; if that was dropped, a fence |
+//! | belongs to a file that was never saved | a fence, after which the file never can be |
+//! | belongs to a span that its writer wrote again elsewhere | the save, whose layout never changes |
+//! | has an id that names no shard | the founding of the cluster, which fixed its shards |
+//!
+//! That a record was not found only ever leads to asking.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use tidewater_protocol::block::{BlockId, EraseBlocks, Listing, SpanId};
+use tidewater_protocol::upkeep::{ErasuresDropped, ReplicationTask, Task, Upkeep};
+use tidewater_protocol::volume::DiskAt;
+use tidewater_protocol::{DiskId, Time, VolumeId};
+use tokio::time::{Instant, sleep};
+
+use crate::keeper::{Maintenance, TaskError};
+use crate::records::names;
+
+/// How often a node looks for leftovers, and for disks whose sweep is due.
+const TICK: Duration = Duration::from_secs(1);
+
+/// A disk is swept this many times in the time that it takes for a file to be abandoned.
+const SWEEPS_PER_ABANDONMENT: u32 = 4;
+
+/// After a sweep for dropped erasures, a disk rests for this many times as long as that took. A
+/// guess. While a dead disk keeps erasures from being done, some are dropped all the time.
+const REST_PER_FULL_SWEEP: u32 = 9;
+
+/// In how many ticks a block that looks left over is asked about.
+const LEFTOVER_ROUNDS: usize = 4;
+
+/// How far the sweep of one disk has got.
+#[derive(Default)]
+struct Swept {
+    /// When all of its volumes were last swept.
+    at: Option<Instant>,
+    /// Files born before this have been looked at. Blocks that come later still are the scrub's.
+    born_before: Time,
+    /// The erasures that were dropped by this time have been made up for.
+    made_up_to: Time,
+    /// When the next sweep for dropped erasures may begin.
+    rests_until: Option<Instant>,
+}
+
+impl Maintenance {
+    /// Erases the blocks of purged files, and returns for each chore whether all of them are gone.
+    pub async fn erase_purged(&self, chores: &[ReplicationTask]) -> Vec<bool> {
+        let mut done = vec![true; chores.len()];
+        let mut by_disk = BTreeMap::<DiskAt, Vec<(usize, BlockId)>>::new();
+        for (position, chore) in chores.iter().enumerate() {
+            let spans = self.spans_of(chore).inspect_err(|_| done[position] = false);
+            for span in spans.unwrap_or_default() {
+                // A volume without a site here has never had a block here.
+                let Ok((_, site)) = self.mirror.site(span.volume, self.region) else { continue };
+                for (index, at) in site.holders() {
+                    by_disk.entry(at).or_default().push((position, span.block(index)));
+                }
+            }
+        }
+        let batches = by_disk.iter().flat_map(|(&at, blocks)| {
+            blocks.chunks(Listing::MAX_BLOCKS).map(move |batch| (at, batch))
+        });
+        let mut erasures = Vec::new();
+        for (at, batch) in batches {
+            let blocks = batch.iter().map(|&(_, block)| block).collect();
+            erasures.push(async move {
+                (batch, self.ask(at.node, EraseBlocks { disk: at.disk, blocks }).await)
+            });
+        }
+        for (batch, erased) in join_all(erasures).await {
+            batch.iter().for_each(|&(position, _)| done[position] &= erased.is_ok());
+        }
+        done
+    }
+
+    /// Looks for blocks on this node's disks that no chore will ever erase.
+    pub async fn sweep(self: Arc<Self>) {
+        self.mirror.caught_up().await;
+        let mut progress = BTreeMap::<DiskId, Swept>::new();
+        loop {
+            sleep(TICK).await;
+            let dropped = self.erasures_dropped().await.unwrap_or_default();
+            for disk in self.disks() {
+                let swept = progress.entry(disk).or_default();
+                let made_up = self.make_up_for_erasures(disk, swept, dropped).await;
+                if let Err(setback) = made_up.and(self.sweep_disk(disk, swept).await) {
+                    tracing::debug!(%disk, %setback, "a sweep was not completed");
+                }
+            }
+        }
+    }
+
+    /// Asks about the blocks that this node has reason to think are left over. Each is asked about
+    /// more than once, since a replica that is behind gives no decision.
+    pub async fn erase_leftovers(self: Arc<Self>) {
+        let mut rounds = VecDeque::from(vec![BTreeSet::new(); LEFTOVER_ROUNDS]);
+        loop {
+            sleep(TICK).await;
+            rounds.pop_front();
+            rounds.push_back(self.storage.take_leftovers());
+            let mut by_disk = BTreeMap::<DiskId, Vec<BlockId>>::new();
+            for &(disk, block) in rounds.iter().flatten() {
+                by_disk.entry(disk).or_default().push(block);
+            }
+            for (disk, blocks) in by_disk {
+                for batch in blocks.chunks(Listing::MAX_BLOCKS) {
+                    if let Err(setback) = self.erase_closed(disk, batch.to_vec()).await {
+                        tracing::debug!(%disk, %setback, "leftovers were not erased");
+                    }
+                }
+            }
+        }
+    }
+
+    /// When any shard last dropped erasures that this region had not done.
+    async fn erasures_dropped(&self) -> Result<Time, TaskError> {
+        let map = self.client.map();
+        let one_of_each_set = map.shards.all().take(map.sets(self.region).len());
+        let asks = one_of_each_set.map(|it| self.client.call_replica(it.into(), &ErasuresDropped));
+        Ok(try_join_all(asks).await?.into_iter().max().unwrap_or_default())
+    }
+
+    /// Has the whole disk swept again, if erasures were `dropped` since it last was.
+    async fn make_up_for_erasures(
+        &self,
+        disk: DiskId,
+        swept: &mut Swept,
+        dropped: Time,
+    ) -> Result<(), TaskError> {
+        let began = Instant::now();
+        if dropped <= swept.made_up_to || swept.rests_until.is_some_and(|until| began < until) {
+            return Ok(());
+        }
+        (swept.at, swept.born_before) = (None, Time::ZERO);
+        let outcome = self.sweep_disk(disk, swept).await;
+        swept.rests_until = Some(Instant::now() + began.elapsed() * REST_PER_FULL_SWEEP);
+        outcome.map(|()| swept.made_up_to = dropped)
+    }
+
+    pub fn sweep_period(&self) -> Duration {
+        self.client.map().care.abandon_after / SWEEPS_PER_ABANDONMENT
+    }
+
+    async fn sweep_disk(&self, disk: DiskId, swept: &mut Swept) -> Result<(), TaskError> {
+        if swept.at.is_none_or(|at| at.elapsed() >= self.sweep_period()) {
+            let volumes = self.on_disk(disk, |disk| disk.volumes()).await?;
+            swept.at = Some(Instant::now());
+            let abandoned_before = self.abandoned_before().await?;
+            let mut is_done: Result<bool, TaskError> = Ok(true);
+            for volume in volumes {
+                let tidied = self.tidy(disk, volume, swept.born_before).await;
+                is_done = is_done.and_then(|so_far| Ok(tidied? && so_far));
+            }
+            if is_done? {
+                swept.born_before = abandoned_before;
+            }
+        }
+        Ok(())
+    }
+
+    /// Erases what may go of one volume on one disk. Files born before `from` are not asked about.
+    /// Returns whether the fate of all the others is decided.
+    pub async fn tidy(
+        &self,
+        disk: DiskId,
+        volume: VolumeId,
+        from: Time,
+    ) -> Result<bool, TaskError> {
+        let (mut after, mut are_all_decided) = (None, true);
+        while let Some(mut blocks) = self.own_blocks(disk, volume, &mut after).await? {
+            let spans =
+                blocks.iter().map(|block| block.span).filter(|span| span.file.born() >= from);
+            let (dead, are_decided) = self.judge(self.old_enough(spans.collect()).await?).await?;
+            are_all_decided &= are_decided;
+            blocks.retain(|block| dead.contains(&block.span));
+            self.on_disk(disk, move |disk| disk.erase(&blocks)).await?;
+        }
+        Ok(are_all_decided)
+    }
+
+    /// Those of `spans` that are old enough to ask about, and that no file has or ever will have.
+    pub async fn dead_spans(&self, spans: Vec<SpanId>) -> Result<BTreeSet<SpanId>, TaskError> {
+        self.dead_among(self.old_enough(spans).await?).await
+    }
+
+    /// Erases what may go of `blocks`. Their files are closed, so asking can hurt no writer.
+    async fn erase_closed(&self, disk: DiskId, mut blocks: Vec<BlockId>) -> Result<(), TaskError> {
+        let dead = self.dead_among(blocks.iter().map(|block| block.span).collect()).await?;
+        blocks.retain(|block| dead.contains(&block.span));
+        self.on_disk(disk, move |disk| disk.erase(&blocks)).await
+    }
+
+    /// Those of `spans` that no file has or ever will have. A file that is not saved is fenced.
+    pub async fn dead_among(&self, spans: Vec<SpanId>) -> Result<BTreeSet<SpanId>, TaskError> {
+        Ok(self.judge(spans).await?.0)
+    }
+
+    /// The dead ones, and whether all the others have a record. The primary fences nothing while a region
+    /// may have diverged, so a file without one must be asked about again.
+    async fn judge(&self, spans: Vec<SpanId>) -> Result<(BTreeSet<SpanId>, bool), TaskError> {
+        let files = || spans.iter().map(|span| span.file);
+        let records = self.records(files().collect()).await?;
+        let unrecorded = files().filter(|file| !records.contains_key(file));
+        let mut fenced = BTreeSet::new();
+        for (shard, files) in self.by_home(unrecorded.collect()) {
+            let call = Upkeep { shard, task: Task::Fence(files) };
+            fenced.extend(self.client.call_leader(shard.into(), &call).await?);
+        }
+        let shards = self.client.map().shards;
+        let is_dead = |&span: &SpanId| match records.get(&span.file) {
+            Some(layout) => !names(layout, span),
+            None => fenced.contains(&span.file) || !shards.contains(span.file.home()),
+        };
+        let are_decided =
+            spans.iter().all(|span| records.contains_key(&span.file) || is_dead(span));
+        Ok((spans.into_iter().filter(is_dead).collect(), are_decided))
+    }
+
+    /// The next page of the blocks that one of this node's disks holds of a volume, if there is one.
+    pub async fn own_blocks(
+        &self,
+        disk: DiskId,
+        volume: VolumeId,
+        after: &mut Option<BlockId>,
+    ) -> Result<Option<Vec<BlockId>>, TaskError> {
+        let from = *after;
+        let listing = self.on_disk(disk, move |disk| disk.list(volume, from)).await?;
+        *after = listing.blocks.last().copied();
+        Ok(after.map(|_| listing.blocks))
+    }
+}

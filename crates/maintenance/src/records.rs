@@ -1,0 +1,68 @@
+//! Asking the shards which files were saved, and with which spans.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, stream};
+use tidewater_protocol::block::SpanId;
+use tidewater_protocol::losses::ListRecords;
+use tidewater_protocol::upkeep::Fates;
+use tidewater_protocol::{FileId, Layout, RegionId, ShardId, Time};
+
+use crate::keeper::{Maintenance, TaskError};
+
+/// The most files in one call about their fates.
+const FATES_AT_ONCE: usize = 128;
+
+/// How many such calls are made at once.
+const FATE_CALLS_AT_ONCE: usize = 16;
+
+impl Maintenance {
+    /// Where a span's file was written, if that file's record names the span.
+    pub async fn origin_if_saved(&self, span: SpanId) -> Result<Option<RegionId>, TaskError> {
+        let records = self.records(vec![span.file]).await?;
+        Ok(records.get(&span.file).filter(|layout| names(layout, span)).map(|layout| layout.origin))
+    }
+
+    /// Whether this region's copy of a saved file has been logged as done.
+    pub async fn was_copied(&self, file: FileId) -> Result<bool, TaskError> {
+        let (seen, suspected) = (Time::ZERO, Time::ZERO);
+        let call = ListRecords { shard: file.home(), seen, suspected, from: Some(file) };
+        let page = self.client.call_replica(file.home().into(), &call).await?;
+        Ok(page.files.first().is_some_and(|&(first, _)| first == file))
+    }
+
+    /// The layouts of those of `files` that have a record, as far as this region knows.
+    pub async fn records(&self, files: Vec<FileId>) -> Result<BTreeMap<FileId, Layout>, TaskError> {
+        let ask = |(shard, files): (ShardId, Vec<FileId>)| async move {
+            let (mut call, mut found) = (Fates { shard, files }, Vec::new());
+            while !call.files.is_empty() {
+                let fates = self.client.call_replica(shard.into(), &call).await?;
+                found.extend(call.files.drain(..fates.len().min(call.files.len())).zip(fates));
+            }
+            Ok::<_, TaskError>(found)
+        };
+        let mut replies =
+            stream::iter(self.by_home(files)).map(ask).buffer_unordered(FATE_CALLS_AT_ONCE);
+        let mut records = BTreeMap::new();
+        while let Some(fates) = replies.next().await {
+            records.extend(fates?.into_iter().filter_map(|(file, layout)| Some((file, layout?))));
+        }
+        Ok(records)
+    }
+
+    /// Sorts files into batches by their home shards. One whose id names no shard is left out.
+    pub fn by_home(&self, mut files: Vec<FileId>) -> Vec<(ShardId, Vec<FileId>)> {
+        let shards = self.client.map().shards;
+        files.retain(|file| shards.contains(file.home()));
+        files.sort_unstable_by_key(|&file| (file.home(), file));
+        files.dedup();
+        let homes = files.chunk_by(|a, b| a.home() == b.home());
+        let batches = homes.flat_map(|files| files.chunks(FATES_AT_ONCE));
+        batches.map(|files| (files[0].home(), files.to_vec())).collect()
+    }
+}
+
+/// Whether `span` is the one that `layout` has in its place.
+pub fn names(layout: &Layout, span: SpanId) -> bool {
+    layout.spans.get(span.number as usize) == Some(&span.span())
+}

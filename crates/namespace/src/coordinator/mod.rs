@@ -1,0 +1,192 @@
+//! The coordinator: two-phase commit for everything that touches more than one shard.
+//!
+//! Its log holds only decisions. Until then a transaction lives in the memory of the leader's
+//! [`Driver`], which queues it behind others that want its locks, and gathers the shards' votes.
+//! Applying the entry with those votes is the decision, and the operation's linearization point.
+//! From then on the transaction is in the state, until every shard has been told.
+//!
+//! The decision sees one instant. The shards' facts are held still by their intents, and everything
+//! about directories (their paths, permissions and parents) is here, and changes only by decisions.
+//! So two moves that would make a cycle together need no lock between them: the second is told no.
+//!
+//! Each driver begins a *reign* with an entry of its own. No transaction of an earlier reign is
+//! decided after that. So once a shard has settled those that were, it can *sweep* away its other
+//! old intents.
+//!
+//! A transaction passes through `queue` (its locks), `reach` (its shards), `outbox` (its prepares),
+//! `decision`, and `outbox` again (its settles). `driver` takes it from each to the next, and
+//! `forecast` keeps its intents from holding back the tide mark for longer than they must.
+//! `adoption` mends the tree of directories after a replica set has been restored from a backup.
+
+mod adoption;
+mod decision;
+mod dirs;
+mod driver;
+mod forecast;
+mod outbox;
+mod queue;
+mod reach;
+
+use serde::{Deserialize, Serialize};
+use tidewater_kv::{KvError, State};
+use tidewater_protocol::txn::Sweep;
+use tidewater_protocol::write::{Mutate, Outcome};
+use tidewater_protocol::{
+    CoordinatorEpoch, DateOffset, DirId, RpcError, ShardCount, ShardId, Time, TxnId,
+};
+
+use crate::outcomes::ReplyCache;
+use crate::table::{Cell, Table};
+pub use decision::{DecideResult, Decision, Prepared};
+use decision::{TALLIES, UNSETTLED};
+pub use dirs::{first_children, inspect, resolve, trace};
+pub use driver::Driver;
+
+const REIGN: Cell<CoordinatorEpoch> = Table::new(b'r');
+
+/// An entry in the coordinator's log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Begins a reign, which is later than any that a shard has seen.
+    TakeOver {
+        /// The leader's term. If the coordinator has lost the end of its log, its indexes fall, but its
+        /// terms leap beyond all earlier indexes and terms.
+        term: u64,
+    },
+    /// Decides some transactions, and forgets others. It must not be logged twice, so a driver that
+    /// does not know whether it was logged gives up, and a new reign begins.
+    Advance {
+        /// The reign of the driver.
+        reign: CoordinatorEpoch,
+        /// Those that all of their shards have voted on.
+        decide: Vec<Prepared>,
+        /// Those that are settled on all of their shards.
+        finish: Vec<TxnId>,
+    },
+    /// Drops a batch of expired outcomes.
+    Prune,
+    /// Makes every path stale that has been resolved so far. The shards hear of it from the next reign.
+    BreakAllPaths,
+    /// Puts the tree of directories in doubt, breaks all paths, and ends the reign.
+    Doubt {
+        /// The reign of the driver.
+        reign: CoordinatorEpoch,
+        /// The shards whose checksums were more than the coordinator's, and by how much.
+        differences: Vec<(ShardId, u64)>,
+    },
+}
+
+/// What applying a [`Command`] gives back to whoever proposed it.
+#[derive(Debug)]
+pub enum Output {
+    /// The driver of the new reign.
+    TookOver(Box<Driver>),
+    /// What became of each transaction, for the driver.
+    Advanced(Vec<(TxnId, DecideResult)>),
+    /// The driver's reign is over, and nothing was decided.
+    Deposed,
+    /// There is nothing to say.
+    Done,
+}
+
+/// A request, and what else it takes to run it the same way on every replica.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Txn {
+    /// The request.
+    pub request: Mutate,
+    /// A random id, in case it makes a directory.
+    pub new_dir: DirId,
+}
+
+/// The answer to a request.
+pub type Reply = Result<Outcome, RpcError>;
+
+/// The part of the coordinator that is also kept in memory. All of it can be loaded from its keys.
+#[derive(Debug)]
+pub struct Coordinator {
+    shards: ShardCount,
+    reign: CoordinatorEpoch,
+    unsettled: usize,
+    outcomes: ReplyCache,
+}
+
+impl Coordinator {
+    /// Loads the coordinator of a cluster of that many shards.
+    pub fn load(shards: ShardCount, state: &dyn State) -> Result<Coordinator, KvError> {
+        Ok(Coordinator {
+            shards,
+            reign: REIGN.get(state, &())?.unwrap_or(CoordinatorEpoch(0)),
+            unsettled: UNSETTLED.all(state).try_fold(0, |count, row| row.map(|_| count + 1))?,
+            outcomes: ReplyCache::load(state)?,
+        })
+    }
+
+    /// Applies entry `index` of the log at log time `now`, which a decision raises. `offset` gives
+    /// its date.
+    pub fn apply(
+        &mut self,
+        state: &mut dyn State,
+        index: u64,
+        now: &mut Time,
+        offset: DateOffset,
+        command: Command,
+    ) -> Result<Output, KvError> {
+        Ok(match command {
+            Command::TakeOver { term } => {
+                self.reign = CoordinatorEpoch(index.max(term).max(self.reign.0.saturating_add(1)));
+                REIGN.put(state, &(), &self.reign);
+                let unsettled = UNSETTLED.all(state).collect::<Result<_, _>>()?;
+                let paths_broke = dirs::all_paths_broke(state)?;
+                let sweep = |shard: ShardId| {
+                    let tally = TALLIES.get(state, &shard.0.into())?.unwrap_or_default();
+                    Ok(Sweep { paths_broke, tally })
+                };
+                let sweeps = self.shards.all().map(sweep).collect::<Result<_, KvError>>()?;
+                Output::TookOver(Box::new(Driver::new(self.shards, self.reign, unsettled, sweeps)))
+            }
+            Command::Advance { reign, .. } | Command::Doubt { reign, .. }
+                if reign != self.reign =>
+            {
+                Output::Deposed
+            }
+            Command::BreakAllPaths => {
+                *now = now.next();
+                dirs::break_all_paths(state, *now).map(|()| Output::Done)?
+            }
+            Command::Doubt { differences, .. } => {
+                for (shard, excess) in differences {
+                    let sum = TALLIES.get(state, &shard.0.into())?.unwrap_or_default();
+                    TALLIES.put(state, &shard.0.into(), &sum.wrapping_add(excess));
+                }
+                *now = now.next();
+                dirs::doubt(state, *now).map(|()| Output::Deposed)?
+            }
+            Command::Advance { decide, finish, .. } => {
+                finish.iter().for_each(|id| UNSETTLED.delete(state, id));
+                self.unsettled = self.unsettled.saturating_sub(finish.len());
+                let decide_one =
+                    |it: Prepared| Ok((it.vote.txn, self.decide(state, now, offset, it)?));
+                Output::Advanced(decide.into_iter().map(decide_one).collect::<Result<_, _>>()?)
+            }
+            Command::Prune => {
+                self.outcomes.prune(state, *now)?;
+                Output::Done
+            }
+        })
+    }
+
+    /// How many transactions are decided, and not yet known here to be settled.
+    pub fn unsettled(&self) -> usize {
+        self.unsettled
+    }
+
+    /// Whether [`Command::Prune`] would find anything to drop at log time `now`.
+    pub fn needs_pruning(&self, state: &dyn State, now: Time) -> Result<bool, KvError> {
+        self.outcomes.any_expired(state, now)
+    }
+}
+
+pin_tables!(REIGN);
+
+#[cfg(test)]
+tidewater_formats::pin!(Wire, Metadata: |samples| _ = samples.of::<Command>());

@@ -1,0 +1,110 @@
+//! What a driver has yet to tell each shard.
+//!
+//! A sweep drops a shard's intents from earlier reigns without carrying anything out. Had one of
+//! them been decided, half of a move would be lost. So a shard's sweep is sent only after that
+//! shard has confirmed every settle that this driver *inherited*.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use serde::Serialize;
+use tidewater_protocol::txn::{Prepare, Settle, Steps, Sweep};
+use tidewater_protocol::{CoordinatorEpoch, ShardCount, ShardId, codec};
+
+/// A batch takes no more prepares and settles once they weigh this much.
+const MAX_BATCH: usize = 256;
+
+/// A step weighs one, and one more for each so many bytes. So a batch has at most 1 MiB before its
+/// last step, which is no longer than a request and the entries that it moves. That fits a log entry.
+const BYTES_PER_STEP: usize = 4096;
+
+#[derive(Debug)]
+pub struct Outboxes {
+    reign: CoordinatorEpoch,
+    /// How many batches have been made, which numbers the next.
+    batches: u64,
+    by_shard: Vec<Outbox>,
+    /// The shards that have something to send.
+    ready: BTreeSet<ShardId>,
+}
+
+#[derive(Debug, Default)]
+struct Outbox {
+    settles: VecDeque<Settle>,
+    prepares: VecDeque<Prepare>,
+    /// How many settles from earlier reigns the shard has yet to confirm. The sweep waits for
+    /// those.
+    inherited: usize,
+    /// Until it has been sent.
+    sweep: Option<Sweep>,
+}
+
+impl Outboxes {
+    /// Any shard may hold intents that an earlier reign left undecided, so all are due a sweep.
+    pub fn new(shards: ShardCount, reign: CoordinatorEpoch, sweeps: Vec<Sweep>) -> Outboxes {
+        let with_sweep = |sweep| Outbox { sweep: Some(sweep), ..Outbox::default() };
+        let by_shard = sweeps.into_iter().map(with_sweep).collect();
+        Outboxes { reign, batches: 0, by_shard, ready: shards.all().collect() }
+    }
+
+    pub fn prepare(&mut self, shard: ShardId, prepare: Prepare) {
+        self.add_to(shard).prepares.push_back(prepare);
+    }
+
+    pub fn settle(&mut self, shard: ShardId, settle: Settle) {
+        let is_inherited = settle.txn.reign < self.reign;
+        let outbox = self.add_to(shard);
+        outbox.inherited += usize::from(is_inherited);
+        outbox.settles.push_back(settle);
+    }
+
+    pub fn ready(&self) -> &BTreeSet<ShardId> {
+        &self.ready
+    }
+
+    /// The next batch for `shard`, which is taken out of `room`.
+    pub fn take(&mut self, shard: ShardId, room: &mut usize) -> Steps {
+        let outbox = &mut self.by_shard[usize::from(shard.0)];
+        let (mut settles, mut weight) = (Vec::new(), 0);
+        while weight < MAX_BATCH
+            && let Some(settle) = outbox.settles.pop_front()
+        {
+            weight += weight_of(&settle);
+            settles.push(settle);
+        }
+        let mut prepares = Vec::new();
+        while weight < MAX_BATCH
+            && let Some(prepare) = outbox.prepares.pop_front()
+        {
+            weight += weight_of(&prepare);
+            prepares.push(prepare);
+        }
+        *room = room.saturating_sub(weight);
+
+        let sweep = outbox.sweep.take_if(|_| outbox.inherited == 0);
+        if outbox.settles.is_empty() && outbox.prepares.is_empty() {
+            self.ready.remove(&shard);
+        }
+        self.batches += 1;
+        Steps { shard, reign: self.reign, number: self.batches, settles, sweep, prepares }
+    }
+
+    /// Notes that the shard has applied `settle`.
+    pub fn confirm(&mut self, shard: ShardId, settle: &Settle) {
+        if settle.txn.reign < self.reign {
+            let outbox = &mut self.by_shard[usize::from(shard.0)];
+            outbox.inherited -= 1;
+            if outbox.inherited == 0 {
+                self.ready.insert(shard);
+            }
+        }
+    }
+
+    fn add_to(&mut self, shard: ShardId) -> &mut Outbox {
+        self.ready.insert(shard);
+        &mut self.by_shard[usize::from(shard.0)]
+    }
+}
+
+pub fn weight_of(step: &impl Serialize) -> usize {
+    1 + codec::size(step) / BYTES_PER_STEP
+}

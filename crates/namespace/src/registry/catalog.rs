@@ -1,0 +1,507 @@
+//! The replicated catalog of disks and volumes, and the rules for changing it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidewater_kv::{KvError, State};
+use tidewater_protocol::generation::Generation;
+use tidewater_protocol::losses::{Losses, ReportLosses};
+use tidewater_protocol::registry::{AcceptDisks, ConfirmSite, Drain, PassEpoch, Succeed};
+use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site, Successor, Volume};
+use tidewater_protocol::{DiskId, NodeId, RegionId, Time, VolumeId};
+
+use super::losses::LossTable;
+use crate::table::Table;
+
+const DISKS: Table<DiskId, Disk> = Table::new(b'd');
+const VOLUMES: Table<VolumeId, (u64, Volume)> = Table::new(b'v');
+
+/// Every disk that was ever enrolled or accepted, with its last node. A row outlasts its disk, so that a
+/// disk that was given up for dead is known when it returns.
+const ACCEPTED: Table<DiskId, NodeId> = Table::new(b'a');
+
+/// No site comes near this epoch, and it leaves room for as many again.
+const MAX_PASSED_EPOCH: u32 = 1 << 31;
+
+/// A logged change to the catalog. One that no longer fits when it is applied changes nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants describe their fields")]
+pub enum CatalogChange {
+    /// Takes in a disk.
+    Enrol { at: DiskAt, region: RegionId, capacity_bytes: u64, on_probation: bool },
+    /// Drops a disk that no volume involves.
+    Forget(DiskId),
+    /// Adds a volume, if `id` is the next.
+    Open { id: VolumeId, geometry: Geometry },
+    /// Gives a volume its first disks in a region.
+    Place { volume: VolumeId, region: RegionId, disks: Vec<DiskAt> },
+    /// Replaces the successors of a site that is still at `epoch`.
+    Appoint { volume: VolumeId, region: RegionId, epoch: Epoch, successors: Vec<Successor> },
+    /// The call of that name.
+    Succeed(Succeed),
+    /// The call of that name.
+    Drain(Drain),
+    /// The call of that name. It changes nothing, but its answer has a place in the log.
+    ConfirmSite(ConfirmSite),
+    /// The call of that name.
+    AcceptDisks(AcceptDisks),
+    /// The call of that name.
+    ReportLosses(ReportLosses),
+    /// Ends the probation of a disk.
+    Trust(DiskId),
+    /// Notes that a disk has reached a generation.
+    Advance(DiskId, Generation),
+    /// Notes that a disk, which had reached `generation`, is now in another machine of its region.
+    Relocate { to: DiskAt, generation: Generation },
+    /// The call of that name.
+    PassEpoch(PassEpoch),
+}
+
+/// What applying an [`CatalogChange`] came to.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Amended {
+    /// It took effect.
+    Done,
+    /// It did not, for this reason.
+    Refused(String),
+}
+
+/// What is logged about a disk. Its health and use are not: see [`DiskLiveness`](super::DiskLiveness).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Disk {
+    pub at: DiskAt,
+    pub region: RegionId,
+    /// Its size when it was enrolled.
+    pub capacity_bytes: u64,
+    pub draining: bool,
+    /// Whether it came while another disk of its node was missing, and not long ago. If the other was
+    /// only not mounted, this one will vanish when that is put right.
+    pub on_probation: bool,
+    /// A generation that it has reached. A replica may have heard of a later one.
+    pub generation: Generation,
+    /// The version of the catalog in which it last left a site, or in which it was enrolled.
+    pub left_in: u64,
+}
+
+impl Disk {
+    pub fn new(at: DiskAt, region: RegionId, capacity_bytes: u64, on_probation: bool) -> Disk {
+        let generation = Generation::default();
+        Disk { at, region, capacity_bytes, draining: false, on_probation, generation, left_in: 0 }
+    }
+}
+
+/// The volumes that involve one disk.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Load {
+    pub volumes: BTreeSet<VolumeId>,
+    /// How many of each geometry it will be listed in once all successors are complete.
+    pub places: [u32; Geometry::ALL.len()],
+    /// How many it is a successor in.
+    pub incoming: u32,
+}
+
+/// Every disk and volume, in memory, with the indexes that spare the planner a scan.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Catalog {
+    disks: BTreeMap<DiskId, Disk>,
+    accepted: BTreeMap<DiskId, NodeId>,
+    losses: LossTable,
+    /// Indexed by id. Each volume comes with the version of the catalog that last changed it.
+    volumes: Vec<(u64, Volume)>,
+    by_version: BTreeMap<u64, VolumeId>,
+    by_geometry: [Vec<VolumeId>; Geometry::ALL.len()],
+    loads: BTreeMap<DiskId, Load>,
+    /// How many sites there are of each kind.
+    sites: BTreeMap<(RegionId, Geometry), usize>,
+    /// The sites that have successors.
+    moving: BTreeSet<(RegionId, VolumeId)>,
+    /// The sites that have two blocks of a span in one machine.
+    colocated: BTreeSet<(RegionId, VolumeId)>,
+}
+
+impl Catalog {
+    /// Reads the catalog back from the keys that [`Catalog::apply`] wrote.
+    pub fn load(state: &dyn State) -> Result<Catalog, KvError> {
+        let disks = DISKS.all(state).collect::<Result<_, _>>()?;
+        let accepted = ACCEPTED.all(state).collect::<Result<_, _>>()?;
+        let losses = LossTable::load(state)?;
+        let mut catalog = Catalog { disks, accepted, losses, ..Catalog::default() };
+        for row in VOLUMES.all(state) {
+            let (_, (version, volume)) = row?;
+            if volume.id != catalog.next_id() {
+                return Err(KvError(format!("volume {} is missing", catalog.next_id())));
+            }
+            catalog.insert(version, volume);
+        }
+        Ok(catalog)
+    }
+
+    /// Applies one amendment, here and in `state`.
+    pub fn apply(&mut self, state: &mut dyn State, now: Time, amendment: CatalogChange) -> Amended {
+        let result = match amendment {
+            CatalogChange::Enrol { at, region, capacity_bytes, on_probation } => {
+                self.enrol(state, Disk::new(at, region, capacity_bytes, on_probation))
+            }
+            CatalogChange::Trust(id) => {
+                self.change_disk(state, id, |disk| disk.on_probation = false)
+            }
+            CatalogChange::Advance(id, generation) => self.advance(state, id, generation),
+            CatalogChange::Relocate { to, generation } => {
+                self.advance(state, to.disk, generation).and_then(|()| self.relocate(state, to))
+            }
+            CatalogChange::Forget(disk) => self.forget(state, disk),
+            CatalogChange::Open { id, geometry } => self.open(state, id, geometry),
+            CatalogChange::Place { volume, region, disks } => {
+                self.change_site(state, volume, region, |site| match site {
+                    None => Ok((disks, Vec::new())),
+                    Some(_) => Err("the volume has its disks already"),
+                })
+            }
+            CatalogChange::Appoint { volume, region, epoch, successors } => {
+                self.change_site(state, volume, region, |site| {
+                    let site =
+                        site.filter(|site| site.epoch == epoch).ok_or("the epoch is over")?;
+                    Ok((site.disks.clone(), successors))
+                })
+            }
+            CatalogChange::Succeed(call) => {
+                self.change_site(state, call.volume, call.region, |site| succeed(site, &call))
+            }
+            CatalogChange::PassEpoch(call) => self.pass_epoch(state, &call),
+            CatalogChange::Drain(call) => self.drain(state, &call),
+            CatalogChange::ConfirmSite(ConfirmSite { volume, region, epoch }) => {
+                let site = self.site(volume, region).filter(|site| site.epoch == epoch);
+                site.map(drop).ok_or("the epoch is over".into())
+            }
+            CatalogChange::AcceptDisks(AcceptDisks(disks)) => {
+                disks.into_iter().for_each(|at| self.accept(state, at));
+                Ok(())
+            }
+            CatalogChange::ReportLosses(report) => {
+                let (volumes, region) = (&self.volumes, report.region);
+                let epoch_of =
+                    |id: VolumeId| Some(volumes.get(id.0 as usize)?.1.sites.get(&region)?.epoch);
+                self.losses.apply(state, now, report, epoch_of);
+                Ok(())
+            }
+        };
+        result.map_or_else(Amended::Refused, |()| Amended::Done)
+    }
+
+    fn enrol(&mut self, state: &mut dyn State, disk: Disk) -> Result<(), String> {
+        if self.disks.contains_key(&disk.at.disk) {
+            return Err(format!("disk {} is enrolled already", disk.at.disk));
+        }
+        self.accept(state, disk.at);
+        self.store_disk(state, Disk { left_in: self.version(), ..disk });
+        Ok(())
+    }
+
+    fn change_disk(
+        &mut self,
+        state: &mut dyn State,
+        id: DiskId,
+        change: impl FnOnce(&mut Disk),
+    ) -> Result<(), String> {
+        let mut disk = *self.disks.get(&id).ok_or_else(|| format!("there is no disk {id}"))?;
+        change(&mut disk);
+        self.store_disk(state, disk);
+        Ok(())
+    }
+
+    fn advance(&mut self, state: &mut dyn State, id: DiskId, to: Generation) -> Result<(), String> {
+        self.change_disk(state, id, |disk| disk.generation = disk.generation.max(to))
+    }
+
+    /// The disk keeps its places, even if a machine then has two blocks of a span. To refuse it would
+    /// only keep its blocks from readers and from repair.
+    fn relocate(&mut self, state: &mut dyn State, to: DiskAt) -> Result<(), String> {
+        self.change_disk(state, to.disk, |disk| disk.at = to)?;
+        self.accept(state, to);
+        for id in self.load_of(to.disk).volumes.clone() {
+            let mut volume = self.volumes[id.0 as usize].1.clone();
+            for site in volume.sites.values_mut().filter(|site| site.involves(to.disk)) {
+                site.epoch = site.epoch.next();
+                let successors = site.successors.iter_mut().map(|next| &mut next.at);
+                let holders = site.disks.iter_mut().chain(successors);
+                holders.filter(|at| at.disk == to.disk).for_each(|at| *at = to);
+            }
+            self.store_volume(state, volume);
+        }
+        Ok(())
+    }
+
+    fn accept(&mut self, state: &mut dyn State, at: DiskAt) {
+        ACCEPTED.put(state, &at.disk, &at.node);
+        self.accepted.insert(at.disk, at.node);
+    }
+
+    /// Whether a disk can be enrolled without an operator: it is known, or its node has never had one.
+    pub(super) fn welcomes(&self, at: DiskAt) -> bool {
+        self.accepted.contains_key(&at.disk) || self.accepted_on(at.node).next().is_none()
+    }
+
+    /// Every disk that a node has had, unless another has had it since.
+    pub(super) fn accepted_on(&self, node: NodeId) -> impl Iterator<Item = DiskAt> {
+        let all = self.accepted.iter().map(|(&disk, &node)| DiskAt { node, disk });
+        all.filter(move |at| at.node == node)
+    }
+
+    pub(super) fn losses(&self, region: RegionId) -> &Losses {
+        self.losses.of(region)
+    }
+
+    fn forget(&mut self, state: &mut dyn State, disk: DiskId) -> Result<(), String> {
+        if self.loads.contains_key(&disk) {
+            return Err(format!("disk {disk} is in use"));
+        }
+        self.disks.remove(&disk);
+        DISKS.delete(state, &disk);
+        Ok(())
+    }
+
+    fn open(
+        &mut self,
+        state: &mut dyn State,
+        id: VolumeId,
+        geometry: Geometry,
+    ) -> Result<(), String> {
+        if id != self.next_id() {
+            return Err(format!("the next volume is {}", self.next_id()));
+        }
+        self.store_volume(state, Volume { id, geometry, sites: BTreeMap::new() });
+        Ok(())
+    }
+
+    /// Every choice of disks for a site comes through here, so each gets a new epoch and the same checks.
+    fn change_site(
+        &mut self,
+        state: &mut dyn State,
+        id: VolumeId,
+        region: RegionId,
+        change: impl FnOnce(Option<&Site>) -> Result<(Vec<DiskAt>, Vec<Successor>), &'static str>,
+    ) -> Result<(), String> {
+        let mut volume = self.volume(id).ok_or("there is no such volume")?.clone();
+        let old = volume.sites.get(&region);
+        let (disks, successors) = change(old)?;
+        let epoch = old.map_or(Epoch::default(), |site| site.epoch).next();
+        let site = Site { epoch, disks, successors };
+        let enrolled = |at: DiskAt| {
+            self.disks.get(&at.disk).is_some_and(|disk| disk.at == at && disk.region == region)
+        };
+        if !site.holders().all(|(_, at)| enrolled(at)) || !is_sound(&site, old, volume.geometry) {
+            return Err(
+                "a site needs a disk of its region for each block, on distinct machines".into()
+            );
+        }
+        let holders = old.into_iter().flat_map(Site::holders).map(|(_, at)| at.disk);
+        let leavers: Vec<_> = holders.filter(|&disk| !site.involves(disk)).collect();
+        volume.sites.insert(region, site);
+        self.store_volume(state, volume);
+        let version = self.version();
+        leavers
+            .into_iter()
+            .try_for_each(|id| self.change_disk(state, id, |it| it.left_in = version))
+    }
+
+    fn pass_epoch(&mut self, state: &mut dyn State, call: &PassEpoch) -> Result<(), String> {
+        let mut volume = self.volume(call.volume).ok_or("there is no such volume")?.clone();
+        let site = volume.sites.get_mut(&call.region).ok_or("there is no such site")?;
+        if call.epoch <= site.epoch || call.epoch.0 > MAX_PASSED_EPOCH {
+            return Err("that is no epoch which the registry has lost".into());
+        }
+        site.epoch = call.epoch.next();
+        self.store_volume(state, volume);
+        Ok(())
+    }
+
+    fn drain(&mut self, state: &mut dyn State, call: &Drain) -> Result<(), String> {
+        let find = |id| self.disks.get(id).copied().ok_or_else(|| format!("there is no disk {id}"));
+        let disks = call.disks.iter().map(find).collect::<Result<Vec<_>, _>>()?;
+        if call.draining {
+            for region in disks.iter().map(|disk| disk.region).collect::<BTreeSet<_>>() {
+                self.check_machines(region, |disk| !call.disks.contains(&disk.at.disk))?;
+            }
+        }
+        for disk in disks {
+            self.store_disk(state, Disk { draining: call.draining, ..disk });
+        }
+        Ok(())
+    }
+
+    /// Checks that the disks that are `kept`, and not draining, can hold every site of `region`.
+    pub(super) fn check_machines(
+        &self,
+        region: RegionId,
+        kept: impl Fn(&Disk) -> bool,
+    ) -> Result<(), String> {
+        let kept = self.disks_in(region).filter(|disk| !disk.draining && kept(disk));
+        let machines = kept.map(|disk| disk.at.node).collect::<BTreeSet<NodeId>>().len();
+        match Geometry::ALL.into_iter().rfind(|&geometry| self.sites(region, geometry) > 0) {
+            Some(widest) if machines < widest.width() => {
+                let width = widest.width();
+                Err(format!("{widest} volumes need {width} machines, and {machines} would be left"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn store_disk(&mut self, state: &mut dyn State, disk: Disk) {
+        DISKS.put(state, &disk.at.disk, &disk);
+        self.disks.insert(disk.at.disk, disk);
+    }
+
+    fn store_volume(&mut self, state: &mut dyn State, volume: Volume) {
+        let version = self.version() + 1;
+        VOLUMES.put(state, &volume.id, &(version, volume.clone()));
+        self.insert(version, volume);
+    }
+
+    fn insert(&mut self, version: u64, volume: Volume) {
+        let id = volume.id;
+        if id == self.next_id() {
+            self.by_geometry[volume.geometry as usize].push(id);
+            self.volumes.push((version, volume.clone()));
+        } else {
+            let slot = &mut self.volumes[id.0 as usize];
+            let (old_version, old) = std::mem::replace(slot, (version, volume.clone()));
+            self.by_version.remove(&old_version);
+            self.count(&old, -1);
+        }
+        self.by_version.insert(version, id);
+        self.count(&volume, 1);
+    }
+
+    /// Adds a volume to the indexes, or with a `sign` of minus one takes it out.
+    fn count(&mut self, volume: &Volume, sign: i32) {
+        let add = |count: &mut u32| *count = count.strict_add_signed(sign);
+        for (&region, site) in &volume.sites {
+            let sites = self.sites.entry((region, volume.geometry)).or_default();
+            *sites = sites.strict_add_signed(sign as isize);
+            set_member(
+                &mut self.moving,
+                (region, volume.id),
+                sign > 0 && !site.successors.is_empty(),
+            );
+            let is_colocated = sign > 0 && site.colocated().next().is_some();
+            set_member(&mut self.colocated, (region, volume.id), is_colocated);
+            for (index, at) in site.holders() {
+                let load = self.loads.entry(at.disk).or_default();
+                let successor = site.successor(index).map(|next| next.at);
+                if successor == Some(at) {
+                    add(&mut load.incoming);
+                }
+                if successor.is_none_or(|successor| successor == at) {
+                    add(&mut load.places[volume.geometry as usize]);
+                }
+                set_member(&mut load.volumes, volume.id, sign > 0);
+                if load.volumes.is_empty() {
+                    self.loads.remove(&at.disk);
+                }
+            }
+        }
+    }
+
+    /// The version of the last change to a volume.
+    pub(super) fn version(&self) -> u64 {
+        self.by_version.last_key_value().map_or(0, |(&version, _)| version)
+    }
+
+    /// The volumes that changed after `version`, each with the version that it changed in.
+    pub(super) fn changes(&self, version: u64) -> impl Iterator<Item = &(u64, Volume)> {
+        let later = self.by_version.range(version.saturating_add(1)..);
+        later.map(|(_, id)| &self.volumes[id.0 as usize])
+    }
+
+    pub(super) fn next_id(&self) -> VolumeId {
+        VolumeId(self.volumes.len() as u32)
+    }
+
+    pub(super) fn volume(&self, id: VolumeId) -> Option<&Volume> {
+        self.volumes.get(id.0 as usize).map(|(_, volume)| volume)
+    }
+
+    pub(super) fn site(&self, id: VolumeId, region: RegionId) -> Option<&Site> {
+        self.volume(id)?.sites.get(&region)
+    }
+
+    pub(super) fn volumes_of(&self, geometry: Geometry) -> &[VolumeId] {
+        &self.by_geometry[geometry as usize]
+    }
+
+    /// How many volumes of `geometry` have a site in `region`.
+    pub(super) fn sites(&self, region: RegionId, geometry: Geometry) -> usize {
+        self.sites.get(&(region, geometry)).copied().unwrap_or(0)
+    }
+
+    /// The volumes whose site in `region` has successors.
+    pub(super) fn moving(&self, region: RegionId) -> impl Iterator<Item = VolumeId> {
+        volumes_in(&self.moving, region)
+    }
+
+    /// The volumes whose site in `region` has two blocks of a span in one machine.
+    pub(super) fn colocated(&self, region: RegionId) -> impl Iterator<Item = VolumeId> {
+        volumes_in(&self.colocated, region)
+    }
+
+    pub(super) fn disk(&self, id: DiskId) -> Option<&Disk> {
+        self.disks.get(&id)
+    }
+
+    pub(super) fn disks(&self) -> impl ExactSizeIterator<Item = &Disk> {
+        self.disks.values()
+    }
+
+    pub(super) fn disks_in(&self, region: RegionId) -> impl Iterator<Item = &Disk> {
+        self.disks().filter(move |disk| disk.region == region)
+    }
+
+    pub(super) fn load_of(&self, disk: DiskId) -> &Load {
+        static IDLE: Load = Load { volumes: BTreeSet::new(), places: [0; _], incoming: 0 };
+        self.loads.get(&disk).unwrap_or(&IDLE)
+    }
+}
+
+/// The site's disks and successors once the successor that `call` names is listed.
+fn succeed(
+    site: Option<&Site>,
+    call: &Succeed,
+) -> Result<(Vec<DiskAt>, Vec<Successor>), &'static str> {
+    let Site { mut disks, mut successors, .. } = site.ok_or("there is no such site")?.clone();
+    // Blocks may have passed the disk by if it was dismissed and appointed again since the listing.
+    let complete = |next: &Successor| next.at.disk == call.disk && next.since <= call.epoch;
+    let position = successors.iter().position(complete).ok_or("it is not that successor")?;
+    let next = successors.remove(position);
+    disks[usize::from(next.index)] = next.at;
+    Ok((disks, successors))
+}
+
+/// Whether no machine holds two different blocks of a span, now or after any successor is listed,
+/// other than on disks that were both in the `old` site.
+fn is_sound(site: &Site, old: Option<&Site>, geometry: Geometry) -> bool {
+    let is_old = |holder| old.is_some_and(|old| old.holders().any(|it| it == holder));
+    let disks: BTreeSet<_> = site.holders().map(|(_, at)| at.disk).collect();
+    let indexes: BTreeSet<_> = site.successors.iter().map(|next| next.index).collect();
+    site.disks.len() == geometry.width()
+        && indexes.len() == site.successors.len()
+        && indexes.iter().all(|&index| usize::from(index) < geometry.width())
+        && disks.len() == site.holders().count()
+        && site.colocated().flatten().all(is_old)
+}
+
+fn volumes_in(
+    sites: &BTreeSet<(RegionId, VolumeId)>,
+    region: RegionId,
+) -> impl Iterator<Item = VolumeId> {
+    sites.range((region, VolumeId(0))..=(region, VolumeId(u32::MAX))).map(|&(_, id)| id)
+}
+
+fn set_member<T: Ord>(set: &mut BTreeSet<T>, value: T, member: bool) {
+    if member {
+        set.insert(value);
+    } else {
+        set.remove(&value);
+    }
+}
+
+pin_tables!(DISKS, VOLUMES, ACCEPTED);

@@ -1,0 +1,157 @@
+//! The registry: the cluster map, the calendar, the disks and the volumes.
+//!
+//! The `catalog` of disks and volumes is replicated: it changes only by a logged [`CatalogChange`]. The
+//! [`DiskLiveness`] is not: each replica takes its own from heartbeats. A [`StorageView`] reads both, to
+//! answer questions and, on the leader, to [plan](StorageView::plan) the next amendments. A plan made
+//! from a stale catalog does no harm, because each amendment is checked again when it is applied.
+
+mod catalog;
+mod census;
+mod drains;
+mod losses;
+mod plan;
+mod pool;
+mod survey;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+use tidewater_kv::{KvError, State};
+use tidewater_protocol::RegionState;
+use tidewater_protocol::calendar::{Calendar, Era};
+use tidewater_protocol::node::BadMap;
+use tidewater_protocol::{ClusterMap, Time};
+
+use self::catalog::Catalog;
+pub use self::catalog::{Amended, CatalogChange};
+pub use self::census::DiskLiveness;
+pub use self::survey::StorageView;
+use crate::table::{Cell, Table};
+
+const MAP: Cell<ClusterMap> = Table::new(b'm');
+const CALENDAR: Cell<Calendar> = Table::new(b'C');
+
+/// An entry in the registry's log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Replaces the map with a later version that the registry has lost.
+    SetMap(ClusterMap),
+    /// Changes disks and volumes.
+    Amend(Vec<CatalogChange>),
+    /// Corrects the calendar.
+    BeginEra(Era),
+    /// Makes an operator's change, under the version that [`ClusterMap::version_in`] gives it.
+    ChangeMap {
+        /// The changed map, with the version after the one that it was made from.
+        map: ClusterMap,
+        /// The leader's Raft term.
+        term: u64,
+    },
+}
+
+/// What applying a [`Command`] gives back to whoever proposed it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Output {
+    /// The map was taken, or why it was not.
+    MapSet(Result<(), BadMap>),
+    /// What became of each amendment.
+    Amended(Vec<Amended>),
+    /// There is nothing to say.
+    Done,
+}
+
+/// The part of the registry that is also kept in memory. All of it can be loaded from its keys.
+#[derive(Debug)]
+pub struct Registry {
+    map: ClusterMap,
+    calendar: Calendar,
+    catalog: Catalog,
+}
+
+impl Registry {
+    /// Loads the registry of the cluster that was founded with the map `founding`.
+    pub fn load(founding: &ClusterMap, state: &dyn State) -> Result<Registry, KvError> {
+        let map = MAP.get(state, &())?.unwrap_or_else(|| founding.clone());
+        Ok(Registry { map, calendar: CALENDAR.load(state)?, catalog: Catalog::load(state)? })
+    }
+
+    /// Applies the next entry of the log.
+    pub fn apply(&mut self, state: &mut dyn State, now: Time, command: Command) -> Output {
+        match command {
+            Command::SetMap(map) => Output::MapSet(self.set_map(state, map, 0)),
+            Command::ChangeMap { map, term } => Output::MapSet(self.set_map(state, map, term)),
+            Command::Amend(amendments) => Output::Amended(
+                amendments.into_iter().map(|each| self.catalog.apply(state, now, each)).collect(),
+            ),
+            Command::BeginEra(era) => {
+                self.calendar.begin(era);
+                CALENDAR.put(state, &(), &self.calendar);
+                Output::Done
+            }
+        }
+    }
+
+    /// The cluster map.
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    /// The dates of cluster time.
+    pub fn calendar(&self) -> &Calendar {
+        &self.calendar
+    }
+
+    /// The disks and volumes, in the light of what this replica has heard.
+    pub fn survey<'a>(&'a self, census: &'a DiskLiveness) -> StorageView<'a> {
+        StorageView { map: &self.map, catalog: &self.catalog, census }
+    }
+
+    /// Lets one [`DiskLiveness::TICK`] pass for `census`.
+    pub fn tick(&self, census: &mut DiskLiveness) {
+        census.tick(&self.map, &self.catalog);
+    }
+
+    fn set_map(
+        &mut self,
+        state: &mut dyn State,
+        mut map: ClusterMap,
+        term: u64,
+    ) -> Result<(), BadMap> {
+        // It skips versions only if it was made from a map that this registry has lost.
+        if map.version <= self.map.version {
+            // A call that is repeated finds its own map, though perhaps with other upper digits.
+            map.version = map.version_in(self.map.version);
+            return if map == self.map { Ok(()) } else { Err(BadMap::Outdated(self.map.version)) };
+        }
+        check_successor(&self.map, &map).map_err(BadMap::Invalid)?;
+        map.version = map.version_in(term);
+        MAP.put(state, &(), &map);
+        self.map = map;
+        Ok(())
+    }
+}
+
+fn check_successor(old: &ClusterMap, new: &ClusterMap) -> Result<(), String> {
+    new.validate()?;
+    if (new.cluster, new.shards, new.regions.len()) != (old.cluster, old.shards, old.regions.len())
+    {
+        return Err("a cluster keeps its id, its shards and its regions".into());
+    }
+    if new.region_ids().any(|id| old.region_state(id) == RegionState::Retired) {
+        return Err("a region that was retired stays so".into());
+    }
+    if !new.revoked.is_superset(&old.revoked) {
+        return Err("a credential that was revoked stays so".into());
+    }
+    for (id, node) in &new.nodes {
+        if old.nodes.get(id).is_some_and(|was| (was.region, was.kind) != (node.region, node.kind)) {
+            return Err(format!("node {} cannot change its region or its kind", node.name));
+        }
+    }
+    Ok(())
+}
+
+pin_tables!(MAP, CALENDAR);
+
+#[cfg(test)]
+tidewater_formats::pin!(Wire, Metadata: |samples| _ = samples.of::<Command>());

@@ -1,0 +1,366 @@
+//! Answers about disks and volumes, from the catalog and the census together.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_protocol::generation::{Generation, Generations, ListGenerations};
+use tidewater_protocol::losses::{Doubts, Losses};
+use tidewater_protocol::registry::{Changes, DiskReport, DiskStatus, Heartbeat, VolumeChanges};
+use tidewater_protocol::volume::{
+    ChangedSites, DiskAt, Epoch, Geometry, GetVolumes, OpenVolumes, Opening, Probe, RegionHealth,
+    Site, Volume,
+};
+use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId, VolumeId};
+
+use super::DiskLiveness;
+use super::catalog::{Catalog, Disk};
+
+/// How many machines of a region may die without stopping its writers.
+pub(super) const SPARE_MACHINES: usize = 2;
+
+/// Less than one part in this many of a disk is as good as nothing.
+const CRUMB_PARTS: u64 = 200;
+
+/// The most volumes of one geometry that are looked at to find open ones for a writer.
+const MAX_SCANNED: usize = 8192;
+
+/// All that one replica of the registry knows about storage.
+#[derive(Clone, Copy)]
+pub struct StorageView<'a> {
+    pub(super) map: &'a ClusterMap,
+    pub(super) catalog: &'a Catalog,
+    pub(super) census: &'a DiskLiveness,
+}
+
+impl StorageView<'_> {
+    /// Answers [`GetVolumes`].
+    pub fn volumes(&self, call: &GetVolumes) -> Vec<Volume> {
+        let first = call.around.0 - call.around.0 % GetVolumes::PAGE;
+        let page = first..=first + (GetVolumes::PAGE - 1);
+        page.filter_map(|id| self.seen_from(call.region, VolumeId(id))).collect()
+    }
+
+    /// Answers [`ChangedSites`].
+    pub fn changed_sites(&self, call: &ChangedSites) -> BTreeMap<VolumeId, Option<Site>> {
+        let changed = call.known.iter().filter_map(|(&id, &epoch)| {
+            match self.catalog.site(id, call.region) {
+                Some(site) if epoch == site.epoch || epoch == Epoch::ANY => None,
+                site => Some((id, site.cloned())),
+            }
+        });
+        changed.take(GetVolumes::PAGE as usize).collect()
+    }
+
+    /// Answers [`OpenVolumes`], with a sample that `random` picks.
+    pub fn opening(&self, call: &OpenVolumes, random: u64) -> Opening {
+        let nodes: BTreeSet<_> = call.avoid_nodes.iter().take(OpenVolumes::MAX_AVOIDED).collect();
+        let disks: BTreeSet<_> = call.avoid_disks.iter().take(OpenVolumes::MAX_AVOIDED).collect();
+        let answers = |at: &DiskAt| {
+            !nodes.contains(&at.node) && !disks.contains(&at.disk) && self.is_in_service(*at)
+        };
+        let colocated: BTreeSet<_> = self.catalog.colocated(call.region).collect();
+        let sample = |geometry: Geometry| {
+            // A region that has come to hold files may still be unable to hold those of this geometry.
+            let machines = Geometry::Copies.width()..geometry.width();
+            let regions = self.map.region_ids();
+            let too_small: Vec<_> =
+                regions.filter(|&it| machines.contains(&self.machines(it))).collect();
+            let all = self.catalog.volumes_of(geometry);
+            let (before, after) = all.split_at(random as usize % all.len().max(1));
+            let mut met_full = false;
+            let mut is_open = |site: &Site| {
+                let usable = site.successors.is_empty() && site.disks.iter().all(answers);
+                let open = usable && site.disks.iter().all(|&at| self.has_room(at));
+                met_full |= usable && !open;
+                open
+            };
+            let open: Vec<_> = (after.iter().chain(before).take(MAX_SCANNED))
+                .filter(|id| !colocated.contains(id))
+                .filter(|&&id| too_small.iter().all(|&it| self.catalog.site(id, it).is_some()))
+                .filter(|&&id| self.catalog.site(id, call.region).is_some_and(&mut is_open))
+                .filter_map(|&id| self.seen_from(call.region, id))
+                .take(OpenVolumes::SAMPLE)
+                .collect();
+            (met_full && open.is_empty(), open)
+        };
+        let (copies_full, copies) = sample(Geometry::Copies);
+        let (wide_full, mut coded) = sample(Geometry::Wide);
+        let mut narrow_full = false;
+        if coded.is_empty() {
+            (narrow_full, coded) = sample(Geometry::Narrow);
+        }
+        let coded_full = narrow_full || wide_full && coded.is_empty();
+        Opening {
+            full: copies_full || coded_full && !self.is_half_empty(call.region),
+            copies,
+            coded,
+        }
+    }
+
+    /// Whether a region can spare the room for copies of long spans, as when the only disk that is full is in
+    /// every coded volume. The half is a guess.
+    fn is_half_empty(&self, region: RegionId) -> bool {
+        let disks = self.catalog.disks_in(region).filter(|disk| self.is_in_service(disk.at));
+        let (room, capacity) =
+            disks.map(|disk| self.report(disk)).fold((0, 0), |(room, capacity), it| {
+                (room + u128::from(it.room_bytes), capacity + u128::from(it.capacity_bytes))
+            });
+        room > capacity / 2
+    }
+
+    /// Answers [`VolumeChanges`].
+    pub fn changes(&self, call: &VolumeChanges) -> Changes {
+        let changed = self.catalog.changes(call.after).take(VolumeChanges::LIMIT);
+        let (versions, volumes): (Vec<_>, _) = changed.cloned().unzip();
+        let version = versions.last().copied().unwrap_or(call.after);
+        Changes { volumes, version, leap: 0, silent: self.census.silent_nodes() }
+    }
+
+    /// Answers [`ListDisks`](tidewater_protocol::registry::ListDisks).
+    pub fn disks(&self, region: RegionId) -> Vec<DiskStatus> {
+        let status = |disk: &Disk| self.status(disk);
+        let unaccepted = self.census.reports().filter(|&(at, _)| {
+            let is_here = self.map.nodes.get(&at.node).is_some_and(|node| node.region == region);
+            is_here && !self.may_enrol(at)
+        });
+        let unaccepted = unaccepted.map(|(at, DiskReport { capacity_bytes, .. })| {
+            status(&Disk::new(at, region, capacity_bytes, true))
+        });
+        self.catalog.disks_in(region).map(status).chain(unaccepted).collect()
+    }
+
+    /// Answers [`ConfirmDisks`](tidewater_protocol::registry::ConfirmDisks).
+    pub fn disks_ever(&self, region: RegionId) -> Vec<DiskStatus> {
+        let nodes = self.map.nodes_in(region, NodeKind::Storage);
+        let forgotten = nodes.flat_map(|(node, _)| self.catalog.accepted_on(node)).filter(|at| {
+            let heard = self.census.heard(*at);
+            let is_back = heard.report.is_some() && !heard.is_silent();
+            self.catalog.disk(at.disk).is_none() && (self.has_losses(region) || is_back)
+        });
+        let unknown = |at| {
+            let status = self.status(&Disk::new(at, region, 0, false));
+            DiskStatus { owed_blocks: None, is_unaccepted: false, ..status }
+        };
+        self.disks(region).into_iter().chain(forgotten.map(unknown)).collect()
+    }
+
+    fn status(&self, disk: &Disk) -> DiskStatus {
+        DiskStatus {
+            at: disk.at,
+            capacity_bytes: self.report(disk).capacity_bytes,
+            used_bytes: self.report(disk).used_bytes,
+            silence: self.census.heard(disk.at).silence,
+            draining: disk.draining,
+            volumes: self.catalog.load_of(disk.at.disk).volumes.len() as u32,
+            owed_blocks: self.owed_blocks(disk),
+            is_unaccepted: self.catalog.disk(disk.at.disk).is_none(),
+        }
+    }
+
+    fn owed_blocks(&self, disk: &Disk) -> Option<u32> {
+        let (heard, report) = (self.census.heard(disk.at), self.report(disk));
+        let counted = report.owed_blocks.filter(|_| report.volumes_version >= disk.left_in);
+        match heard.is_silent() {
+            false => counted,
+            // It cannot look. Repair logs what it could not rebuild before it lets a disk go.
+            true if self.has_losses(disk.region) => None,
+            true if heard.is_dead(self.map) => Some(0),
+            true => counted.or(heard.is_silent_alone().then_some(0)),
+        }
+    }
+
+    fn has_losses(&self, region: RegionId) -> bool {
+        *self.catalog.losses(region) != Losses::default()
+    }
+
+    /// Whether a disk needs no further word from an operator.
+    pub(super) fn may_enrol(&self, at: DiskAt) -> bool {
+        self.census.heard(at).is_accepted || self.catalog.welcomes(at)
+    }
+
+    /// Answers [`ListGenerations`].
+    pub fn generations(&self, ListGenerations(disks): &ListGenerations) -> Generations {
+        let disks = disks.iter().take(Heartbeat::MAX_DISKS).filter_map(|&id| self.catalog.disk(id));
+        let disks = disks.map(|disk| (disk.at.disk, (disk.at.node, self.generation(disk))));
+        Generations { version: self.catalog.version(), disks: disks.collect() }
+    }
+
+    /// The highest generation that the disk is known to have reached.
+    pub(super) fn generation(&self, disk: &Disk) -> Generation {
+        disk.generation.max(self.census.heard(disk.at).generation)
+    }
+
+    /// Answers [`ListLosses`](tidewater_protocol::losses::ListLosses).
+    pub fn losses(&self, region: RegionId) -> Losses {
+        self.catalog.losses(region).clone()
+    }
+
+    /// Answers [`ListDoubts`](tidewater_protocol::losses::ListDoubts). `is_fresh` says whether a node
+    /// has been heard lately enough.
+    pub fn doubts(&self, is_fresh: impl Fn(NodeId) -> bool) -> BTreeMap<RegionId, Doubts> {
+        let doubts = |region| {
+            let losses = self.catalog.losses(region);
+            let mut volumes = self.unsound_volumes(region, &is_fresh);
+            volumes.extend(losses.recoverable().map(|span| span.volume));
+            let doubts = Doubts {
+                volume_count: volumes.len() as u32,
+                volumes: volumes.into_iter().take(Doubts::MAX_VOLUMES).collect(),
+                files: losses.spans.iter().map(|span| span.file).collect(),
+            };
+            (region, doubts)
+        };
+        self.map.region_ids().map(doubts).collect()
+    }
+
+    /// The volumes that are suspect, or have too few disks that are known to hold what they should.
+    fn unsound_volumes(
+        &self,
+        region: RegionId,
+        is_fresh: impl Fn(NodeId) -> bool,
+    ) -> BTreeSet<VolumeId> {
+        let is_sound = |disk: &Disk| {
+            is_fresh(disk.at.node)
+                && self.census.is_in_last_heartbeat(disk.at)
+                && !self.census.heard(disk.at).is_silent()
+                && self.is_checked(disk)
+        };
+        let unsound = self.catalog.disks_in(region).filter(|disk| !is_sound(disk));
+        let unsound: BTreeSet<_> = unsound.map(|disk| disk.at.disk).collect();
+        let mut volumes: BTreeSet<_> =
+            unsound.iter().flat_map(|&disk| &self.catalog.load_of(disk).volumes).copied().collect();
+        let margin = |id| self.margin(id, region, |at| !unsound.contains(&at.disk));
+        volumes.retain(|&id| margin(id).is_some_and(|margin| margin < 0));
+        volumes.extend(self.catalog.losses(region).suspect.keys());
+        volumes
+    }
+
+    /// Whether the disk has been compared with its peers since it last started or was rolled back.
+    fn is_checked(&self, disk: &Disk) -> bool {
+        let report = self.report(disk);
+        report.checked && report.generation >= self.generation(disk)
+    }
+
+    /// How `region` is, as far as a replica in the region `from` can tell with the help of `probe`.
+    pub fn health(&self, region: RegionId, from: RegionId, probe: &Probe) -> RegionHealth {
+        // Hearing nothing at all from far away says more about the link than about the disks.
+        let cut_off = region != from && !self.census.contact(region).any;
+        let answers = |at: DiskAt| self.answers(at, cut_off) && !probe.misses(at);
+        let (mut health, mut room_bytes) = (RegionHealth::default(), 0);
+        let mut degraded: BTreeSet<_> = self.catalog.colocated(region).collect();
+        for disk in self.catalog.disks_in(region) {
+            let heard = self.census.heard(disk.at);
+            let answers = answers(disk.at);
+            if answers {
+                health.disks += 1;
+                let report = self.report(disk);
+                health.capacity_bytes = health.capacity_bytes.saturating_add(report.capacity_bytes);
+                health.used_bytes = health.used_bytes.saturating_add(report.used_bytes);
+                room_bytes = report.room_bytes.saturating_add(room_bytes);
+                health.scrub_age = health.scrub_age.max(report.scrub_age);
+            }
+            if !answers || !heard.report.map_or(cut_off, |_| self.is_checked(disk)) {
+                degraded.extend(&self.catalog.load_of(disk.at.disk).volumes);
+            }
+        }
+        let rebuilding = |&id: &VolumeId| {
+            let site = self.catalog.site(id, region);
+            site.is_some_and(|site| site.successors.iter().any(|next| next.rebuilds))
+        };
+        degraded.extend(self.catalog.moving(region).filter(rebuilding));
+        let (restarted, suspect): (Vec<_>, Vec<_>) =
+            self.catalog.losses(region).suspect.iter().partition(|(_, it)| it.born_from.is_some());
+        degraded.extend(restarted.into_iter().map(|(&id, _)| id));
+        degraded.extend(self.catalog.losses(region).incomplete.iter().map(|span| span.volume));
+        let margins = degraded.iter().filter_map(|&id| self.margin(id, region, answers));
+        let (margins, code): (Vec<_>, _) = (margins.collect(), self.code());
+        RegionHealth {
+            endangered_volumes: margins.iter().filter(|&&margin| margin <= 0).count() as u32,
+            unreadable_volumes: margins.iter().filter(|&&margin| margin < 0).count() as u32,
+            ready: self.is_ready(region),
+            available_bytes: room_bytes / code.width() as u64 * code.data() as u64,
+            volumes: Geometry::ALL.map(|each| self.catalog.sites(region, each) as u32).iter().sum(),
+            degraded_volumes: degraded.len() as u32,
+            moving_volumes: self.catalog.moving(region).count() as u32,
+            lost_spans: self.catalog.losses(region).spans.len() as u32,
+            suspect_volumes: suspect.len() as u32,
+            recoverable_spans: self.catalog.losses(region).recoverable().count() as u32,
+            ..health
+        }
+    }
+
+    fn answers(&self, at: DiskAt, cut_off: bool) -> bool {
+        let heard = self.census.heard(at);
+        if cut_off { !heard.is_dead(self.map) } else { !heard.is_silent() }
+    }
+
+    /// How many more of its disks in `region` a volume can lose.
+    fn margin(
+        &self,
+        id: VolumeId,
+        region: RegionId,
+        answers: impl Fn(DiskAt) -> bool,
+    ) -> Option<isize> {
+        let volume = self.catalog.volume(id)?;
+        let disks = volume.sites.get(&region)?.disks.iter();
+        let lost = disks.filter(|&&at| !answers(at)).count();
+        Some(volume.geometry.parity() as isize - lost as isize)
+    }
+
+    fn is_ready(&self, region: RegionId) -> bool {
+        let placed = |geometry: Geometry| {
+            self.machines(region) < geometry.width() || self.catalog.sites(region, geometry) > 0
+        };
+        self.census.contact(region).all && self.geometries().all(placed)
+    }
+
+    /// The geometries that new volumes get.
+    pub(super) fn geometries(&self) -> impl Iterator<Item = Geometry> + use<> {
+        BTreeSet::from([Geometry::Copies, self.code()]).into_iter()
+    }
+
+    /// The geometry for large files: the widest that every region can hold. It depends on the map
+    /// alone, so cutting off a region changes nothing. One too small for any volume has no say.
+    pub(super) fn code(&self) -> Geometry {
+        let machines = self.map.region_ids().map(|region| self.machines(region));
+        match machines.filter(|&count| count >= Geometry::Copies.width()).min().unwrap_or(0) {
+            fewest if fewest >= Geometry::Wide.width() + SPARE_MACHINES => Geometry::Wide,
+            fewest if fewest >= Geometry::Narrow.width() => Geometry::Narrow,
+            _ => Geometry::Copies,
+        }
+    }
+
+    fn machines(&self, region: RegionId) -> usize {
+        self.map.nodes_in(region, NodeKind::Storage).count()
+    }
+
+    /// Whether the disk is meant to hold blocks, and has not fallen silent.
+    pub(super) fn is_in_service(&self, at: DiskAt) -> bool {
+        !self.census.heard(at).is_silent()
+            && self.catalog.disk(at.disk).is_some_and(|disk| !disk.draining)
+    }
+
+    /// Whether writers can add to the disk.
+    pub(super) fn has_room(&self, at: DiskAt) -> bool {
+        let report = self.catalog.disk(at.disk).map(|disk| self.report(disk));
+        report.is_some_and(|report| report.room_bytes > report.capacity_bytes / CRUMB_PARTS)
+    }
+
+    /// Whether repair can add to the disk. It goes on where writers have to stop.
+    pub(super) fn has_slack(&self, at: DiskAt) -> bool {
+        let report = self.catalog.disk(at.disk).map(|disk| self.report(disk));
+        report.is_some_and(|it| it.used_bytes < it.capacity_bytes - it.capacity_bytes / CRUMB_PARTS)
+    }
+
+    /// The disk's last report. Until this replica has heard one, it hopes for the best.
+    pub(super) fn report(&self, disk: &Disk) -> DiskReport {
+        let Disk { at, capacity_bytes, .. } = *disk;
+        let empty = DiskReport::empty(at.disk, capacity_bytes);
+        self.census.heard(at).report.unwrap_or(empty)
+    }
+
+    /// The volume with its site in `region` only, if it has one.
+    fn seen_from(&self, region: RegionId, id: VolumeId) -> Option<Volume> {
+        let volume = self.catalog.volume(id)?;
+        let site = volume.sites.get(&region).map(|site| (region, site.clone()));
+        Some(Volume { id, geometry: volume.geometry, sites: site.into_iter().collect() })
+    }
+}

@@ -1,0 +1,79 @@
+//! What is wrong with an operation whatever the tree holds.
+
+use tidewater_protocol::block::MAX_SPAN_BYTES;
+use tidewater_protocol::lease::{Leased, MAX_RANGES};
+use tidewater_protocol::write::{Detour, Mutate, NewContents, NewFile, Op};
+use tidewater_protocol::{
+    ClusterMap, FsError, MAX_DEPTH, MAX_INLINE_BYTES, MAX_SPANS, MAX_SYMLINK_BYTES, Xattrs,
+};
+
+/// The most entries that a request's paths may have passed. Each of two paths can have 40 links.
+const MAX_PASSED: usize = 128;
+
+/// The most entries and `..` together.
+const MAX_DETOURS: usize = 256;
+
+/// The most directories that they may rely on in all. That is far more than a real path takes, and
+/// keeps the work of checking them bounded.
+const MAX_RELIED_ON: usize = 8 * MAX_DEPTH;
+
+/// Checks a request before it is logged. A repeat gets the same answer, so none need be stored.
+pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
+    let Mutate { op, detours, .. } = request;
+    if request.dirs().any(|dir| dir.via.len() > MAX_DEPTH)
+        || detours.len() > MAX_DETOURS
+        || detours.iter().filter(|it| matches!(it, Detour::Entry(..))).count() > MAX_PASSED
+        || request.dirs().map(|dir| dir.via.len()).sum::<usize>() > MAX_RELIED_ON
+    {
+        return Err(FsError::NameTooLong);
+    }
+    if op.leased().is_some_and(|on| !map.shards.contains(on.shard(map.shards))) {
+        return Err(FsError::Invalid);
+    }
+    match op {
+        Op::Save { file, onto, lock, .. } => {
+            let is_bytes =
+                matches!(file.contents, NewContents::Inline { .. } | NewContents::Stored(_));
+            let is_lock = lock.as_ref().is_none_or(|lock| matches!(lock.on, Leased::File(_)));
+            require((is_bytes || onto.is_new_file()) && is_lock)?;
+            validate_file(file, map)
+        }
+        Op::Lock(request) => require(request.ranges.as_slice().len() <= MAX_RANGES),
+        Op::Claim { file, .. } => {
+            require(file.contents == NewContents::EMPTY).and(validate_file(file, map))
+        }
+        Op::ChangeFileXattr { change, .. } | Op::ChangeDirXattr { change, .. } => change.validate(),
+        _ => Ok(()),
+    }
+}
+
+fn require(is_valid: bool) -> Result<(), FsError> {
+    if is_valid { Ok(()) } else { Err(FsError::Invalid) }
+}
+
+fn validate_file(file: &NewFile, map: &ClusterMap) -> Result<(), FsError> {
+    require(map.shards.contains(file.id.home()))?;
+    file.xattrs.iter().try_for_each(Xattrs::validate)?;
+    match &file.contents {
+        NewContents::Inline { bytes, .. } if bytes.len() > MAX_INLINE_BYTES => {
+            Err(FsError::TooLarge)
+        }
+        NewContents::Symlink(target) if target.is_empty() => Err(FsError::NotFound),
+        NewContents::Symlink(target) if target.len() > MAX_SYMLINK_BYTES => {
+            Err(FsError::NameTooLong)
+        }
+        NewContents::Symlink(target) if target.contains(&0) => Err(FsError::Invalid),
+        NewContents::Stored(layout) if layout.spans.len() > MAX_SPANS => Err(FsError::TooLarge),
+        NewContents::Stored(layout)
+            if layout.spans.is_empty()
+                || layout
+                    .spans
+                    .iter()
+                    .any(|span| !(1..=MAX_SPAN_BYTES).contains(&(span.len as usize)))
+                || usize::from(layout.origin.0) >= map.regions.len() =>
+        {
+            Err(FsError::Invalid)
+        }
+        _ => Ok(()),
+    }
+}

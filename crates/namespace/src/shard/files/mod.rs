@@ -1,0 +1,453 @@
+//! The records of the files whose home this shard is, and the decisions that let blocks be erased.
+//!
+//! There are two such decisions, and each is final: a file with a record is *purged*, and an id
+//! without one is *fenced*, so that its writer can never save it. Nothing is fenced while records may
+//! be missing, and nothing is purged while it may have a second owner: see `reconcile`.
+
+mod chores;
+pub(super) mod owners;
+mod pins;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_kv::{KvError, State};
+use tidewater_protocol::inspect::Row;
+use tidewater_protocol::losses::RecordPage;
+use tidewater_protocol::reconcile::{ListedFile, Progress};
+use tidewater_protocol::txn::Lock;
+use tidewater_protocol::upkeep::{ChoreKind, Task};
+use tidewater_protocol::{
+    Extent, File, FileId, FsError, Layout, MAX_SPANS, RegionId, ShardId, Tail, Time,
+};
+
+use self::chores::Queue;
+use super::tails;
+use super::youngest::RecentFileIds;
+use crate::Inspection;
+use crate::locks::Locks;
+use crate::table::{Cell, Table, due_keys};
+
+/// How long after its file's birth a fence is kept. Then it joins [`FENCED_UP_TO`].
+const FENCE_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+
+const RECORDS: Table<FileId, Record> = Table::new(b'r');
+const FENCES: Table<FileId, ()> = Table::new(b'f');
+const COUNTS: Cell<Counts> = Table::new(b'C');
+const PROGRESS: Cell<Progress> = Table::new(b'K');
+
+/// Files that are listed, and whose lost records could not be written again. They are not fenced
+/// until they have been purged.
+const SPARED: Table<FileId, ()> = Table::new(b'k');
+
+/// Stands for the fences that were dropped: no id up to this one can be saved. Going by an id's age
+/// instead would fail every file that is open when the cluster's clocks jump ahead.
+const FENCED_UP_TO: Cell<Option<FileId>> = Table::new(b'F');
+
+/// Files that this shard's history has let go, and whose homes have yet to be told.
+///
+/// Their keys all begin with [`ONE_RUN`], so that the cache holds them together. Otherwise each
+/// look for them would go to the store, and step over all that were ever relayed and are not yet
+/// compacted away.
+const UNRELAYED: Table<(u64, FileId), ()> = Table::in_runs(b'u');
+const ONE_RUN: u64 = 0;
+
+/// Files of this home whose purge has been put off, because the command had done enough, or a pass
+/// of `reconcile` would have taken their records for lost.
+const DEFERRED: Table<(u64, FileId), ()> = Table::in_runs(b'v');
+
+/// A command stops at about this many spans, which is one file of the greatest size. Counting files
+/// is not enough: a purge copies the file's layout once for each region.
+const SPANS_PER_COMMAND: usize = MAX_SPANS;
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    layout: Layout,
+    /// The number of its copy chores.
+    chore: u64,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Counts {
+    next_chore: u64,
+    backlog_bytes: Vec<u64>,
+    /// The highest id that was ever fenced. Nearly every file that is being saved is younger.
+    last_fenced: Option<FileId>,
+    /// The highest id that ever had a record.
+    last_recorded: Option<FileId>,
+    last_purge: Time,
+}
+
+/// A shard's records, fences and chores.
+#[derive(Debug)]
+pub struct Files {
+    shard: ShardId,
+    counts: Counts,
+    progress: Progress,
+    youngest: RecentFileIds,
+    /// One for each region.
+    queues: Vec<Queue>,
+    /// How many spans the command that is being applied has purged.
+    spans_purged: usize,
+}
+
+impl Files {
+    pub(super) fn load(
+        shard: ShardId,
+        regions: usize,
+        state: &dyn State,
+    ) -> Result<Files, KvError> {
+        let mut counts = COUNTS.load(state)?;
+        counts.backlog_bytes.resize(regions, 0);
+        let queues = chores::load_queues(state, regions)?;
+        Ok(Files {
+            shard,
+            youngest: RecentFileIds::above(counts.last_recorded),
+            counts,
+            progress: PROGRESS.load(state)?,
+            queues,
+            spans_purged: 0,
+        })
+    }
+
+    /// The layout of a file that is saved and not purged.
+    pub fn layout(&self, state: &dyn State, file: FileId) -> Result<Option<Layout>, KvError> {
+        Ok(RECORDS.get(state, &file)?.map(|record| record.layout))
+    }
+
+    /// The records from `from` on of the files that `region` should hold. The page ends once those that
+    /// were looked at have `max_spans` spans.
+    pub fn record_page(
+        &self,
+        state: &dyn State,
+        region: RegionId,
+        from: Option<FileId>,
+        max_spans: usize,
+    ) -> Result<RecordPage, KvError> {
+        let (mut page, mut spans) = (RecordPage::default(), 0);
+        page.copied_late = self.copied_late(region);
+        for row in RECORDS.scan(state, &(), &from.unwrap_or(FileId([0; 16]))) {
+            let (file, record) = row?;
+            if spans >= max_spans {
+                page.next = Some(file);
+                break;
+            }
+            spans += record.layout.spans.len().max(1);
+            if !chores::is_queued(state, region, record.chore)? {
+                page.files.push((file, record.layout));
+            }
+        }
+        Ok(page)
+    }
+
+    /// A page of the extents of `tail`, from the one that holds `offset`, if that is here.
+    pub fn extents(
+        &self,
+        state: &dyn State,
+        tail: Tail,
+        offset: u64,
+    ) -> Result<Option<Vec<(u64, Extent)>>, KvError> {
+        tails::page(state, tail, offset)
+    }
+
+    /// Whether `tail` has the right key for its length, as far as that version is here.
+    pub fn has_tail_key(&self, state: &dyn State, tail: Tail) -> Result<bool, KvError> {
+        tails::has_key(state, tail)
+    }
+
+    /// The version of the tail of `file` that was the newest at `time`, unless it had none or is purged.
+    pub fn tail_of(
+        &self,
+        state: &dyn State,
+        file: FileId,
+        time: Time,
+    ) -> Result<Option<Tail>, KvError> {
+        tails::of(state, file)?.map_or(Ok(None), |id| tails::newest_at(state, id, time))
+    }
+
+    /// What `tail` was at `time`, which the safe time has passed, unless it was empty.
+    pub fn tail_at(
+        &self,
+        state: &dyn State,
+        tail: Tail,
+        time: Time,
+    ) -> Result<Result<Option<Tail>, FsError>, KvError> {
+        tails::at(state, tail, time)
+    }
+
+    /// The regions that have all of a file's blocks, as far as their chores tell, unless the file
+    /// has no record.
+    pub fn holders(
+        &self,
+        state: &dyn State,
+        file: FileId,
+    ) -> Result<Option<Vec<RegionId>>, KvError> {
+        let Some(record) = RECORDS.get(state, &file)? else { return Ok(None) };
+        let mut holders = Vec::new();
+        for region in self.all_regions().filter(|&region| !self.is_retired(region)) {
+            if !chores::is_queued(state, region, record.chore)? {
+                holders.push(region);
+            }
+        }
+        Ok(Some(holders))
+    }
+
+    /// When a file was last purged here.
+    pub fn last_purge(&self) -> Time {
+        self.counts.last_purge
+    }
+
+    /// A batch of the files whose purge must be relayed to their homes. None is until a pass has read them.
+    pub fn unrelayed(&self, state: &dyn State) -> Result<Vec<FileId>, KvError> {
+        if self.is_reconciling() {
+            return Ok(Vec::new());
+        }
+        batch_of(&UNRELAYED, state).collect()
+    }
+
+    /// Whether `file` can no longer be saved.
+    pub(super) fn is_spent(&self, state: &dyn State, file: FileId) -> Result<bool, KvError> {
+        Ok(self.is_fenced(state, file)?
+            || (self.youngest.may_have_record(file) && RECORDS.get(state, &file)?.is_some()))
+    }
+
+    fn is_fenced(&self, state: &dyn State, file: FileId) -> Result<bool, KvError> {
+        Ok(Some(file) <= self.counts.last_fenced
+            && (Some(file) <= FENCED_UP_TO.load(state)? || FENCES.get(state, &file)?.is_some()))
+    }
+
+    pub(super) fn record(
+        &mut self,
+        state: &mut dyn State,
+        time: Time,
+        file: FileId,
+        layout: Layout,
+    ) -> Result<(), KvError> {
+        let may_be_fenced = Some(file) <= self.counts.last_fenced;
+        assert!(
+            !may_be_fenced || FENCES.get(state, &file)?.is_none(),
+            "a fenced file is never saved"
+        );
+        self.youngest.add(file);
+        self.counts.last_recorded = self.counts.last_recorded.max(Some(file));
+        let chore = self.add_chores(state, time, file, ChoreKind::Copy, &layout);
+        RECORDS.put(state, &file, &Record { layout, chore });
+        Ok(())
+    }
+
+    /// Whether records may be missing, and whether a pass is looking for them.
+    pub fn progress(&self) -> Progress {
+        self.progress
+    }
+
+    /// Whether a pass is needed or under way.
+    pub(super) fn is_reconciling(&self) -> bool {
+        self.progress != Progress::default()
+    }
+
+    pub(super) fn set_progress(&mut self, state: &mut dyn State, progress: Progress) {
+        self.progress = progress;
+        PROGRESS.put(state, &(), &progress);
+    }
+
+    /// Makes sure that the blocks of a file which some shard lists are not taken for abandoned.
+    pub(super) fn keep_listed(
+        &mut self,
+        state: &mut dyn State,
+        now: Time,
+        (file, layout): ListedFile,
+        locks: &Locks,
+    ) -> Result<(), KvError> {
+        let is_decided =
+            RECORDS.get(state, &file)?.is_some() || FENCES.get(state, &file)?.is_some();
+        if file.home() != self.shard || is_decided {
+            return Ok(());
+        }
+        // An intent may be about to write the record, and a second one would queue its copies twice.
+        match layout.filter(|_| locks.on(&Lock::Record(file)).is_none()) {
+            Some(layout) => self.record(state, now, file, layout)?,
+            None => SPARED.put(state, &file, &()),
+        }
+        Ok(())
+    }
+
+    /// Purges a file that nothing owns any more, or notes that its home must.
+    pub(super) fn let_go(
+        &mut self,
+        state: &mut dyn State,
+        now: Time,
+        file: &File,
+    ) -> Result<(), KvError> {
+        for id in file.records() {
+            match id.home() == self.shard {
+                true => self.purge(state, now, id)?,
+                false => UNRELAYED.put(state, &(ONE_RUN, id), &()),
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn begin_command(&mut self) {
+        self.spans_purged = 0;
+    }
+
+    pub(super) fn any_deferred(&self, state: &dyn State) -> Result<bool, KvError> {
+        Ok(!self.is_reconciling() && batch_of(&DEFERRED, state).next().transpose()?.is_some())
+    }
+
+    /// Goes on with the purges that were put off.
+    pub(super) fn purge_deferred(
+        &mut self,
+        state: &mut dyn State,
+        now: Time,
+    ) -> Result<(), KvError> {
+        for file in batch_of(&DEFERRED, state).collect::<Result<Vec<_>, _>>()? {
+            DEFERRED.delete(state, &(ONE_RUN, file));
+            self.purge(state, now, file)?;
+        }
+        Ok(())
+    }
+
+    /// Goes on with the purging of tails.
+    pub(super) fn prune_tails(&mut self, state: &mut dyn State, now: Time) -> Result<(), KvError> {
+        tails::prune(state)?.into_iter().try_for_each(|extent| self.purge(state, now, extent))
+    }
+
+    pub(super) fn relayed(&self, state: &mut dyn State, file: &FileId) {
+        UNRELAYED.delete(state, &(ONE_RUN, *file));
+    }
+
+    /// Does `task`, and returns the files that it fenced.
+    pub(super) fn upkeep(
+        &mut self,
+        state: &mut dyn State,
+        now: Time,
+        task: Task,
+        locks: &Locks,
+    ) -> Result<Vec<FileId>, KvError> {
+        match task {
+            Task::Done(region, finished) => self.finish_chores(state, now, region, finished)?,
+            Task::Suspect(region, time) => self.note_suspicion(state, region, time),
+            Task::Purge(files) => {
+                files.into_iter().try_for_each(|file| self.purge(state, now, file))?
+            }
+            Task::Lost(region, chores) => {
+                chores.into_iter().try_for_each(|chore| self.note_lost(state, region, chore))?;
+            }
+            Task::Found(files) => {
+                for file in files {
+                    if let Some(record) = RECORDS.get(state, &file)? {
+                        self.note_found(state, record.chore)?;
+                    }
+                }
+            }
+            Task::Pin(files, at_most) => {
+                files.into_iter().try_for_each(|file| pins::renew(state, now, file, at_most))?
+            }
+            Task::Fence(files) => return self.fence(state, files, locks),
+        }
+        Ok(Vec::new())
+    }
+
+    pub(super) fn any_stale_fence(&self, state: &dyn State, now: Time) -> Result<bool, KvError> {
+        Ok(stale_fences(state, now).next().transpose()?.is_some())
+    }
+
+    pub(super) fn prune_fences(&self, state: &mut dyn State, now: Time) -> Result<(), KvError> {
+        let stale: Vec<_> = stale_fences(state, now).collect::<Result<_, _>>()?;
+        stale.iter().for_each(|file| FENCES.delete(state, file));
+        if stale.last().copied() > FENCED_UP_TO.load(state)? {
+            FENCED_UP_TO.put(state, &(), &stale.last().copied());
+        }
+        Ok(())
+    }
+
+    fn fence(
+        &mut self,
+        state: &mut dyn State,
+        files: Vec<FileId>,
+        locks: &Locks,
+    ) -> Result<Vec<FileId>, KvError> {
+        let mut fenced = Vec::new();
+        if self.progress.lost_after.is_some() {
+            return Ok(fenced);
+        }
+        for file in files {
+            // Only the home knows that there is no record, and an intent may be about to write one.
+            let is_ours = file.home() == self.shard && locks.on(&Lock::Record(file)).is_none();
+            if is_ours
+                && RECORDS.get(state, &file)?.is_none()
+                && SPARED.get(state, &file)?.is_none()
+            {
+                FENCES.put(state, &file, &());
+                self.counts.last_fenced = self.counts.last_fenced.max(Some(file));
+                COUNTS.put(state, &(), &self.counts);
+                fenced.push(file);
+            }
+        }
+        Ok(fenced)
+    }
+
+    /// Purges the record or the tail that has this id.
+    fn purge(&mut self, state: &mut dyn State, now: Time, file: FileId) -> Result<(), KvError> {
+        if self.spans_purged >= SPANS_PER_COMMAND || self.is_reconciling() {
+            DEFERRED.put(state, &(ONE_RUN, file), &());
+            return Ok(());
+        }
+        if owners::has_had_two(state, file)? || pins::put_off_purge(state, now, file)? {
+            return Ok(());
+        }
+        self.counts.last_purge = now;
+        if SPARED.get(state, &file)?.is_some() {
+            SPARED.delete(state, &file);
+        }
+        let Some(record) = RECORDS.get(state, &file)? else {
+            COUNTS.put(state, &(), &self.counts);
+            return tails::purge(state, file);
+        };
+        RECORDS.delete(state, &file);
+        self.spans_purged += record.layout.spans.len();
+        for region in self.all_regions() {
+            self.drop_chore(state, region, record.chore, file)?;
+        }
+        self.add_chores(state, now, file, ChoreKind::Erase, &record.layout);
+        Ok(())
+    }
+}
+
+fn batch_of<'a>(
+    files: &Table<(u64, FileId), ()>,
+    state: &'a dyn State,
+) -> impl Iterator<Item = Result<FileId, KvError>> + use<'a> {
+    due_keys(files.scan(state, &ONE_RUN, &()), |_| true).map(|key| Ok(key?.1))
+}
+
+fn stale_fences(state: &dyn State, now: Time) -> impl Iterator<Item = Result<FileId, KvError>> {
+    due_keys(FENCES.all(state), move |file| file.born() + FENCE_KEPT_FOR < now)
+}
+
+pub fn inspect_unrelayed(state: &dyn State, page: &mut Inspection) -> Result<(), KvError> {
+    UNRELAYED.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))
+}
+
+pub fn inspect(
+    files: &Files,
+    state: &dyn State,
+    region: RegionId,
+    page: &mut Inspection,
+) -> Result<(), KvError> {
+    inspect_unrelayed(state, page)?;
+    DEFERRED.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))?;
+    pins::inspect(state, page)?;
+    owners::inspect(state, page)?;
+    RECORDS.inspect(state, page, |file, Record { layout, chore }| {
+        let is_here = !chores::is_queued(state, region, chore)?;
+        let elsewhere = match is_here || chores::is_lost(state, region, chore)? {
+            true => Vec::new(),
+            false => files.holders(state, file)?.unwrap_or_default(),
+        };
+        Ok(Some(Row::Record { file, layout, is_here, elsewhere }))
+    })
+}
+
+pin_tables!(RECORDS, FENCES, COUNTS, PROGRESS, SPARED, FENCED_UP_TO, UNRELAYED, DEFERRED);

@@ -1,0 +1,339 @@
+//! A shard: some directories with their entries and history, and the records of the files born
+//! there.
+//!
+//! `write` changes it, `read` says when it can be read, and `queries` and `listing` what a read
+//! finds. What it holds is in `dirs` (the present), `history` (the past), `held` (what outlives its
+//! retention), `files` (records and chores), `tails` (what was appended), `leases` (locks and
+//! claims), `intents` (transactions under way) and `breaks` (which cached paths are stale).
+//! `position` says where a directory was, and `uptime` how old the history is. `reconcile` gets
+//! back the records that were lost in a restore, and finds the files that it left with two names.
+//! `sharing` keeps the appends by those names apart.
+
+mod breaks;
+mod dirs;
+mod files;
+mod held;
+mod history;
+mod intents;
+mod leases;
+mod listing;
+mod locating;
+mod position;
+mod queries;
+mod read;
+mod reconcile;
+mod sharing;
+mod tails;
+mod uptime;
+mod write;
+mod youngest;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_kv::{KvError, State};
+use tidewater_protocol::lease::{IsLocked, LastKnownLock, Ranges};
+use tidewater_protocol::reconcile::{Progress, Step};
+use tidewater_protocol::txn::{Steps, Vote};
+use tidewater_protocol::upkeep::Task;
+use tidewater_protocol::write::{Mutate, Outcome, Removed, RequestId};
+use tidewater_protocol::{
+    ClusterMap, DateOffset, Entry, FileId, FsError, MAX_DEPTH, RegionId, Resolved, RpcError,
+    ShardCount, ShardId, Time,
+};
+
+use crate::outcomes::ReplyCache;
+use crate::table::{Cell, Table};
+use crate::{Inspection, locks};
+use breaks::PathInvalidations;
+pub use files::Files;
+pub use held::{Awaited, HeldVersion};
+use intents::Intents;
+use leases::Leases;
+pub use position::Position;
+pub use queries::Query;
+pub use read::{Detached, Polled, Reading};
+use sharing::LastLoss;
+pub use uptime::{Moment, Uptime};
+
+const REPORTED_LEAP: Cell<u64> = Table::new(b'R');
+
+/// An entry in a shard's log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// An operation that touches no other shard.
+    Mutate(Box<Mutate>),
+    /// This shard's part in transactions.
+    Steps(Steps),
+    /// Background work on files.
+    Upkeep(Task),
+    /// Drops a batch of what has expired, including history that ended by this time.
+    Prune(Time),
+    /// The home shards of these files have logged their purge.
+    Relayed(Vec<FileId>),
+    /// These held versions, newest first, have no replacement left to wait for.
+    Release(Vec<Removed>),
+    /// Drops a batch of the erasures that were queued by this time, and are still not done.
+    ExpireChores(Time),
+    /// The map says that this region is retired.
+    RetireRegion(RegionId),
+    /// Like [`Command::Mutate`], from a leader whose clock has passed every decision that was made
+    /// before the request came. See [`Shard::is_among_intents`].
+    MutateAfterDecisions(Box<Mutate>),
+    /// Gives a request this outcome unless it has one, for a reason that only the leader can see.
+    Decline(RequestId, FsError),
+    /// Adds to the shard's [`Uptime`].
+    AddUptime {
+        /// For how long the leader has served since the last such entry.
+        counted: Duration,
+        /// The lowest tide mark that it has heard of.
+        shown: Time,
+    },
+    /// The coordinator has been told that writes from before this term may have been lost.
+    LeapReported(u64),
+    /// A step of the pass that writes lost records again.
+    Reconcile(Step),
+}
+
+/// What applying a [`Command`] gives back to whoever proposed it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Output {
+    /// The reply to a mutation.
+    Outcome(Result<Outcome, RpcError>),
+    /// The mutation met an intent, and nothing was done. Propose it again when that is settled.
+    MetIntent,
+    /// The reply to steps.
+    Votes(Vec<Vote>),
+    /// The reply to upkeep.
+    Fenced(Vec<FileId>),
+    /// The reply to a step of reconciling.
+    Progress(Progress),
+    /// There is nothing to say.
+    Done,
+}
+
+/// The part of a shard that is also kept in memory. All of it can be loaded from the shard's keys.
+#[derive(Debug)]
+pub struct Shard {
+    shards: ShardCount,
+    intents: Intents,
+    breaks: PathInvalidations,
+    files: Files,
+    leases: Leases,
+    outcomes: ReplyCache,
+    uptime: Uptime,
+    last_loss: LastLoss,
+    /// The earliest time that can still be read.
+    history_begins: Time,
+    reported_leap: u64,
+}
+
+impl Shard {
+    /// Loads shard `id`. Of the map it uses only what never changes.
+    pub fn load(id: ShardId, map: &ClusterMap, state: &dyn State) -> Result<Shard, KvError> {
+        Ok(Shard {
+            shards: map.shards,
+            intents: Intents::load(state)?,
+            breaks: PathInvalidations::load(state)?,
+            files: Files::load(id, map.regions.len(), state)?,
+            leases: Leases::load(state)?,
+            outcomes: ReplyCache::load(state)?,
+            uptime: Uptime::load(state)?,
+            last_loss: LastLoss::load(state)?,
+            history_begins: history::begins(state)?,
+            reported_leap: REPORTED_LEAP.load(state)?,
+        })
+    }
+
+    /// Applies the next entry of the log at log time `now`, which a settle may raise. `offset`
+    /// gives its date.
+    pub fn apply(
+        &mut self,
+        state: &mut dyn State,
+        now: &mut Time,
+        offset: DateOffset,
+        command: Command,
+    ) -> Result<Output, KvError> {
+        self.files.begin_command();
+        Ok(match command {
+            Command::Mutate(request) => self.mutate(state, *now, offset, &request, false)?,
+            Command::MutateAfterDecisions(request) => {
+                self.mutate(state, *now, offset, &request, true)?
+            }
+            Command::Decline(id, no) => self.decline(state, *now, &id, no)?,
+            Command::Steps(steps) => Output::Votes(self.take_steps(state, now, steps)?),
+            Command::Upkeep(task) => {
+                Output::Fenced(self.files.upkeep(state, *now, task, self.intents.locks())?)
+            }
+            Command::Prune(until) => {
+                self.prune(state, *now, until)?;
+                Output::Done
+            }
+            Command::AddUptime { counted, shown } => {
+                self.uptime.add(state, Moment { time: *now, shown }, counted, self.history_begins);
+                Output::Done
+            }
+            Command::LeapReported(term) => {
+                self.reported_leap = term;
+                REPORTED_LEAP.put(state, &(), &term);
+                Output::Done
+            }
+            Command::Reconcile(step) => Output::Progress(self.reconcile(state, *now, step)?),
+            Command::Relayed(_) | Command::Release(_) if self.files.is_reconciling() => {
+                Output::Done
+            }
+            Command::Relayed(files) => {
+                files.iter().for_each(|file| self.files.relayed(state, file));
+                Output::Done
+            }
+            Command::Release(versions) => {
+                self.release(state, *now, versions).map(|()| Output::Done)?
+            }
+            Command::RetireRegion(region) => {
+                self.files.retire(state, region);
+                Output::Done
+            }
+            Command::ExpireChores(time) => {
+                self.files.expire_chores(state, *now, time).map(|()| Output::Done)?
+            }
+        })
+    }
+
+    /// Whether `request` would meet an intent now.
+    pub fn meets_intent(&self, request: &Mutate) -> bool {
+        self.intents.len() > 0
+            && (self.intents.locks().excludes(&locks::needed_by(request, self.shards))
+                || request.dirs().any(|dir| self.intents.on_path(dir).is_some()))
+    }
+
+    /// Whether `request` changes a directory in which some name has an intent. That transaction may
+    /// have been answered already, at a time that this shard has yet to reach. A listing shows the
+    /// directory as of one time, so the request must not be given an earlier one.
+    pub fn is_among_intents(&self, request: &Mutate) -> bool {
+        request.op.places().any(|at| self.intents.locks().any_name_in(at.dir.id))
+    }
+
+    /// The *safe time*: the latest time whose state is final here. It is the log time `now`, unless
+    /// an intent may commit earlier.
+    pub fn safe_time(&self, now: Time) -> Time {
+        self.intents.safe_time(now)
+    }
+
+    /// Whether the path to `dir` is stale. Even a replica that is behind can be sure of a yes.
+    pub fn has_broken(&self, dir: &Resolved) -> bool {
+        dir.via.len() <= MAX_DEPTH && !self.breaks.holds(dir, Time::MAX)
+    }
+
+    /// When the oldest intent was logged.
+    pub fn oldest_intent(&self) -> Option<Time> {
+        self.intents.oldest()
+    }
+
+    /// How many intents are waiting to be settled.
+    pub fn intents(&self) -> usize {
+        self.intents.len()
+    }
+
+    /// How many locks and claims a user has here.
+    pub fn leases_of(&self, uid: u32) -> usize {
+        self.leases.count_of(uid)
+    }
+
+    /// Whether an exclusive lock that has not outlasted its term covers any of those bytes.
+    pub fn is_locked(&self, IsLocked { inode, ranges }: &IsLocked, now: Time) -> bool {
+        self.leases.is_locked(*inode, ranges, now)
+    }
+
+    /// See [`LastKnownLock`].
+    pub fn last_known_lock(&self, call: &LastKnownLock) -> Option<(Time, Ranges)> {
+        self.leases.lock_held_at(call.inode, call.at).map(|it| (it.since, it.ranges.clone()))
+    }
+
+    /// The term of the last [`Command::LeapReported`], or zero.
+    pub fn reported_leap(&self) -> u64 {
+        self.reported_leap
+    }
+
+    /// The records and chores.
+    pub fn files(&self) -> &Files {
+        &self.files
+    }
+
+    /// For how long it has been up.
+    pub fn uptime(&self) -> &Uptime {
+        &self.uptime
+    }
+
+    /// Whether it keeps anything until the retention period has passed.
+    pub fn has_history(&self, state: &dyn State) -> Result<bool, KvError> {
+        self.any_ended_by(state, Time::MAX)
+    }
+
+    fn any_ended_by(&self, state: &dyn State, time: Time) -> Result<bool, KvError> {
+        Ok(history::any_ended_by(state, time)? || self.files.any_pin_ended_by(state, time)?)
+    }
+
+    /// Whether `Command::Prune(until)` would find anything to drop at log time `now`.
+    pub fn needs_pruning(
+        &self,
+        state: &dyn State,
+        now: Time,
+        until: Time,
+    ) -> Result<bool, KvError> {
+        Ok(self.outcomes.any_expired(state, now)?
+            || self.any_ended_by(state, self.prunable(now, until))?
+            || self.leases.any_abandoned(now)
+            || tails::any_purging(state)?
+            || self.files.any_deferred(state)?
+            || self.files.any_stale_owner(state)?
+            || self.files.any_stale_fence(state, now)?)
+    }
+
+    /// Fills `page` with rows, as a replica in `region` sees them.
+    pub fn inspect(
+        &self,
+        state: &dyn State,
+        region: RegionId,
+        page: &mut Inspection,
+    ) -> Result<(), KvError> {
+        dirs::inspect(state, page)?;
+        history::inspect(state, page)?;
+        tails::inspect(state, page)?;
+        files::inspect(&self.files, state, region, page)
+    }
+
+    fn prune(&mut self, state: &mut dyn State, now: Time, until: Time) -> Result<(), KvError> {
+        self.outcomes.prune(state, now)?;
+        self.leases.prune(state, now);
+        self.files.prune_fences(state, now)?;
+        self.files.prune_owners(state)?;
+        self.files.purge_deferred(state, now)?;
+        let has_other_regions = self.files.all_regions().count() > 1;
+        let until = self.prunable(now, until);
+        self.files.prune_pins(state, now, until)?;
+        for entry in history::prune(state, now, until, has_other_regions)? {
+            if let Entry::File(file) = entry {
+                self.files.let_go(state, now, &file)?;
+            }
+        }
+        self.files.prune_tails(state, now)?;
+        self.history_begins = history::begins(state)?;
+        Ok(())
+    }
+
+    /// How far the history may be pruned. Not past the safe time, since a settle may yet add to
+    /// what follows that, and not as far as a removed version that a transaction is about to
+    /// restore. And not at all until a pass that is due has read it.
+    fn prunable(&self, now: Time, until: Time) -> Time {
+        if self.files.is_reconciling() {
+            return Time::ZERO;
+        }
+        let wanted = self.intents.locks().earliest_removed().unwrap_or(Time::MAX);
+        until.min(self.safe_time(now)).min(Time(wanted.0.saturating_sub(1)))
+    }
+}
+
+pin_tables!(REPORTED_LEAP);
+
+#[cfg(test)]
+tidewater_formats::pin!(Wire, Metadata: |samples| _ = samples.of::<Command>());

@@ -1,0 +1,189 @@
+//! Typed tables over a state machine's keys.
+//!
+//! A row is stored under its table's tag, followed by its [`Key`].
+
+use std::marker::PhantomData;
+use std::ops::Deref;
+
+use bytes::{Buf, Bytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewater_kv::{IN_RUN, KvError, State, Write, successor};
+use tidewater_protocol::codec;
+use tidewater_protocol::inspect::Row;
+
+use crate::Inspection;
+use crate::key::{Key, TYPICAL_KEY_BYTES};
+
+/// Rows from keys `K` to values `V`.
+pub struct Table<K, V> {
+    tag: u8,
+    row: PhantomData<fn(K) -> V>,
+}
+
+/// A table of one row.
+pub type Cell<V> = Table<(), V>;
+
+/// What a row can hold.
+pub trait Value: Sized {
+    fn to_stored(&self) -> impl Deref<Target = [u8]>;
+    fn from_stored(bytes: Bytes) -> Result<Self, KvError>;
+}
+
+impl<V: Serialize + DeserializeOwned> Value for V {
+    fn to_stored(&self) -> impl Deref<Target = [u8]> {
+        codec::encode_shared(self)
+    }
+
+    fn from_stored(bytes: Bytes) -> Result<V, KvError> {
+        decode(&bytes)
+    }
+}
+
+impl<K: Key, V: Value> Table<K, V> {
+    /// The table stored under `tag`, which no other table of the same state machine may have.
+    pub const fn new(tag: u8) -> Self {
+        Table { tag, row: PhantomData }
+    }
+
+    /// A table whose rows are cached in runs: all those together whose keys begin with the same id.
+    pub const fn in_runs(tag: u8) -> Self {
+        Table::new(tag | IN_RUN)
+    }
+
+    pub fn get(&self, state: &dyn State, key: &K) -> Result<Option<V>, KvError> {
+        state.get(&self.encode(key))?.map(V::from_stored).transpose()
+    }
+
+    /// Like [`Table::get`], but it never scans the row's run.
+    pub fn get_alone(&self, state: &dyn State, key: &K) -> Result<Option<V>, KvError> {
+        state.get_alone(&self.encode(key))?.map(V::from_stored).transpose()
+    }
+
+    pub fn put(&self, state: &mut dyn State, key: &K, value: &V) {
+        state.write(&self.encode(key), Write::Put(&value.to_stored()));
+    }
+
+    /// Puts a row whose key has none. If it is deleted soon, the disk hears of neither.
+    pub fn insert(&self, state: &mut dyn State, key: &K, value: &V) {
+        state.write(&self.encode(key), Write::Insert(&value.to_stored()));
+    }
+
+    pub fn delete(&self, state: &mut dyn State, key: &K) {
+        state.write(&self.encode(key), Write::Delete);
+    }
+
+    /// Whether the run that begins with `id` is known to be wholly in memory.
+    pub fn has_run(&self, state: &dyn State, id: &impl Key) -> bool {
+        state.has_run(&self.encode(id))
+    }
+
+    /// Every row, in order.
+    pub fn all<'a>(
+        &self,
+        state: &'a dyn State,
+    ) -> impl Iterator<Item = Result<(K, V), KvError>> + use<'a, K, V> {
+        self.scan(state, &(), &())
+    }
+
+    /// The rows whose keys begin with `prefix`, from the first whose further parts reach `from`.
+    pub fn scan<'a, P: Key, F: Key>(
+        &self,
+        state: &'a dyn State,
+        prefix: &P,
+        from: &F,
+    ) -> impl Iterator<Item = Result<(K, V), KvError>> + use<'a, K, V, P, F> {
+        let mut start = self.encode(prefix);
+        let end = successor(&start);
+        from.write(&mut start);
+        state.scan(&start, &end).map(|row| row.and_then(Self::decode_row))
+    }
+
+    /// The rows whose keys begin with `prefix`, from the first whose whole key reaches `from`.
+    pub fn scan_from<'a, P: Key, F: Key>(
+        &self,
+        state: &'a dyn State,
+        prefix: &P,
+        from: &F,
+    ) -> impl Iterator<Item = Result<(K, V), KvError>> + use<'a, K, V, P, F> {
+        let first = self.encode(prefix);
+        let end = successor(&first);
+        state.scan(&first.max(self.encode(from)), &end).map(|row| row.and_then(Self::decode_row))
+    }
+
+    /// Adds this table's part to `page`, describing each row as `describe` does.
+    pub fn inspect(
+        &self,
+        state: &dyn State,
+        page: &mut Inspection,
+        describe: impl Fn(K, V) -> Result<Option<Row>, KvError>,
+    ) -> Result<(), KvError> {
+        let Some(start) = page.start_of(self.tag) else { return Ok(()) };
+        for row in state.scan(&start, &[self.tag + 1]) {
+            let (key, value) = row?;
+            if !page.takes(&key, &value) {
+                break;
+            }
+            let (key, value) = Self::decode_row((key, value))?;
+            page.rows.extend(describe(key, value)?);
+        }
+        Ok(())
+    }
+
+    fn decode_row((mut key, value): (Bytes, Bytes)) -> Result<(K, V), KvError> {
+        key.advance(1);
+        let key = K::read(&mut key).ok_or_else(|| KvError("a key cannot be decoded".into()))?;
+        Ok((key, V::from_stored(value)?))
+    }
+
+    fn encode(&self, key: &impl Key) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(TYPICAL_KEY_BYTES);
+        bytes.push(self.tag);
+        key.write(&mut bytes);
+        bytes
+    }
+}
+
+impl<V: Value + Default> Cell<V> {
+    pub fn load(&self, state: &dyn State) -> Result<V, KvError> {
+        Ok(self.get(state, &())?.unwrap_or_default())
+    }
+}
+
+/// Puts tables among the samples of the formats. Rows are on the wire too, in snapshots.
+macro_rules! pin_tables {
+    ($($table:ident),+) => {
+        #[cfg(test)]
+        tidewater_formats::pin!(Wire, Metadata: |samples| { $($table.pin(samples, stringify!($table));)+ });
+    };
+}
+
+#[cfg(test)]
+impl<K: Key + Serialize + DeserializeOwned, V: Value> Table<K, V> {
+    pub fn pin(&self, samples: &mut tidewater_formats::Samples, name: &str)
+    where
+        V: Serialize + DeserializeOwned,
+    {
+        samples.after::<V>(name, &self.example_key());
+    }
+
+    pub fn example_key(&self) -> Vec<u8> {
+        self.encode(&tidewater_formats::example::<K>())
+    }
+}
+
+pub fn decode<V: DeserializeOwned>(bytes: &[u8]) -> Result<V, KvError> {
+    codec::decode(bytes).map_err(|error| KvError(error.to_string()))
+}
+
+/// The most rows that one command prunes from one table, so that no log entry takes long.
+pub const PRUNE_BATCH: usize = 1024;
+
+/// The first keys of `rows` that are `due`, and no more than one command should prune.
+pub fn due_keys<K, V>(
+    rows: impl Iterator<Item = Result<(K, V), KvError>>,
+    due: impl Fn(&K) -> bool,
+) -> impl Iterator<Item = Result<K, KvError>> {
+    let keys = rows.map(|row| row.map(|(key, _)| key));
+    keys.take_while(move |key| key.as_ref().map_or(true, &due)).take(PRUNE_BATCH)
+}

@@ -1,0 +1,146 @@
+//! A process: tasks that pause and die together, and the [`Platform`] that they see.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use futures::future::{BoxFuture, poll_fn};
+use parking_lot::Mutex;
+use tidewater_net::{Connection, Listener, Platform};
+use tidewater_protocol::{Date, Role, RpcError};
+use tokio::task::AbortHandle;
+use tokio::time::sleep;
+
+use super::connection::{self, Port};
+use super::machine::Machine;
+
+pub struct Process {
+    pub machine: Machine,
+    pub role: Role,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    is_dead: bool,
+    /// While it is paused, the tasks that would have run.
+    frozen: Option<Vec<Waker>>,
+    tasks: BTreeMap<u64, AbortHandle>,
+    spawned: u64,
+    port: Option<Port>,
+}
+
+impl Process {
+    pub fn new(machine: Machine, role: Role) -> Arc<Process> {
+        Arc::new(Process { machine, role, state: Mutex::default() })
+    }
+
+    pub fn platform(self: Arc<Self>) -> Arc<dyn Platform> {
+        Arc::new(Simulated(self))
+    }
+
+    pub fn end(&self) {
+        let dead = State { is_dead: true, ..State::default() };
+        let was = std::mem::replace(&mut *self.state.lock(), dead);
+        was.tasks.values().for_each(AbortHandle::abort);
+    }
+
+    pub fn set_paused(&self, is_paused: bool) {
+        let mut state = self.state.lock();
+        match is_paused {
+            true => drop(state.frozen.get_or_insert_default()),
+            false => state.frozen.take().into_iter().flatten().for_each(Waker::wake),
+        }
+    }
+
+    pub fn port(&self) -> Option<Port> {
+        self.state.lock().port.clone()
+    }
+
+    /// Comes before each effect on the world. If the process is dead, or dies here, it never ends.
+    pub async fn step(&self) {
+        if !self.state.lock().is_dead {
+            self.machine.burn_fuse();
+        }
+        if self.state.lock().is_dead {
+            std::future::pending().await
+        }
+    }
+
+    fn spawn(self: &Arc<Self>, mut task: BoxFuture<'static, ()>) {
+        let mut state = self.state.lock();
+        if state.is_dead {
+            return;
+        }
+        state.spawned += 1;
+        let (process, number) = (self.clone(), state.spawned);
+        let running = tokio::spawn(async move {
+            poll_fn(|context| process.poll(&mut task, context)).await;
+            process.state.lock().tasks.remove(&number);
+        });
+        state.tasks.insert(number, running.abort_handle());
+    }
+
+    fn poll(&self, task: &mut BoxFuture<'static, ()>, context: &mut Context<'_>) -> Poll<()> {
+        if let Some(frozen) = &mut self.state.lock().frozen {
+            frozen.push(context.waker().clone());
+            return Poll::Pending;
+        }
+        let (machine, world) = (&self.machine, self.machine.world());
+        world.count_poll(machine);
+        world.trace().switch_to(machine.name());
+        catch_unwind(AssertUnwindSafe(|| task.as_mut().poll(context))).unwrap_or_else(|panic| {
+            world.fail(format!("{machine} panicked: {}", panic_message(&*panic)));
+            Poll::Ready(())
+        })
+    }
+}
+
+pub fn panic_message(panic: &dyn Any) -> &str {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    text.or(panic.downcast_ref().copied()).unwrap_or("no message")
+}
+
+struct Simulated(Arc<Process>);
+
+impl Platform for Simulated {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.0.spawn(task);
+    }
+
+    /// The work happens all at once, somewhere in the time that it takes.
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        let process = self.0.clone();
+        self.0.spawn(Box::pin(async move {
+            let machine = &process.machine;
+            sleep(machine.world().draw_ms(machine.disk_latency_ms())).await;
+            process.step().await;
+            work();
+            process.step().await;
+        }));
+    }
+
+    fn wall_time(&self) -> Date {
+        self.0.machine.wall_time()
+    }
+
+    fn random(&self) -> u64 {
+        self.0.machine.world().draw(0..=u64::MAX)
+    }
+
+    fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        if address != &**self.0.machine.name() {
+            return Err(io::ErrorKind::AddrNotAvailable.into());
+        }
+        let (port, listener) = connection::listen(self.0.clone());
+        self.0.state.lock().port = Some(port);
+        Ok(listener)
+    }
+
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Connection, RpcError>> {
+        Box::pin(connection::connect(self.0.clone(), address))
+    }
+}

@@ -1,0 +1,242 @@
+//! Tails that have several branches, because of reboots or because a replica set was restored.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use futures::future::{try_join, try_join_all};
+use tidewater_client::{Error, FsError, Onto};
+use tidewater_protocol::{Date, Entry};
+use tidewater_simulator::cluster::Shape;
+use tidewater_simulator::faults::{Fault, Nemesis};
+use tokio::time::sleep;
+
+use crate::appending::append;
+use crate::lost_records::{
+    FIRST, SECOND, back_up_at_rest, cut_power, forgetful, prepare, reboot_at_random, two_sets,
+};
+use crate::restored_primary::restore;
+use crate::shelf::Shelf;
+use crate::{EAST, Outcome, WEST, check, pass_s};
+
+const LOG: &str = "/away/log";
+
+/// The log's home is in the first replica set, and its name in the second.
+async fn begin_log(shelf: &Shelf<'_>) {
+    prepare(shelf, FIRST).await;
+    append(shelf, EAST, "/home/log", b"0").await;
+    append(shelf, EAST, "/home/log", b"1").await;
+    shelf.client(EAST).rename("/home/log", LOG).await.unwrap();
+}
+
+async fn append_on_a_new_branch(shelf: &Shelf<'_>, bytes: &[u8]) {
+    let voters = shelf.cluster.voters(SECOND.into());
+    cut_power(&voters);
+    voters.iter().for_each(|node| node.start());
+    pass_s(10).await;
+    append(shelf, EAST, LOG, bytes).await;
+}
+
+/// The home goes back to a backup, and loses so many branches. Returns a date just before that backup.
+async fn lose_branches(shelf: &Shelf<'_>, count: usize) -> Date {
+    begin_log(shelf).await;
+    append_on_a_new_branch(shelf, b"2").await;
+    pass_s(1).await;
+    let date = shelf.client(EAST).date();
+    let backup = back_up_at_rest(shelf, shelf.cluster.voters(FIRST.into())).await;
+    for _ in 0..count {
+        append_on_a_new_branch(shelf, b"x").await;
+    }
+    shelf.cluster.until_at_rest().await.unwrap();
+    restore(shelf.cluster, backup).await;
+    append_on_a_new_branch(shelf, b"3").await;
+    date
+}
+
+fn keeps_what_the_backup_had(lost_branches: usize) {
+    check(0..1, forgetful(two_sets(1, 3)), async |shelf| {
+        let (client, date) = (shelf.client(EAST), lose_branches(shelf, lost_branches).await);
+        let reader = client.open(LOG).await.unwrap();
+        assert_eq!(reader.read_at(0, 3).await.expect("the backup's bytes are out of reach"), "012");
+        assert!(reader.read_at(3, 1).await.is_err());
+        assert_eq!(reader.read_at(3 + lost_branches as u64, 1).await.unwrap(), "3");
+        client.restore_as_of(LOG, date).await.unwrap();
+        assert_eq!(client.get(LOG).await.unwrap(), "012");
+        Ok(())
+    });
+}
+
+#[test]
+fn the_bytes_before_a_lost_branch_can_be_read() {
+    keeps_what_the_backup_had(1);
+}
+
+// Bug 1193 is open.
+#[test]
+#[should_panic(expected = "the backup's bytes are out of reach")]
+fn so_can_those_before_two() {
+    keeps_what_the_backup_had(2);
+}
+
+// Bug 1193 is open.
+#[test]
+#[should_panic(expected = "the backup's bytes are out of reach")]
+fn and_those_before_a_lost_last_append() {
+    check(0..1, two_sets(1, 3), async |shelf| {
+        begin_log(shelf).await;
+        let backup = back_up_at_rest(shelf, shelf.cluster.voters(FIRST.into())).await;
+        append(shelf, EAST, LOG, b"x").await;
+        shelf.cluster.until_at_rest().await?;
+        restore(shelf.cluster, backup).await;
+        let read = async || shelf.client(EAST).open(LOG).await?.read_at(0, 2).await;
+        let before = read().await;
+        append(shelf, EAST, LOG, b"2").await;
+        assert_eq!(read().await.unwrap(), "01");
+        before.expect("the backup's bytes are out of reach");
+        shelf.client(EAST).remove(LOG).await.unwrap();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_tail_whose_beginning_is_out_of_reach_is_not_restored_as_empty() {
+    check(0..1, forgetful(two_sets(1, 3)), async |shelf| {
+        let (client, date) = (shelf.client(EAST), lose_branches(shelf, 2).await);
+        let restored = client.restore_as_of(LOG, date).await;
+        assert_eq!(client.open(LOG).await.unwrap().stat().size, 6, "{restored:?}");
+        assert!(restored.is_err());
+        client.remove(LOG).await.unwrap();
+        Ok(())
+    });
+}
+
+#[test]
+fn it_can_be_restored_while_its_name_has_the_history() {
+    check(0..1, two_sets(1, 3), async |shelf| {
+        let (client, date) = (shelf.client(EAST), lose_branches(shelf, 2).await);
+        client.restore_as_of(LOG, date).await.unwrap();
+        assert_eq!(client.get(LOG).await.unwrap(), "012");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_reader_of_lost_appends_does_not_read_on_two_branches_later() {
+    check(0..1, two_sets(1, 3), async |shelf| {
+        let client = shelf.client(EAST);
+        begin_log(shelf).await;
+        let backup = back_up_at_rest(shelf, shelf.cluster.voters(SECOND.into())).await;
+        append(shelf, EAST, LOG, b"lost").await;
+        let reader = client.open(LOG).await.unwrap();
+        assert_eq!(reader.read_at(0, 99).await.unwrap(), "01lost");
+        restore(shelf.cluster, backup).await;
+        append(shelf, EAST, LOG, b"kept").await;
+        append_on_a_new_branch(shelf, b"!").await;
+        reader.grow(&client.lookup(LOG).await.unwrap());
+        let read = reader.read_at(0, 99).await;
+        assert!(read.as_ref().is_err_and(|it| it.is(FsError::NotFound)), "{read:?}");
+        assert_eq!(client.get(LOG).await.unwrap(), "01kept!");
+        Ok(())
+    });
+}
+
+// Bug 1190 is open.
+#[test]
+#[should_panic(expected = "it is listed and cannot be read")]
+fn a_file_that_was_purged_in_the_lost_time_is_readable_or_not_listed() {
+    check(0..1, forgetful(two_sets(1, 3)), async |shelf| {
+        let client = shelf.client(EAST);
+        prepare(shelf, FIRST).await;
+        client.put("/home/log", vec![7; 100_000]).await.unwrap();
+        client.rename("/home/log", LOG).await.unwrap();
+        let backup = back_up_at_rest(shelf, shelf.cluster.voters(SECOND.into())).await;
+        client.remove(LOG).await.unwrap();
+        shelf.until("no block is left", || shelf.blocks(EAST).is_empty()).await?;
+        restore(shelf.cluster, backup).await;
+        pass_s(30).await;
+        if client.lookup(LOG).await.is_ok() {
+            client.get(LOG).await.expect("it is listed and cannot be read");
+        }
+        Ok(())
+    });
+}
+
+/// No write is lost, so each append is there once, and readers in both regions follow the log wherever it goes.
+#[test]
+fn a_busy_log_is_whole_and_followed_through_reboots_and_failovers() {
+    let shape = Shape { retention: Duration::from_secs(600), ..two_sets(2, 3) };
+    check(0..2, shape, async |shelf| {
+        let (world, client, is_over) = (shelf.world, shelf.client(EAST), Cell::new(false));
+        begin_log(shelf).await;
+        let paths = [LOG, "/home/log"];
+        let find = async |region| {
+            for path in paths.iter().cycle() {
+                match shelf.client(region).lookup(*path).await {
+                    Ok(found) => return (*path, found),
+                    Err(_) => sleep(Duration::from_millis(100)).await,
+                }
+            }
+            unreachable!()
+        };
+        let (saves, past) = (RefCell::new(Vec::new()), RefCell::new(Vec::new()));
+        let write = async |region| -> Outcome {
+            while !is_over.get() {
+                let (path, found) = find(region).await;
+                let Entry::File(file) = found.value.entry else { unreachable!() };
+                let line = format!("<{}>", world.draw(0..u64::MAX));
+                let padding = " ".repeat([0, 0, 0, 5000][world.draw(0..4) as usize]);
+                let save = async {
+                    let onto = Onto::Append(Some(file.version()));
+                    let mut writer = shelf.client(region).writer(path, onto).await?;
+                    writer.write(format!("{line}{padding}")).await?;
+                    writer.save().await
+                };
+                let times = match save.await {
+                    Ok(_) => 1..=1,
+                    Err(Error::OutcomeUnknown(_)) => 0..=1,
+                    Err(_) => 0..=0,
+                };
+                saves.borrow_mut().push((line, times));
+                let (from, to) = (path, paths[world.draw(0..2) as usize]);
+                match world.draw(0..20) {
+                    0 => _ = client.rename(from, to).await,
+                    _ => sleep(world.draw_ms(0..300)).await,
+                }
+            }
+            Ok(())
+        };
+        let follow = async |(region, pause_ms)| -> Outcome {
+            let reader = shelf.client(region).open_found(find(region).await.1).await.unwrap();
+            let mut text = Vec::new();
+            while !is_over.get() {
+                sleep(world.draw_ms(0..pause_ms)).await;
+                assert!(reader.grow(&find(region).await.1));
+                match reader.read_at(text.len() as u64, usize::MAX).await {
+                    Ok(bytes) => text.extend(bytes),
+                    Err(error) => assert!(matches!(error, Error::RetryLater(_)), "{error:?}"),
+                }
+            }
+            past.borrow_mut().push(text);
+            Ok(())
+        };
+        let storm = async {
+            reboot_at_random(shelf, 6).await;
+            pass_s(10).await;
+            let faults = [Fault::Kill, Fault::PowerCut, Fault::Isolate];
+            Nemesis::new(shelf.cluster).rage(&faults, 6, Duration::from_secs(5)).await?;
+            is_over.set(true);
+            Outcome::Ok(())
+        };
+        let readers = [(EAST, 500), (WEST, 500), (EAST, 30_000), (WEST, 30_000)].map(follow);
+        let load = try_join(try_join_all([EAST, EAST, WEST].map(write)), try_join_all(readers));
+        try_join(load, storm).await?;
+        pass_s(40).await;
+        let whole = client.get(find(EAST).await.0).await.unwrap();
+        let text = str::from_utf8(&whole).unwrap();
+        for (line, times) in saves.take() {
+            assert!(times.contains(&text.matches(&line).count()), "{line}");
+        }
+        assert!(past.take().iter().all(|read| whole.starts_with(read)));
+        assert!(shelf.client(WEST).get(find(WEST).await.0).await.unwrap() == whole);
+        Ok(())
+    });
+}

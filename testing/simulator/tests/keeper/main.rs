@@ -1,0 +1,66 @@
+//! Copying, repair, scrub and reaping, on whole simulated clusters.
+//!
+//! These scenarios outlast retention, which the reference model knows nothing of. So they are judged
+//! by a [`Shelf`] of files whose names give their bytes, and by what is on the disks.
+
+mod absent_regions;
+mod appending;
+mod branches;
+mod copying;
+mod given_up_disks;
+mod healing;
+mod hostile_writers;
+mod last_copies;
+mod lending;
+mod lost_records;
+mod narrow_links;
+mod open_files;
+mod reaping;
+mod replacements;
+mod restored_directories;
+mod restored_primary;
+mod returning_disks;
+mod shelf;
+mod stale_answers;
+
+use std::ops::{ControlFlow, Range};
+use std::time::Duration;
+
+use tidewater_protocol::RegionId;
+use tidewater_simulator::check::Violation;
+use tidewater_simulator::cluster::{Cluster, Shape};
+use tidewater_simulator::sim::{Detail, World};
+use tidewater_simulator::sweep::{cores, sweep};
+
+use self::shelf::Shelf;
+
+const EAST: RegionId = RegionId::PRIMARY;
+const WEST: RegionId = RegionId(1);
+const NORTH: RegionId = RegionId(2);
+
+type Outcome = Result<(), Violation>;
+
+fn shape(regions: usize, storage_nodes: usize) -> Shape {
+    Shape { regions, storage_nodes, learners: 1, shards: 8, ..Shape::default() }
+}
+
+/// Runs a scenario once for each seed. After it, every region must come to hold every file whole.
+fn check(seeds: Range<u64>, shape: Shape, scenario: impl AsyncFn(&Shelf) -> Outcome + Sync) {
+    let run = |seed| {
+        World::run(seed, Detail::from_environment(), async |world| {
+            let cluster = Cluster::found(world, shape.clone()).await?;
+            let shelf = Shelf::new(&cluster).await?;
+            scenario(&shelf).await?;
+            shelf.verify().await
+        })
+    };
+    sweep(seeds, cores(), run, |seed, mut report| {
+        report.trace.push(format!("That was seed {seed}."));
+        report.assert_passed();
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+async fn pass_s(seconds: u64) {
+    tokio::time::sleep(Duration::from_secs(seconds)).await;
+}

@@ -1,0 +1,335 @@
+//! Reaping takes all that is dead, and nothing that lives.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use futures::future::{join, join_all, try_join, try_join_all};
+use tidewater_client::contents::BlockIo;
+use tidewater_client::{Client, FsError, Onto};
+use tidewater_consensus::memory::Image;
+use tidewater_protocol::block::SpanId;
+use tidewater_protocol::registry::StoragePolicy;
+use tidewater_protocol::volume::GetVolumes;
+use tidewater_protocol::{
+    Contents, Entry, File, GroupId, Method, NodeId, NodeKind, RegionId, Role, Time,
+};
+use tidewater_simulator::cluster::Shape;
+use tidewater_simulator::faults::{Fault, Nemesis};
+use tidewater_simulator::sim::{Death, Route, Side, Trouble};
+use tokio::time::{sleep, timeout};
+
+use crate::shelf::violation;
+use crate::{EAST, Outcome, Shelf, WEST, check, pass_s, shape};
+
+const RETENTION: Duration = Duration::from_secs(3);
+const ABANDON_AFTER: Duration = Duration::from_secs(8);
+const YEAR_NS: i64 = 365 * 24 * 3600 * 1_000_000_000;
+
+/// A cluster in which everything that can expire does so within one scenario.
+fn hasty(shape: Shape) -> Shape {
+    let (repair_grace, scrub_period) = (Duration::from_secs(2), Duration::from_secs(25));
+    let care = StoragePolicy {
+        repair_grace,
+        abandon_after: ABANDON_AFTER,
+        scrub_period,
+        ..StoragePolicy::DEV
+    };
+    Shape { retention: RETENTION, care, ..shape }
+}
+
+/// Checks that every file is whole, then removes them all and waits until no block is left.
+async fn clear(shelf: &Shelf<'_>) -> Outcome {
+    shelf.verify().await?;
+    shelf.files.borrow_mut().clear();
+    for path in shelf.listed(EAST).await? {
+        shelf.client(EAST).remove(path.as_str()).await.map_err(violation)?;
+    }
+    for region in shelf.cluster.map().region_ids() {
+        let emptied = shelf.until("no block is left", || shelf.blocks(region).is_empty()).await;
+        emptied.map_err(|error| violation((error, region, shelf.blocks(region))))?;
+    }
+    Ok(())
+}
+
+/// Writes a file whose blocks are stored at once, and whose save takes `delay` to get through.
+async fn close_slowly(shelf: &Shelf<'_>, delay: Duration) -> tidewater_client::Result<u64> {
+    let writer = shelf.cluster.caller(EAST).await.unwrap();
+    let route = Route::around(Side::of([&writer.machine]));
+    let censorship = shelf.world.afflict(route, Trouble::Censorship(Method::Mutate));
+    let relent = async {
+        sleep(delay).await;
+        shelf.world.mend(censorship);
+    };
+    join(shelf.try_add(&writer.client), relent).await.0
+}
+
+/// Files are purged at once, but the sweep comes only after an hour.
+fn forgetful(storage_nodes: usize) -> Shape {
+    Shape { retention: Duration::from_secs(1), ..shape(1, storage_nodes) }
+}
+
+#[test]
+fn what_a_writer_left_in_another_volume_does_not_wait_for_the_sweep() {
+    check(0..4, forgetful(8), async |shelf| {
+        let slow = &shelf.nodes(EAST)[0].machine;
+        slow.set_disk_latency(8000..=8000);
+        shelf.add(EAST, 12).await?;
+        slow.set_disk_latency(1..=1);
+        pass_s(10).await;
+        clear(shelf).await
+    });
+}
+
+#[test]
+fn nor_does_a_copy_that_lands_after_its_file_was_erased() {
+    check(0..2, forgetful(3), async |shelf| {
+        let keeper = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
+        keeper.put("/0/f", vec![7; 5000]).await.map_err(violation)?;
+        let found = keeper.lookup("/0/f").await.map_err(violation)?.value.entry;
+        let Entry::File(File { id, contents: Contents::Stored(stored), .. }) = found else {
+            panic!()
+        };
+        let span = stored.layout.expect("it is short").spans[0];
+        let call = GetVolumes { region: EAST, around: span.volume };
+        let volumes = keeper.call_replica(GroupId::Registry, &call).await.map_err(violation)?;
+        let volume = volumes.iter().find(|volume| volume.id == span.volume).expect("it has one");
+        let (site, id) = (&volume.sites[&EAST], SpanId::new(id, 0, span, volume.geometry));
+        let (io, map) = (BlockIo::new(keeper.env().clone(), keeper.peers().clone()), keeper.map());
+        let block = io.read_block(&map, site.disks[0], id.block(0)).await.map_err(violation)?;
+
+        keeper.remove("/0/f").await.map_err(violation)?;
+        shelf.until("it is erased", || shelf.blocks(EAST).is_empty()).await?;
+        io.write_block(&map, site.disks[0], site.epoch, &block).await.map_err(violation)?;
+        shelf.until("it is erased again", || shelf.blocks(EAST).is_empty()).await
+    });
+}
+
+#[test]
+fn a_slow_writer_is_saved_whole_or_is_told_that_it_was_too_slow() {
+    check(0..6, hasty(shape(2, 6)), async |shelf| {
+        let writers = (0..24).map(async |_| {
+            sleep(shelf.world.draw_ms(0..3000)).await;
+            close_slowly(shelf, shelf.world.draw_ms(2000..14_000)).await
+        });
+        let (saved, refused): (Vec<_>, Vec<_>) =
+            join_all(writers).await.into_iter().partition(Result::is_ok);
+        assert!(!saved.is_empty() && !refused.is_empty());
+        assert!(refused.iter().all(|it| it.as_ref().is_err_and(|error| error.is(FsError::Fenced))));
+        clear(shelf).await
+    });
+}
+
+#[test]
+fn the_blocks_of_a_writer_that_died_go_but_not_before_their_time() {
+    check(0..2, hasty(shape(1, 6)), async |shelf| {
+        let dying = timeout(Duration::from_secs(1), close_slowly(shelf, Duration::MAX));
+        assert!(dying.await.is_err());
+        sleep(ABANDON_AFTER - Duration::from_secs(2)).await;
+        assert_eq!(shelf.blocks(EAST).len(), 3);
+        shelf.until("they are gone", || shelf.blocks(EAST).is_empty()).await
+    });
+}
+
+#[test]
+fn one_clock_a_year_ahead_takes_neither_an_open_file_nor_a_removed_one() {
+    let day = Duration::from_secs(24 * 3600);
+    let care = StoragePolicy { abandon_after: Duration::from_secs(60), ..StoragePolicy::DEV };
+    for (kind, index) in [NodeKind::Meta, NodeKind::Storage]
+        .into_iter()
+        .flat_map(|kind| (0..3).map(move |index| (kind, index)))
+    {
+        check(0..1, Shape { care, retention: day, ..shape(1, 6) }, async |shelf| {
+            shelf.add(EAST, 3).await?;
+            shelf.client(EAST).remove("/2/2").await.map_err(violation)?;
+            shelf.cluster.nodes(EAST, kind)[index].machine.set_clock_error(YEAR_NS);
+            close_slowly(shelf, Duration::from_secs(25)).await.map_err(violation)?;
+            shelf.client(EAST).restore("/2/2").await.map(drop).map_err(violation)
+        });
+    }
+}
+
+#[test]
+fn nor_do_all_clocks_and_space_comes_back_when_they_have_been_wrong_either_way() {
+    let minute = Duration::from_secs(60);
+    let care = StoragePolicy { abandon_after: minute, ..StoragePolicy::DEV };
+    for (during_ns, after_ns) in [(YEAR_NS, 0), (-YEAR_NS, -YEAR_NS)] {
+        check(0..1, Shape { care, retention: minute, ..shape(1, 6) }, async |shelf| {
+            let set_clocks = |error_ns| {
+                shelf.world.machines().iter().for_each(|it| it.set_clock_error(error_ns))
+            };
+            shelf.add(EAST, 3).await?;
+            shelf.client(EAST).remove("/2/2").await.map_err(violation)?;
+            let jump = async {
+                pass_s(1).await;
+                set_clocks(during_ns);
+            };
+            join(close_slowly(shelf, Duration::from_secs(25)), jump).await.0.map_err(violation)?;
+            shelf.client(EAST).restore("/2/2").await.map_err(violation)?;
+            // This writer dies, and leaves blocks from the time of the wrong clocks.
+            assert!(timeout(minute / 60, close_slowly(shelf, Duration::MAX)).await.is_err());
+            set_clocks(after_ns);
+            clear(shelf).await
+        });
+    }
+}
+
+#[test]
+fn an_outage_of_the_metadata_does_not_abandon_an_open_file() {
+    let care = StoragePolicy { abandon_after: Duration::from_secs(30), ..StoragePolicy::DEV };
+    check(0..2, Shape { care, ..hasty(shape(1, 6)) }, async |shelf| {
+        let outage = async {
+            pass_s(1).await;
+            let voters = shelf.cluster.nodes(EAST, NodeKind::Meta);
+            voters.iter().for_each(|node| node.machine.stop(Death::Kill));
+            pass_s(60).await;
+            voters.iter().for_each(|node| node.start());
+        };
+        join(close_slowly(shelf, Duration::from_secs(80)), outage).await.0.map_err(violation)?;
+        clear(shelf).await
+    });
+}
+
+#[test]
+fn blocks_that_are_dated_in_the_future_go_but_not_before_their_time() {
+    check(0..2, hasty(shape(1, 6)), async |shelf| {
+        let writer = shelf.cluster.caller(EAST).await?;
+        let route = Route::around(Side::of([&writer.machine]));
+        shelf.world.afflict(route, Trouble::Censorship(Method::Mutate));
+        let (client, future) = (&writer.client, Time(YEAR_NS as u64));
+        let mut file = client
+            .writer_with("/0/f", Onto::Nothing, client.new_key(), future)
+            .await
+            .map_err(violation)?;
+        file.write(vec![7; 5000]).await.map_err(violation)?;
+        assert!(timeout(Duration::from_secs(1), file.close()).await.is_err());
+        sleep(ABANDON_AFTER - Duration::from_secs(2)).await;
+        assert_eq!(shelf.blocks(EAST).len(), 3);
+        shelf.until("they are gone", || shelf.blocks(EAST).is_empty()).await
+    });
+}
+
+#[test]
+fn a_region_that_lags_keeps_what_it_lists_and_what_it_does_not_list_yet() {
+    check(0..3, hasty(shape(2, 6)), async |shelf| {
+        shelf.add(EAST, 6).await?;
+        shelf.until_copied(WEST).await?;
+        // West's storage nodes go on reaching the primary's, but its metadata stands still.
+        let learners = shelf.cluster.nodes(WEST, NodeKind::Meta);
+        let west = Side::of(learners.iter().map(|node| &node.machine));
+        let lag = shelf.world.afflict(Route::one_way(Side::Region(EAST), west), Trouble::Cut);
+        let removed = std::mem::take(&mut *shelf.files.borrow_mut());
+        for path in removed.values() {
+            shelf.client(EAST).remove(path.as_str()).await.map_err(violation)?;
+        }
+        shelf.add(EAST, 6).await?;
+        pass_s(30).await;
+        for path in removed.values() {
+            shelf.read(WEST, path).await.map_err(violation)?;
+        }
+        shelf.world.mend(lag);
+        clear(shelf).await
+    });
+}
+
+#[test]
+fn a_node_that_returns_after_its_repair_gives_up_all_that_it_held() {
+    check(0..3, hasty(shape(1, 8)), async |shelf| {
+        shelf.add(EAST, 30).await?;
+        let (whole, node) = (shelf.blocks(EAST), &shelf.nodes(EAST)[0]);
+        node.machine.stop(Death::Kill);
+        shelf.until_repaired(EAST).await?;
+        assert!(shelf.blocks(EAST).len() > whole.len());
+        node.start();
+        shelf.until("each block is there once", || shelf.blocks(EAST) == whole).await
+    });
+}
+
+/// Writes a file and then moves, removes and restores it, each time at about the end of retention.
+/// A file is on the shelf only while all that was done to it is known to have been done.
+async fn juggle(shelf: &Shelf<'_>, client: &Client) -> tidewater_client::Result<()> {
+    let number = shelf.try_add(client).await?;
+    while shelf.world.chance(0.7) {
+        let from = shelf.files.borrow_mut().remove(&number).unwrap();
+        let mut to = format!("/{}/{number}", shelf.world.draw(0..Shelf::DIRS));
+        if shelf.world.chance(0.5) {
+            client.rename(from.as_str(), to.as_str()).await?;
+        } else {
+            client.remove(from.as_str()).await?;
+            sleep(shelf.world.draw_ms(0..2 * RETENTION.as_millis() as u64)).await;
+            client.restore(from.as_str()).await?;
+            to = from;
+        }
+        shelf.files.borrow_mut().insert(number, to);
+    }
+    Ok(())
+}
+
+#[test]
+fn reaping_races_moves_restores_repair_and_every_fault_and_leaves_exactly_what_lives() {
+    let mut faults = Fault::value_variants().to_vec();
+    faults.extend([Fault::Kill, Fault::PowerCut, Fault::Isolate, Fault::SwapBlockDisk]);
+    for (seeds, regions) in [(0..12, 1), (12..20, 2)] {
+        check(seeds, hasty(Shape { learners: 3, ..shape(regions, 8) }), async |shelf| {
+            let is_over = Cell::new(false);
+            let juggler = async |number: usize| -> Outcome {
+                let client = shelf.client(RegionId((number % regions) as u8));
+                while !is_over.get() {
+                    _ = juggle(shelf, client).await;
+                    sleep(shelf.world.draw_ms(0..1000)).await;
+                }
+                Ok(())
+            };
+            let storm = async {
+                let nemesis = Nemesis::new(shelf.cluster);
+                nemesis.rage(&faults, 40, Duration::from_secs(30)).await.map(|()| is_over.set(true))
+            };
+            try_join(try_join_all((0..8).map(juggler)), storm).await?;
+            clear(shelf).await
+        });
+    }
+}
+
+/// Nodes with empty disks count time from zero, so to them every file is born in the future.
+#[test]
+fn metadata_nodes_that_run_without_their_disks_make_no_open_file_look_old() {
+    let care = StoragePolicy { abandon_after: Duration::from_secs(40), ..StoragePolicy::DEV };
+    check(0..2, Shape { care, ..shape(1, 3) }, async |shelf| {
+        pass_s(100).await;
+        let nodes = shelf.cluster.nodes(EAST, NodeKind::Meta);
+        let outage = async {
+            pass_s(1).await;
+            let mut images = vec![Image::default(); nodes.len()];
+            for seconds in [20, 0] {
+                nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+                for (node, image) in nodes.iter().zip(&mut images) {
+                    let disks = shelf.cluster.meta_disks(node.id);
+                    disks.restore(std::mem::replace(image, disks.image()));
+                }
+                nodes.iter().for_each(|node| node.start());
+                pass_s(seconds).await;
+            }
+        };
+        // The file is open for less than `abandon_after`, even if the outage counted.
+        join(close_slowly(shelf, Duration::from_secs(33)), outage)
+            .await
+            .0
+            .map(drop)
+            .map_err(violation)
+    });
+}
+
+#[test]
+fn a_pruned_instant_is_a_definite_no_only_for_a_caller_that_named_it() {
+    check(0..1, forgetful(3), async |shelf| {
+        let east = shelf.client(EAST);
+        east.put("/0/f", "").await.map_err(violation)?;
+        let snapshot = east.snapshot().await.map_err(violation)?;
+        let named = east.at(east.seen());
+        east.remove("/0/f").await.map_err(violation)?;
+        pass_s(10).await;
+        assert!(named.list_tree("/0").await.unwrap_err().is(FsError::Pruned));
+        assert_eq!(snapshot.list_tree("/0").await.unwrap_err().exit_code(), 75);
+        Ok(())
+    });
+}

@@ -1,0 +1,122 @@
+//! Regions with several replica sets, whose nodes do not all gossip with each other.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use tidewater_protocol::node::Status;
+use tidewater_protocol::{NodeKind, ShardId};
+use tidewater_simulator::cluster::{Shape, add_node};
+use tidewater_simulator::faults::{Fault, Nemesis};
+use tidewater_simulator::seed::Load;
+use tidewater_simulator::sim::{Death, Route, Side, Trouble};
+use tidewater_simulator::workload::Mix;
+use tokio::time::{Instant, sleep};
+
+use crate::{EAST, WEST, check};
+
+fn shape() -> Shape {
+    Shape { regions: 2, sets: 2, learner_sets: 4, shards: 8, ..Shape::default() }
+}
+
+#[test]
+fn every_promise_holds_under_faults() {
+    check(0..60, shape(), async |cluster| {
+        let mut kinds = Fault::value_variants().to_vec();
+        kinds.retain(|kind| !Fault::OF_BLOCKS.contains(kind) && *kind != Fault::AllClocksWrong);
+        let kinds: Vec<_> = (0..4).map(|_| cluster.world.pick(&kinds)).collect();
+        let timeout = Duration::from_secs(3);
+        let load = Load { mix: Mix::default(), clients: 4, think_ms: 100, timeout };
+        load.during(cluster, Nemesis::new(cluster).rage(&kinds, 12, Duration::from_secs(8))).await
+    });
+}
+
+#[test]
+fn writes_stay_quick_while_one_node_of_every_set_is_dead() {
+    check(0..12, shape(), async |cluster| {
+        let caller = cluster.caller(WEST).await?;
+        let slowest_of = async |names: std::ops::Range<u32>| {
+            let mut slowest = Duration::ZERO;
+            for name in names {
+                let began = Instant::now();
+                caller.must(format!("put /{name} 1")).await?;
+                slowest = slowest.max(began.elapsed());
+            }
+            Ok(slowest)
+        };
+        let usual = slowest_of(0..20).await?;
+        let map = cluster.map();
+        let dead: Vec<_> =
+            map.sets(WEST).iter().map(|set| cluster.node(cluster.world.pick(set))).collect();
+        dead.iter().for_each(|node| node.machine.stop(Death::Kill));
+        sleep(Duration::from_secs(1)).await;
+        let slowest = slowest_of(20..40).await?;
+        assert!(slowest < usual + Duration::from_millis(20), "{slowest:?} against {usual:?}");
+        dead.iter().for_each(|node| node.start());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_region_that_is_cut_off_reads_again_after_a_power_cut() {
+    check(0..8, shape(), async |cluster| {
+        cluster.caller(WEST).await?.script(&["mkdir /dir", "put /dir/file 1"]).await?;
+        let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        let nodes = cluster.nodes(WEST, NodeKind::Meta);
+        nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        nodes.iter().for_each(|node| node.start());
+        for _ in 0..6 {
+            cluster.caller(WEST).await?.must("get /dir/file").await?;
+        }
+        cluster.world.mend(cut);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_set_that_restarts_without_the_registry_does_not_prune_by_the_founding_retention() {
+    let shape = Shape { sets: 2, shards: 2, retention: Duration::from_secs(2), ..Shape::default() };
+    check(0..2, shape, async |cluster| {
+        let mut map = cluster.map();
+        map.retention = Duration::from_secs(3600);
+        cluster.set_map(map).await?;
+        let caller = cluster.caller(EAST).await?;
+        caller.mkdir_on("/d", ShardId(1)).await?;
+        caller.client.put("/d/file", "1").await.unwrap();
+        caller.client.remove("/d/file").await.unwrap();
+
+        let [first, second] = [0, 1].map(|shard| cluster.voters(ShardId(shard).into()));
+        first.iter().chain(&second).for_each(|node| node.machine.stop(Death::PowerCut));
+        for set in [second, first] {
+            set.iter().for_each(|node| node.start());
+            sleep(Duration::from_secs(10)).await;
+        }
+        caller.client.restore("/d/file").await.unwrap();
+        caller.client.remove("/d/file").await.unwrap();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_set_finds_the_map_after_a_restart_though_all_that_it_was_founded_with_are_gone() {
+    check(0..2, Shape { sets: 2, shards: 2, ..Shape::default() }, async |cluster| {
+        for place in 0..cluster.map().sets(EAST)[0].len() {
+            let mut map = cluster.map();
+            let new = add_node(&mut map, EAST, NodeKind::Meta);
+            let old = cluster.node(std::mem::replace(&mut map.regions[0].sets[0][place], new));
+            map.nodes.remove(&old.id);
+            cluster.set_map(map).await?;
+            cluster.until_caught_up().await?;
+            sleep(Duration::from_secs(5)).await;
+            old.machine.stop(Death::Kill);
+        }
+        let second = cluster.voters(ShardId(1).into());
+        second.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        second.iter().for_each(|node| node.start());
+        sleep(Duration::from_secs(20)).await;
+        for node in second {
+            let status = cluster.observer.call(node.machine.name(), &Status).await.unwrap();
+            assert_eq!(status.map_version, cluster.map().version);
+        }
+        Ok(())
+    });
+}
