@@ -1,12 +1,16 @@
-//! The versions of all that is sent, logged or stored. A program refuses every version but its own.
+//! The versions of all that is sent, logged or stored. A program opens what any earlier release stored, and
+//! refuses what a later one did.
 //!
 //! The repository's `formats/` has samples of each, and says when to raise one.
 
 /// All that nodes and clients send. The two ends agree on it in the TLS handshake, by ALPN.
-pub const WIRE: &str = "tidewater/7";
+pub const WIRE: &str = "tidewater/8";
 
 /// All that a metadata node's directory holds.
-pub const METADATA_FORMAT: u32 = 13;
+pub const METADATA_FORMAT: u32 = 14;
+
+/// The oldest metadata directory that a node opens, and so migrates.
+pub const OLDEST_METADATA_FORMAT: u32 = 13;
 
 /// Everything on a storage node's disk: its names, its checksums and its erasure code.
 pub const DISK_FORMAT: u32 = 5;

@@ -45,3 +45,18 @@ fn types_and_tables_are_found() {
         ["tree::shard::Sent", "tree::shard::ROWS"]
     );
 }
+
+#[test]
+fn no_two_added_fields_have_the_same_number() {
+    let added = Regex::new(r#"with = "[\w:]*(?:Added|Required)::<(\d+)>"#).unwrap();
+    let mut taken = std::collections::BTreeMap::new();
+    let files = WalkDir::new(crate::directory().join("../crates")).into_iter();
+    let is_test = |file: &walkdir::DirEntry| file.path().file_stem() == Some("tests".as_ref());
+    for file in files.filter_entry(|file| !is_test(file)).flatten() {
+        let text = fs::read_to_string(file.path()).unwrap_or_default();
+        for found in added.captures_iter(&text) {
+            let other = taken.insert(found[1].to_owned(), file.path().to_owned());
+            assert_eq!(other, None, "{} has field {} too", file.path().display(), &found[1]);
+        }
+    }
+}

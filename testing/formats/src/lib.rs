@@ -5,10 +5,12 @@
 //!
 //! A module names what it encodes with [`pin!`]. `tracer` follows each such type to all its fields and
 //! variants, `coverage` searches the source for any that were left out, and `golden` compares the
-//! samples with those that are checked in. None of this is compiled into the program.
+//! samples with those that are checked in. `released` checks that all which a release stored is still read.
+//! None of this is compiled into the program.
 
 mod coverage;
 mod golden;
+mod released;
 mod samples;
 mod tracer;
 
@@ -19,7 +21,7 @@ use std::path::Path;
 pub use inventory;
 use tidewater_protocol::format;
 
-pub use golden::{is_released, is_updating};
+use golden::is_updating;
 pub use samples::Samples;
 pub use tracer::example;
 
@@ -95,6 +97,9 @@ pub fn check(package: &Path, except: &[&str]) {
         unpinned.retain(|item| !samples.covers(item));
         let file = directory().join(format!("{format}/{name}.txt"));
         problems.extend(golden::compare(&file, &samples.to_string(), is_updating()).err());
+        if format != Format::Wire {
+            problems.extend(released::check(format, &name, &samples.to_string()));
+        }
     }
     let advise = |item| format!("{item} is in no sample: see \"A new type\" in formats/README.md");
     problems.extend(unpinned.iter().map(advise));

@@ -65,6 +65,8 @@ struct Tracer {
     /// Each number is raised by so much more than the one before.
     step: u8,
     raise: u8,
+    /// Whether the last field was an added one, which has no place in its type's shape.
+    was_added: bool,
     depth: usize,
 }
 
@@ -73,8 +75,12 @@ impl Tracer {
         let name = type_name::<T>();
         (self.choices, self.enums_met, self.bytes) = (choices, 0, Vec::new());
         let value = T::deserialize(&mut *self).unwrap_or_else(|error| panic!("{name}: {error}"));
-        assert_eq!(codec::encode(&value), self.bytes, "{name} is not written as it is read");
-        codec::decode::<T>(&self.bytes).unwrap_or_else(|error| panic!("{error}"));
+        // A type that converts an old layout as it is read need not write the same bytes again.
+        let written = codec::encode(&value);
+        for bytes in [&self.bytes, &written] {
+            let read = codec::decode::<T>(bytes).unwrap_or_else(|error| panic!("{error}"));
+            assert_eq!(codec::encode(&read), written, "{name} is not written as it is read");
+        }
         value
     }
 
@@ -112,22 +118,26 @@ struct Parts<'a> {
     tracer: &'a mut Tracer,
     left: usize,
     names: &'static [&'static str],
-    types: Vec<String>,
+    /// None for an added field.
+    types: Vec<Option<String>>,
 }
 
 impl Parts<'_> {
     fn part<'de, S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Error> {
-        self.types.push(short_name(type_name::<S::Value>()));
         self.tracer.depth += 1;
         assert!(self.tracer.depth < MAX_DEPTH, "{} contains itself", type_name::<S::Value>());
         let value = seed.deserialize(&mut *self.tracer);
         self.tracer.depth -= 1;
+        let is_added = std::mem::take(&mut self.tracer.was_added);
+        self.types.push((!is_added).then(|| short_name(type_name::<S::Value>())));
         value
     }
 
     fn shape(&self) -> String {
-        let named = self.names.iter().zip(&self.types).map(|(name, of)| format!("{name}: {of}"));
-        match (self.names, &self.types[..]) {
+        let named = self.names.iter().zip(&self.types);
+        let named = named.filter_map(|(name, of)| Some(format!("{name}: {}", of.as_ref()?)));
+        let types: Vec<_> = self.types.iter().flatten().cloned().collect();
+        match (self.names, &types[..]) {
             (_, []) => String::new(),
             ([], types) => format!("({})", types.join(", ")),
             _ => format!(" {{ {} }}", named.collect::<Vec<_>>().join(", ")),
@@ -282,7 +292,17 @@ impl<'de> de::Deserializer<'de> for &mut Tracer {
         name: &'static str,
         visitor: V,
     ) -> Result<V::Value, Error> {
-        self.deserialize_tuple_struct(name, 1, visitor)
+        if name != codec::ADDED_FIELD {
+            return self.deserialize_tuple_struct(name, 1, visitor);
+        }
+        // It gets a line of its own, and leaves the bytes of its type as they were.
+        let field = (&visitor as &dyn de::Expected).to_string();
+        let (start, raise) = (self.bytes.len(), self.raise);
+        let default = visitor.visit_some(&mut *self)?;
+        self.note(format!("{field} then {}", short_name(type_name::<V::Value>())), "", start);
+        self.bytes.truncate(start);
+        (self.raise, self.was_added) = (raise, true);
+        Ok(default)
     }
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(
@@ -367,4 +387,17 @@ fn a_variant_within_a_later_variant_of_a_generic_type_has_its_own_line() {
     for ((shape, bytes), (end, expected)) in lines.into_iter().zip(expected) {
         assert!(shape.ends_with(end) && bytes == expected, "{shape} = {bytes:?}");
     }
+}
+
+#[test]
+fn an_added_field_has_its_own_line_and_changes_no_other() {
+    #[derive(Serialize, serde::Deserialize)]
+    struct Row {
+        #[serde(default, with = "codec::Added::<1>")]
+        label: Option<u8>,
+        flag: bool,
+    }
+    let lines = trace::<Row>();
+    assert_eq!(lines[0], ("added field 1 then Option<u8>".into(), vec![1, 8]));
+    assert!(lines[1].0.ends_with("Row { flag: bool }") && lines[1].1 == [1], "{lines:?}");
 }

@@ -2,17 +2,23 @@
 //!
 //! Its one line is written three times over, and read by a majority of each bit. One damaged copy
 //! must neither lock a node out of its own directory nor let it into another's.
+//!
+//! To migrate a directory is to replace this file, in one rename, before anything else is written. From then on
+//! the release that wrote the directory refuses it. Rows and log entries convert as they are read.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
+
+use tidewater_protocol::format::OLDEST_METADATA_FORMAT;
 
 use super::{OpenError, at, wards};
 
 /// The version of all that a data directory holds.
 pub const FORMAT: u32 = tidewater_protocol::format::METADATA_FORMAT;
 
-/// Checks that the directory is `owner`'s, and writes the file if it is missing or damaged.
+/// Checks that the directory is `owner`'s, and writes the file if it is missing, damaged or of an
+/// earlier format.
 pub fn check_identity(directory: &Path, owner: &str) -> Result<(), OpenError> {
     let path = directory.join("identity");
     let line = format!("tidewater metadata format {FORMAT}: {owner}\n");
@@ -32,7 +38,7 @@ pub fn check_identity(directory: &Path, owner: &str) -> Result<(), OpenError> {
     let named = agreed.trim_end().strip_prefix("tidewater metadata format ");
     let (directory, expected) = (directory.to_owned(), owner.to_owned());
     match named.and_then(|rest| rest.split_once(": ")) {
-        Some((format, _)) if format != FORMAT.to_string() => {
+        Some((format, _)) if !is_known(format) => {
             Err(OpenError::UnknownFormat { directory, found: format.into() })
         }
         Some((_, found)) if found != owner => {
@@ -47,6 +53,10 @@ pub fn check_identity(directory: &Path, owner: &str) -> Result<(), OpenError> {
             replace(&path, &line.repeat(3)).map_err(at(&path))
         }
     }
+}
+
+fn is_known(format: &str) -> bool {
+    format.parse().is_ok_and(|format| (OLDEST_METADATA_FORMAT..=FORMAT).contains(&format))
 }
 
 fn replace(path: &Path, text: &str) -> io::Result<()> {
@@ -65,3 +75,28 @@ tidewater_formats::pin!(Metadata: |samples| {
     check_identity(directory.path(), "owner").unwrap();
     samples.text("identity", &fs::read_to_string(directory.path().join("identity")).unwrap());
 });
+
+#[test]
+fn an_earlier_format_is_migrated_and_any_other_is_left_alone() {
+    let text = |format, owner| format!("tidewater metadata format {format}: {owner}\n").repeat(3);
+    let oldest = OLDEST_METADATA_FORMAT;
+    for (format, owner, is_taken) in [
+        (oldest, "me", true),
+        (oldest, "you", false),
+        (oldest - 1, "me", false),
+        (FORMAT + 1, "me", false),
+    ] {
+        // A kill during the migration leaves the old file, and any part of the new one's draft.
+        for drafted in [0, 20, text(FORMAT, "me").len()] {
+            let directory = tempfile::tempdir().unwrap();
+            let (path, log) = (directory.path().join("identity"), directory.path().join("log"));
+            fs::create_dir(&log).unwrap();
+            fs::write(&path, text(format, owner)).unwrap();
+            fs::write(path.with_extension("new"), &text(FORMAT, "me")[..drafted]).unwrap();
+            assert_eq!(check_identity(directory.path(), "me").is_ok(), is_taken);
+            let expected = text(if is_taken { FORMAT } else { format }, owner);
+            assert_eq!(fs::read_to_string(path).unwrap(), expected);
+            assert!(log.exists());
+        }
+    }
+}

@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidewater_kv::{CorruptionGuard, DiskStore, KvError, Source};
+use tidewater_protocol::format::OLDEST_METADATA_FORMAT;
 use tidewater_protocol::node::DataDisk;
 use tidewater_protocol::{ClusterId, GroupId, NodeId};
 
@@ -42,7 +43,7 @@ pub enum OpenError {
     InUse(PathBuf),
     #[error("{} belongs to {found}, not to {expected}; give each node a directory of its own", .directory.display())]
     NotOurs { directory: PathBuf, found: String, expected: String },
-    #[error("{} has format {found}, but this program only knows format {FORMAT}; run the release that wrote it", .directory.display())]
+    #[error("{} has format {found}, but this program only knows formats {OLDEST_METADATA_FORMAT} to {FORMAT}; run the release that wrote it", .directory.display())]
     UnknownFormat { directory: PathBuf, found: String },
     #[error("{} is not Tidewater's, and holds `{stray}`; give the node an empty directory", .directory.display())]
     Occupied { directory: PathBuf, stray: String },

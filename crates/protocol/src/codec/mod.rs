@@ -1,0 +1,89 @@
+//! The one way to encode a value, for the wire and for the disk.
+//!
+//! It is postcard, which goes by position, and then a trailer with any [`Added`] fields.
+
+mod added;
+#[cfg(test)]
+mod tests;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use added::{ADDED_FIELD, Added, Field, Required};
+use added::{decode_with, first_pass, trailer_of};
+
+/// Most calls and replies are shorter than this.
+const SHORT_BYTES: usize = 256;
+
+/// Bytes that are not the encoding of the expected type.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("cannot decode {expected}: {problem}")]
+pub struct DecodeError {
+    expected: &'static str,
+    problem: Problem,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+enum Problem {
+    #[error(transparent)]
+    Invalid(postcard::Error),
+    #[error("{0} bytes are left over")]
+    LeftOver(usize),
+    #[error("it has field {0} of a later release")]
+    UnknownField(u32),
+}
+
+/// Encodes `value`.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(128);
+    encode_into(value, &mut bytes);
+    bytes
+}
+
+/// Like [`encode`], with one allocation for a short value where a `Vec` made into `Bytes` takes two.
+pub fn encode_shared<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let mut buffer = [0; SHORT_BYTES];
+    let capacity = match first_pass(|| postcard::to_slice(value, &mut buffer).map(|it| it.len())) {
+        (Ok(len), false) => return Bytes::copy_from_slice(&buffer[..len]),
+        (Ok(len), true) => return [&buffer[..len], &trailer_of(value)].concat().into(),
+        (Err(_), _) => 8 * SHORT_BYTES,
+    };
+    let mut bytes = Vec::with_capacity(capacity);
+    encode_into(value, &mut bytes);
+    bytes.into()
+}
+
+/// Appends the encoding of `value` to `bytes`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
+    let (extended, has_trailer) = first_pass(|| postcard::to_extend(value, std::mem::take(bytes)));
+    *bytes = extended.expect("our types all encode");
+    if has_trailer {
+        bytes.extend(trailer_of(value));
+    }
+}
+
+/// How many bytes the encoding of `value` has.
+pub fn size<T: Serialize + ?Sized>(value: &T) -> usize {
+    let (size, has_trailer) = first_pass(|| positional_size(value));
+    size + if has_trailer { trailer_of(value).len() } else { 0 }
+}
+
+fn positional_size<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("our types all encode")
+}
+
+/// Decodes a value that takes up all of `bytes`. It refuses a field that it does not know: a replica that
+/// ignored part of a row or of a log entry would come to differ from the others.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    decode_value(bytes)
+        .map_err(|problem| DecodeError { expected: std::any::type_name::<T>(), problem })
+}
+
+fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
+    match first_pass(|| postcard::take_from_bytes(bytes)).0.map_err(Problem::Invalid)? {
+        (value, []) => Ok(value),
+        (_, trailer) => decode_with(&bytes[..bytes.len() - trailer.len()], trailer),
+    }
+}

@@ -1,0 +1,94 @@
+//! Checks that today's types still read what each release stored.
+//!
+//! Each sample of a released version must be among today's, under its own name or a new one. Samples may be added.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use crate::{Format, directory, golden};
+
+/// In a released version's directory: the samples that are no longer read as they were, each with the reason.
+const MIGRATED: &str = "MIGRATED";
+
+/// Compares the samples of the crate `name` with those of each earlier release.
+pub fn check(format: Format, name: &str, samples: &str) -> Vec<String> {
+    let current = format.to_string();
+    let kind = current.trim_end_matches(|c: char| c.is_ascii_digit());
+    let mut problems = Vec::new();
+    for version in fs::read_dir(directory()).expect("it is checked in").flatten() {
+        let (path, version) = (version.path(), version.file_name().to_string_lossy().into_owned());
+        if !version.starts_with(kind) || version == current || !golden::is_released(&path) {
+            continue;
+        }
+        let read = |file: &str| fs::read_to_string(path.join(file)).unwrap_or_default();
+        let (released, migrated) = (read(&format!("{name}.txt")), read(MIGRATED));
+        let is_migrated = |line: &&str| migrated.lines().any(|it| path_in(it) == path_in(line));
+        let lost = lost(&released, samples).into_iter().filter(|line| !is_migrated(line));
+        problems.extend(lost.map(|line| {
+            format!("{version} stored this, and it is no longer read so (see formats/README.md):\n  {line}")
+        }));
+    }
+    problems
+}
+
+/// The lines of `released` that `samples` have under no name.
+pub fn lost<'a>(released: &'a str, samples: &str) -> Vec<&'a str> {
+    let (old, new): (BTreeSet<_>, BTreeSet<_>) =
+        (released.lines().collect(), samples.lines().collect());
+    let old_paths: BTreeSet<_> = old.iter().map(|line| path_in(line)).collect();
+    let mut fresh: Vec<_> = new.iter().filter(|line| !old.contains(*line)).collect();
+    let mut lost = Vec::new();
+    for &line in old.iter().filter(|line| !new.contains(*line)) {
+        let keeps_path = fresh.iter().any(|it| path_in(it) == path_in(line));
+        let is_renamed = |it: &&&str| {
+            let may_be_it = match keeps_path {
+                true => path_in(it) == path_in(line),
+                false => !old_paths.contains(path_in(it)),
+            };
+            // Fields can change places and leave the same bytes.
+            may_be_it && bytes_in(it) == bytes_in(line) && words_in(it) != words_in(line)
+        };
+        match fresh.iter().position(is_renamed) {
+            Some(found) => _ = fresh.remove(found),
+            None => lost.push(line),
+        }
+    }
+    lost
+}
+
+/// The path of the type, variant or table that a line is about.
+fn path_in(line: &str) -> &str {
+    let ends = [" = ", " then ", " {", "("].into_iter().filter_map(|end| line.find(end));
+    &line[..ends.min().unwrap_or(line.len())]
+}
+
+fn bytes_in(line: &str) -> &str {
+    line.rsplit_once(" = ").map_or("", |it| it.1)
+}
+
+fn words_in(line: &str) -> Vec<&str> {
+    let words = line.split(|c: char| !c.is_alphanumeric() && c != '_');
+    let mut words: Vec<_> = words.filter(|it| !it.is_empty()).collect();
+    words.sort_unstable();
+    words
+}
+
+#[test]
+fn only_additions_and_new_names_lose_nothing() {
+    let released = "E::A = 00\nE::B = 01\nP { x: u8, y: u8 } = 0808\nROWS then P = 720808\n";
+    for (from, to, is_lost) in [
+        ("E::B = 01", "E::B = 01\nE::C(u8) = 0208\nMORE then u8 = 6d08", false),
+        ("x: u8", "width: u8", false),
+        ("P", "Point", false),
+        ("E::B", "E::Second", false),
+        ("y: u8 } = 0808", "y: u8, z: u8 } = 080808\nQ(u8, u8) = 0808", true),
+        ("x: u8, y: u8", "y: u8, x: u8", true),
+        ("E::B = 01", "E::New = 01\nE::B = 02", true),
+        ("E::A = 00\nE::B = 01", "E::B = 00", true),
+        ("E::A = 00\nE::B = 01", "E::A = 01\nE::B = 00", true),
+        ("= 72", "= 73", true),
+        ("ROWS then P = 720808\n", "", true),
+    ] {
+        assert_eq!(!lost(released, &released.replace(from, to)).is_empty(), is_lost, "{to}");
+    }
+}
