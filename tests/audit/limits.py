@@ -49,8 +49,8 @@ def last_words(config, log):
 
 @fault(1.5)
 def other_format(n):
-    """A node finds that its data or its configuration is of the next or the last version, and is dialled with another version of the wire."""
-    step = n.random.choice([1, -1])
+    """A node finds that its data or its configuration is of the next version or of one before the first release, and is dialled with another version of the wire."""
+    step = n.random.choice([1, -2])
     other = lambda found: f"{found[1]}{int(found[2]) + step}"
     aside = n.cluster.root / "of-this-format"
     for role in "meta", "storage":

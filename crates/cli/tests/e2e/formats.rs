@@ -1,6 +1,5 @@
 //! The stopped cluster in `formats/clusters`, which an earlier release wrote.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
