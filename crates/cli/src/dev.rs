@@ -37,7 +37,7 @@ enum Action {
     #[command(after_help = "Example:\n  tidewater dev nodes /tmp/tw --json")]
     Nodes {
         dir: PathBuf,
-        /// Print [{"name", "region", "role", "pid", "data_dir", "address", "http"}]
+        /// Print [{"name", "region", "role", "pid", "data_dir", "mark_dir", "address", "http"}]
         #[arg(long)]
         json: bool,
     },
@@ -58,6 +58,13 @@ enum Action {
         /// Send SIGKILL, as in a crash
         #[arg(long)]
         kill: bool,
+    },
+    /// Kill nodes all at once, and drop what a reboot of their machines would. Their disks stay
+    #[command(after_help = "Example:\n  tidewater dev power-off /tmp/tw east-meta-1 east-meta-2")]
+    PowerOff {
+        dir: PathBuf,
+        #[arg(required = true, value_name = "NODE")]
+        nodes: Vec<String>,
     },
     /// Print a free address for `admin add`. The other regions reach it through the relay
     #[command(
@@ -183,6 +190,7 @@ impl Dev {
             Action::Stop { dir, node, kill } => {
                 open(&dir)?.stop(&node, if kill { Signal::KILL } else { Signal::TERM }).await
             }
+            Action::PowerOff { dir, nodes } => open(&dir)?.power_off(&nodes).await,
             Action::Address { dir, name } => output::lines([open(&dir)?.spare_address(&name)?]),
             Action::Cut { dir, name } => open(&dir)?.cut(&name).await,
             Action::Heal { dir } => open(&dir)?.heal().await,
@@ -191,7 +199,7 @@ impl Dev {
     }
 }
 
-fn row(DevNode { name, region, role, pid, data_dir, address, http }: DevNode) -> [String; 7] {
+fn row(DevNode { name, region, role, pid, data_dir, address, http, .. }: DevNode) -> [String; 7] {
     let role = if role == NodeKind::Meta { "meta" } else { "storage" };
     [
         name,

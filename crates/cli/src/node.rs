@@ -51,6 +51,7 @@ pub struct Node {
 impl Node {
     pub fn run(self) -> Result<()> {
         let config = NodeConfig::load(&self.config)?;
+        config.check_devices()?;
         let work = config.work()?;
         // What a node stores is every user's data, with none of their permissions.
         rustix::process::umask(Mode::RWXG | Mode::RWXO);
@@ -117,12 +118,22 @@ async fn serve_metadata(
     let store_bytes = cache / 9;
     let limits = Limits { cache_bytes: cache / 9 * 6, ..Limits::default() };
     let log_bytes = config.log_size.unwrap_or_else(|| log_size_for(ByteSize(cache))).as_u64();
-    let cluster = config.cluster.id;
-    let disks = match tidewater_consensus::open(data_dir, cluster, node, store_bytes, log_bytes) {
+    let (cluster, mark_dir) = (config.cluster.id, config.mark_dir.as_deref());
+    let disks = match tidewater_consensus::open(
+        data_dir,
+        mark_dir,
+        cluster,
+        node,
+        store_bytes,
+        log_bytes,
+    ) {
         Ok(disks) => disks,
         Err(error @ OpenError::KvError(_)) => Err(error)?,
         Err(error @ OpenError::Io { .. }) => {
             Err(error).context("`data_dir` must be a directory that this user can write")?
+        }
+        Err(error @ OpenError::NoMark(_)) => {
+            Err(error).context("`mark_dir` must be a directory that this user can write")?
         }
         Err(mistake) => Err(Exit::usage(mistake)).context("`data_dir`")?,
     };

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, Store};
+use tidewater_protocol::node::Trust;
 use tidewater_protocol::{GroupId, Time};
 
 /// All of one node's storage.
@@ -102,18 +103,43 @@ pub struct WalWriteId {
     pub writes: u64,
 }
 
-/// Keeps one [`WalWriteId`] apart from the disk, in memory that outlives the process but not the machine.
-/// It may forget the mark, but must never return one older than the last.
+/// The last write of its log that a node may have acted on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Which write.
+    pub write: WalWriteId,
+    /// Its serial, which orders the writes of different processes.
+    pub serial: u64,
+}
+
+/// Keeps the high-water mark apart from the data disk, twice over. The *volatile* mark is in memory that
+/// outlives the process but not the machine: it may be forgotten, but is never older than the last. The
+/// *durable* mark is on a second device, which may have been rolled back like any other.
 pub trait HighWater: Send + Sync {
-    /// The last mark, if it is still known.
+    /// The volatile mark, if it is still known.
     fn get(&self) -> Option<WalWriteId>;
 
-    /// Replaces the mark.
-    fn raise(&self, mark: WalWriteId) -> Result<(), KvError>;
+    /// Whether there is a device for a durable mark.
+    fn has_device(&self) -> bool;
 
-    /// A time that the server keeps beside the mark, on the same terms.
+    /// The durable mark, unless it is missing or damaged.
+    fn synced(&self) -> Option<Mark>;
+
+    /// Replaces both marks, and returns once the durable one would survive a power cut.
+    fn raise(&self, mark: Mark) -> Result<(), KvError>;
+
+    /// A time that the server keeps beside the volatile mark, on the same terms.
     fn time(&self) -> Option<Time>;
 
-    /// Replaces that time. It touches no disk, and so does not block.
+    /// The same time, as it is kept beside the durable mark.
+    fn synced_time(&self) -> Option<Time>;
+
+    /// Replaces both times, and returns once the durable one would survive a power cut.
     fn raise_time(&self, time: Time) -> Result<(), KvError>;
+
+    /// The newer of the settings that are kept beside the two marks.
+    fn trust(&self) -> Trust;
+
+    /// Replaces both settings, and returns once the durable one would survive a power cut.
+    fn set_trust(&self, trust: Trust) -> Result<(), KvError>;
 }

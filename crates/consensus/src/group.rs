@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_kv::Overlay;
+use tidewater_protocol::node::Marks;
 use tidewater_protocol::{GroupId, RpcError, ShardCount, ShardId, Time};
 use tokio::sync::watch;
 
@@ -70,14 +71,15 @@ pub struct Shared<M> {
     pub bulletin: Arc<ReadVoteTable>,
     /// Whether this node or a partner has a diverged replica, as of the last pulse.
     pub knows_of_divergence: AtomicBool,
+    pub marks: watch::Sender<Marks>,
 }
 
 impl<M> Shared<M> {
     pub fn new() -> Shared<M> {
         let last = GroupId::Shard(ShardId(ShardCount::MAX - 1)).number();
         let groups = (0..=last).map(|_| OnceLock::new()).collect();
-        let (seats, applied, bulletin, knows_of_divergence) = Default::default();
-        Shared { clock: Clock::new(), groups, seats, applied, bulletin, knows_of_divergence }
+        let (seats, applied, bulletin, knows_of_divergence, marks) = Default::default();
+        Shared { clock: Clock::new(), groups, seats, applied, bulletin, knows_of_divergence, marks }
     }
 
     pub fn group(&self, group: GroupId) -> Result<&Group<M>, RpcError> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_kv::{KvError, Overlay, State};
 use tidewater_net::{Env, Peers, Router, Task};
+use tidewater_protocol::node::{Marks, Trust};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::witness::Testimony;
 use tidewater_protocol::{GroupId, NodeId, Role, RpcError, Time};
@@ -243,6 +244,22 @@ impl<M: Machine> Host<M> {
     pub async fn vouch(&self, told: Testimony) {
         self.tell(Request::Told(told)).await;
         self.tell(Request::Vouch).await;
+    }
+
+    /// What the node's high-water marks said at its start, and whether they are trusted now.
+    pub fn marks(&self) -> Marks {
+        *self.0.shared.marks.borrow()
+    }
+
+    /// Tells the node of a setting, and returns once it has stored that one or a newer one.
+    pub async fn set_trust(&self, trust: Trust) -> Result<Trust, RpcError> {
+        let mut marks = self.0.shared.marks.subscribe();
+        self.tell(Request::SetTrust(trust)).await;
+        tokio::select! {
+            biased;
+            Ok(stored) = async { marks.wait_for(|it| it.trust >= trust).await.map(|it| it.trust) } => Ok(stored),
+            _ = self.failed() => Err(RpcError::Lost),
+        }
     }
 
     /// Says that groups whose voters all have empty logs are new, and have not lost their past.

@@ -5,18 +5,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_kv::{Batch, Changes, KvError, Overlay, Writes};
+use tidewater_protocol::node::Trust;
 use tidewater_protocol::{GroupId, NodeId, codec};
 
 use crate::layout::{Applied, Checkpoint, checkpoint_key};
 use crate::message::{Chunk, pair_bytes};
-use crate::{Disks, Entry, LogWrite, WalWriteId};
+use crate::{Disks, Entry, LogWrite, Mark};
 
 /// How many keys one job removes, so that flushes are not held up behind it.
 const ERASE_KEYS: usize = 4096;
 
 pub enum Job {
-    /// Writes and syncs the log, then raises the high-water mark, if it is given one.
-    WriteLog(LogWrite, Option<WalWriteId>),
+    /// Writes and syncs the log, then raises the high-water mark. It stores a setting of trust between the two,
+    /// so that a sound mark has the setting of its time. Either is left as it is if none is given.
+    WriteLog(LogWrite, Option<Mark>, Option<Trust>),
     /// Reclaims the log's space, of which it may have so many bytes more than usual.
     TidyLog(u64),
     /// Reads old entries for followers that are behind.
@@ -73,8 +75,9 @@ pub struct Snapshot {
 impl Job {
     pub fn run(self, Disks { log, store, high_water }: &Disks) -> Result<Done, KvError> {
         match self {
-            Job::WriteLog(write, mark) => {
+            Job::WriteLog(write, mark, trust) => {
                 log.write(write)?;
+                trust.map_or(Ok(()), |trust| high_water.set_trust(trust))?;
                 mark.map_or(Ok(()), |mark| high_water.raise(mark)).map(|()| Done::LogWritten)
             }
             Job::TidyLog(extra_bytes) => {

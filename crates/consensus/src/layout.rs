@@ -17,7 +17,7 @@ use crate::history::Landmarks;
 use crate::members::Members;
 use crate::message::{MAX_NUMBER, Position};
 use crate::node::StoredSerials;
-use crate::{Placement, WalWriteId};
+use crate::{Mark, Placement, WalWriteId};
 
 /// The host leaves this key in the store, and all that start with it, to the server that uses it.
 pub const SERVER_KEY: &[u8] = &[2];
@@ -39,7 +39,7 @@ const MAX_GENERATION: u32 = 1 << 31;
 pub struct Header {
     /// Names the write that it came with.
     pub mark: WalWriteId,
-    /// The high-water mark that the writing process found at its start.
+    /// The volatile high-water mark that the writing process found at its start.
     pub found_mark: Option<WalWriteId>,
     /// The nonce of the last process that could not be sure of this log. A proof lasts for one
     /// lineage, so starting a new one makes every replica unproven.
@@ -56,6 +56,13 @@ pub struct Header {
     pub silences: Vec<(NodeId, Duration)>,
     /// The peers that had a diverged replica when they were last heard.
     pub diverged: Vec<NodeId>,
+}
+
+impl Header {
+    /// The high-water mark that a log with this header has reached.
+    pub fn to_mark(&self) -> Mark {
+        Mark { write: self.mark, serial: self.serials.own() }
+    }
 }
 
 /// A group's record in the log.

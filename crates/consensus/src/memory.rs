@@ -7,9 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_kv::{Batch, KvError, MemoryState, Scan, Source, State, Store, Write, Writes};
+use tidewater_protocol::node::Trust;
 use tidewater_protocol::{GroupId, Time};
 
-use crate::{Disks, Entry, HighWater, Log, LogWrite, Recovered, WalWriteId};
+use crate::{Disks, Entry, HighWater, Log, LogWrite, Mark, Recovered, WalWriteId};
 
 /// The storage of one simulated machine. Clones are the same machine.
 ///
@@ -17,7 +18,7 @@ use crate::{Disks, Entry, HighWater, Log, LogWrite, Recovered, WalWriteId};
 #[derive(Clone, Default)]
 pub struct MemoryDisks(Arc<Mutex<Hardware>>);
 
-/// The contents of a data directory at one moment. The default is an empty one.
+/// The contents of a data directory and of a mark directory at one moment. By default both are empty.
 #[derive(Clone, Default)]
 pub struct Image {
     header: Option<Bytes>,
@@ -27,6 +28,15 @@ pub struct Image {
     store: MemoryState,
     /// Takes back, in reverse, the changes to the store since it was last synced.
     undo: Batch,
+    durable: Kept,
+}
+
+/// A high-water mark, and what is kept beside it.
+#[derive(Clone, Copy, Default)]
+struct Kept {
+    mark: Option<Mark>,
+    time: Option<Time>,
+    trust: Trust,
 }
 
 type OnRead = dyn Fn(&[u8]) -> Result<(), KvError> + Send;
@@ -44,8 +54,8 @@ struct Hardware {
     log_size: Option<u64>,
     /// If the store has a journal: how far its writes have come, and what it would be without that.
     journal: Option<(Writes, MemoryState)>,
-    mark: Option<WalWriteId>,
-    time: Option<Time>,
+    volatile: Kept,
+    is_mark_broken: bool,
     full: bool,
     slow: bool,
     on_read: Option<Box<OnRead>>,
@@ -61,16 +71,16 @@ impl MemoryDisks {
         Disks { log: tenant.clone(), store: tenant.clone(), high_water: tenant }
     }
 
-    /// Loses the high-water mark and whatever was not synced.
+    /// Loses the volatile high-water mark and whatever was not synced.
     pub fn power_cut(&self) {
-        let Hardware { image, mark, time, .. } = &mut *self.evict();
-        (*mark, *time) = (None, None);
+        let Hardware { image, volatile, .. } = &mut *self.evict();
+        *volatile = Kept::default();
         while let Some((key, value)) = image.undo.pop() {
             set(&mut image.store, key, value);
         }
     }
 
-    /// A copy of the data directory.
+    /// A copy of the data directory and of the mark directory.
     pub fn image(&self) -> Image {
         self.0.lock().image.clone()
     }
@@ -82,9 +92,26 @@ impl MemoryDisks {
         copy
     }
 
-    /// Replaces the data directory. The high-water mark is not in it.
+    /// Replaces the data directory. No high-water mark is in it.
     pub fn restore(&self, image: Image) {
+        let own = &mut self.evict().image;
+        *own = Image { durable: own.durable, ..image };
+    }
+
+    /// Replaces the mark directory.
+    pub fn restore_mark(&self, image: &Image) {
+        self.evict().image.durable = image.durable;
+    }
+
+    /// Boots the machine from an image of all its disks, so that nothing on it shows that they are old.
+    pub fn restore_whole(&self, image: Image) {
         self.evict().image = image;
+        self.power_cut();
+    }
+
+    /// While the mark's device is broken, every write to it fails.
+    pub fn set_mark_broken(&self, is_broken: bool) {
+        self.0.lock().is_mark_broken = is_broken;
     }
 
     /// Replaces only the log, as damage to it does.
@@ -188,6 +215,16 @@ impl Tenant {
     fn lock_as_tenant(&self) -> Result<MutexGuard<'_, Hardware>, KvError> {
         let machine = Some(self.lock()).filter(|machine| machine.tenancy == self.tenancy);
         machine.ok_or_else(|| KvError("the process is gone".into()))
+    }
+
+    fn keep(&self, change: impl Fn(&mut Kept)) -> Result<(), KvError> {
+        let mut machine = self.lock_as_tenant()?;
+        if machine.is_mark_broken {
+            return Err(KvError("cannot write in `mark_dir`".into()));
+        }
+        change(&mut machine.volatile);
+        change(&mut machine.image.durable);
+        Ok(())
     }
 
     fn lock_to_write(&self) -> Result<MutexGuard<'_, Hardware>, KvError> {
@@ -308,20 +345,39 @@ impl Store for Tenant {
 
 impl HighWater for Tenant {
     fn get(&self) -> Option<WalWriteId> {
-        self.lock().mark
+        Some(self.lock().volatile.mark?.write)
     }
 
-    fn raise(&self, mark: WalWriteId) -> Result<(), KvError> {
-        self.lock_to_write()?.mark = Some(mark);
-        Ok(())
+    fn has_device(&self) -> bool {
+        true
+    }
+
+    fn synced(&self) -> Option<Mark> {
+        self.lock().image.durable.mark
+    }
+
+    fn raise(&self, mark: Mark) -> Result<(), KvError> {
+        self.keep(|kept| kept.mark = Some(mark))
     }
 
     fn time(&self) -> Option<Time> {
-        self.lock().time
+        self.lock().volatile.time
+    }
+
+    fn synced_time(&self) -> Option<Time> {
+        self.lock().image.durable.time
     }
 
     fn raise_time(&self, time: Time) -> Result<(), KvError> {
-        self.lock_as_tenant()?.time = Some(time);
-        Ok(())
+        self.keep(|kept| kept.time = Some(time))
+    }
+
+    fn trust(&self) -> Trust {
+        let machine = self.lock();
+        machine.volatile.trust.max(machine.image.durable.trust)
+    }
+
+    fn set_trust(&self, trust: Trust) -> Result<(), KvError> {
+        self.keep(|kept| kept.trust = trust)
     }
 }

@@ -67,6 +67,8 @@ pub struct Host {
     pub http: Option<String>,
     /// Where it keeps its replicas.
     pub data_dir: Option<PathBuf>,
+    /// Where it keeps its high-water mark, on another device than that.
+    pub mark_dir: Option<PathBuf>,
     /// Where it keeps blocks.
     #[serde(default)]
     pub disks: Vec<Disk>,
@@ -176,6 +178,11 @@ impl Host {
         }
         self.listen.iter().try_for_each(|listen| check_address("listen", listen))?;
         self.http.iter().try_for_each(|http| check_address("http", http))?;
+        crate::mark_dir::check_paths(
+            &self.name,
+            self.data_dir.as_deref(),
+            self.mark_dir.as_deref(),
+        )?;
         Ok(crate::Work::new(&self.name, self.data_dir.as_deref(), &self.disks)?.kind())
     }
 }

@@ -7,6 +7,7 @@ mod deployment;
 mod duration;
 mod hosts;
 mod issued;
+mod mark_dir;
 mod memory;
 mod node_config;
 

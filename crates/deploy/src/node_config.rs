@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_net::{ClusterFile, ConfigError, Format, check_address, read_toml};
 use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId};
 
-use crate::Host;
+use crate::{Host, mark_dir};
 
 /// A smaller size is a number whose unit was forgotten.
 const MIN_DISK_SIZE: ByteSize = ByteSize::mib(1);
@@ -34,6 +34,13 @@ pub struct NodeConfig {
     pub threads: Option<NonZeroUsize>,
     /// Where a metadata node keeps its replicas.
     pub data_dir: Option<PathBuf>,
+    /// Where it keeps its high-water mark, on another device than that. Without one it cannot tell after a
+    /// reboot that its data disk is old.
+    pub mark_dir: Option<PathBuf>,
+    /// Lets the two be on one device, so that a test cluster needs only one. It is off because the mark
+    /// is then rolled back with the data, and shows nothing (journal/durable-mark.md).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub mark_shares_device: bool,
     /// How much memory a metadata node may use to cache them. The default follows from what it has.
     pub cache: Option<ByteSize>,
     /// How much log a metadata node keeps for followers that are behind. The default follows from
@@ -125,6 +132,8 @@ impl NodeConfig {
             http: host.http.clone(),
             threads: None,
             data_dir: host.data_dir.clone(),
+            mark_dir: host.mark_dir.clone(),
+            mark_shares_device: false,
             cache: None,
             log_size: None,
             founding: map.clone(),
@@ -139,7 +148,7 @@ impl NodeConfig {
         let mut config: NodeConfig = read_toml(path).map_err(|error| error.advise(advice))?;
         config.check().map_err(|error| ConfigError::file(path, error))?;
         let disks = config.disks.iter_mut().map(|disk| &mut disk.path);
-        for relative in disks.chain(&mut config.data_dir) {
+        for relative in disks.chain(&mut config.data_dir).chain(&mut config.mark_dir) {
             *relative = path.with_file_name(&relative);
         }
         Ok(config)
@@ -161,7 +170,18 @@ impl NodeConfig {
         Work::new(&self.name, self.data_dir.as_deref(), &self.disks)
     }
 
+    /// Checks what only the node's own machine can tell.
+    pub fn check_devices(&self) -> Result<(), ConfigError> {
+        match (&self.data_dir, &self.mark_dir) {
+            (Some(data), Some(mark)) if !self.mark_shares_device => {
+                mark_dir::check_devices(data, mark)
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn check(&self) -> Result<(), ConfigError> {
+        mark_dir::check_paths(&self.name, self.data_dir.as_deref(), self.mark_dir.as_deref())?;
         self.cluster.check()?;
         self.cluster.region(Some(&self.region))?;
         self.id()?;

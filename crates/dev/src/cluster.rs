@@ -13,7 +13,7 @@ use tidewater_protocol::NodeKind;
 use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 
-use crate::plan::{Plan, PlannedNode, route};
+use crate::plan::{Plan, PlannedNode, place_mark, route};
 use crate::process::Process;
 use crate::relay::Cuts;
 use crate::{REGIONS, Shape, Signal, ready, relay};
@@ -55,8 +55,10 @@ pub struct DevNode {
     pub role: NodeKind,
     /// Its process, if it is running.
     pub pid: Option<u32>,
-    /// All of its durable state, and none of its configuration.
+    /// All of its durable state but its high-water mark, and none of its configuration.
     pub data_dir: PathBuf,
+    /// Where a metadata node keeps that mark.
+    pub mark_dir: Option<PathBuf>,
     /// Where it listens.
     pub address: String,
     /// Where it serves `/metrics` and `/health`.
@@ -113,6 +115,7 @@ impl DevCluster {
             role: node.kind,
             pid: self.process(&node.name).pid(),
             data_dir: node.data_dir.clone(),
+            mark_dir: node.mark_dir.clone(),
             address: node.address.clone(),
             http: node.http.clone(),
         };
@@ -195,6 +198,13 @@ impl DevCluster {
         spare.cloned().with_context(|| format!("{region} has no spare address left"))
     }
 
+    /// Kills those of the nodes that run, all at once, and drops what a reboot of their machines would.
+    pub async fn power_off(&self, names: &[String]) -> Result<()> {
+        let nodes = names.iter().map(|name| self.node(name)).collect::<Result<Vec<_>, _>>()?;
+        self.stop_all(names, Signal::KILL, KILL_PATIENCE).await?;
+        nodes.iter().try_for_each(|node| self.forget_high_water(&node.name))
+    }
+
     /// Has a node that is not running forget what a reboot of its machine would make it forget.
     pub fn forget_high_water(&self, name: &str) -> Result<()> {
         Ok(tidewater_consensus::forget_high_water(self.cluster_file()?.id, self.node(name)?.id)?)
@@ -248,10 +258,14 @@ impl DevCluster {
         }
     }
 
-    /// Gives routes to a node that `tidewater admin add` wrote, which knows nothing of the relay.
+    /// Gives routes and a mark directory to a node that `tidewater admin add` wrote.
     fn adopt(&self, node: &PlannedNode) -> Result<()> {
         let path = self.deployment().node_config(&node.name);
         let mut config: NodeConfig = read_toml(&path)?;
+        if node.kind == NodeKind::Meta && !config.mark_shares_device && !node.data_dir.exists() {
+            place_mark(&mut config);
+            write_toml(&path, &config)?;
+        }
         let Some(relay) = self.plan.relay.as_ref().filter(|_| config.cluster.routes.is_empty())
         else {
             return Ok(());

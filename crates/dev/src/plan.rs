@@ -87,6 +87,14 @@ pub fn route(config: &mut NodeConfig, links: &[Link]) {
     config.cluster.routes = own.map(|link| (link.target.clone(), link.listen.clone())).collect();
 }
 
+/// Gives a metadata node a mark directory beside the cluster's data, unless it has one.
+pub fn place_mark(config: &mut NodeConfig) {
+    if config.data_dir.is_some() {
+        config.mark_dir.get_or_insert_with(|| Path::new("../marks").join(&config.name));
+        config.mark_shares_device = true;
+    }
+}
+
 /// A node that has a configuration file. `tidewater admin` adds and removes those.
 pub struct PlannedNode {
     pub id: NodeId,
@@ -96,6 +104,7 @@ pub struct PlannedNode {
     pub address: String,
     pub http: Option<String>,
     pub data_dir: PathBuf,
+    pub mark_dir: Option<PathBuf>,
 }
 
 impl PlannedNode {
@@ -106,12 +115,12 @@ impl PlannedNode {
             Work::Storage(disks) => (NodeKind::Storage, disks[0].path.parent()?),
         };
         // Paths start at the file's directory, and this cluster's own lead out of it at once.
-        let own = data_dir.strip_prefix(path.with_file_name("..")).ok();
-        let data_dir =
-            own.map_or(Some(data_dir.into()), |own| Some(path.ancestors().nth(2)?.join(own)))?;
+        let (beside, root) = (path.with_file_name(".."), path.ancestors().nth(2)?);
+        let plain = |dir: &Path| dir.strip_prefix(&beside).map_or(dir.into(), |own| root.join(own));
+        let (data_dir, mark_dir) = (plain(data_dir), config.mark_dir.as_deref().map(plain));
         let (id, NodeConfig { name, region, listen: address, http, .. }) =
             (config.id().ok()?, config);
-        Some(PlannedNode { id, name, region, kind, address, http, data_dir })
+        Some(PlannedNode { id, name, region, kind, address, http, data_dir, mark_dir })
     }
 }
 
@@ -170,7 +179,15 @@ impl Shape {
         let disk = |n| Disk { path: data_dir.join(format!("disk-{n}")), size: self.disk_size };
         let disks = if is_meta { Vec::new() } else { (1..=self.disks).map(disk).collect() };
         let (address, http) = (addresses.next()?, Some(addresses.next()?));
-        Ok(Host { name, address, listen: None, http, data_dir: is_meta.then_some(data_dir), disks })
+        Ok(Host {
+            name,
+            address,
+            listen: None,
+            http,
+            data_dir: is_meta.then_some(data_dir),
+            mark_dir: None,
+            disks,
+        })
     }
 
     /// A way through the relay from each region to each node of the others.
@@ -208,6 +225,7 @@ impl Shape {
 
     fn adjust(&self, config: &mut NodeConfig, links: &[Link]) {
         route(config, links);
+        place_mark(config);
         // The storage nodes of one region can use the whole machine together. Metadata nodes get a
         // third of it, since their calls cost more with each thread (journal/threads-and-memory.md).
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);

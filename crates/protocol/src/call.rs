@@ -147,6 +147,7 @@ methods! {
     32 Bootstrap: Admin,
     37 AskWitness: Meta,
     38 TellWitness: Meta,
+    160 SetTrust: Admin,
 
     // Background work: 40 to 59.
     40 Chores: Meta | Storage,

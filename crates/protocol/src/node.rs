@@ -100,7 +100,73 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// The disk that they are on.
     pub disk: DataDisk,
+    /// Its high-water mark.
+    pub high_water: Marks,
 }
+
+/// What a metadata node's high-water marks say. They record how far its log had come, apart from the log.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    /// Whether the process started without the mark that its machine keeps in memory.
+    pub has_rebooted: bool,
+    /// How the durable mark compared with the log when the process started.
+    pub found: MarkFound,
+    /// The newest setting that the node has stored.
+    pub trust: Trust,
+}
+
+impl Marks {
+    /// Whether the durable mark is as high as any that the node ever reported, by the operator's word.
+    pub fn is_proof(&self) -> bool {
+        self.trust.is_on && matches!(self.found, MarkFound::Sound | MarkFound::AheadOfLog)
+    }
+}
+
+/// How a durable high-water mark compares with its node's log.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MarkFound {
+    /// The node has no `mark_dir`.
+    #[default]
+    NoDevice,
+    /// It is gone or damaged, or was never written.
+    Missing,
+    /// The log has gone on without it.
+    Old,
+    /// They agree. Either both are current, or both went back together.
+    Sound,
+    /// The log lacks writes that the node has acknowledged.
+    AheadOfLog,
+}
+
+/// The setting of `admin set --trust-marks`. A node must know it before any quorum exists, so it is in no
+/// log: each node stores it with its marks and passes it on, and the greatest wins.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trust {
+    /// Counts the changes.
+    pub version: u32,
+    /// The operator's word that no metadata machine is ever restored whole, so that a sound mark is proof.
+    /// Any majority then serves after a power cut. It is off by default, since only the operator can know
+    /// that; turn it on where machines are never rolled back to images (journal/durable-mark.md).
+    pub is_on: bool,
+}
+
+impl Ord for Trust {
+    /// Of two changes that raced, the one that assumes less wins.
+    fn cmp(&self, other: &Trust) -> std::cmp::Ordering {
+        (self.version, !self.is_on).cmp(&(other.version, !other.is_on))
+    }
+}
+
+impl PartialOrd for Trust {
+    fn partial_cmp(&self, other: &Trust) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// Tells a metadata node of a setting. It replies with the one that it has stored, which is no older.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetTrust(pub Trust);
+call!(SetTrust => Trust);
 
 /// How a metadata node's data directory is.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

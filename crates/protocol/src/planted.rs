@@ -10,6 +10,10 @@ pub enum Bug {
     AnswerBeforeFsync,
     /// A node that may have an old disk votes at once.
     VoteWhileUnproven,
+    /// A sound mark is taken for proof after a reboot, though the operator has not said to trust marks.
+    TrustMarkUnasked,
+    /// With trusted marks, a log that ends before its mark is taken for whole.
+    TrustOldLog,
     /// A replica answers a read without confirming that it is up to date.
     ReadWithoutConfirming,
     /// A repeated request is run again.

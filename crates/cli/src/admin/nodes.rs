@@ -34,7 +34,7 @@ const MIN_VOTERS: usize = 3;
 /// `place` gives it work.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Examples:\n  tidewater admin add s9 10.0.0.9:7200 --disk /mnt/a:8TiB\n  \
-                        tidewater admin add m4 10.0.0.4:7100 --data-dir /var/lib/tidewater")]
+                        tidewater admin add m4 10.0.0.4:7100 --data-dir /srv/tidewater --mark-dir /var/lib/tidewater")]
 pub struct Add {
     /// Its name
     name: String,
@@ -49,6 +49,9 @@ pub struct Add {
     /// For a metadata node, where it keeps its replicas
     #[arg(long, value_name = "PATH", required_unless_present = "disk", conflicts_with = "disk")]
     data_dir: Option<PathBuf>,
+    /// For a metadata node, where it keeps its high-water mark: on another device than --data-dir
+    #[arg(long, value_name = "PATH", conflicts_with = "disk")]
+    mark_dir: Option<PathBuf>,
     /// For a storage node, each of its disks
     #[arg(long, value_name = "PATH:SIZE", value_parser = disks::disk)]
     disk: Vec<Disk>,
@@ -56,9 +59,16 @@ pub struct Add {
 
 impl Add {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
-        let Add { name, address, listen, http, data_dir, disk: disks } = self;
-        let host =
-            Host { name: name.clone(), address: address.clone(), listen, http, data_dir, disks };
+        let Add { name, address, listen, http, data_dir, mark_dir, disk: disks } = self;
+        let host = Host {
+            name: name.clone(),
+            address: address.clone(),
+            listen,
+            http,
+            data_dir,
+            mark_dir,
+            disks,
+        };
         let (deployment, mut map) = (deployment(cluster.options)?, cluster.next_map().await?);
         if let Some(node) = map.nodes.values().find(|it| it.name == name || it.address == address) {
             bail!(Exit::no(format!("there is a node {} at {} already", node.name, node.address)));

@@ -3,6 +3,7 @@
 //! A turn is any number of `handle_*` calls, then [`Node::turn`], then `poll_*` until nothing is
 //! left. Its work is in proportion to the groups that something happened to.
 
+mod marks;
 mod recovery;
 mod schedule;
 mod serials;
@@ -11,6 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidewater_protocol::node::Trust;
 use tidewater_protocol::witness::{Milestones, Testimony};
 use tidewater_protocol::{Date, DateOffset, GroupId, HashMap, NodeId, RpcError, Time};
 use tokio::sync::oneshot;
@@ -37,6 +39,7 @@ pub enum Request<M: Machine> {
     /// The witnesses have been told of these overrides.
     Told(Testimony),
     Vouch,
+    SetTrust(Trust),
     AllowFounding,
     HandOver(oneshot::Sender<()>),
 }
@@ -48,6 +51,8 @@ pub struct Node<M: Machine> {
     active: Vec<GroupId>,
     schedule: Schedule,
     serials: Serials,
+    /// The newest setting heard of. The next write of the log stores it.
+    trust: Trust,
     /// Whether any replica had diverged at the last pulse.
     has_diverged: bool,
     /// The voters of the groups held here.
@@ -94,6 +99,7 @@ impl<M: Machine> Node<M> {
                 self.cx.hearing.told.iter_mut().for_each(|told| told.merge(&overrides));
             }
             Request::Vouch => self.wake_all(Replica::vouch),
+            Request::SetTrust(trust) => self.hear_trust(trust),
             Request::AllowFounding => {
                 self.cx.may_found = true;
                 self.wake_all(Replica::seek_proof);
@@ -110,8 +116,9 @@ impl<M: Machine> Node<M> {
             return;
         }
         if envelope.echo.is_some_and(|echo| self.serials.handle_echo(echo)) {
-            self.distrust_disk();
+            self.distrust_disk("another voter has heard of writes that this disk lacks");
         }
+        self.hear_trust(envelope.trust);
         if self.cx.links.handle_envelope(from, &envelope, &self.cx.shared.clock) {
             self.wake_all(|replica, cx| replica.handle_restart(cx, from));
         }
@@ -201,7 +208,7 @@ impl<M: Machine> Node<M> {
         let is_told = *is_relied_on || !self.schedule.has_found_mark();
         (envelope.serial, envelope.echo) =
             (is_told.then(|| self.serials.synced()), self.serials.heard_of(to));
-        envelope.has_diverged = self.has_diverged;
+        (envelope.has_diverged, envelope.trust) = (self.has_diverged, self.trust);
         if self.votes_with(to) {
             let others = self.voters.iter().filter(|&&node| node != to);
             envelope.hearsay =
@@ -242,10 +249,21 @@ impl<M: Machine> Node<M> {
         Testimony { groups: groups.collect(), ..Testimony::default() }
     }
 
+    /// A voter that has yet to meet most of the others may be an image from before the change.
+    fn hear_trust(&mut self, trust: Trust) {
+        if trust <= self.trust {
+            return;
+        }
+        let has_ended = std::mem::replace(&mut self.trust, trust).is_on && !trust.is_on;
+        if has_ended && self.replicas.values().any(|replica| replica.awaits_voters()) {
+            self.distrust_disk("marks are no longer trusted");
+        }
+    }
+
     /// Begins a new lineage, as if the machine had rebooted, unless this process has begun one.
-    fn distrust_disk(&mut self) {
+    fn distrust_disk(&mut self, reason: &str) {
         if std::mem::replace(&mut self.cx.lineage, self.cx.boot) != self.cx.boot {
-            tracing::warn!("another voter has heard of writes that this disk lacks");
+            tracing::warn!("{reason}");
             self.wake_all(Replica::lose_proof);
         }
     }

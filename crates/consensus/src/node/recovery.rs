@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tidewater_kv::KvError;
 use tidewater_protocol::{GroupId, HashMap, codec};
 
+use super::marks::{Verdict, judge};
 use super::{Node, Schedule, Serials};
 use crate::group::Shared;
 use crate::job::Job;
@@ -26,19 +27,19 @@ impl<M: Machine> Node<M> {
     ) -> Result<Node<M>, KvError> {
         let recovered = disks.log.recover()?;
         let old: Option<Header> = recovered.header.as_deref().map(layout::decode).transpose()?;
-        let lineage = old.as_ref().filter(|old| is_whole(old, disks)).map(|old| old.lineage);
-        // A log that is not known to be whole need not have lost anything: a reboot forgets the mark.
-        let has_lost = match &old {
-            Some(_) if lineage.is_some() => false,
-            Some(old) => recovered.is_cut_short || is_rolled_back(old, disks),
-            None => recovered.is_cut_short || !config.may_found || disks.high_water.get().is_some(),
-        };
-        tracing::info!(log_is_whole = lineage.is_some(), has_lost, "recovering the replicas");
+        let Verdict { marks, is_whole, is_rolled_back } = judge(old.as_ref(), &*disks.high_water);
+        let lineage = old.as_ref().filter(|_| is_whole).map(|old| old.lineage);
+        // A log that is not known to be whole need not have lost anything.
+        let is_emptied = old.is_none() && !config.may_found;
+        let has_lost = !is_whole && (recovered.is_cut_short || is_rolled_back || is_emptied);
+        tracing::info!(log_is_whole = is_whole, has_lost, ?marks, "recovering the replicas");
         let loss = if has_lost { boot } else { old.as_ref().map_or(0, |old| old.loss) };
         let diverged = old.as_ref().map(|old| old.diverged.clone()).unwrap_or_default();
         let (clock, seals, serials, silences) =
             old.map(|old| (old.clock, old.seals, old.serials, old.silences)).unwrap_or_default();
-        let mut serials = Serials::new(boot, serials, lineage.is_some());
+        let marked = disks.high_water.synced().map_or(0, |mark| mark.serial);
+        let mut serials = Serials::new(boot, serials, is_whole, marked);
+        shared.marks.send_replace(marks);
         shared.clock.observe(clock);
         let (mark, found_mark) = (WalWriteId { boot, writes: 0 }, disks.high_water.get());
         let lineage = lineage.unwrap_or(boot);
@@ -58,7 +59,8 @@ impl<M: Machine> Node<M> {
         cx.links.resume_diverged(&header.diverged);
         // This also syncs what a killed process wrote last, which is about to be relied on.
         let write = LogWrite { header: codec::encode(&header).into(), groups: Vec::new() };
-        Job::WriteLog(write, cx.is_relied_on.then_some(mark)).run(disks)?;
+        let trust = Some(marks.trust).filter(|trust| trust.version > 0);
+        Job::WriteLog(write, cx.is_relied_on.then(|| header.to_mark()), trust).run(disks)?;
         serials.handle_written();
 
         let mut groups = remains_in_store(config, disks)?;
@@ -85,6 +87,7 @@ impl<M: Machine> Node<M> {
             active: Vec::new(),
             schedule,
             serials,
+            trust: marks.trust,
             voters,
             partners,
             learners: BTreeSet::new(),
@@ -92,22 +95,6 @@ impl<M: Machine> Node<M> {
             farewells: Vec::new(),
         })
     }
-}
-
-/// Whether the log holds all that this node has ever acted on.
-fn is_whole(header: &Header, disks: &Disks) -> bool {
-    disks.high_water.get().is_some_and(|mark| reaches(header, mark))
-}
-
-/// Whether the log is known to lack a write. There is one innocent way to miss the mark: the last
-/// process never raised it. That process has stored what it made of the same mark.
-fn is_rolled_back(header: &Header, disks: &Disks) -> bool {
-    let is_missed = |mark| !reaches(header, mark) && header.found_mark != Some(mark);
-    disks.high_water.get().is_some_and(is_missed)
-}
-
-fn reaches(header: &Header, mark: WalWriteId) -> bool {
-    header.mark.boot == mark.boot && header.mark.writes >= mark.writes
 }
 
 fn remains_in_store(

@@ -32,6 +32,12 @@ pub struct StoredSerials {
     heard: BTreeMap<NodeId, Serial>,
 }
 
+impl StoredSerials {
+    pub fn own(&self) -> u64 {
+        self.own
+    }
+}
+
 pub struct Serials {
     boot: u64,
     latest: StoredSerials,
@@ -45,9 +51,12 @@ pub struct Serials {
 }
 
 impl Serials {
-    pub fn new(boot: u64, mut latest: StoredSerials, is_whole: bool) -> Serials {
+    /// `marked` is the serial of the durable high-water mark. Later marks must be above it.
+    pub fn new(boot: u64, mut latest: StoredSerials, is_whole: bool, marked: u64) -> Serials {
         let inherited = latest.own;
-        latest.own = inherited.saturating_add(if is_whole { 0 } else { SKIPPED_SERIALS });
+        if !is_whole {
+            latest.own = inherited.max(marked).saturating_add(SKIPPED_SERIALS);
+        }
         Serials {
             boot,
             latest,

@@ -1,124 +1,159 @@
-//! The high-water mark, in a file that lives in memory and so is gone after a reboot.
+//! The real high-water marks: the volatile one in `shared_memory`, and the durable one in `mark_dir`.
 //!
-//! Every local user can make files in `/dev/shm`. A planted mark could pass an old disk off as
-//! current, and a planted time stops a region's reads, so only a file that nobody else can have
-//! written is used.
+//! That directory has three files for each node: the mark, the server's time and the setting of trust.
+//! Different threads write them, and none should wait for another's sync.
 
-use std::fs::{self, File, Metadata, OpenOptions};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::fs::{self, File};
+use std::io;
+use std::marker::PhantomData;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 
-use rustix::fs::OFlags;
-use rustix::process::geteuid;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tidewater_kv::KvError;
-use tidewater_protocol::{ClusterId, NodeId, Time};
+use tidewater_protocol::node::Trust;
+use tidewater_protocol::{ClusterId, NodeId, Time, codec};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{OpenError, at};
-use crate::{HighWater, WalWriteId};
+use super::shared_memory::SharedMemory;
+use super::{OpenError, at, sync_with_parent};
+use crate::{HighWater, Mark, WalWriteId};
 
-const DIRECTORY: &str = "/dev/shm";
+/// A checksum, a length, the value and zeros. That is within one sector, which a device writes whole or
+/// not at all, and the size never changes, so a sync has no metadata to wait for.
+const SLOT_BYTES: usize = 64;
 
-/// Where in the file the mark and the time are.
-const MARK_OFFSET: u64 = 0;
-const TIME_OFFSET: u64 = 16;
-
-/// There is one mark for a node, whichever data directory it is given. A mark for each directory
-/// would vouch for an old one after the node had run on another.
-pub struct SharedMemory(Option<File>);
-
-fn path(cluster: ClusterId, node: NodeId) -> PathBuf {
-    PathBuf::from(DIRECTORY).join(format!("tidewater-{cluster}-{node}.mark"))
+pub struct MarkFiles {
+    volatile: SharedMemory,
+    durable: Option<Durable>,
 }
 
-/// Whether only this process's user can have written the file. One with a second name may have been
-/// linked here by anybody.
-fn is_private(file: &Metadata) -> bool {
-    file.is_file()
-        && file.uid() == geteuid().as_raw()
-        && file.mode() & 0o022 == 0
-        && file.nlink() == 1
+struct Durable {
+    mark: Slot<Mark>,
+    time: Slot<Time>,
+    trust: Slot<Trust>,
 }
 
-/// Whether a mark is there that a later process would believe. That process may run as root.
-fn may_be_believed(path: &Path) -> bool {
-    path.symlink_metadata().is_ok_and(|file| is_private(&file) || file.uid() == 0)
-}
-
-pub fn forget(cluster: ClusterId, node: NodeId) -> io::Result<()> {
-    let path = path(cluster, node);
-    fs::remove_file(&path).or_else(|error| if may_be_believed(&path) { Err(error) } else { Ok(()) })
-}
-
-/// Opens the file if it is private, and otherwise puts a new one in its place.
-fn open_private(path: &Path) -> io::Result<File> {
-    let mut options = OpenOptions::new();
-    let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
-    options.read(true).write(true).mode(0o600).custom_flags(flags.bits() as i32);
-    match path.symlink_metadata() {
-        // The directory is sticky, so nobody else can swap a private file after this look at it.
-        Ok(found) if is_private(&found) => return options.open(path),
-        Ok(found) => {
-            tracing::warn!(path = %path.display(), owner = found.uid(), "ignoring a planted mark");
-            fs::remove_file(path)?;
-        }
-        Err(error) if error.kind() == ErrorKind::NotFound => {}
-        Err(error) => return Err(error),
-    }
-    options.create_new(true).open(path)
-}
-
-impl SharedMemory {
-    pub fn open(cluster: ClusterId, node: NodeId) -> Result<SharedMemory, OpenError> {
-        let path = path(cluster, node);
-        match open_private(&path) {
-            Ok(file) => Ok(SharedMemory(Some(file))),
-            // Doing without is safe only if no old mark is left behind.
-            Err(error) if may_be_believed(&path) => Err(at(&path)(error)),
-            Err(error) => {
-                tracing::warn!(%error, "no high-water mark: every restart will count as a reboot");
-                Ok(SharedMemory(None))
-            }
-        }
-    }
-
-    fn read<const N: usize>(&self, offset: u64) -> Option<[u8; N]> {
-        let mut bytes = [0; N];
-        self.0.as_ref()?.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
-    }
-
-    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), KvError> {
-        let Some(file) = &self.0 else { return Ok(()) };
-        // A mark that cannot be raised, as when the memory is full, has to go.
-        let raised = file.write_all_at(bytes, offset).or_else(|_| file.set_len(0));
-        raised.map_err(|error| KvError(format!("cannot raise the high-water mark: {error}")))
+impl MarkFiles {
+    pub fn open(
+        directory: Option<&Path>,
+        cluster: ClusterId,
+        node: NodeId,
+    ) -> Result<MarkFiles, OpenError> {
+        let open = |directory| {
+            let durable = Durable::open(directory, &format!("{cluster}-{node}"));
+            durable.map_err(|error| OpenError::NoMark(at(directory)(error).into()))
+        };
+        let durable = directory.map(open).transpose()?;
+        Ok(MarkFiles { volatile: SharedMemory::open(cluster, node)?, durable })
     }
 }
 
-impl HighWater for SharedMemory {
+impl Durable {
+    fn open(directory: &Path, owner: &str) -> io::Result<Durable> {
+        fs::create_dir_all(directory)?;
+        let durable = Durable {
+            mark: Slot::open(directory, &format!("{owner}.mark"))?,
+            time: Slot::open(directory, &format!("{owner}.time"))?,
+            trust: Slot::open(directory, &format!("{owner}.trust"))?,
+        };
+        sync_with_parent(directory).map(|()| durable)
+    }
+}
+
+/// A file with one value, which is written over in place.
+struct Slot<T> {
+    file: File,
+    /// Comes from the name, so that another node's file does not pass for this one.
+    seed: u64,
+    value: PhantomData<T>,
+}
+
+impl<T: Serialize + DeserializeOwned> Slot<T> {
+    fn open(directory: &Path, name: &str) -> io::Result<Slot<T>> {
+        let mut options = File::options();
+        let file = options.read(true).write(true).create(true).open(directory.join(name))?;
+        let slot = Slot { file, seed: xxh3_64(name.as_bytes()), value: PhantomData };
+        // The last process may have been killed before its sync, or that may have failed.
+        slot.read().map_or(Ok(()), |value| slot.store(&value)).map(|()| slot)
+    }
+
+    fn read(&self) -> Option<T> {
+        let mut bytes = [0; SLOT_BYTES];
+        self.file.read_exact_at(&mut bytes, 0).ok()?;
+        let (checksum, rest) = bytes.split_first_chunk()?;
+        let value = rest.get(1..=usize::from(rest[0]))?;
+        let is_intact = u64::from_be_bytes(*checksum) == xxh3_64_with_seed(rest, self.seed);
+        codec::decode(value).ok().filter(|_| is_intact)
+    }
+
+    fn store(&self, value: &T) -> io::Result<()> {
+        let (mut bytes, value) = ([0; SLOT_BYTES], codec::encode(value));
+        let (checksum, rest) = bytes.split_at_mut(size_of::<u64>());
+        rest[0] = value.len() as u8;
+        rest[1..=value.len()].copy_from_slice(&value);
+        checksum.copy_from_slice(&xxh3_64_with_seed(rest, self.seed).to_be_bytes());
+        self.file.write_all_at(&bytes, 0).and_then(|()| self.file.sync_data())
+    }
+
+    fn write(&self, value: &T) -> Result<(), KvError> {
+        self.store(value).map_err(|error| KvError(format!("cannot write in `mark_dir`: {error}")))
+    }
+}
+
+impl HighWater for MarkFiles {
     fn get(&self) -> Option<WalWriteId> {
-        // A file that has been given only a time has a hole here.
-        let both = Some(u128::from_be_bytes(self.read(MARK_OFFSET)?)).filter(|&it| it != 0)?;
-        Some(WalWriteId { boot: (both >> 64) as u64, writes: both as u64 })
+        self.volatile.get()
     }
 
-    fn raise(&self, WalWriteId { boot, writes }: WalWriteId) -> Result<(), KvError> {
-        self.write(MARK_OFFSET, &(u128::from(boot) << 64 | u128::from(writes)).to_be_bytes())
+    fn has_device(&self) -> bool {
+        self.durable.is_some()
+    }
+
+    fn synced(&self) -> Option<Mark> {
+        self.durable.as_ref()?.mark.read()
+    }
+
+    fn raise(&self, mark: Mark) -> Result<(), KvError> {
+        self.volatile.raise(mark.write)?;
+        self.durable.iter().try_for_each(|it| it.mark.write(&mark))
     }
 
     fn time(&self) -> Option<Time> {
-        self.read(TIME_OFFSET).map(|bytes| Time(u64::from_be_bytes(bytes)))
+        self.volatile.time()
     }
 
+    fn synced_time(&self) -> Option<Time> {
+        self.durable.as_ref()?.time.read()
+    }
+
+    /// The next process reports a volatile time at once, so the durable one goes first.
     fn raise_time(&self, time: Time) -> Result<(), KvError> {
-        self.write(TIME_OFFSET, &time.0.to_be_bytes())
+        self.durable.iter().try_for_each(|it| it.time.write(&time))?;
+        self.volatile.raise_time(time)
+    }
+
+    fn trust(&self) -> Trust {
+        let durable = self.durable.as_ref().and_then(|it| it.trust.read());
+        self.volatile.trust().max(durable.unwrap_or_default())
+    }
+
+    fn set_trust(&self, trust: Trust) -> Result<(), KvError> {
+        self.durable.iter().try_for_each(|it| it.trust.write(&trust))?;
+        self.volatile.set_trust(trust)
     }
 }
 
 #[cfg(test)]
 tidewater_formats::pin!(Metadata: |samples| {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    let memory = SharedMemory(file.reopen().ok());
-    memory.raise(tidewater_formats::example()).and_then(|()| memory.raise_time(Time(3))).unwrap();
-    samples.bytes("mark", std::fs::read(file).unwrap());
+    use tidewater_formats::example;
+
+    let directory = tempfile::tempdir().unwrap();
+    let Durable { mark, time, trust } = Durable::open(directory.path(), "owner").unwrap();
+    mark.write(&example()).and(time.write(&example())).and(trust.write(&example())).unwrap();
+    for name in ["owner.mark", "owner.time", "owner.trust"] {
+        samples.bytes(name, fs::read(directory.path().join(name)).unwrap());
+    }
+    samples.of::<Mark>();
 });

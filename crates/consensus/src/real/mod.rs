@@ -3,12 +3,15 @@
 //! * `identity`: the format's version, the cluster and the node, as a line of text;
 //! * `lock`: held by the process that has the directory open;
 //! * `log/` and `store/`, and beside each any damaged ones that were set aside.
+//!
+//! The `high_water` marks are kept elsewhere.
 
 mod high_water;
 mod identity;
 mod lock;
 mod log;
 mod salvage;
+mod shared_memory;
 
 use std::fs::{self, File};
 use std::io;
@@ -50,14 +53,17 @@ pub enum OpenError {
     #[error("cannot use {}: {error}", .path.display())]
     Io { path: PathBuf, error: io::Error },
     #[error(transparent)]
+    NoMark(Box<OpenError>),
+    #[error(transparent)]
     KvError(#[from] KvError),
 }
 
 /// Opens a node's data directory, or makes it. A damaged log or store is set aside, and the node
 /// then catches up like one with an empty disk, but for the groups whose states were sound. The store gets `store_bytes` of memory, and the log
-/// up to `log_bytes` of the disk.
+/// up to `log_bytes` of the disk. The durable high-water mark is in `mark_dir`, if there is one.
 pub fn open(
     directory: &Path,
+    mark_dir: Option<&Path>,
     cluster: ClusterId,
     node: NodeId,
     store_bytes: u64,
@@ -81,14 +87,16 @@ pub fn open(
     let disks = Disks {
         store: Arc::new(store),
         log: Arc::new(log),
-        high_water: Arc::new(high_water::SharedMemory::open(cluster, node)?),
+        high_water: Arc::new(high_water::MarkFiles::open(mark_dir, cluster, node)?),
     };
-    File::open(directory).and_then(|entries| entries.sync_all()).map_err(at(directory))?;
-    // If the node may not read the parent, it will hardly have made the directory either.
-    if let Ok(parent) = File::open(directory.join("..")) {
-        parent.sync_all().map_err(at(directory))?;
-    }
+    sync_with_parent(directory).map_err(at(directory))?;
     Ok(disks)
+}
+
+fn sync_with_parent(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()?;
+    // If the node may not read the parent, it will hardly have made the directory either.
+    File::open(directory.join("..")).map_or(Ok(()), |parent| parent.sync_all())
 }
 
 /// Whether the stored states have applied these entries, so that a log which lacks them has lost nothing.
@@ -128,9 +136,9 @@ fn bytes_under(path: &Path) -> u64 {
     }
 }
 
-/// Forgets the high-water mark of a node that is not running, as a reboot would.
+/// Forgets the volatile high-water mark of a node that is not running, as a reboot would.
 pub fn forget_high_water(cluster: ClusterId, node: NodeId) -> io::Result<()> {
-    high_water::forget(cluster, node)
+    shared_memory::forget(cluster, node)
 }
 
 fn wards(directory: &Path) -> [CorruptionGuard; 2] {

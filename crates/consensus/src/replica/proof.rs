@@ -42,7 +42,12 @@ const _: () = assert!(LEAP_SPREAD_TERMS >= LEAP_TERMS);
 impl<M: Machine> Replica<M> {
     /// Its proof, once that can be relied on: a voter's may rest on a mark that most voters would contradict.
     pub(super) fn counted_proof(&self) -> Option<Proof> {
-        self.proof.filter(|_| self.has_met_most || !self.is_voter())
+        self.proof.filter(|_| !self.awaits_voters())
+    }
+
+    /// Whether it is a voter whose process has yet to hear from most voters.
+    pub fn awaits_voters(&self) -> bool {
+        !self.has_met_most && self.is_voter()
     }
 
     pub(super) fn may_vote_for(&self, last: Position) -> bool {

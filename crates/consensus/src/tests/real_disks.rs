@@ -11,27 +11,33 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 use tidewater_kv::KvError;
+use tidewater_protocol::node::Trust;
 use tidewater_protocol::{ClusterId, GroupId, NodeId, ShardId, Time, codec};
 
 use super::script::{FIRST, seeds};
 use crate::layout::{self, Checkpoint, checkpoint_key, state_keys};
 use crate::message::Position;
 use crate::{
-    Disks, Entry, GroupWrite, LogWrite, OpenError, WalWriteId, forget_high_water, is_damaged, open,
+    Disks, Entry, GroupWrite, LogWrite, Mark, OpenError, WalWriteId, forget_high_water, is_damaged,
+    open,
 };
 
 pub const LOG_BYTES: u64 = 256 << 20;
 
+const MARK: Mark = Mark { write: WalWriteId { boot: 7, writes: 9 }, serial: 11 };
+
 /// A data directory of a node in a cluster of its own.
 pub struct Site {
     directory: TempDir,
+    marks: TempDir,
     cluster: ClusterId,
     node: NodeId,
 }
 
 impl Site {
     pub fn new(node: NodeId) -> Site {
-        Site { directory: TempDir::new().unwrap(), cluster: ClusterId(rand::random()), node }
+        let [directory, marks] = [(); 2].map(|()| TempDir::new().unwrap());
+        Site { directory, marks, cluster: ClusterId(rand::random()), node }
     }
 
     pub fn path(&self) -> &Path {
@@ -40,7 +46,7 @@ impl Site {
 
     /// With so little memory that the store soon has tables as well as a journal.
     pub fn open(&self) -> Result<Disks, OpenError> {
-        open(self.path(), self.cluster, self.node, 2048, LOG_BYTES)
+        open(self.path(), Some(self.marks.path()), self.cluster, self.node, 2048, LOG_BYTES)
     }
 
     /// Flips a bit in some file under `part`, and not in the zeros that are kept ready at its end.
@@ -155,15 +161,36 @@ fn damage_to_old_entries_costs_the_log_only_if_the_store_lacks_what_they_did() {
 #[test]
 fn the_high_water_mark_outlives_the_process_and_the_directory() {
     let site = Site::new(NodeId(1));
-    let mark = WalWriteId { boot: 7, writes: 9 };
     assert_eq!(site.open().unwrap().high_water.get(), None);
-    site.open().unwrap().high_water.raise(mark).unwrap();
+    site.open().unwrap().high_water.raise(MARK).unwrap();
     assert_eq!(site.open().unwrap().high_water.time(), None);
     site.open().unwrap().high_water.raise_time(Time(5)).unwrap();
     fs::remove_dir_all(site.path()).unwrap();
     assert_eq!(site.open().unwrap().high_water.time(), Some(Time(5)));
-    assert_eq!(site.open().unwrap().high_water.get(), Some(mark));
+    assert_eq!(site.open().unwrap().high_water.get(), Some(MARK.write));
     assert_eq!(Site::new(NodeId(1)).open().unwrap().high_water.get(), None);
+}
+
+#[test]
+fn the_durable_mark_outlives_a_reboot_and_is_missing_if_damaged() {
+    let (site, trust) = (Site::new(NodeId(1)), Trust { version: 3, is_on: true });
+    let marks = site.open().unwrap().high_water;
+    marks.raise(MARK).and(marks.raise_time(Time(5))).and(marks.set_trust(trust)).unwrap();
+    forget_high_water(site.cluster, site.node).unwrap();
+    let marks = site.open().unwrap().high_water;
+    let kept = || (marks.synced(), marks.synced_time(), marks.trust());
+    assert_eq!((marks.get(), marks.time()), (None, None));
+    assert_eq!(kept(), (Some(MARK), Some(Time(5)), trust));
+
+    let files = files_under(site.marks.path());
+    let intact: Vec<_> = files.iter().map(|path| fs::read(path).unwrap()).collect();
+    for bit in 0..8 * intact[0].len() {
+        for (path, mut bytes) in files.iter().zip(intact.clone()) {
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            fs::write(path, bytes).unwrap();
+        }
+        assert_eq!(kept(), (None, None, Trust::default()), "bit {bit}");
+    }
 }
 
 /// Anybody can make a file in `/dev/shm`, and the name of a node's mark is no secret.
@@ -183,10 +210,7 @@ fn a_high_water_mark_that_another_user_could_have_written_is_not_believed() {
         let site = Site::new(NodeId(1));
         let path = PathBuf::from(format!("/dev/shm/tidewater-{}-1.mark", site.cluster));
         let planted = site.open().unwrap().high_water;
-        planted
-            .raise(WalWriteId { boot: 7, writes: 9 })
-            .and(planted.raise_time(Time::MAX))
-            .unwrap();
+        planted.raise(MARK).and(planted.raise_time(Time::MAX)).unwrap();
         if let Err(error) = expose(&path) {
             eprintln!("not tested: only root can give a file away: {error}");
             continue;
@@ -207,8 +231,9 @@ fn a_directory_is_refused_to_a_second_process_to_others_and_in_another_format() 
     let site = Site::new(NodeId(1));
     let disks = site.open().unwrap();
     write(&disks, true, &[entry(2, 1)], 2);
-    let refusal =
-        |cluster, node| open(site.path(), cluster, node, 0, LOG_BYTES).err().unwrap().to_string();
+    let refusal = |cluster, node| {
+        open(site.path(), None, cluster, node, 0, LOG_BYTES).err().unwrap().to_string()
+    };
     assert!(refusal(site.cluster, site.node).contains("is in use by another process"));
     drop(disks);
 
@@ -233,7 +258,7 @@ fn a_directory_is_free_at_once_though_another_thread_starts_programs() {
     let start = || (0..100).for_each(|_| drop(std::process::Command::new("true").status()));
     let starter = std::thread::spawn(start);
     while !starter.is_finished() {
-        let refusal = open(site.path(), site.cluster, NodeId(2), 0, LOG_BYTES).err().unwrap();
+        let refusal = open(site.path(), None, site.cluster, NodeId(2), 0, LOG_BYTES).err().unwrap();
         assert!(matches!(refusal, OpenError::NotOurs { .. }), "{refusal}");
     }
 }

@@ -75,6 +75,7 @@ fn last_in_store(store: &dyn Store) -> u64 {
 fn open(directory: &Path, cluster: ClusterId) -> Disks {
     let disks = tidewater_consensus::open(
         &directory.join("data"),
+        None,
         cluster,
         NodeId(1),
         CACHE_BYTES,
@@ -189,7 +190,7 @@ fn fail_syncs_at_random(error: Errno) {
     drop((log, store));
     supply.set_flakiness(0.2, error);
     for _ in 0..40 {
-        drop(tidewater_consensus::open(&data, cluster, NodeId(1), CACHE_BYTES, 256 << 20));
+        drop(tidewater_consensus::open(&data, None, cluster, NodeId(1), CACHE_BYTES, 256 << 20));
         supply.confirm(0);
     }
     supply.set_flakiness(0.0, error);
