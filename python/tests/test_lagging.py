@@ -31,11 +31,6 @@ def save(fs, path, mode):
         file.write(b"+")
 
 
-def save_many(fs, path, mode):
-    with fsspec.core.OpenFiles([fsspec.core.OpenFile(fs, path, mode)], mode=mode, fs=fs) as files:
-        files[0].write(b"+")
-
-
 def in_transaction(fs, top):
     with fs.transaction:
         save(fs, f"{top}/gone", "xb"), save(fs, f"{top}/new_dir/file", "wb")
@@ -43,29 +38,6 @@ def in_transaction(fs, top):
 
 def in_task(fs, name, *arguments):
     return asyncio.run(getattr(AsyncFileSystemWrapper(fs, asynchronous=True), name)(*arguments))
-
-
-def through_cache(name):
-    def cache(at):
-        return fsspec.filesystem(name, fs=at.fs, skip_instance_cache=True)
-
-    calls = {
-        "create taken": lambda at, t: cache(at).pipe_file(f"{t}/new", b"+", mode="create"),
-        "create free": lambda at, t: cache(at).pipe_file(f"{t}/gone", b"+", mode="create"),
-        "mode x": lambda at, t: save(cache(at), f"{t}/gone", "xb"),
-        "transaction": lambda at, t: in_transaction(cache(at), t),
-        "mapper": lambda at, t: cache(at).get_mapper(f"{t}/gone_dir", create=True).create,
-    }
-    if name != "blockcache":
-        calls |= {
-            "append": lambda at, t: save(cache(at), f"{t}/changed", "ab"),
-            "append to new": lambda at, t: save(cache(at), f"{t}/new", "ab"),
-            "append to gone": lambda at, t: save(cache(at), f"{t}/gone", "ab"),
-            "append to many": lambda at, t: save_many(cache(at), f"{t}/changed", "ab"),
-            "update": lambda at, t: save(cache(at), f"{t}/changed", "r+b"),
-            "update new": lambda at, t: save(cache(at), f"{t}/new", "r+b"),
-        }
-    return {f"{name}: {what}": call for what, call in calls.items()}
 
 
 # Each is given file systems and local files, and a directory of its own. Aliases are left out.
@@ -118,14 +90,9 @@ CALLS = {
     "mapper delitems": lambda at, t: at.fs.get_mapper(t).delitems(["new"]),
     "mapper clear": lambda at, t: at.fs.get_mapper(t).clear(),
     "dirfs cp_file": lambda at, t: at.fs.get_mapper(t).dirfs.cp_file("new", "copy"),
-    "dirfs mapper": lambda at, t: at.fs.get_mapper(t).dirfs.get_mapper().pop("new"),
     "async cp_file": lambda at, t: in_task(at.fs, "_cp_file", f"{t}/new", f"{t}/copy"),
     "async rm": lambda at, t: in_task(at.fs, "_rm", f"{t}/ne?"),
     "async makedirs": lambda at, t: in_task(at.fs, "_makedirs", f"{t}/gone_dir", True),
-    "async mapper": lambda at, t: AsyncFileSystemWrapper(at.fs).get_mapper(t).pop("new"),
-    **through_cache("simplecache"),
-    **through_cache("filecache"),
-    **through_cache("blockcache"),
 }
 
 REFUSALS = (errno.EROFS, errno.EAGAIN)

@@ -66,3 +66,10 @@ def test_the_examples_in_the_guide(cluster):
     examples = re.findall(r"```python\n(.*?)```", guide.read_text(), re.DOTALL)
     assert examples
     exec(compile("\n".join(examples), "the examples of docs/python.md", "exec"), {})
+
+
+def test_pyarrow_takes_the_file_system_and_no_url(fs, path):
+    pq.write_table(pa.table(FRAME), path, filesystem=fs)
+    assert pq.read_table(path, filesystem=fs).num_rows == len(FRAME)
+    with pytest.raises(pa.ArrowInvalid):
+        pq.read_table(f"tidewater://{path}")

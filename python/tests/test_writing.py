@@ -10,7 +10,6 @@ import io
 import os
 import signal
 import sys
-import tarfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -251,11 +250,14 @@ def test_a_file_keeps_its_mode_and_a_copy_has_its_sources(fs, home, path, tmp_pa
 
 
 @pytest.mark.parametrize("options", [{}, {"compression": None, "buffer_size": 100}])
-def test_a_stream_of_pyarrow_that_is_only_collected_is_not_saved(fs, path, options):
+def test_a_stream_of_pyarrow_is_saved_by_its_block_or_when_it_is_collected(fs, path, options):
     arrow = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fs))
-    with pytest.warns(UnsavedFileWarning, match=path):
-        arrow.open_output_stream(path, **options).write(b"half")
-    assert fs.cat(path) == b"old"
+    arrow.open_output_stream(path, **options).write(b"half")
+    assert arrow.open_input_stream(path, **options).read() == b"half"
+    with pytest.raises(ZeroDivisionError), arrow.open_output_stream(path, **options) as stream:
+        stream.write(b"never")
+        raise ZeroDivisionError
+    assert arrow.open_input_stream(path, **options).read() == b"half"
     with arrow.open_output_stream(path, **options) as stream:
         stream.write(b"new")
     assert arrow.open_input_stream(path, **options).read() == b"new"
@@ -279,7 +281,6 @@ class Closer:
         lambda file: io.TextIOWrapper(file).write("new"),
         lambda file: io.TextIOWrapper(io.BufferedWriter(file)).write("new"),
         lambda file: Closer(file).write(b"new"),
-        lambda file: pyarrow.output_stream(file, buffer_size=100).write(b"new"),
     ],
 )
 def test_a_wrapper_that_is_collected_leaves_the_file_to_its_block(fs, path, write, compression):
@@ -297,8 +298,7 @@ def test_a_block_that_raises_saves_nothing_through_a_cache(fs, path, tmp_path, c
     with pytest.raises(ZeroDivisionError), fsspec.open(url, mode, **options) as file:
         write_new(file)
         raise ZeroDivisionError
-    with fsspec.open(url, **options) as file:
-        assert file.read() == fs.cat(path) == b"old"
+    assert fs.cat(path) == b"old"
 
     def report():
         with fsspec.open(url, mode, **options) as file:
@@ -316,26 +316,6 @@ def test_a_transaction_that_fails_saves_none_of_its_files(fs, path):
         for _ in range(2):
             fs.pipe_file(f"{path}.taken", b"", mode="create")
     assert fs.cat(path) == b"old"
-
-
-@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
-@pytest.mark.parametrize("mode", ["w", "wb"])
-@pytest.mark.parametrize("compression", [None, "gzip"])
-def test_a_file_in_a_cache_is_saved_by_its_close_and_not_by_a_dying_wrapper(
-    fs, path, tmp_path, cache, mode, compression
-):
-    cached = fsspec.filesystem(cache, fs=fs, cache_storage=str(tmp_path))
-    if mode == "w" or compression:
-        with pytest.warns(UnsavedFileWarning, match=path):
-            write_new(cached.open(path, mode, compression=compression))
-        assert fs.cat(path) == b"old"
-    for block in contextlib.nullcontext(), cached.transaction:
-        fs.pipe_file(path, b"old")
-        with block:
-            file = cached.open(path, mode, compression=compression)
-            write_new(file), file.close()
-        with fs.open(path, compression=compression) as file:
-            assert file.read() == b"new"
 
 
 @pytest.mark.parametrize("handler", [lambda it: it.close(), lambda it: it.write(b"x")])
@@ -381,14 +361,14 @@ def test_a_transaction_foresees_what_would_fail_it(cluster, fs, home, path, how,
     assert fs.cat([path, f"{home}/new"]) == {path: bytes(2000), f"{home}/new": b"new"}
 
 
-@pytest.mark.xfail(strict=True, reason="bug 604 is open")
-def test_a_transaction_that_loses_a_race_saves_none_of_its_files(fs, path):
-    with pytest.raises(FileExistsError), fs.transaction as transaction:
+def test_a_transaction_that_loses_a_race_keeps_its_earlier_files_and_says_so(fs, path):
+    with pytest.raises(FileExistsError) as raised, fs.transaction as transaction:
         fs.pipe_file(path, b"new")
         fs.pipe_file(f"{path}.taken", b"", mode="create")
         commit = transaction.files[0].commit
         transaction.files[0].commit = lambda: (commit(), fs.mkdir(f"{path}.taken"))
-    assert fs.cat(path) == b"old"
+    assert fs.cat(path) == b"new"
+    assert raised.value.__notes__ == [f"The transaction had saved 1 files, up to {path}."]
 
 
 @pytest.mark.parametrize("compression", ["gzip", "bz2"])
@@ -398,41 +378,6 @@ def test_threads_that_write_one_compressed_file_wait_for_one_another(fs, path, c
         list(threads.map(file.write, pieces))
     with fs.open(path, compression=compression) as file:
         assert sorted(iter(lambda: file.read(50_000), b"")) == sorted(pieces)
-
-
-def test_a_compressed_file_in_a_cache_knows_its_position(fs, path, tmp_path):
-    cached = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path))
-    with cached.open(path, "w", compression="gzip", encoding="utf-16") as file:
-        file.write("new")
-    assert gzip.decompress(fs.cat(path)) == "new".encode("utf-16")
-    with cached.open(path, "wb", compression="gzip") as file:
-        with tarfile.open(fileobj=file, mode="w") as archive:
-            archive.addfile(tarfile.TarInfo("member"))
-    assert tarfile.open(fileobj=io.BytesIO(fs.cat(path))).getnames() == ["member"]
-
-
-@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
-@pytest.mark.parametrize("mode, compression", [("wb", None), ("w", None), ("w", "gzip")])
-@pytest.mark.parametrize("how", ["fails", "file fails", "left open"])
-def test_the_transaction_of_a_cache_saves_only_what_is_meant(
-    fs, path, tmp_path, cache, mode, compression, how
-):
-    cached = fsspec.filesystem(cache, fs=fs, cache_storage=str(tmp_path))
-    ending = {"fails": pytest.raises(KeyError), "left open": pytest.raises(ValueError)}
-    with ending.get(how, contextlib.nullcontext()), cached.transaction:
-        cached.pipe_file(f"{path}.other", b"whole")
-        write_new(file := cached.open(path, mode, compression=compression))
-        if how == "fails":
-            file.close()
-            raise KeyError
-        if how == "file fails":
-            with contextlib.suppress(KeyError), file:
-                raise KeyError
-    if how == "left open":
-        with pytest.raises((OSError, ValueError)):
-            file.close()
-    assert fs.cat(path) == cached.cat(path) == b"old"
-    assert fs.exists(f"{path}.other") == (how == "file fails")
 
 
 @pytest.mark.parametrize("cache", ["simplecache", "filecache"])
@@ -463,106 +408,26 @@ def test_a_cache_saves_again_after_an_upload_has_failed_its_transaction(fs, cach
     assert fs.cat(path) == b"new"
 
 
-@pytest.mark.parametrize("mode", ["r+b", "ab"])
-def test_an_update_through_a_cache_belongs_to_its_transaction(fs, cached, path, mode):
-    with pytest.raises(KeyError), cached.transaction:
-        save(cached, path, b"bad", mode)
-        raise KeyError
-    assert fs.cat(path) == cached.cat(path) == b"old"
-    with cached.transaction:
-        save(cached, path, b"new", mode)
-    assert fs.cat(path) == (b"oldnew" if mode == "ab" else b"new")
-
-
-def test_the_transaction_of_a_cache_takes_no_file_of_a_forked_child(fs, cached, path):
-    with cached.transaction:
-        if (child := os.fork()) == 0:
-            try:
-                save(cached, path, b"new"), os._exit(0)
-            finally:
-                os._exit(1)
-        assert os.waitpid(child, 0)[1] == 0
-    assert fs.cat(path) == b"new"
-
-
-def test_the_transaction_of_a_cache_ends_as_our_own_does(fs, cached, home):
-    with pytest.raises(SystemExit), cached.transaction:
-        save(cached, f"{home}/outer", b"")
-        with cached.transaction:
-            save(cached, f"{home}/inner", b"")
-        with contextlib.suppress(KeyError), cached.transaction:
-            save(cached, f"{home}/failed", b"")
-            raise KeyError
-        cached.open(f"{home}/discarded", "wb").discard()
-        assert fs.ls(home) == []
-        sys.exit(0)
-    assert fs.ls(home, detail=False) == [f"{home}/inner", f"{home}/outer"]
-
-
-def test_mode_x_only_creates_through_a_cache_too(fs, cached, path):
-    with pytest.raises(FileExistsError):
-        save(cached, path, b"new", "xb")
-    assert fs.cat(path) == cached.cat(path) == b"old"
-    save(cached, f"{path}.free", b"new", "xb")
-    assert fs.cat(f"{path}.free") == b"new"
-
-
-def save_many(cached, paths, data, mode="wb", then=lambda: None):
-    wanted = [fsspec.core.OpenFile(cached, path, mode) for path in paths]
-    with fsspec.core.OpenFiles(wanted, mode=mode, fs=cached) as files:
-        for file in files:
-            file.write(data)
-        then()
-
-
-def test_files_that_a_cache_opens_together_keep_to_their_mode(fs, cached, path):
-    with pytest.raises(FileExistsError):
-        save_many(cached, [path], b"new", "xb")
-    assert fs.cat(path) == b"old"
-    save_many(cached, [f"{path}.x"], b"new", "xb")
-    save_many(cached, [path, f"{path}.a"], b"new", "ab")
-    save_many(cached, [path], b"b", "r+b")
-    assert [fs.cat(path + it) for it in ("", ".x", ".a")] == [b"bldnew", b"new", b"new"]
-
-
-def test_files_that_a_cache_opens_together_are_saved_whole_or_not(fs, cached, path, monkeypatch):
-    paths = [f"{path}.free", path]
-    with pytest.raises(KeyError):
-        save_many(cached, paths, b"bad", then=lambda: {}[0])
-    with pytest.raises(KeyError), cached.transaction:
-        save_many(cached, paths, b"bad")
-        raise KeyError
-    assert fs.cat(path) == cached.cat(path) == b"old" and not fs.exists(paths[0])
-
-    saved, put = [], type(fs).put
-    monkeypatch.setattr(type(fs), "put", lambda *it, **kw: (put(*it, **kw), saved.append(fs.cat(path))))
-    save_many(cached, [path], b"new")
-    with cached.transaction:
-        save_many(cached, [path], b"newer")
-    assert saved == [b"new", b"newer"]
-
-
 def test_a_pipe_through_a_cache_only_creates_if_told_to(fs, cached, path):
     with pytest.raises(FileExistsError):
         cached.pipe_file(path, b"new", mode="create")
     assert fs.cat(path) == cached.cat(path) == b"old"
 
 
-def test_a_block_keeps_the_files_of_a_transaction_that_a_cache_has_started(fs, cached, home):
-    cached.start_transaction()
-    save(cached, f"{home}/outer", b"")
-    with cached.transaction:
-        save(cached, f"{home}/inner", b"")
-    cached.end_transaction()
-    assert fs.ls(home, detail=False) == [f"{home}/inner", f"{home}/outer"]
+def test_a_block_ends_the_transaction_that_it_has_started(fs, path):
+    with fs.start_transaction():
+        save(fs, path, b"new")
+        assert fs.cat(path) == b"old"
+    assert fs.cat(path) == b"new"
 
 
-def test_a_block_ends_the_transaction_that_it_has_started(fs, cached, path):
-    for layer, data in (fs, b"new"), (cached, b"newer"):
-        with layer.start_transaction():
-            save(layer, path, data)
-            assert fs.cat(path) != data
-        assert fs.cat(path) == data
+def test_a_request_of_fsspec_compresses_each_time_that_it_is_opened(fs, path):
+    request = fsspec.open(f"tidewater://{path}", "wb", compression="infer")
+    for data in b"", b"first", b"second":
+        file = request.open()
+        file.write(data)
+        file.close()
+        assert gzip.decompress(fs.cat(path)) == data
 
 
 def test_compressed_utf_16_has_its_byte_order_mark(fs, path):

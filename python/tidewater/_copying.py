@@ -3,9 +3,12 @@
 fsspec works out the pairs of paths, and hands them over one at a time.
 """
 
+import os
+import uuid
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
+from typing import BinaryIO
 
 Names = tuple[str, ...]
 
@@ -35,6 +38,20 @@ def depth_below_target(path: str) -> int:
     # A call may name a million targets, so this looks up the path's few ancestors.
     depths = range(len(names) + 1)
     return next((depth for depth in depths if names[: len(names) - depth] in targets), 0)
+
+
+@contextmanager
+def whole_or_not(copy: str, source_mode: int) -> Iterator[BinaryIO]:
+    """For a download. A cache serves whatever is at `copy`: to other threads meanwhile, and after a kill."""
+    draft, mode = os.path.join(os.path.dirname(copy), f"draft-{uuid.uuid4().hex}"), source_mode & 0o777 | 0o200
+    try:
+        with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+            yield file
+        os.replace(draft, copy)
+    except BaseException:
+        with suppress(FileNotFoundError):
+            os.remove(draft)
+        raise
 
 
 def _names(path: str) -> Names:

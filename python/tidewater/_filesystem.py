@@ -14,15 +14,18 @@ from itertools import takewhile
 from typing import TYPE_CHECKING, Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
+from fsspec.core import get_compression
 from fsspec.spec import AbstractFileSystem
 
 from . import _native
-from ._copying import copying, depth_below_target, take_target
+from ._compressing import Compressing, request_being_entered
+from ._copying import copying, depth_below_target, take_target, whole_or_not
 from ._errors import before_write, in_steps, note_change, os_error, raise_unless_absent, unwrap
+from ._mapping import Mapper
 from ._reading import FileReader
 from ._transaction import OwnTransaction, Started
-from ._unwinding import is_called_by_cache
-from ._writing import CachedWriter, FileWriter, close_compressed_files, whole_or_not
+from ._unwinding import cause_of_cached_close, is_called_by_cache, object_to_silence
+from ._writing import FileWriter
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -284,10 +287,18 @@ class TidewaterFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> Any:
         """Opens a file to read (`r`), to create or replace (`w`), or only to create (`x`)."""
-        if "r" not in mode:
-            close_compressed_files()
-            options.setdefault("autocommit", OwnTransaction.current(self) is None)
-        return super().open(path, mode, block_size, cache_options, compression, **options)
+        if "r" in mode or "b" not in mode:
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        request = None if compression else request_being_entered()
+        codec = request.compression if request is not None else get_compression(self._strip_protocol(path), compression)
+        options.setdefault("autocommit", OwnTransaction.current(self) is None)
+        file = super().open(path, mode, block_size, cache_options, **options)
+        return Compressing(file, codec, request) if codec else file
+
+    def get_mapper(
+        self, root: str = "", check: bool = False, create: bool = False, missing_exceptions: Any = None
+    ) -> Mapper:
+        return Mapper(root, self, check, create, missing_exceptions)
 
     def _open(
         self,
@@ -298,7 +309,6 @@ class TidewaterFileSystem(AbstractFileSystem):
         cache_options: dict[str, Any] | None = None,
         cache_type: str = "readahead",
         source_mode: int | None = None,
-        uploaded_from: CachedWriter | None = None,
         **_: Any,
     ) -> FileReader | FileWriter:
         if mode == "rb":
@@ -312,7 +322,7 @@ class TidewaterFileSystem(AbstractFileSystem):
                     if self.lexists(path):
                         raise os_error(errno.EEXIST, path)
         has_parents = not self.auto_mkdir or self._make_parents(path, is_checked_later=True)
-        file = FileWriter(self, path, mode, autocommit, source_mode, uploaded_from)
+        file = FileWriter(self, path, mode, autocommit, source_mode)
         file.may_lack_parents = not has_parents
         return file
 
@@ -342,9 +352,10 @@ class TidewaterFileSystem(AbstractFileSystem):
         callback: Callback = DEFAULT_CALLBACK,
         mode: str = "overwrite",
         targets: dict[str, str] | None = None,
-        uploaded_from: CachedWriter | None = None,
         **_: Any,
     ) -> None:
+        if is_called_by_cache() and (cause := cause_of_cached_close()):
+            raise object_to_silence(cause, os.fspath(rpath))
         if targets is not None:
             targets[os.path.abspath(lpath)] = self._strip_protocol(rpath)
         if os.path.isdir(lpath):
@@ -353,8 +364,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         with open(lpath, "rb") as source:
             stat = os.fstat(source.fileno())
             callback.set_size(stat.st_size)
-            origin = {"source_mode": stat.st_mode & 0o777, "uploaded_from": uploaded_from}
-            with self._create(rpath, mode, **origin) as target:
+            with self._create(rpath, mode, source_mode=stat.st_mode & 0o777) as target:
                 while piece := source.read(self.blocksize):
                     callback.relative_update(target.write(piece))
 

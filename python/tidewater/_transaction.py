@@ -6,7 +6,6 @@ Here a transaction takes only the files of the thread or task that began it, and
 
 import errno
 import os
-from collections import deque
 from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any
 
@@ -21,8 +20,10 @@ if TYPE_CHECKING:
 _begun: ContextVar[tuple["OwnTransaction", ...]] = ContextVar("transactions", default=())
 
 
-class Blocks(Transaction):
+class OwnTransaction(Transaction):
     """A transaction of `with` blocks, which may lie within one another."""
+
+    _process: int | None = None
 
     def __init__(self, fs: Any) -> None:
         super().__init__(fs)
@@ -35,10 +36,6 @@ class Blocks(Transaction):
         self.complete(commit=is_success)
         if paths and not is_success:
             object_to_silence(cause, paths[-1])
-
-
-class OwnTransaction(Blocks):
-    _process: int | None = None
 
     @staticmethod
     def current(fs: "TidewaterFileSystem") -> "OwnTransaction | None":
@@ -88,11 +85,11 @@ class OwnTransaction(Blocks):
 class Started:
     """Begins a block of a transaction. The first `with` ends that block, and begins no second one that nobody would end."""
 
-    def __init__(self, transaction: Blocks) -> None:
+    def __init__(self, transaction: OwnTransaction) -> None:
         transaction.start()
         self._transaction, self._is_entered = transaction, False
 
-    def __enter__(self) -> Blocks:
+    def __enter__(self) -> OwnTransaction:
         if self._is_entered or not self._transaction._blocks:
             self._transaction.start()
         self._is_entered = True
@@ -103,45 +100,6 @@ class Started:
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._transaction, name)
-
-
-class CacheTransaction(Blocks):
-    """That of a cache above our file system. It lasts as long as the cache.
-
-    Threads share it, but a forked child could never end it.
-    """
-
-    def __init__(self, fs: Any) -> None:
-        super().__init__(fs)
-        self._process = os.getpid()
-
-    def is_own(self) -> bool:
-        return self._process == os.getpid()
-
-    def start(self) -> None:
-        if not (self._blocks and self.is_own()):
-            self._process, self._blocks, self.files = os.getpid(), [], deque()
-        self._blocks.append(len(self.files))
-        self.fs._intrans = True
-
-    @in_steps
-    def complete(self, commit: bool = True) -> None:
-        first = self._blocks.pop() if self._blocks else 0
-        if commit and self._blocks:
-            return
-        if not self._blocks:
-            self.fs._intrans = False
-        files = deque(it for it in list(self.files)[first:] if it.is_waiting() and self.is_own())
-        while len(self.files) > first:
-            self.files.pop()
-        try:
-            if commit and (unclosed := [it.path for it in files if not it.closed]):
-                raise ValueError(f"{unclosed[0]} is still open at the end of its transaction")
-            while commit and files:
-                files.popleft().commit()
-        finally:
-            for file in files:
-                file.discard()
 
 
 def _under_way() -> tuple[OwnTransaction, ...]:

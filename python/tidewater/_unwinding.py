@@ -4,13 +4,11 @@ A file often hears nothing of the `with` block around it: `fsspec.open`, `io.Tex
 and pyarrow all call plain `close()` from their own `__exit__`, exception or not. The stack knows.
 """
 
-import ctypes
 import errno
 import signal
 import sys
 from collections.abc import Iterator, Mapping
 from dis import opname
-from functools import cache
 from traceback import walk_tb
 from types import FrameType
 from typing import Any
@@ -20,14 +18,8 @@ from ._errors import os_error
 # What lies between calling `__aexit__` and running it.
 _AWAITING = {"CACHE", "GET_AWAITABLE", "LOAD_CONST", "PUSH_NULL", "RESUME", "SEND", "YIELD_VALUE"}
 
-# `arrow::io::internal::CloseFromDestructor`, and many times as deep as it was seen in the stack.
-_ARROW_DESTRUCTOR = b"_ZN5arrow2io8internal19CloseFromDestructor"
-_NATIVE_FRAMES = 256
-
 # Two of fsspec's, and one of pandas'.
 _MAKERS_OF_TEXT_WRAPPERS = {"AbstractFileSystem.open", "PickleableTextIOWrapper.__init__", "get_handle"}
-
-_LIBC = ctypes.PyDLL(None)
 
 
 def callers() -> Iterator[FrameType]:
@@ -70,30 +62,12 @@ def is_finalizer(frame: FrameType) -> bool:
     return frame.f_code.co_name == "__del__"
 
 
-def is_in_arrow_destructor() -> bool:
-    """pyarrow's buffered and compressed streams close their file from C++, with no frame of Python's."""
-    if "pyarrow" not in sys.modules or not hasattr(_LIBC, "backtrace"):
-        return False
-    addresses = (ctypes.c_void_p * _NATIVE_FRAMES)()
-    depth = _LIBC.backtrace(addresses, _NATIVE_FRAMES)
-    return any(_function_at(it).startswith(_ARROW_DESTRUCTOR) for it in addresses[:depth])
-
-
-@cache
-def _function_at(address: int) -> bytes:
-    """The name is the third field of a `Dl_info`."""
-    info = (ctypes.c_char_p * 4)()
-    return _LIBC.dladdr(ctypes.c_void_p(address), info) and info[2] or b""
-
-
 def is_called_by_cache() -> bool:
-    """Whether one of fsspec's caches is fetching a file for itself."""
+    """Whether one of fsspec's caches is fetching or uploading a file for itself."""
     for frame in callers():
         module = frame.f_globals.get("__name__", "")
         # A call that a cache only passes on, such as a user's `get`, goes through a lambda.
         if module == "fsspec.implementations.cached" and frame.f_code.co_name != "<lambda>":
-            return True
-        if module == "tidewater._downloads":
             return True
         if module.partition(".")[0] not in ("tidewater", "fsspec"):
             break
