@@ -1,35 +1,48 @@
-//! The stopped cluster in `formats/clusters`, which an earlier release wrote.
+//! The stopped clusters in `formats/clusters`, which the first release (commit 06cc586) wrote.
 
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use tidewater_formats::directory;
 use tidewater_protocol::format::{DISK_FORMAT, METADATA_FORMAT, WIRE};
 
-use crate::harness::{Cluster, command, run};
+use crate::harness::{Cluster, command, eventually, noise, run};
 
-/// One that stays in its entry, one in three copies, one in segments and one in files of its own.
-const SIZES: [usize; 4] = [100, 5000, 200_000, 2_500_000];
+/// Six storage nodes and one metadata node, which was shut down.
+const ONE_REGION: &str = "one-region.metadata-13.tar.gz";
 
-fn archive() -> PathBuf {
-    directory().join("clusters/metadata-13.disk-5.config-2.tar.gz")
+/// Killed in the middle of its work. `scripts/make-sample-cluster` wrote it, and says what it holds.
+const THREE_REGIONS: &str = "three-regions.metadata-13.tar.gz";
+
+const REGIONS: [&str; 3] = ["east", "west", "north"];
+
+/// A cluster's addresses are in its data, so a machine can run only one copy of it at a time.
+fn reserve(archive: &str) -> File {
+    let lock =
+        File::create(Path::new("/dev/shm").join(format!("tidewater-{archive}.lock"))).unwrap();
+    lock.lock().unwrap();
+    lock
 }
 
-/// It repeats, so that the archive is small, but never at the length of a page or a block.
-fn contents(len: usize) -> Vec<u8> {
-    (0..251).cycle().take(len).collect()
+fn unpack(archive: &str, into: &Path) {
+    let (mut tar, archive) = (Command::new("tar"), directory().join("clusters").join(archive));
+    tar.arg("--no-same-owner").arg("-xzf").arg(archive).arg("-C").arg(into);
+    assert!(tar.status().unwrap().success());
 }
 
-fn unpack(into: &Path) {
-    let mut tar = Command::new("tar");
-    let status = tar.arg("--no-same-owner").arg("-xzf").arg(archive()).arg("-C").arg(into).status();
-    assert!(status.unwrap().success());
+fn paths_in(dir: &Path) -> Vec<PathBuf> {
+    fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).collect()
 }
 
 #[test]
 fn the_sample_cluster_starts_and_has_all_its_files() {
-    eprintln!("If this fails since a format has changed, see formats/README.md.");
-    let cluster = Cluster::resume(unpack);
+    const SIZES: [usize; 4] = [100, 5000, 200_000, 2_500_000];
+    let contents = |len| (0..251).cycle().take(len).collect::<Vec<u8>>();
+    let _reserved = reserve(ONE_REGION);
+    let cluster = Cluster::resume(|into| unpack(ONE_REGION, into));
     for dir in ["/stored", "/logged"] {
         assert_eq!(cluster.paths(dir).len(), SIZES.len() + 1);
         assert!(SIZES.iter().all(|&len| cluster.get(&format!("{dir}/{len}")) == contents(len)));
@@ -38,6 +51,112 @@ fn the_sample_cluster_starts_and_has_all_its_files() {
         assert_eq!(cluster.get(&format!("{dir}/removed")), contents(5000));
     }
     cluster.ok("check");
+}
+
+#[test]
+fn three_regions_are_whole_after_an_upgrade_with_a_reboot() {
+    upgrade(|dir| set_marks(dir, false));
+}
+
+#[test]
+fn three_regions_are_whole_after_an_upgrade_with_no_reboot() {
+    upgrade(|dir| set_marks(dir, true));
+}
+
+#[test]
+fn three_regions_are_whole_after_an_upgrade_that_is_killed_again_and_again() {
+    upgrade(|dir| {
+        set_marks(dir, true);
+        let is_meta = |config: &PathBuf| config.to_str().unwrap().contains("-meta-");
+        let configs: Vec<_> = paths_in(&dir.join("tw/nodes")).into_iter().filter(is_meta).collect();
+        // The first node lives longer than the last, so each round kills them at many different points.
+        for lifetime_ms in [0, 5, 10, 20, 40, 80, 160, 320, 640] {
+            let start = |config| command(dir, "node").arg(config).stderr(Stdio::null()).spawn();
+            let mut nodes: Vec<_> = configs.iter().map(|config| start(config).unwrap()).collect();
+            std::thread::sleep(Duration::from_millis(lifetime_ms));
+            nodes.iter_mut().for_each(|node| node.kill().unwrap());
+            nodes.iter_mut().for_each(|node| _ = node.wait().unwrap());
+        }
+    });
+}
+
+/// The first release kept its high-water marks in memory, so they outlive its processes but not a reboot.
+fn set_marks(dir: &Path, are_kept: bool) {
+    for mark in paths_in(&dir.join("marks")) {
+        let in_memory = Path::new("/dev/shm").join(mark.file_name().unwrap());
+        drop(fs::remove_file(&in_memory));
+        if are_kept {
+            fs::copy(&mark, &in_memory).unwrap();
+            fs::set_permissions(in_memory, PermissionsExt::from_mode(0o600)).unwrap();
+        }
+    }
+}
+
+/// Starts the three regions after `prepare` has had their directory, and checks all that they should hold.
+fn upgrade(prepare: impl FnOnce(&Path)) {
+    let _reserved = reserve(THREE_REGIONS);
+    let cluster = Cluster::resume(|dir| {
+        unpack(THREE_REGIONS, dir);
+        prepare(dir);
+    });
+    for identity in paths_in(&cluster.local("tw/data")).iter().map(|dir| dir.join("identity")) {
+        let is_migrated = |text: String| text.contains(&format!("format {METADATA_FORMAT}:"));
+        assert!(fs::read_to_string(identity).map_or(true, is_migrated));
+    }
+    let date = fs::read_to_string(cluster.local("expected/date")).unwrap();
+    for region in REGIONS {
+        cluster.ok(&format!("--region {region} sync"));
+        compare(&cluster, &format!("--region {region} get -r /files"), "now");
+        compare(&cluster, &format!("--region {region} get -r --at {date} /files"), "earlier");
+        check_moves(&cluster, region);
+    }
+
+    eventually("all files are copied", || {
+        let regions = cluster.json("status")["regions"].take();
+        regions.as_array().unwrap().iter().all(|region| region["backlog_bytes"] == 0)
+    });
+    cluster.ok("check --contents");
+    cluster.ok("dev cut tw north");
+    compare(&cluster, "--region north get -r /files", "now");
+    cluster.ok("dev heal tw");
+
+    cluster.ok("restore /files/removed");
+    compare(&cluster, "get -r /files/removed", "removed");
+    for (seed, region) in (0..).zip(REGIONS) {
+        cluster.ok(&format!("--region {region} sync"));
+        cluster.put(&format!("--region {region} /files/{region}.new"), noise(seed, 300_000));
+        cluster.ok(&format!("--region {region} mv /files/{region}.new /to/{region}"));
+        assert!(cluster.get(&format!("/to/{region}")) == noise(seed, 300_000));
+    }
+    cluster.ok("check --tree-only");
+}
+
+/// Checks that the command `get` fetches exactly the tree `expected`.
+#[track_caller]
+fn compare(cluster: &Cluster, get: &str, expected: &str) {
+    cluster.ok(&format!("{get} got"));
+    let mut diff = Command::new("diff");
+    diff.arg("-rq").arg(cluster.local("got")).arg(cluster.local("expected").join(expected));
+    let diff = diff.output().unwrap();
+    assert!(diff.status.success(), "{get}: {}", String::from_utf8_lossy(&diff.stdout));
+    fs::remove_dir_all(cluster.local("got")).unwrap();
+}
+
+/// Eight programs were each moving a hundred files in order. So the first of those are in `/to`, and the rest in `/from`.
+fn check_moves(cluster: &Cluster, region: &str) {
+    let moves = cluster.local("moves");
+    fs::create_dir(&moves).unwrap();
+    cluster.ok(&format!("--region {region} get -r /from /to moves"));
+    for pair in 0..8 {
+        let [from, to] = ["from", "to"].map(|side| moves.join(format!("{side}/{pair}")));
+        let moved = paths_in(&to).len();
+        assert_eq!(moved + paths_in(&from).len(), 100, "{region}: pair {pair}");
+        for number in 0..100 {
+            let file = if number < moved { &to } else { &from }.join(number.to_string());
+            assert_eq!(fs::read_to_string(file).unwrap(), format!("{pair}/{number}"));
+        }
+    }
+    fs::remove_dir_all(moves).unwrap();
 }
 
 #[test]
