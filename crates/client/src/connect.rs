@@ -155,8 +155,12 @@ impl Client {
     fn follow_announced_maps(&self) {
         let shared = Arc::downgrade(&self.shared);
         self.peers().on_news(move |news| {
-            if let (Some(shared), Ok(map)) = (shared.upgrade(), codec::decode(news)) {
-                shared.routing.take_map(map);
+            let Some(shared) = shared.upgrade() else { return };
+            match codec::decode_message(news) {
+                Ok(map) => shared.routing.take_map(map),
+                Err(error) => {
+                    tracing::error!(%error, "cannot follow the new map; upgrade this program")
+                }
             }
         });
     }

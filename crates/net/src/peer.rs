@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::{Mutex, RwLock};
+use serde::de::DeserializeOwned;
 use tidewater_protocol::{Call, HashMap, NodeId, RpcError, codec};
 use tokio::time::Instant;
 
@@ -192,11 +193,11 @@ impl Peer {
             let answer = answer.await;
             slot.answered();
             let frame = answer.map_err(|_| RpcError::Lost)??;
-            // An answer that cannot be read says nothing about whether the call ran.
             if frame.kind == FrameKind::RpcError {
-                return Err(codec::decode(&frame.message).unwrap_or(RpcError::Lost));
+                return Err(read_answer(&frame.message, RpcError::of_class(frame.method))?);
             }
-            Ok((codec::decode(&frame.message).map_err(|_| RpcError::Lost)?, frame.payload))
+            let if_newer = RpcError::LaterRelease { may_have_applied: true, is_transient: false };
+            Ok((read_answer(&frame.message, if_newer)?, frame.payload))
         }
     }
 
@@ -254,8 +255,14 @@ impl Turn {
     }
 }
 
+/// An answer that is garbled says nothing about whether the call ran.
+fn read_answer<T: DeserializeOwned>(message: &[u8], if_newer: RpcError) -> Result<T, RpcError> {
+    codec::decode_message(message)
+        .map_err(|error| if error.may_be_newer() { if_newer } else { RpcError::Lost })
+}
+
 fn frame<C: Call>(kind: FrameKind, call: &C, payload: Bytes) -> Result<Frame, RpcError> {
-    let message = codec::encode_shared(call);
+    let message = codec::encode_message(call);
     Frame::check_size(message.len(), payload.len())?;
     Ok(Frame { kind, method: C::METHOD as u8, id: 0, message, payload })
 }

@@ -81,7 +81,7 @@ pub trait FrameReceiver: Send {
 pub struct Frame {
     /// What the frame is for.
     pub kind: FrameKind,
-    /// The method of a call or a notice, as on the wire.
+    /// The method of a call or a notice, as on the wire, or an error's [class](RpcError::class).
     pub method: u8,
     /// Pairs an answer with its call. A dialer never uses one twice.
     pub id: u64,

@@ -108,12 +108,15 @@ pub enum RpcError {
     NotReplicated,
     #[error("the version that was opened has been purged")]
     Purged,
+    /// Stands for an error or a reply that this release cannot read.
+    #[error("the node's answer is of a later release; upgrade this program")]
+    LaterRelease { may_have_applied: bool, is_transient: bool },
 }
 
 impl RpcError {
     /// Whether an attempt at a write that failed this way may still take effect, or have done so.
     pub fn may_have_applied(&self) -> bool {
-        *self == RpcError::Lost
+        matches!(self, RpcError::Lost | RpcError::LaterRelease { may_have_applied: true, .. })
     }
 
     /// Whether the same call can succeed later, or at another node.
@@ -124,9 +127,23 @@ impl RpcError {
                 | RpcError::Forbidden
                 | RpcError::Untrusted(_)
                 | RpcError::Malformed(_)
+                | RpcError::LaterRelease { is_transient: false, .. }
         )
+    }
+
+    /// What a caller must know of this error even if its release lacks the variant. It is sent beside the error.
+    pub fn class(&self) -> u8 {
+        u8::from(!self.may_have_applied()) | u8::from(!self.is_transient()) << 1
+    }
+
+    /// Stands for an unknown error of that [class](RpcError::class).
+    pub fn of_class(class: u8) -> RpcError {
+        RpcError::LaterRelease { may_have_applied: class & 1 == 0, is_transient: class & 2 == 0 }
     }
 }
 
 #[cfg(test)]
-tidewater_formats::pin!(Wire: |samples| _ = samples.of::<RpcError>());
+tidewater_formats::pin!(Wire: |samples| {
+    let classes = [RpcError::Lost, RpcError::Busy, RpcError::Forbidden].map(|it| it.class());
+    samples.of::<RpcError>().bytes("classes of Lost, Busy and Forbidden", classes);
+});

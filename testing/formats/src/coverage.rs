@@ -48,7 +48,7 @@ fn types_and_tables_are_found() {
 
 #[test]
 fn no_two_added_fields_have_the_same_number() {
-    let added = Regex::new(r#"with = "[\w:]*(?:Added|Required)::<(\d+)>"#).unwrap();
+    let added = Regex::new(r#"with = "[\w:]*(?:Added|Required|Unstored)::<(\d+)>"#).unwrap();
     let mut taken = std::collections::BTreeMap::new();
     let files = WalkDir::new(crate::directory().join("../crates")).into_iter();
     let is_test = |file: &walkdir::DirEntry| file.path().file_stem() == Some("tests".as_ref());

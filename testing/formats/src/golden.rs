@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
+use crate::released;
+
 /// Whether this is a run of `scripts/pin-formats`.
 pub fn is_updating() -> bool {
     std::env::var_os("TIDEWATER_PIN_FORMATS").is_some()
@@ -21,7 +23,11 @@ pub fn compare(file: &Path, samples: &str, is_updating: bool) -> Result<(), Stri
         return Ok(());
     }
     let directory = file.parent().expect("a version has a directory");
-    let advice = if is_released(directory) && !differ_only_in_names(&pinned, samples) {
+    // Peers ignore or refuse what is added to the wire. A node must not meet it in its data.
+    let is_wire = directory.file_name().is_some_and(|it| it.to_string_lossy().starts_with("wire-"));
+    let is_compatible = released::lost(&pinned, samples).is_empty()
+        && (is_wire || pinned.lines().count() == samples.lines().count());
+    let advice = if is_released(directory) && !is_compatible {
         "That version is released. Undo the change, or raise the version in \
          crates/protocol/src/format.rs and run scripts/pin-formats."
     } else if is_updating {
@@ -40,26 +46,6 @@ pub fn compare(file: &Path, samples: &str, is_updating: bool) -> Result<(), Stri
     };
     let (gone, new) = (only_in('-', &pinned, samples), only_in('+', samples, &pinned));
     Err(format!("{} differs:\n{gone}{new}{advice}", file.display()))
-}
-
-/// Fields or variants of one type can change places and leave the same bytes. So the same words in
-/// another order, or beside other bytes, are more than a new name.
-fn differ_only_in_names(old: &str, new: &str) -> bool {
-    fn split(text: &str) -> impl Iterator<Item = (&str, &str)> {
-        text.lines().map(|line| line.rsplit_once(" = ").unwrap_or((line, "")))
-    }
-    fn sorted<'a>(parts: impl Iterator<Item = &'a str>) -> Vec<&'a str> {
-        let mut parts: Vec<_> = parts.collect();
-        parts.sort_unstable();
-        parts
-    }
-    fn words(name: &str) -> Vec<&str> {
-        sorted(name.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|it| !it.is_empty()))
-    }
-    let (old, new): (BTreeSet<_>, BTreeSet<_>) = (split(old).collect(), split(new).collect());
-    let gone: BTreeSet<_> = old.difference(&new).map(|line| words(line.0)).collect();
-    sorted(old.iter().map(|line| line.1)) == sorted(new.iter().map(|line| line.1))
-        && !new.difference(&old).any(|line| gone.contains(&words(line.0)))
 }
 
 #[test]
@@ -84,4 +70,14 @@ fn a_released_version_takes_new_names_and_nothing_else() {
     compare(&file, &renamed, false).unwrap_err();
     compare(&file, &renamed, true).unwrap();
     assert_eq!(fs::read_to_string(file).unwrap(), renamed);
+}
+
+#[test]
+fn a_released_wire_takes_additions() {
+    let root = tempfile::tempdir().unwrap();
+    let file = root.path().join("wire-1/a.txt");
+    compare(&file, "A = 00\n", true).unwrap();
+    fs::write(file.with_file_name("RELEASED"), "").unwrap();
+    compare(&file, "A = 01\nB = 00\n", true).unwrap_err();
+    compare(&file, "A = 00\nB = 01\n", true).unwrap();
 }

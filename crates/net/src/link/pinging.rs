@@ -56,7 +56,7 @@ impl Link {
 
     /// A ping tells the server the gap, so that it gathers its answers too.
     pub(super) fn ping(&self, state: &mut State, now: Instant) {
-        let message = codec::encode_shared(&state.lag.gap(now));
+        let message = codec::encode_message(&state.lag.gap(now));
         let queued = self.queue(state, Frame { message, ..Frame::empty(FrameKind::Ping, 0) });
         if let (Ok(id), true) = (queued, state.is_near) {
             state.lag.handle_ping(id, now);

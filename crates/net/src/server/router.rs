@@ -97,7 +97,7 @@ impl Router {
         let state = state.clone();
         self.calls.insert(move |context, call: C| -> Handling {
             let handling = handler(state.clone(), context, call);
-            Box::pin(handling.map_ok(|(reply, payload)| (codec::encode_shared(&reply), payload)))
+            Box::pin(handling.map_ok(|(reply, payload)| (codec::encode_message(&reply), payload)))
         });
         self
     }
@@ -154,10 +154,11 @@ impl<T> Default for Table<T> {
 
 impl<T> Table<T> {
     fn insert<C: Call>(&mut self, handler: impl Fn(Context, C) -> T + Send + Sync + 'static) {
-        let handler: Handler<T> = Box::new(move |context, message| match codec::decode(message) {
-            Ok(call) => Ok(handler(context, call)),
-            Err(error) => Err(RpcError::Malformed(format!("{:?}: {error}", C::METHOD))),
-        });
+        let handler: Handler<T> =
+            Box::new(move |context, message| match codec::decode_message(message) {
+                Ok(call) => Ok(handler(context, call)),
+                Err(error) => Err(RpcError::Malformed(format!("{:?}: {error}", C::METHOD))),
+            });
         let replaced = self.0[C::METHOD as usize].replace((C::METHOD, handler));
         assert!(replaced.is_none(), "two handlers for {:?}", C::METHOD);
     }
@@ -170,7 +171,10 @@ impl<T> Table<T> {
         frame: Frame,
     ) -> Result<T, RpcError> {
         let Some((method, handler)) = &self.0[usize::from(frame.method)] else {
-            return Err(RpcError::Malformed(format!("this node has no method {}", frame.method)));
+            return Err(RpcError::Malformed(format!(
+                "this node has no method {}; it may be of an earlier release",
+                frame.method
+            )));
         };
         // This comes first, so that a client's bytes never reach the decoders meant for nodes.
         if !method.allows(role) {

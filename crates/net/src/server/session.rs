@@ -186,7 +186,7 @@ impl Session<'_> {
 
     /// A caller that gathers its calls says for how long, and its answers are gathered too.
     fn pong(&mut self, ping: Frame) {
-        let gap: Duration = codec::decode(&ping.message).unwrap_or_default();
+        let gap: Duration = codec::decode_message(&ping.message).unwrap_or_default();
         self.outbox.set_gap(gap.min(MAX_GAP) / 2);
         self.outbox.push(Frame::empty(FrameKind::Pong, ping.id));
     }
@@ -227,7 +227,8 @@ impl Session<'_> {
         });
         self.answered.push(Answered::new(arrival, reply.as_ref().err()));
         self.outbox.push(reply.unwrap_or_else(|failure| Frame {
-            message: codec::encode_shared(&failure),
+            method: failure.class(),
+            message: codec::encode_message(&failure),
             ..Frame::empty(FrameKind::RpcError, id)
         }));
     }

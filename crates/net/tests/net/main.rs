@@ -7,6 +7,7 @@ mod files;
 mod garbled;
 mod greed;
 mod overload;
+mod releases;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};

@@ -5,6 +5,8 @@
 //! *trailer* after the whole value, as its number, which occurrence of that field it is, and its bytes.
 //! Old bytes have no trailer, so they read as they always did, with a default in each added field.
 //!
+//! An older peer reads the part that it knows, and finds the trailer after it.
+//!
 //! Serde gives a field no way to reach past its own place, so the trailer travels in a thread-local. A value whose
 //! added fields all have their defaults takes one pass and never touches the trailer. Any other takes a second pass.
 
@@ -21,13 +23,17 @@ use super::Problem;
 /// `#[serde(default, with = "Added::<N>")]` adds a field that an older peer ignores.
 ///
 /// No two fields have the same `N`. The field's default must mean what the type meant without the field.
-pub type Added<const N: u16> = Field<N, false>;
+pub type Added<const N: u16> = Field<N, false, true>;
 
 /// Like [`Added`], but an older peer refuses a message in which the field differs from its default.
-pub type Required<const N: u16> = Field<N, true>;
+pub type Required<const N: u16> = Field<N, true, true>;
 
-/// How an added field is encoded. Use [`Added`] or [`Required`].
-pub struct Field<const N: u16, const IS_REQUIRED: bool>;
+/// Like [`Added`], but only messages carry the field. So a request that is also a log entry, as
+/// [`Mutate`](crate::write::Mutate) is, can grow while the logs stay readable to older replicas.
+pub type Unstored<const N: u16> = Field<N, false, false>;
+
+/// How an added field is encoded. Use [`Added`], [`Required`] or [`Unstored`].
+pub struct Field<const N: u16, const IS_REQUIRED: bool, const IS_STORED: bool>;
 
 /// What an added field calls itself to a deserializer, so that the tests of the formats can tell it apart.
 pub const ADDED_FIELD: &str = "an added field";
@@ -66,7 +72,23 @@ struct SecondPass {
 
 thread_local! {
     static PASS: Cell<Pass> = const { Cell::new(Pass::First) };
+    static IS_MESSAGE: Cell<bool> = const { Cell::new(false) };
     static SECOND: RefCell<SecondPass> = RefCell::default();
+}
+
+/// Runs `work` by the rules for messages: it writes [`Unstored`] fields, and skips unknown ones that are not required.
+#[inline]
+pub fn as_message<R>(work: impl FnOnce() -> R) -> R {
+    /// A panic must not leave the thread reading its rows by those rules.
+    struct Restore(bool);
+    impl Drop for Restore {
+        #[inline]
+        fn drop(&mut self) {
+            IS_MESSAGE.set(self.0);
+        }
+    }
+    let _restore = Restore(IS_MESSAGE.replace(true));
+    work()
 }
 
 /// Runs `pass`, and says whether the value needs a trailer. Passes nest, since a field's bytes are a value too.
@@ -102,11 +124,12 @@ pub fn decode_with<T: DeserializeOwned>(positional: &[u8], trailer: &[u8]) -> Re
     }
     let start = SecondPass { trailer: trailer.to_vec(), ..SecondPass::default() };
     let (value, pass) = second_pass(start, || postcard::from_bytes(positional));
-    let value = value.map_err(|error| pass.problem.unwrap_or(Problem::Invalid(error)))?;
+    let value = value.map_err(|error| pass.problem.unwrap_or(error.into()))?;
     for (key, occurrence, _) in items(trailer) {
         match pass.fields.get(&key) {
             Some(field) if occurrence < field.occurrences => {}
             Some(_) => return Err(Problem::LeftOver(trailer.len())),
+            None if key % 2 == 0 && IS_MESSAGE.get() => {}
             None => return Err(Problem::UnknownField(key / 2)),
         }
     }
@@ -153,7 +176,9 @@ impl SecondPass {
     }
 }
 
-impl<const N: u16, const IS_REQUIRED: bool> Field<N, IS_REQUIRED> {
+impl<const N: u16, const IS_REQUIRED: bool, const IS_STORED: bool>
+    Field<N, IS_REQUIRED, IS_STORED>
+{
     const KEY: Key = 2 * N as Key + IS_REQUIRED as Key;
 
     /// For serde. In text, such as TOML, the field is like any other.
@@ -166,7 +191,7 @@ impl<const N: u16, const IS_REQUIRED: bool> Field<N, IS_REQUIRED> {
         if to.is_human_readable() {
             return value.serialize(to);
         }
-        let is_set = *value != T::default();
+        let is_set = *value != T::default() && (IS_STORED || IS_MESSAGE.get());
         if PASS.get() == Pass::Second {
             let bytes = is_set.then(|| super::encode(value));
             SECOND.with_borrow_mut(|pass| pass.write(Self::KEY, bytes));

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use added::{ADDED_FIELD, Added, Field, Required};
-use added::{decode_with, first_pass, trailer_of};
+pub use added::{ADDED_FIELD, Added, Field, Required, Unstored};
+use added::{as_message, decode_with, first_pass, trailer_of};
 
 /// Most calls and replies are shorter than this.
 const SHORT_BYTES: usize = 256;
@@ -26,6 +26,8 @@ pub struct DecodeError {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 enum Problem {
+    #[error("it has a variant or a value that this release does not know")]
+    UnknownValue,
     #[error(transparent)]
     Invalid(postcard::Error),
     #[error("{0} bytes are left over")]
@@ -34,7 +36,33 @@ enum Problem {
     UnknownField(u32),
 }
 
-/// Encodes `value`.
+impl From<postcard::Error> for Problem {
+    fn from(error: postcard::Error) -> Problem {
+        match error {
+            postcard::Error::SerdeDeCustom => Problem::UnknownValue,
+            error => Problem::Invalid(error),
+        }
+    }
+}
+
+impl DecodeError {
+    /// Whether a later release could have meant the bytes: they have a field, a variant or a value that this one lacks.
+    pub fn may_be_newer(&self) -> bool {
+        matches!(self.problem, Problem::UnknownField(_) | Problem::UnknownValue)
+    }
+}
+
+/// Encodes a call, a reply or news.
+pub fn encode_message<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    as_message(|| encode_shared(value))
+}
+
+/// Decodes a call, a reply or news. It skips the fields of later releases, unless they are [`Required`].
+pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    as_message(|| decode(bytes))
+}
+
+/// Encodes `value` to be stored or logged.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(128);
     encode_into(value, &mut bytes);
@@ -82,7 +110,7 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
 }
 
 fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
-    match first_pass(|| postcard::take_from_bytes(bytes)).0.map_err(Problem::Invalid)? {
+    match first_pass(|| postcard::take_from_bytes(bytes)).0? {
         (value, []) => Ok(value),
         (_, trailer) => decode_with(&bytes[..bytes.len() - trailer.len()], trailer),
     }

@@ -95,3 +95,30 @@ fn a_damaged_trailer_is_an_error() {
         assert!(decode::<new::Listing>(&bytes).is_err(), "{trailer:?}");
     }
 }
+
+#[test]
+fn a_message_loses_its_unknown_fields_unless_one_is_required() {
+    let labelled = encode_message(&new_listing(&["a", "", "c"]));
+    assert_eq!(decode_message(&labelled), Ok(old_listing(3)));
+    let error = decode_message::<old::Listing>(&encode_message(&with_trash(&["a"]))).unwrap_err();
+    assert!(error.may_be_newer() && error.problem == Problem::UnknownField(2), "{error}");
+    assert!(
+        decode::<old::Listing>(&labelled).is_err(),
+        "the rules for messages have outlasted one"
+    );
+}
+
+#[test]
+fn a_request_can_gain_a_field_that_its_log_entry_does_not() {
+    #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+    struct Request {
+        name: String,
+        #[serde(default, with = "Unstored::<3>")]
+        priority: u8,
+    }
+    let sent = encode_message(&Request { name: "a".into(), priority: 5 });
+    assert_eq!(decode_message::<(String,)>(&sent), Ok(("a".into(),)));
+    let taken: Request = decode_message(&sent).unwrap();
+    assert_eq!(taken.priority, 5);
+    assert_eq!(encode(&(7, taken)), encode(&(7, "a")));
+}

@@ -90,8 +90,10 @@ impl Trace {
 fn describe(frame: &Frame) -> String {
     fn show<C: Call<Reply: fmt::Debug> + fmt::Debug>(frame: &Frame) -> Option<String> {
         match frame.kind {
-            FrameKind::Call => Some(format!("{:?}", codec::decode::<C>(&frame.message).ok()?)),
-            _ => Some(format!("{:?}", codec::decode::<C::Reply>(&frame.message).ok()?)),
+            FrameKind::Call => {
+                Some(format!("{:?}", codec::decode_message::<C>(&frame.message).ok()?))
+            }
+            _ => Some(format!("{:?}", codec::decode_message::<C::Reply>(&frame.message).ok()?)),
         }
     }
     let method = Method::from_number(frame.method);
