@@ -75,7 +75,14 @@ fn main() -> Result<()> {
     let Work::Meta(data_dir) = config.work()? else { bail!("that is no metadata node") };
     let all = map.regions.iter().flat_map(|region| region.sets.concat());
     ensure!(all.eq([node]), "the cluster has other metadata nodes");
-    let disks = tidewater_consensus::open(data_dir, map.cluster, node, STORE_BYTES, LOG_BYTES)?;
+    let disks = tidewater_consensus::open(
+        data_dir,
+        config.mark_dir.as_deref(),
+        map.cluster,
+        node,
+        STORE_BYTES,
+        LOG_BYTES,
+    )?;
 
     let date =
         Date(SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?.as_nanos().try_into()?);
