@@ -80,6 +80,11 @@ impl Part {
     /// The only part.
     pub const WHOLE: Part = Part { index: 0, count: 1 };
 
+    /// Whether the thing that has drawn `lot` falls to this part.
+    pub fn has(self, lot: u64) -> bool {
+        lot % self.count == self.index
+    }
+
     /// This part's share of `total` things.
     pub(crate) fn of(self, total: u64) -> Range<u64> {
         total * self.index / self.count..total * (self.index + 1) / self.count

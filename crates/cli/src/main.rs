@@ -16,6 +16,7 @@ mod df;
 mod du;
 mod exit;
 mod get;
+mod import;
 mod ls;
 mod mount;
 mod mount_helper;
@@ -72,6 +73,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Put(put::Put),
+    Import(import::Import),
     Get(get::Get),
     Cat(get::Cat),
     Ls(ls::Ls),
@@ -107,6 +109,7 @@ impl Command {
         use process::block_on;
         match self {
             Command::Put(command) => block_on(command.run(options)),
+            Command::Import(command) => block_on(command.run(options)),
             Command::Get(command) => block_on(command.run(options)),
             Command::Ls(command) => block_on(command.run(options)),
             Command::Stat(command) => block_on(command.run(options)),

@@ -18,9 +18,7 @@ use walkdir::WalkDir;
 use crate::exit::{Exit, complain};
 use crate::options::Options;
 use crate::paths::{Taken, destinations, sources_and_target};
-use crate::transfer::{AfterError, PARALLEL_FILES, in_parallel, local_io, progress_bar};
-
-const CHUNK_BYTES: usize = 4 << 20;
+use crate::transfer::{AfterError, CHUNK_BYTES, PARALLEL_FILES, in_parallel, progress_bar, upload};
 
 /// How long an upload waits to learn whether it is in vain. A guess: several trips to the primary.
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(3);
@@ -206,7 +204,7 @@ impl Upload {
 
     async fn stream(
         &self,
-        mut from: impl Read + Send + 'static,
+        from: impl Read + Send + 'static,
         size: u64,
         source_mode: Option<u16>,
         path: &Path,
@@ -223,28 +221,12 @@ impl Upload {
         {
             bail!(Error::FsError(FsError::Exists, found.time));
         }
-        let mut capacity = size.min(CHUNK_BYTES as u64) as usize;
-        loop {
-            let chunk;
-            (from, chunk) = local_io(move || read_chunk(from, capacity)).await?;
-            let read_bytes = chunk.len();
-            writer.write(chunk).await?;
-            self.bar.inc(read_bytes as u64);
-            if read_bytes < CHUNK_BYTES {
-                return Ok(writer.close().await.map(drop)?);
-            }
-            capacity = CHUNK_BYTES;
-        }
+        upload(from, size, &mut writer, &self.bar).await?;
+        Ok(writer.close().await.map(drop)?)
     }
 }
 
 /// Whether the other files are still worth trying, as `cp` would.
 fn is_about_one_file(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::FsError(no, _)) if *no != FsError::NoSpace)
-}
-
-fn read_chunk<R: Read>(mut from: R, capacity: usize) -> std::io::Result<(R, Vec<u8>)> {
-    let mut chunk = Vec::with_capacity(capacity);
-    from.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk)?;
-    Ok((from, chunk))
 }

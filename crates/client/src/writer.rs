@@ -265,7 +265,7 @@ impl Writer {
     }
 
     /// Has it save a link or a special file, and no bytes.
-    pub(crate) fn set_contents(&mut self, contents: NewContents) {
+    pub fn set_contents(&mut self, contents: NewContents) {
         self.contents = Some(contents);
     }
 

@@ -14,6 +14,7 @@ mod deployment;
 mod dev;
 mod formats;
 mod harness;
+mod import;
 mod keeping;
 mod library;
 mod metadata_faults;

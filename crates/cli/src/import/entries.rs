@@ -1,0 +1,371 @@
+//! Brings the copy of one entry up to date.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use anyhow::{Context, Result, bail};
+use tidewater_client::{AsPath, Change, Client, DirId, Error, FsError, Onto};
+use tidewater_protocol::write::NewContents;
+use tidewater_protocol::{Contents, Entry, File, Kind, Xattrs};
+
+use super::report::{Outcome, Report};
+use super::source::{Attributes, Source};
+use super::walk::{Directory, DirectoryCopy, Place, Step};
+use crate::transfer::{ByteBudget, local_io, upload};
+
+/// A directory is closed to all others until it is filled and gets its own permissions.
+const WHILE_FILLED: u16 = 0o700;
+
+/// How often a file is read that changes meanwhile, or a write is tried that another part gets in the way of.
+const ATTEMPTS: usize = 3;
+
+/// A name in a directory of the cluster, or a whole path.
+type Target<'a> = (DirId, &'a [u8]);
+
+pub struct Importer {
+    client: Client,
+    top: PathBuf,
+    verifies: bool,
+    report: Arc<Report>,
+    budget: ByteBudget,
+    has_stopped: AtomicBool,
+}
+
+impl Importer {
+    pub fn new(client: &Client, top: &Path, verifies: bool, report: Arc<Report>) -> Importer {
+        let (client, top, budget) = (client.clone(), top.to_owned(), ByteBudget::default());
+        Importer { client, top, verifies, report, budget, has_stopped: AtomicBool::new(false) }
+    }
+
+    /// Whether an error has come that would be any other entry's too.
+    pub fn has_stopped(&self) -> bool {
+        self.has_stopped.load(Relaxed)
+    }
+
+    /// Takes one step. It returns only an error that ends the import, and reports the others.
+    pub async fn take(self: Arc<Self>, step: Step) -> Result<()> {
+        match step {
+            Step::Failed(shown, error) => self.judge(&shown, Err::<(), _>(error.into())).map(drop),
+            Step::Leave(directory) => self.release(directory).await,
+            Step::Enter { place, directory, reports } => {
+                let copy = self.judge(&directory.shown, self.enter(&place, &directory).await);
+                _ = directory.copy.set(copy.as_ref().ok().copied().flatten().flatten());
+                if let (Some(attributes), true) = (directory.attributes.get(), reports) {
+                    self.report.count(
+                        &directory.shown,
+                        Outcome::Directory,
+                        &attributes.not_kept,
+                    )?;
+                }
+                copy?;
+                let parent = async {
+                    let Some((parent, _)) = place else { return Ok(()) };
+                    self.release(parent).await
+                };
+                let (parent, own) = tokio::join!(parent, self.release(directory));
+                parent.and(own)
+            }
+            Step::File { within, name, is_regular, is_top } => {
+                let imported = self.file(&within, &name, is_regular, is_top).await;
+                self.judge(&within.shown.join(&name), imported)?;
+                self.release(within).await
+            }
+        }
+    }
+
+    /// Reports an error that is about one entry, and returns one that is about the cluster.
+    fn judge<T>(&self, shown: &Path, result: Result<T>) -> Result<Option<T>> {
+        let error = match result {
+            Ok(value) => return Ok(Some(value)),
+            Err(error) => error,
+        };
+        match error.downcast_ref::<Error>() {
+            Some(Error::FsError(no, _)) if *no != FsError::NoSpace => {}
+            None => {}
+            Some(_) => {
+                self.has_stopped.store(true, Relaxed);
+                return Err(error.context(shown.display().to_string()));
+            }
+        }
+        self.report.fail(shown, &error).map(|()| None)
+    }
+
+    /// Finds or makes the copy of a directory, unless the one above it has none.
+    async fn enter(&self, place: &Place, local: &Arc<Directory>) -> Result<Option<DirectoryCopy>> {
+        let (directory, user) = (local.clone(), self.client.user().clone());
+        let read = local_io(move || Attributes::of(&directory.file, &directory.metadata, &user));
+        let attributes = read.await?;
+        let copy = match place {
+            None => match self.client.lookup(self.top.join(".")).await.map(|it| it.value.entry) {
+                Ok(Entry::Directory(id)) => DirectoryCopy { id, is_new: false },
+                _ => self.make_directory(self.top.parts(), true, false).await?,
+            },
+            Some((parent, name)) => {
+                let Some(parent) = *parent.copy.wait().await else { return Ok(None) };
+                let target = (parent.id, name.as_encoded_bytes());
+                self.within(parent.id, || self.make_directory(target, parent.is_new, true)).await?
+            }
+        };
+        if !copy.is_new {
+            // If the original has been closed since, what is new in it must not show meanwhile.
+            let found = self.client.stat(copy.id).await.map_err(Error::before_write)?.access;
+            let filled = attributes.access.mode | WHILE_FILLED;
+            if found != attributes.access && found.is_owned_by(self.client.user()) {
+                self.client
+                    .change(copy.id, Change { mode: Some(filled), ..attributes.change() })
+                    .await?;
+            }
+        }
+        _ = local.attributes.set(attributes);
+        Ok(Some(copy))
+    }
+
+    async fn make_directory(
+        &self,
+        target: Target<'_>,
+        mut is_free: bool,
+        replaces: bool,
+    ) -> Result<DirectoryCopy> {
+        for _ in 0..ATTEMPTS {
+            match if is_free { None } else { self.find(target).await? } {
+                Some(Entry::Directory(id)) => return Ok(DirectoryCopy { id, is_new: false }),
+                Some(Entry::File(_)) if !replaces => bail!(Error::from(FsError::NotDirectory)),
+                // Another part may have replaced it already.
+                Some(Entry::File(_)) => match self.client.remove(target).await {
+                    Err(error) if error.is(FsError::NotFound) || error.is(FsError::IsDirectory) => {
+                    }
+                    removed => _ = removed?,
+                },
+                None => {}
+            }
+            match self.client.make_dir(target, WHILE_FILLED).await {
+                Err(error) if error.is(FsError::Exists) => is_free = false,
+                made => return Ok(DirectoryCopy { id: made?.value, is_new: true }),
+            }
+        }
+        bail!(Error::from(FsError::Exists))
+    }
+
+    /// Lets go of a directory. Each write in it moves its time, so the last step to let go sets that.
+    async fn release(&self, directory: Arc<Directory>) -> Result<()> {
+        let Some(Directory { copy, attributes, shown, .. }) = Arc::into_inner(directory) else {
+            return Ok(());
+        };
+        let (Some(Some(copy)), Some(attributes)) = (copy.into_inner(), attributes.get()) else {
+            return Ok(());
+        };
+        match self.finish_directory(copy, attributes).await {
+            Err(error) if error.downcast_ref().is_some_and(is_forbidden) => {
+                let what = "its attributes: the directory in the cluster is another user's";
+                self.report.note(&shown, what.into())
+            }
+            finished => self.judge(&shown, finished.context("cannot set its attributes")).map(drop),
+        }
+    }
+
+    async fn finish_directory(&self, copy: DirectoryCopy, wanted: &Attributes) -> Result<()> {
+        let mut xattrs = Xattrs::default();
+        let mut change = Some(wanted.change());
+        if !copy.is_new {
+            let found = self.client.stat(copy.id).await.map_err(Error::before_write)?;
+            xattrs = self.client.xattrs(copy.id).await.map_err(Error::before_write)?.value;
+            if found.access == wanted.access && xattrs == wanted.xattrs {
+                let is_dated = found.times.mtime_ns == wanted.times.mtime_ns;
+                change = (!is_dated).then(|| wanted.change_of_times());
+            }
+        }
+        for xattr in wanted.xattr_changes(&xattrs) {
+            let set =
+                || async { Ok(self.client.change_xattr(copy.id, None, xattr.clone()).await?) };
+            self.within(copy.id, set).await?;
+        }
+        if let Some(change) = change {
+            self.client.change(copy.id, change).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes a write in a directory that an earlier run, or another part, may have made read-only.
+    async fn within<T, F>(&self, dir: DirId, write: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        for _ in 1..ATTEMPTS {
+            match write().await {
+                Err(error) if error.downcast_ref().is_some_and(is_denied) => {
+                    let found = self.client.stat(dir).await.map_err(Error::before_write)?.access;
+                    if !found.is_owned_by(self.client.user()) {
+                        return Err(error);
+                    }
+                    self.client.chmod(dir, found.mode | WHILE_FILLED).await?;
+                }
+                written => return written,
+            }
+        }
+        write().await
+    }
+
+    async fn find(&self, target: Target<'_>) -> Result<Option<Entry>> {
+        match self.client.lookup(target).await {
+            Err(error) if error.is(FsError::NotFound) => Ok(None),
+            found => Ok(Some(found.map_err(Error::before_write)?.value.entry)),
+        }
+    }
+
+    async fn file(
+        &self,
+        local: &Arc<Directory>,
+        name: &OsStr,
+        is_regular: bool,
+        is_top: bool,
+    ) -> Result<()> {
+        if is_top {
+            return self.update(local, name, is_regular, self.top.parts(), false).await;
+        }
+        let Some(dir) = *local.copy.wait().await else { return Ok(()) };
+        let target = (dir.id, name.as_encoded_bytes());
+        self.within(dir.id, || self.update(local, name, is_regular, target, dir.is_new)).await
+    }
+
+    async fn update(
+        &self,
+        local: &Arc<Directory>,
+        name: &OsStr,
+        is_regular: bool,
+        target: Target<'_>,
+        is_free: bool,
+    ) -> Result<()> {
+        let found = if is_free { None } else { self.find(target).await? };
+        if let Some(Entry::Directory(_)) = found {
+            bail!("a directory has its name in the cluster");
+        }
+        for _ in 0..ATTEMPTS {
+            if self.has_stopped() {
+                return Ok(());
+            }
+            let (dir, owned, user) = (local.clone(), name.to_owned(), self.client.user().clone());
+            let open = move || Source::open(dir.file.as_fd(), &owned, is_regular, &user);
+            let source = Arc::new(local_io(open).await?);
+            let outcome = match &found {
+                Some(Entry::File(copy)) if self.is_copy(&source, copy, target).await? => {
+                    self.amend(&source, copy, target).await?
+                }
+                _ if self.save(&source, target).await? => Outcome::Copied(source.metadata.len()),
+                _ => continue,
+            };
+            return self.report.count(
+                &local.shown.join(name),
+                outcome,
+                &source.attributes.not_kept,
+            );
+        }
+        bail!("it changed each time that it was read")
+    }
+
+    /// Whether `copy` has the contents of `source`, and can be given its attributes.
+    async fn is_copy(&self, source: &Arc<Source>, copy: &File, target: Target<'_>) -> Result<bool> {
+        let (wanted, user) = (&source.attributes, self.client.user());
+        let has_contents = match (&source.node, &copy.contents) {
+            (Some(NewContents::Symlink(own)), Contents::Symlink(other)) => own == other,
+            (Some(NewContents::Special(own)), Contents::Special(other)) => own == other,
+            (Some(_), _) => false,
+            (None, contents) => {
+                contents.kind() == Kind::File && copy.size() == source.metadata.len()
+            }
+        };
+        let may_amend = user.is_root()
+            || copy.access.uid == user.uid
+                && (copy.xattrs == wanted.xattrs || copy.access.mode & 0o200 != 0);
+        let looks_same = has_contents && may_amend && copy.times.mtime_ns == wanted.times.mtime_ns;
+        Ok(looks_same && self.passes_verification(source, target).await?)
+    }
+
+    async fn amend(&self, source: &Source, copy: &File, target: Target<'_>) -> Result<Outcome> {
+        let (wanted, inode) = (&source.attributes, copy.inode().number());
+        let xattrs = wanted.xattr_changes(&copy.xattrs);
+        if xattrs.is_empty() && copy.access == wanted.access {
+            return Ok(Outcome::Unchanged);
+        }
+        for xattr in xattrs {
+            self.client.change_xattr(target, Some(inode), xattr).await?;
+        }
+        self.client.change_file(target, inode, change_of(source)).await?;
+        Ok(Outcome::Amended)
+    }
+
+    /// Saves a copy in place of any file that is there, unless the source changes meanwhile.
+    async fn save(&self, source: &Arc<Source>, target: Target<'_>) -> Result<bool> {
+        let size = source.metadata.len();
+        let share = self.budget.share(size).await?;
+        let mut writer = self.client.writer(target, Onto::Replace).await?;
+        writer.set_mode(source.attributes.access.mode).set_change(change_of(source));
+        match &source.node {
+            Some(node) => writer.set_contents(node.clone()),
+            None => {
+                writer.set_xattrs(source.attributes.xattrs.clone());
+                upload(SourceBytes(source.clone()), size, &mut writer, self.report.bar()).await?;
+                let source = source.clone();
+                if local_io(move || source.has_changed()).await? {
+                    return Ok(false);
+                }
+            }
+        }
+        writer.close().await?;
+        drop(share);
+        if !self.passes_verification(source, target).await? {
+            bail!("its copy was read back, and differs");
+        }
+        Ok(true)
+    }
+
+    async fn passes_verification(&self, source: &Arc<Source>, target: Target<'_>) -> Result<bool> {
+        if !self.verifies || source.node.is_some() {
+            return Ok(true);
+        }
+        let _share = self.budget.share(source.metadata.len()).await?;
+        let mut copy = self.client.without_links_in_last(1).open(target).await?;
+        let mut offset = 0;
+        while let Some(copied) = copy.read().await? {
+            let (source, len) = (source.clone(), copied.len() as u64);
+            let compare = move || {
+                let mut original = vec![0; copied.len()];
+                match source.file.read_exact_at(&mut original, offset) {
+                    Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+                    read => read.map(|()| original == copied),
+                }
+            };
+            if !local_io(compare).await? {
+                return Ok(false);
+            }
+            offset += len;
+        }
+        Ok(offset == source.metadata.len())
+    }
+}
+
+struct SourceBytes(Arc<Source>);
+
+impl io::Read for SourceBytes {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        (&self.0.file).read(buffer)
+    }
+}
+
+/// A symbolic link has no permissions to set.
+fn change_of(source: &Source) -> Change {
+    let change = source.attributes.change();
+    Change { mode: change.mode.filter(|_| !source.metadata.is_symlink()), ..change }
+}
+
+fn is_forbidden(error: &Error) -> bool {
+    error.is(FsError::NotPermitted) || is_denied(error)
+}
+
+fn is_denied(error: &Error) -> bool {
+    error.is(FsError::AccessDenied)
+}

@@ -1,0 +1,178 @@
+//! One local entry: its bytes, and what its copy should have of its attributes.
+
+use std::ffi::OsStr;
+use std::fs::{File, Metadata};
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::os::unix::fs::MetadataExt;
+
+use bytes::Bytes;
+use rustix::fs::{FileType, Mode, OFlags, openat, readlinkat};
+use tidewater_client::{Change, SetTime};
+use tidewater_protocol::write::NewContents;
+use tidewater_protocol::{Access, MAX_XATTR_BYTES, Special, Times, User, XattrChange, Xattrs};
+use xattr::FileExt;
+
+use super::acl;
+
+const SET_UID: u16 = 0o4000;
+const SET_GID: u16 = 0o2000;
+
+/// An open entry that is no directory. Its attributes come from the descriptor that its bytes do.
+pub struct Source {
+    pub file: File,
+    pub metadata: Metadata,
+    /// What a link or a special file holds in place of bytes.
+    pub node: Option<NewContents>,
+    pub attributes: Attributes,
+}
+
+/// What a copy is to have.
+#[derive(Clone)]
+pub struct Attributes {
+    pub access: Access,
+    pub times: Times,
+    pub xattrs: Xattrs,
+    /// What the original has beyond that, in words.
+    pub not_kept: Vec<String>,
+}
+
+impl Source {
+    /// Opens `name` in `dir`. Only a regular file is opened to read: opening a device can have effects.
+    pub fn open(
+        dir: BorrowedFd,
+        name: &OsStr,
+        is_regular: bool,
+        user: &User,
+    ) -> io::Result<Source> {
+        let how = if is_regular { OFlags::RDONLY | OFlags::NONBLOCK } else { OFlags::PATH };
+        let file = File::from(openat(dir, name, how | OFlags::NOFOLLOW, Mode::empty())?);
+        let metadata = file.metadata()?;
+        let device = || u32::try_from(metadata.rdev()).map_err(io::Error::other);
+        let special = |special| Some(NewContents::Special(special));
+        let node = match (FileType::from_raw_mode(metadata.mode()), is_regular) {
+            (FileType::RegularFile, true) => None,
+            (FileType::Symlink, false) => {
+                Some(NewContents::Symlink(readlinkat(&file, "", [])?.into_bytes().into()))
+            }
+            (FileType::Fifo, false) => special(Special::Fifo),
+            (FileType::Socket, false) => special(Special::Socket),
+            (FileType::CharacterDevice, false) => special(Special::CharDevice(device()?)),
+            (FileType::BlockDevice, false) => special(Special::BlockDevice(device()?)),
+            _ => return Err(io::Error::other("it changed its type during the import")),
+        };
+        let attributes = Attributes::of(&file, &metadata, user)?;
+        Ok(Source { file, metadata, node, attributes })
+    }
+
+    /// Whether it has been written to, or its attributes set, since it was opened.
+    pub fn has_changed(&self) -> io::Result<bool> {
+        let state = |it: &Metadata| (it.len(), it.mtime_nsec(), it.ctime(), it.ctime_nsec());
+        Ok(state(&self.file.metadata()?) != state(&self.metadata))
+    }
+}
+
+impl Attributes {
+    /// What `user` can give to a copy of `file`, with no right that the original does not give.
+    pub fn of(file: &File, metadata: &Metadata, user: &User) -> io::Result<Attributes> {
+        let ns = |seconds: i64, ns| seconds.saturating_mul(1_000_000_000).saturating_add(ns);
+        let mode = metadata.mode() as u16 & 0o7777;
+        let mut it = Attributes {
+            access: Access { mode, uid: metadata.uid(), gid: metadata.gid() },
+            times: Times {
+                mtime_ns: ns(metadata.mtime(), metadata.mtime_nsec()),
+                atime_ns: Some(ns(metadata.atime(), metadata.atime_nsec())),
+            },
+            xattrs: Xattrs::default(),
+            not_kept: Vec::new(),
+        };
+        if metadata.is_file() || metadata.is_dir() {
+            it.take_xattrs(file)?;
+        } else if !metadata.is_symlink() {
+            // A descriptor that only holds a path gives no attributes, but its link in /proc does.
+            let path = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(file));
+            for name in supported(xattr::list_deref(&path))? {
+                it.take_xattr(&name, xattr::get_deref(&path, &name)?);
+            }
+        }
+        if !metadata.is_dir() && metadata.nlink() > 1 {
+            it.not_kept.push("its hard links: each name is a file of its own".into());
+        }
+        if !user.is_root() {
+            it.give_to(user, metadata);
+        }
+        Ok(it)
+    }
+
+    fn take_xattrs(&mut self, file: &File) -> io::Result<()> {
+        for name in supported(file.list_xattr())? {
+            self.take_xattr(&name, file.get_xattr(&name)?);
+        }
+        Ok(())
+    }
+
+    fn take_xattr(&mut self, name: &OsStr, value: Option<Vec<u8>>) {
+        let (shown, name) = (name.display(), Bytes::copy_from_slice(name.as_encoded_bytes()));
+        let Some(value) = value else { return };
+        if let Some(mode) = acl::narrowed(self.access.mode, &name, &value) {
+            self.access.mode = mode;
+            self.not_kept
+                .push(format!("its ACL: its mode is {mode:o}, so that nobody gains a right"));
+        } else if name.starts_with(b"user.") {
+            let change = XattrChange { name, value: Some(value.into()), expect: None };
+            if self.xattrs.apply(&change).is_err() {
+                self.not_kept
+                    .push(format!("the attribute {shown}: {MAX_XATTR_BYTES} bytes fit in all"));
+            }
+        } else if name == "system.posix_acl_default" {
+            self.not_kept
+                .push("its default ACL: new files in it follow their creator's umask".into());
+        } else if name != "system.nfs4_acl" {
+            self.not_kept.push(format!("the attribute {shown}: only user.* is stored"));
+        }
+    }
+
+    fn give_to(&mut self, user: &User, metadata: &Metadata) {
+        let Access { mode, uid, gid } = &mut self.access;
+        if *uid != user.uid {
+            self.not_kept.push(format!("its owner {uid}: that takes root's rights"));
+            // The new owner must be able to enter a directory, as it could the original.
+            let searches = if metadata.is_dir() { 0o500 } else { 0 };
+            (*uid, *mode) = (user.uid, *mode & !SET_UID | searches);
+        }
+        if !user.is_in(*gid) {
+            self.not_kept.push(format!("its group {gid}: that takes a member, or root's rights"));
+            // Members of either group may now count as others, or the reverse.
+            let both = *mode >> 3 & *mode & 0o7;
+            (*gid, *mode) = (user.gid, *mode & !(SET_GID | 0o077) | both << 3 | both);
+        }
+    }
+
+    /// Gives a copy all of this but the extended attributes.
+    pub fn change(&self) -> Change {
+        let Access { mode, uid, gid } = self.access;
+        Change { mode: Some(mode), uid: Some(uid), gid: Some(gid), ..self.change_of_times() }
+    }
+
+    pub fn change_of_times(&self) -> Change {
+        let (mtime, atime) = (Some(self.times.mtime_ns), self.times.atime_ns);
+        Change { mtime: mtime.map(SetTime::To), atime: atime.map(SetTime::To), ..Change::default() }
+    }
+
+    /// What turns the extended attributes `found` into these. Removals come first, to make room.
+    pub fn xattr_changes(&self, found: &Xattrs) -> Vec<XattrChange> {
+        let change =
+            |name: Bytes| XattrChange { value: self.xattrs.get(&name), name, expect: None };
+        let removed = found.names().filter(|name| self.xattrs.get(name).is_none());
+        let differs = |it: &XattrChange| it.value != found.get(&it.name);
+        removed.chain(self.xattrs.names()).map(change).filter(differs).collect()
+    }
+}
+
+/// A file system without extended attributes has none to keep.
+fn supported(names: io::Result<xattr::XAttrs>) -> io::Result<Vec<std::ffi::OsString>> {
+    match names {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(Vec::new()),
+        names => Ok(names?.collect()),
+    }
+}
