@@ -112,6 +112,8 @@ impl Hosts {
             regions: Vec::new(),
             nodes,
             revoked: Default::default(),
+            primary: Default::default(),
+            epoch: Default::default(),
         };
         for (index, region) in self.regions.iter().enumerate() {
             let meta = map.nodes_in(RegionId(index as u8), NodeKind::Meta).map(|(id, _)| id);

@@ -24,11 +24,13 @@ impl Node {
         stored: Option<ClusterMap>,
         contacts: Vec<String>,
     ) {
+        self.env.observe_epoch(self.map().epoch);
         self.place_groups().await;
         loop {
             if let Some(map) = self.newer_map(self.any_contact(stored.as_ref(), &contacts)).await {
                 tracing::info!(version = map.version, "the cluster map has changed");
                 self.env.revocations().add(&map.revoked);
+                self.env.observe_epoch(map.epoch);
                 self.news.send_replace(codec::encode(&map).into());
                 *self.map.write() = Arc::new(map);
                 self.place_groups().await;

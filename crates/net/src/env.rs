@@ -2,9 +2,10 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::task::{Context, Poll};
 
-use tidewater_protocol::Date;
+use tidewater_protocol::{Date, PrimaryEpoch};
 use tokio::sync::oneshot;
 
 use crate::tls::RealPlatform;
@@ -15,12 +16,13 @@ use crate::{ClusterFile, ConfigError, Platform, Revocations};
 pub struct Env {
     platform: Arc<dyn Platform>,
     revocations: Arc<Revocations>,
+    epoch: Arc<AtomicU16>,
 }
 
 impl Env {
     /// Runs on the given platform.
     pub fn new(platform: Arc<dyn Platform>) -> Env {
-        Env { platform, revocations: Arc::default() }
+        Env { platform, revocations: Arc::default(), epoch: Arc::default() }
     }
 
     /// Runs on the current tokio runtime and real sockets, with the file's credential and routes.
@@ -29,7 +31,11 @@ impl Env {
     /// Outside a tokio runtime. The handle itself can then be used from any thread.
     pub fn real(file: &ClusterFile) -> Result<Env, ConfigError> {
         let revocations = Arc::<Revocations>::default();
-        Ok(Env { platform: Arc::new(RealPlatform::new(file, revocations.clone())?), revocations })
+        Ok(Env {
+            platform: Arc::new(RealPlatform::new(file, revocations.clone())?),
+            revocations,
+            epoch: Arc::default(),
+        })
     }
 
     /// Runs a task until it ends by itself.
@@ -78,6 +84,16 @@ impl Env {
     /// The credentials that this process refuses. Only real connections have any.
     pub fn revocations(&self) -> &Arc<Revocations> {
         &self.revocations
+    }
+
+    /// The latest epoch of any map that this process has gone by. Each of its calls and notices carries that.
+    pub fn epoch(&self) -> PrimaryEpoch {
+        PrimaryEpoch(self.epoch.load(Ordering::Relaxed))
+    }
+
+    /// Takes note of a map's epoch.
+    pub fn observe_epoch(&self, epoch: PrimaryEpoch) {
+        self.epoch.fetch_max(epoch.0, Ordering::Relaxed);
     }
 
     /// The platform behind it, for another that wraps this one.

@@ -264,7 +264,7 @@ fn read_answer<T: DeserializeOwned>(message: &[u8], if_newer: RpcError) -> Resul
 fn frame<C: Call>(kind: FrameKind, call: &C, payload: Bytes) -> Result<Frame, RpcError> {
     let message = codec::encode_message(call);
     Frame::check_size(message.len(), payload.len())?;
-    Ok(Frame { kind, method: C::METHOD as u8, id: 0, message, payload })
+    Ok(Frame { method: C::METHOD as u8, message, payload, ..Frame::empty(kind, 0) })
 }
 
 /// An open call's place on its connection, which it also keeps from closing.

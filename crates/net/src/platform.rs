@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tidewater_protocol::{Date, Role, RpcError};
+use tidewater_protocol::{Date, PrimaryEpoch, Role, RpcError};
 
 /// The largest encoded call or reply.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -85,6 +85,8 @@ pub struct Frame {
     pub method: u8,
     /// Pairs an answer with its call. A dialer never uses one twice.
     pub id: u64,
+    /// In a call or a notice, the epoch that its sender goes by.
+    pub epoch: PrimaryEpoch,
     /// The encoded call, reply or failure.
     pub message: Bytes,
     /// Raw bytes that travel beside the message.
@@ -111,7 +113,14 @@ pub enum FrameKind {
 impl Frame {
     /// A frame with no method, message or payload.
     pub(crate) fn empty(kind: FrameKind, id: u64) -> Frame {
-        Frame { kind, method: 0, id, message: Bytes::new(), payload: Bytes::new() }
+        Frame {
+            kind,
+            method: 0,
+            id,
+            epoch: PrimaryEpoch(0),
+            message: Bytes::new(),
+            payload: Bytes::new(),
+        }
     }
 
     /// The bytes in its message and its payload.

@@ -98,6 +98,13 @@ impl std::str::FromStr for Serial {
     }
 }
 
+/// The first region, which is the primary of a new cluster.
+impl Default for RegionId {
+    fn default() -> RegionId {
+        RegionId(0)
+    }
+}
+
 impl RegionId {
     /// The region whose metadata nodes vote.
     pub const PRIMARY: RegionId = RegionId(0);

@@ -25,6 +25,7 @@ mod call;
 pub mod codec;
 mod date;
 mod entry;
+mod epoch;
 mod error;
 pub mod fetch;
 pub mod format;
@@ -61,6 +62,7 @@ pub use entry::{
     Contents, Directory, Entry, File, Kind, Layout, MAX_INLINE_BYTES, MAX_REPEATED_SPANS,
     MAX_SPANS, MAX_SYMLINK_BYTES, Span, SpanDigest, Special, Stored, Times,
 };
+pub use epoch::PrimaryEpoch;
 pub use error::{FsError, RpcError};
 pub use ids::{
     ClientId, ClusterId, CoordinatorEpoch, DirId, DiskId, FileId, GroupId, LeaseId, NodeId,

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Added;
 use crate::registry::StoragePolicy;
-use crate::{ClusterId, GroupId, NodeId, RegionId, Role, Serial, ShardCount};
+use crate::{ClusterId, GroupId, NodeId, PrimaryEpoch, RegionId, Role, Serial, ShardCount};
 
 /// The shape of a cluster. The registry keeps it; everyone else caches it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +29,12 @@ pub struct ClusterMap {
     pub nodes: BTreeMap<NodeId, Node>,
     /// The credentials that nobody may accept. None ever leaves this set.
     pub revoked: BTreeSet<Serial>,
+    /// The region whose metadata nodes vote. So far it is always the first.
+    #[serde(default, with = "Added::<180>")]
+    pub primary: RegionId,
+    /// How often that has changed.
+    #[serde(default, with = "Added::<181>")]
+    pub epoch: PrimaryEpoch,
 }
 
 /// One region.
@@ -106,11 +113,11 @@ impl ClusterMap {
     const MAX_REVOKED: usize = 16_384;
 
     /// The last six digits of a version count the changes.
-    const VERSIONS_PER_EPOCH: u64 = 1_000_000;
+    pub(crate) const ORDINALS: u64 = 1_000_000;
 
     /// How many maps lead up to the one of `version`, with that one.
     pub fn ordinal(version: u64) -> u32 {
-        (version % ClusterMap::VERSIONS_PER_EPOCH) as u32
+        (version % ClusterMap::ORDINALS) as u32
     }
 
     /// The version that this map gets if the registry's leader takes it in the Raft term `term`.
@@ -119,8 +126,8 @@ impl ClusterMap {
     /// must outrank those. Voters that may have lost entries skip to a term that is the wall clock in
     /// microseconds, so the version takes its upper digits from the term. Until then they are zero.
     pub fn version_in(&self, term: u64) -> u64 {
-        let epoch = term - term % ClusterMap::VERSIONS_PER_EPOCH;
-        self.version.max(epoch.saturating_add(ClusterMap::ordinal(self.version).into()))
+        let upper = term - term % ClusterMap::ORDINALS;
+        self.version.max(upper.saturating_add(ClusterMap::ordinal(self.version).into()))
     }
 
     /// The id of every region that is not retired.
@@ -198,7 +205,10 @@ impl ClusterMap {
         if names.collect::<crate::HashSet<_>>().len() != self.nodes.len() {
             return Err("two nodes have the same name".into());
         }
-        if self.region_state(RegionId::PRIMARY) != RegionState::Active {
+        if self.primary != RegionId::PRIMARY || self.epoch > PrimaryEpoch::MAX {
+            return Err("the primary is the first region, and there are 1,024 epochs".into());
+        }
+        if self.region_state(self.primary) != RegionState::Active {
             return Err("the primary region cannot be retired".into());
         }
         let lost = |node: &&Node| self.region_state(node.region) == RegionState::Retired;

@@ -92,3 +92,45 @@ fn only_additions_and_new_names_lose_nothing() {
         assert_eq!(!lost(released, &released.replace(from, to)).is_empty(), is_lost, "{to}");
     }
 }
+
+/// The way to drop one field and widen another, as `formats/README.md` gives it.
+#[test]
+fn a_type_that_converts_its_old_layout_reads_old_bytes_and_loses_no_sample() {
+    use serde::{Deserialize, Serialize, de::DeserializeOwned};
+    use tidewater_protocol::codec::{self, Added};
+
+    #[derive(Serialize, Deserialize)]
+    struct Released {
+        is_suspended: bool,
+        size: u32,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Layout {
+        is_suspended: bool,
+        size: u32,
+        #[serde(default, with = "Added::<1>")]
+        size_above: u32,
+    }
+    #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+    #[serde(from = "Layout", into = "Layout")]
+    struct Today(u64);
+    impl From<Layout> for Today {
+        fn from(stored: Layout) -> Today {
+            Today(u64::from(stored.size_above) << 32 | u64::from(stored.size))
+        }
+    }
+    impl From<Today> for Layout {
+        fn from(Today(size): Today) -> Layout {
+            Layout { is_suspended: false, size: size as u32, size_above: (size >> 32) as u32 }
+        }
+    }
+    fn samples<T: Serialize + DeserializeOwned>() -> String {
+        crate::Samples::default().after::<T>("ROWS", b"r").to_string()
+    }
+
+    let old = codec::encode(&Released { is_suspended: true, size: 9 });
+    assert_eq!(codec::decode(&old), Ok(Today(9)));
+    assert_eq!(codec::decode(&codec::encode(&Today(1 << 40))), Ok(Today(1 << 40)));
+    assert_eq!(lost(&samples::<Released>(), &samples::<Today>()), [""; 0]);
+    assert_eq!(lost(&samples::<Released>(), &samples::<u64>()).len(), 2);
+}

@@ -73,7 +73,7 @@ impl Add {
         if let Some(node) = map.nodes.values().find(|it| it.name == name || it.address == address) {
             bail!(Exit::no(format!("there is a node {} at {} already", node.name, node.address)));
         }
-        let id = NodeId(FIRST_ADDED_ID + ClusterMap::ordinal(map.version));
+        let id = NodeId(map.epoch.id(FIRST_ADDED_ID + ClusterMap::ordinal(map.version)));
         let (region, kind) = (cluster.client.region(), host.kind()?);
         map.nodes.insert(id, Node { name, region, kind, address });
         cluster.set_map(map.clone()).await?;

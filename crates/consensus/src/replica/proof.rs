@@ -147,7 +147,7 @@ impl<M: Machine> Replica<M> {
     /// one beyond those, so that the new history also wins elections against the old. So do the
     /// witnesses, if the clock has been set back.
     fn leap(&mut self, cx: &mut Context<M>) {
-        let by_wall = u64::try_from(cx.wall.0 / 1000).unwrap_or(0);
+        let by_wall = tidewater_protocol::PrimaryEpoch::split(self.raft.term).0.term_at(cx.wall);
         let least = by_wall.max(self.raft.term.max(self.witnessed_term(cx)) + LEAP_SPREAD_TERMS);
         let term = least + cx.jitter(self.group, LEAP_SPREAD_TERMS);
         self.raft.become_follower(term, raft::INVALID_ID);

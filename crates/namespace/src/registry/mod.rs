@@ -137,6 +137,9 @@ fn check_successor(old: &ClusterMap, new: &ClusterMap) -> Result<(), String> {
     {
         return Err("a cluster keeps its id, its shards and its regions".into());
     }
+    if (new.primary, new.epoch) != (old.primary, old.epoch) {
+        return Err("a change of the map keeps its primary and its epoch".into());
+    }
     if new.region_ids().any(|id| old.region_state(id) == RegionState::Retired) {
         return Err("a region that was retired stays so".into());
     }

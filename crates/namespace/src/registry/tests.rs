@@ -50,6 +50,8 @@ impl World {
             regions: machines.iter().map(region).collect(),
             nodes: BTreeMap::new(),
             revoked: Default::default(),
+            primary: Default::default(),
+            epoch: Default::default(),
         };
         let (state, catalog, census, nodes, unheard, now) = Default::default();
         let mut world = World { map, state, catalog, census, nodes, unheard, random: 7, now };
@@ -746,4 +748,26 @@ fn twenty_thousand_disks_share_a_repair() {
     world.silence([1]);
     world.wait(11);
     assert_eq!(world.rebuilders(EAST).len(), world.places_on(1));
+}
+
+#[test]
+fn a_change_of_the_map_keeps_its_epoch_and_the_epoch_is_stored() {
+    use super::{Command, Output, Registry};
+    use tidewater_protocol::{PrimaryEpoch, node::BadMap};
+    let World { mut map, mut state, now, .. } = World::new(&[0], 0);
+    let (name, address) = Default::default();
+    map.nodes.insert(NodeId(1), Node { name, region: RegionId(0), kind: NodeKind::Meta, address });
+    (map.regions[0].sets, map.epoch) = (vec![vec![NodeId(1)]], PrimaryEpoch(3));
+    let mut registry = Registry::load(&map, &state).unwrap();
+    for (epoch, is_taken) in [(0, false), (4, false), (3, true)] {
+        let next = ClusterMap { version: 2, epoch: PrimaryEpoch(epoch), ..map.clone() };
+        let output = registry.apply(&mut state, now, Command::ChangeMap { map: next, term: 1 });
+        assert_eq!(
+            matches!(output, Output::MapSet(Err(BadMap::Invalid(_)))),
+            !is_taken,
+            "{output:?}"
+        );
+    }
+    let founding = ClusterMap { epoch: PrimaryEpoch(0), ..map };
+    assert_eq!(Registry::load(&founding, &state).unwrap().map().epoch, PrimaryEpoch(3));
 }

@@ -102,6 +102,8 @@ impl World {
             regions: vec![region("east"), region("west")],
             nodes: BTreeMap::new(),
             revoked: Default::default(),
+            primary: Default::default(),
+            epoch: Default::default(),
         };
         let (shards, coordinator, leader, entries, leaps, rows_read) = Default::default();
         let mut world = World { map, shards, coordinator, leader, entries, leaps, rows_read };

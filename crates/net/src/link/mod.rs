@@ -219,7 +219,7 @@ impl Link {
         }
         state.silent_since.get_or_insert_with(Instant::now);
         state.last_id += 1;
-        frame.id = state.last_id;
+        (frame.id, frame.epoch) = (state.last_id, self.env.epoch());
         self.outbox.push(frame);
         Ok(state.last_id)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::BoxFuture;
-use tidewater_protocol::{Call, Method, Role, RpcError, codec};
+use tidewater_protocol::{Call, Method, PrimaryEpoch, Role, RpcError, codec};
 use tokio::sync::watch;
 
 use super::budget::{Budget, Charge};
@@ -22,6 +22,8 @@ pub struct Context {
     pub role: Arc<Role>,
     /// The raw bytes that came beside the call, if any.
     pub payload: Bytes,
+    /// The epoch that the caller went by when it sent the call.
+    pub epoch: PrimaryEpoch,
     /// The connection that it came on.
     pub line: Line,
     budget: Arc<Budget>,
@@ -185,7 +187,7 @@ impl<T> Table<T> {
             return Err(RpcError::Malformed(format!("{method:?}: it is too long")));
         }
         let (role, line, budget) = (role.clone(), line.clone(), budget.clone());
-        let context = Context { role, payload: frame.payload, line, budget };
+        let context = Context { role, payload: frame.payload, epoch: frame.epoch, line, budget };
         handler(context, &frame.message)
     }
 }

@@ -3,7 +3,7 @@
 //! A frame is a header, its message and its payload. The header is, in little-endian order:
 //!
 //! ```text
-//! kind: u8, method: u8, id: u64, message bytes: u32, payload bytes: u32
+//! kind: u8, method: u8, id: 54 bits, epoch: 10 bits, message bytes: u32, payload bytes: u32
 //! ```
 
 use std::io;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures::future::BoxFuture;
 use tidewater_buffers::BufferPool;
-use tidewater_protocol::Role;
+use tidewater_protocol::{PrimaryEpoch, Role};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -59,6 +59,7 @@ struct Header {
     kind: FrameKind,
     method: u8,
     id: u64,
+    epoch: PrimaryEpoch,
     message_bytes: usize,
     payload_bytes: usize,
 }
@@ -67,7 +68,7 @@ impl Header {
     fn write(frame: &Frame, into: &mut Vec<u8>) {
         into.put_u8(frame.kind as u8);
         into.put_u8(frame.method);
-        into.put_u64_le(frame.id);
+        into.put_u64_le(frame.epoch.join(frame.id));
         into.put_u32_le(frame.message.len() as u32);
         into.put_u32_le(frame.payload.len() as u32);
     }
@@ -82,10 +83,10 @@ impl Header {
             .into_iter()
             .find(|&kind| kind as u8 == number)
             .ok_or_else(|| io::Error::other(format!("a frame of unknown kind {number}")))?;
-        let (method, id) = (bytes.get_u8(), bytes.get_u64_le());
+        let (method, (epoch, id)) = (bytes.get_u8(), PrimaryEpoch::split(bytes.get_u64_le()));
         let (message_bytes, payload_bytes) = (bytes.get_u32_le() as _, bytes.get_u32_le() as _);
         Frame::check_size(message_bytes, payload_bytes).map_err(io::Error::other)?;
-        Ok(Some(Header { kind, method, id, message_bytes, payload_bytes }))
+        Ok(Some(Header { kind, method, id, epoch, message_bytes, payload_bytes }))
     }
 
     fn body_bytes(&self) -> usize {
@@ -93,7 +94,14 @@ impl Header {
     }
 
     fn with(&self, message: Bytes, payload: Bytes) -> Frame {
-        Frame { kind: self.kind, method: self.method, id: self.id, message, payload }
+        Frame {
+            kind: self.kind,
+            method: self.method,
+            id: self.id,
+            epoch: self.epoch,
+            message,
+            payload,
+        }
     }
 }
 
@@ -259,7 +267,7 @@ tidewater_formats::pin!(Wire: |samples| {
     use FrameKind::*;
     for kind in [Call, Reply, Notice, RpcError, Ping, Pong] {
         let (message, payload, mut header) = ("abc".into(), "defg".into(), Vec::new());
-        Header::write(&Frame { kind, method: 1, id: 2, message, payload }, &mut header);
+        Header::write(&Frame { kind, method: 1, id: 2, epoch: PrimaryEpoch(3), message, payload }, &mut header);
         samples.bytes(&format!("header of {kind:?}"), header);
     }
     samples.after::<Duration>("ping", &[]);

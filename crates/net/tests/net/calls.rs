@@ -71,3 +71,19 @@ async fn an_owned_task_ends_with_its_handle() {
     assert!(ended.await.is_err());
     assert_eq!((env.spawn_owned(async { 1 }).await, env.blocking(|| 2).await), (1, 2));
 }
+
+#[tokio::test]
+async fn a_call_carries_the_latest_epoch_that_its_process_has_seen() {
+    use tidewater_protocol::PrimaryEpoch;
+    test_call!(AskEpoch(()) => PrimaryEpoch, Hello);
+    let (fixture, mut router) = (Fixture::new(), Router::new());
+    router.on(&(), async |(), context: Context, AskEpoch(())| Ok(context.epoch));
+    let server =
+        serve(&Env::real(&fixture.file(&OTHER_NODE)).unwrap(), "127.0.0.1:0", router).unwrap();
+    let env = Env::real(&fixture.file(&Role::Host)).unwrap();
+    let peer = Peers::new(env.clone()).at(server.address());
+    for (seen, carried) in [(0, 0), (2, 2), (1, 2), (PrimaryEpoch::MAX.0, PrimaryEpoch::MAX.0)] {
+        env.observe_epoch(PrimaryEpoch(seen));
+        assert_eq!(peer.call(&AskEpoch(())).await, Ok(PrimaryEpoch(carried)));
+    }
+}

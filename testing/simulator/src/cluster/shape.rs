@@ -124,6 +124,8 @@ impl Shape {
             regions: REGION_NAMES[..self.regions].iter().map(region).collect(),
             nodes: Default::default(),
             revoked: Default::default(),
+            primary: Default::default(),
+            epoch: Default::default(),
         };
         for region in map.region_ids() {
             let is_primary = region == RegionId::PRIMARY;

@@ -96,6 +96,8 @@ impl Rack {
             regions: Vec::new(),
             nodes: Default::default(),
             revoked: Default::default(),
+            primary: Default::default(),
+            epoch: Default::default(),
         };
         let (mut shelves, mut disks) = (Vec::new(), Vec::new());
         for node in (1..=geometry.width() as u32).map(NodeId) {
