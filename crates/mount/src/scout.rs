@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 use crate::caller::Caller;
 use crate::changes::{Changes, Stamp};
 use crate::inodes::Place;
-use crate::procfs::{Pid, Purpose, SystemCall, Window};
+use crate::procfs::{Pid, SystemCall, Window, WritingCall};
 
 /// If a trace takes longer, each name is asked for in turn, so an error comes at the right one.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -100,18 +100,15 @@ impl PathPrefetcher {
         self.call_in(caller, &caller.window()?).await
     }
 
-    /// What the caller's lookup is for. An answer rests on this, so it waits for its turn to read.
-    pub async fn purpose_of(&self, caller: &Caller) -> Purpose {
-        let Some(window) = caller.window() else { return Purpose::Unseen(None) };
-        let (purpose, registers) = window.purpose_by_registers().await;
-        if !(self.is_on && matches!(purpose, Purpose::Unseen(Some(_)))) {
-            return purpose;
-        }
+    /// The caller's system call, if that is seen to write by a path. An answer rests on this, so it waits for its turn to read.
+    pub async fn writing_call_of(&self, caller: &Caller) -> Option<WritingCall> {
+        let window = self.is_on.then(|| caller.window())??;
+        let registers = window.if_writing().await?;
         if !caller.is_trusted() {
-            return window.purpose_within(PATIENCE, registers).await.unwrap_or(purpose);
+            return window.writing_call_within(PATIENCE, registers).await;
         }
-        let reading = tokio::time::timeout(PATIENCE, self.readers.acquire()).await;
-        reading.ok().and_then(|_reading| window.purpose(&registers)).unwrap_or(purpose)
+        let _reading = tokio::time::timeout(PATIENCE, self.readers.acquire()).await.ok()?;
+        window.writing_call(&registers)
     }
 
     async fn call_in(&self, caller: &Caller, window: &Window) -> Option<SystemCall> {

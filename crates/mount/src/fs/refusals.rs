@@ -5,10 +5,10 @@
 //! looks at its thread. If that is in a write which the answer may end, the region catches up with the primary, and
 //! the name is looked up again. Reads, and writes that go through, wait for nothing.
 //!
-//! If the call or its paths cannot be seen, any lookup may be such a write's. The region then catches up before each.
+//! A call that cannot be seen is taken for a read, so its no may lag. Nothing is changed by that: a write that does
+//! reach the mount carries its path to the primary.
 
 use std::os::unix::ffi::OsStrExt;
-use std::time::{Duration, Instant};
 
 use tidewater_client::{DirId, FsError, Kind, Name, Passed};
 use tidewater_protocol::Access;
@@ -19,17 +19,13 @@ use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Place};
-use crate::procfs::{Action, Finding, Purpose, WritingCall};
+use crate::procfs::{Action, Finding, WritingCall};
 use crate::scout::Trail;
 use crate::steps::{Step, trace};
 use crate::walks::Round;
 
 /// The errors of a lookup that say what the tree is like.
 const DEFINITE: [i32; 2] = [libc::ENOENT, libc::EACCES];
-
-/// For how long unseen calls do not wait for the primary after one has in vain, so that a path waits once and not for each
-/// of its names. A guess.
-const GIVE_UP_FOR: Duration = Duration::from_millis(500);
 
 impl FileSystem {
     /// Finds what is at `place`, as recently as the caller's system call needs.
@@ -39,38 +35,13 @@ impl FileSystem {
         trail: Option<Trail>,
         (parent, place): (Ino, &Place),
     ) -> Result<Attributes> {
-        let purpose = match self.writes_from_afar {
-            true => self.scout.purpose_of(caller).await,
-            false => Purpose::Read,
-        };
-        match purpose {
-            Purpose::Read => self.find(caller, trail, parent, place.clone()).await,
-            Purpose::Write(call) => {
-                let found = self.find(caller, trail, parent, place.clone()).await;
-                self.confirm_refusal(caller, &call, (parent, place), found).await
-            }
-            Purpose::Unseen(action) => {
-                let is_current = self.try_to_catch_up(place.dir).await;
-                let found = self.find(caller, None, parent, place.clone()).await;
-                if is_current || !action.is_some_and(|it| ends_at(it, &found)) {
-                    return found;
-                }
-                found.into_iter().for_each(|it| self.desk.inodes.lock().forget(it.ino, 1));
-                Err(Error(libc::EROFS))
-            }
+        let found = self.find(caller, trail, parent, place.clone()).await;
+        if self.writes_from_afar
+            && let Some(call) = self.scout.writing_call_of(caller).await
+        {
+            return self.confirm_refusal(caller, &call, (parent, place), found).await;
         }
-    }
-
-    /// For a call that may be a read, and so goes on in an outage.
-    async fn try_to_catch_up(&self, dir: DirId) -> bool {
-        if self.gave_up_at.lock().is_some_and(|at| at.elapsed() < GIVE_UP_FOR) {
-            return false;
-        }
-        let outcome = self.desk.unless_out_of_reach(dir, self.client.catch_up()).await;
-        if outcome.is_none() {
-            *self.gave_up_at.lock() = Some(Instant::now());
-        }
-        outcome == Some(Ok(()))
+        found
     }
 
     /// The answer to a lookup of `call` that has `found` this at `place` in the region.
@@ -204,17 +175,6 @@ impl FileSystem {
             }
         }
         Ok(true)
-    }
-}
-
-/// Whether a write can only fail, or be refused in an outage, once one of its lookups has `found` this.
-fn ends_at(action: Action, found: &Result<Attributes>) -> bool {
-    let may_create = matches!(action, Action::Open(flags) if flags & libc::O_CREAT != 0);
-    match found {
-        Ok(found) => {
-            action.is_exclusive() && !matches!(found.stat.kind, Kind::Directory | Kind::Symlink)
-        }
-        Err(error) => DEFINITE.contains(&error.0) && !may_create && !action.may_only_read(),
     }
 }
 

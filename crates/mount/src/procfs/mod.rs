@@ -23,7 +23,7 @@ pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
 pub use real::Procfs;
 pub use rings::{Slot, Sought};
 pub use system_call::{Grip, SystemCall, Window};
-pub use writing_call::{Action, Finding, Purpose, WritingCall};
+pub use writing_call::{Action, Finding, WritingCall};
 
 /// The id of a process or of a thread. It is 0 for a caller outside the mount's pid namespace.
 pub type Pid = u32;

@@ -12,7 +12,7 @@ use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use tidewater_protocol::Access;
 use tokio::sync::{Semaphore, oneshot};
 
-use super::{Action, Pid, Purpose, WritingCall};
+use super::{Action, Pid, WritingCall};
 
 /// No page is smaller, and no path is longer.
 const PAGE_BYTES: usize = 4096;
@@ -61,15 +61,6 @@ const OPENING_CALLS: &[libc::c_long] = &[
     8,
     295,
     322,
-];
-
-/// The calls that walk a path and change nothing, besides those of [`path_arguments`]. One that is left out only loses time.
-const OTHER_READING_CALLS: &[libc::c_long] = &[
-    libc::SYS_execve,
-    libc::SYS_execveat,
-    libc::SYS_statfs,
-    libc::SYS_connect,
-    libc::SYS_inotify_add_watch,
 ];
 
 const SILENTLY_CLOSING_CALLS: &[libc::c_long] = &[
@@ -152,28 +143,29 @@ impl Window {
         read_aside(&PATH_READERS, PATH_PATIENCE, move || SystemCall::read(thread, registers)).await
     }
 
-    /// What the thread's memory tells of a call whose `registers` show a write. Like [`Window::call`], this can block.
-    pub fn purpose(&self, registers: &str) -> Option<Purpose> {
+    /// The call that has these `registers`, if it writes by a path. Like [`Window::call`], this can block.
+    pub fn writing_call(&self, registers: &str) -> Option<WritingCall> {
         let (action, positions) = writing_action(registers)?;
         let action = match number(registers)? {
-            libc::SYS_openat2 => Action::of_open(flags_at(self.thread, argument(registers, 2)?)?),
-            _ => Some(action),
+            libc::SYS_openat2 => Action::of_open(flags_at(self.thread, argument(registers, 2)?)?)?,
+            _ => action,
         };
-        let Some(action) = action else { return Some(Purpose::Read) };
         let path = |&position: &usize| text_at(self.thread, argument(registers, position)?);
-        let paths = positions.iter().map(path).collect::<Option<_>>()?;
-        Some(Purpose::Write(WritingCall { action, paths }))
+        Some(WritingCall { action, paths: positions.iter().map(path).collect::<Option<_>>()? })
     }
 
-    /// Like [`Window::purpose`], but it gives up on memory that takes longer than `patience`.
-    pub async fn purpose_within(self, patience: Duration, registers: String) -> Option<Purpose> {
-        read_aside(&PATH_READERS, patience, move || self.purpose(&registers)).await
+    /// Like [`Window::writing_call`], but it gives up on memory that takes longer than `patience`.
+    pub async fn writing_call_within(
+        self,
+        patience: Duration,
+        registers: String,
+    ) -> Option<WritingCall> {
+        read_aside(&PATH_READERS, patience, move || self.writing_call(&registers)).await
     }
 
-    /// The thread's registers, and what they alone tell. This reads none of its memory.
-    pub async fn purpose_by_registers(&self) -> (Purpose, String) {
-        let registers = self.once_asleep().await.unwrap_or_default();
-        (purpose_by_registers(&registers), registers)
+    /// The registers of a thread that may be in a call which writes by a path. This reads none of its memory.
+    pub async fn if_writing(&self) -> Option<String> {
+        self.once_asleep().await.filter(|registers| may_write(registers))
     }
 
     /// False only if the thread is seen to wait in some other system call.
@@ -364,17 +356,10 @@ fn path_arguments(call: libc::c_long) -> &'static [usize] {
     }
 }
 
-fn purpose_by_registers(registers: &str) -> Purpose {
+fn may_write(registers: &str) -> bool {
     // A 32-bit program's calls have other numbers. The stack and instruction pointers follow the arguments.
     let is_wide = |position| argument(registers, position).is_some_and(|it| it > u32::MAX as usize);
-    let Some(call) = number(registers).filter(|_| is_wide(6) || is_wide(7)) else {
-        return Purpose::Unseen(None);
-    };
-    let is_known = !path_arguments(call).is_empty() || OTHER_READING_CALLS.contains(&call);
-    match writing_action(registers) {
-        None if is_known => Purpose::Read,
-        writing => Purpose::Unseen(writing.map(|it| it.0)),
-    }
+    (is_wide(6) || is_wide(7)) && writing_action(registers).is_some()
 }
 
 /// What a call that writes by a path does, and which of its arguments are paths to walk.
@@ -481,17 +466,16 @@ fn rights_for_special(registers: &str) -> Option<u16> {
 }
 
 #[test]
-fn a_call_is_taken_for_a_read_only_if_it_is_known_to_be_one() {
-    let is_read = |call: libc::c_long, pointers: &str| {
-        let registers = format!("{call} 0x0 0x0 0x0 0x0 0x0 0x0 {pointers}\n");
-        matches!(purpose_by_registers(&registers), Purpose::Read)
+fn a_call_is_taken_for_a_write_only_if_it_is_known_to_be_one() {
+    let writes = |call: libc::c_long, pointers: &str| {
+        may_write(&format!("{call} 0x0 0x0 0x0 0x0 0x0 0x0 {pointers}\n"))
     };
     let (wide, narrow, ring_worker) =
         ("0x7ffc00000000 0x401000", "0xffd00000 0xf7f00000", "0x0 0x0");
-    assert!(is_read(libc::SYS_statx, wide) && is_read(libc::SYS_openat, wide));
-    assert!(!is_read(libc::SYS_statx, narrow) && !is_read(libc::SYS_statx, ring_worker));
-    for call in [libc::SYS_unlinkat, libc::SYS_io_uring_enter, libc::SYS_bind] {
-        assert!(!is_read(call, wide));
+    assert!(writes(libc::SYS_unlinkat, wide));
+    assert!(!writes(libc::SYS_unlinkat, narrow) && !writes(libc::SYS_unlinkat, ring_worker));
+    for call in [libc::SYS_statx, libc::SYS_openat, libc::SYS_io_uring_enter] {
+        assert!(!writes(call, wide));
     }
 }
 

@@ -19,14 +19,6 @@ pub enum Action {
     Open(i32),
 }
 
-/// What a lookup is for.
-pub enum Purpose {
-    Read,
-    Write(WritingCall),
-    /// The call may write. Its paths cannot be seen, but what it does at their end may be.
-    Unseen(Option<Action>),
-}
-
 pub struct WritingCall {
     pub action: Action,
     pub paths: Vec<Vec<u8>>,

@@ -1,0 +1,117 @@
+#!/usr/bin/env python3
+"""P2, E3, P5a: a mount in the west does not wait for the primary because it cannot see a call, or sees only its number.
+
+Such a write either ends as it would in the east, or gets the answer of the west's past and changes nothing.
+In a cut such callers go on reading, and change nothing. Run as root.
+"""
+
+import errno
+import os
+import shutil  # noqa: F401
+import socket  # noqa: F401
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from rig import Cluster, given, promise, within
+
+# The mount may not trace another user's process.
+UNTRACED = ["setpriv", "--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace"]
+if sys.argv[1:] != ["untraced"]:
+    given(os.getuid() == 0, "run it as root")
+    os.execvp(UNTRACED[0], [*UNTRACED, sys.executable, "-B", __file__, "untraced"])
+
+ROUND_TRIP_MS = 400
+STAGED, PUBLISHED = "mkdir d; echo bytes > d/f", "mv d published; mkdir d"
+# What the west has heard of, what it has not, and its call.
+CASES = [
+    ("", "touch f", "os.unlink('f')"),
+    ("", "mkdir d", "os.mkdir('d/e')"),
+    ("mkdir d", "rmdir d", "os.mkdir('d')"),
+    ("touch f", "rm f", "os.close(os.open('f', os.O_WRONLY | os.O_CREAT | os.O_EXCL))"),
+    ("touch f; mkdir d", "rmdir d", "os.rename('f', 'd')"),
+    ("mkdir d new; touch new/f", "mv d old; mv new d", "os.unlink('d/f')"),
+    ("touch f", "rm f", "socket.socket(socket.AF_UNIX).bind('f')"),
+    ("touch f", "rm f", "os.rename('f', 'f')"),
+    (STAGED, PUBLISHED, "os.unlink('d/f')"),
+    (STAGED, PUBLISHED, "os.mkdir('d/e')"),
+    (STAGED, PUBLISHED, "os.rename('d/f', 'g')"),
+    (STAGED, PUBLISHED, "os.chmod('d/f', 0o444)"),
+    (STAGED, PUBLISHED, "Path('d/f').write_text('new')"),
+    (STAGED, PUBLISHED, "Path('d/g').write_text('new')"),
+    (STAGED, PUBLISHED, "shutil.rmtree('d')"),
+    (STAGED, PUBLISHED, "os._exit(os.system('rm -r d') and errno.ESTALE)"),
+]
+
+
+def outcome(top: Path, user: int, call: str, before: Callable[[], None] = lambda: None) -> str:
+    if not (child := os.fork()):
+        try:
+            os.chdir(top), before(), os.setuid(user), exec(call)
+            os._exit(0)
+        except OSError as error:
+            # `rmtree` gives no errno when it finds that a directory has been replaced.
+            os._exit(error.errno or errno.ESTALE)
+        finally:
+            os._exit(255)
+    code = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+    return errno.errorcode.get(code, "done" if code == 0 else str(code))
+
+
+def shell(top: Path, *lines: str) -> None:
+    top.mkdir(exist_ok=True)
+    given(subprocess.run(["sh", "-ec", "\n".join(lines)], cwd=top).returncode == 0, f"{lines} failed")
+
+
+def tree(top: Path) -> dict[str, object]:
+    return {str(it.relative_to(top)): (it.lstat().st_mode, it.is_file() and it.read_bytes()) for it in top.rglob("*")}
+
+
+def allowed(local: Path, user: int, heard: str, unheard: str, call: str) -> list[tuple[str, object]]:
+    """The answers and the trees that may follow, as a local disk shows them."""
+    local.mkdir()
+    present, past = local / "present", local / "past"
+    shell(present, heard, unheard), shell(past, heard)
+    unchanged, old = tree(present), tree(past)
+    ends = [(outcome(present, user, call), tree(present))]
+    old_answer = outcome(past, user, call)
+    # A write that would have gone through in the past reaches the mount, which may refuse its path.
+    return [*ends, (old_answer if tree(past) == old else "ESTALE", unchanged)]
+
+
+READS = "assert Path('d/f').read_text() == 'bytes\\n' and os.listdir('d') == ['f'] and not os.path.exists('d/g')"
+QUICK_READS = f"began = time.monotonic(); {READS}; assert time.monotonic() - began < ROUND_TRIP_MS / 1000"
+os.umask(0)
+with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8, "--rtt", ROUND_TRIP_MS) as c:
+    east = c.mount("east")
+    callers = {"untraced": (c.mount("west"), 1000), "no-prefetch": (c.mount("west", "--no-prefetch"), 0)}
+    runs = [(f"{kind}-{n}", *caller, *case) for kind, caller in callers.items() for n, case in enumerate(CASES)]
+    for top, _, _, heard, *_ in runs:
+        shell(east / top, heard)
+    shell(east / "cut", STAGED)
+    c.run("sync", region="west")
+    for kind, (west, user) in callers.items():
+        is_quick = within(20, lambda: outcome(west / "cut", user, QUICK_READS) == "done")
+        promise(is_quick, f"{kind}: a read waits for the primary")
+
+    wrong = []
+    for top, west, user, heard, unheard, call in runs:
+        got = outcome(west / top, user, call, lambda: shell(east / top, unheard)), tree(east / top)
+        due = allowed(c.root / top, user, heard, unheard, call)
+        wrong += [f"{top}: {call} gave {got}, not one of {due}"] * (got not in due)
+    promise(not wrong, "\n".join(wrong))
+
+    c.dev("cut", "west")
+    before = tree(east / "cut")
+    for kind, (west, user) in callers.items():
+        promise(outcome(west / "cut", user, READS) == "done", f"{kind}: a read failed as the cut began")
+        began = time.monotonic()
+        promise(outcome(west / "cut", user, f"for _ in range(20): {READS}") == "done", f"{kind}: a read failed")
+        promise(time.monotonic() - began < 10, f"{kind}: 120 lookups in the cut took {time.monotonic() - began:.0f} s")
+        for call, due in ("unlink('g')", "ENOENT"), ("mkdir('g/d')", "ENOENT"), ("mkfifo('d/f')", "EEXIST"):
+            got = outcome(west / "cut", user, f"os.{call}")
+            promise(got == due, f"{kind}: {call} gave {got} in the cut")
+    promise(tree(east / "cut") == before, "a write in the cut has changed something")
+    print("held")
