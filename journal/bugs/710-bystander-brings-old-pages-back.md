@@ -9,3 +9,5 @@
 **Test.** The script, and `a_holder_never_reads_a_version_that_an_earlier_holder_has_replaced`.
 
 **Cost.** Such a grant starts a thread. The holder sees the flag in `F_GETFL`. For mappings, and holders that the mount may not trace, see [841](841-mapping-under-a-flock.md).
+
+The fix of 841 has replaced this one: such a grant is refused.

@@ -1,34 +1,30 @@
 # 841: a mapping shows another reader's old pages under a `flock`
 
-**Open,** though narrower. It is what the fix of 710 leaves.
+It is what the fix of 710 left.
 
 **Showed.** As in 710, but the holder maps the descriptor. It saw the old bytes.
 
 **Cause.** Two open files of one kernel inode have one page cache for good. The other reader is owed the old version, and its mapping can get that only through this cache. The kernel then maps those pages for
 the holder with no request to the mount, whatever the descriptor's flags. `FUSE_AUTO_INVAL_DATA` does not apply to mappings either.
 
-**Fixed in part.** The grant now has the other readers' descriptors bypass the cache too, so their reads bring no page back. That mends the case that first showed, whose script now stands under 710. Those readers lose
-their read-ahead, and see `O_DIRECT` in `F_GETFL`.
+**Fix.** A grant either brings every descriptor that it speaks for to the newest version, or is refused: `flock` with `EBADF`, and `fcntl` with `ESTALE`, as it already was for its own descriptor.
+So no holder has an old version to read, by any means. That covers the locker's other descriptors too, and callers that the mount may not trace.
+The flag that failed a descriptor's reads went, and so did the borrowing of other processes' descriptors to set `O_DIRECT` on them (`procfs/uncached.rs`, from 710).
 
-**What is left.** Another reader that maps the old version. By reading, also one that the mount may not trace, that only inherited its descriptor from a process that has closed it, or whose read was under way at the grant.
+Three things keep refusals rare. The grant first waits 250 ms for the other readers to close or lock, however long they have been there. Two empty versions count as one, since that is what most lock files are.
+And a file that was moved long ago is found by the trail that the mount keeps of it.
 
-**Failed attempt.** Each open of a file that was open already got an inode of its own, by the detour of [842](842-idle-sqlite-reader.md). The mount cannot know at the open which files will be locked, so this has to cover them all.
-The script passed. But the kernel has one inode for a name, and takes the name from the earlier one: `/proc/PID/fd` called a file deleted as soon as anyone opened it again, and `realpath` of a running script's
-descriptor failed. The second reader of an 8 MiB file found none of its 2,048 pages cached. That harms every file with two readers, and was undone.
+**A wrong guess.** This page once ruled a refusal out, because it would break `flock FILE command`. It does not: on `EBADF`, flock(1) opens the file again to write, as it must on NFS.
 
-**Second failed attempt.** A read of the old version that reached the mount waited while a lock was held through a descriptor that could not follow. The script then hung until it was killed: its holder waits for the
-other reader. A holder that touches the same page would hang too, since the kernel keeps a page locked while its read is under way.
+**Cost.** Beside a lasting reader of an old version on the same mount, such as `tail -f`, these fail where they used to get the lock: `flock -s FILE`, `flock FD`, and a program that locks a read-only descriptor
+which it opened before a rewrite and never reads. Each succeeds once it has opened the file again.
 
-**Why no fix is left.** The kernel sends the mount no request for `mmap`, nor for a fault on a page that it has cached, and all mappings of one inode show the same pages. So once the other reader's mapping has a page,
-nothing keeps it from the holder. The mount can act at three moments only, and each takes away something that is documented:
+**Failed attempts.**
 
-1. At the second open, by giving it another inode. Nothing shows yet that the file will be locked, so this is the first attempt.
-2. At the grant, by refusing or delaying it. Nothing shows yet that either will map the file: in the script neither has. So this must cover every grant beside a reader of the old version, such as `tail -f`.
-   That breaks `flock FILE command`, and "open the file again once you have the lock". To refuse only if a mapping exists already leaves the script failing, and breaks the same two for files that are mapped.
-3. At the other reader's fault. To wait is the second attempt. To fail it kills that reader with `SIGBUS`, and to give it new bytes garbles its version.
+1. `O_DIRECT` on the other readers' descriptors too. Their reads then brought no page back, but their mappings did.
+2. An inode of its own for each open of a file that was open already, by the detour of [842](842-idle-sqlite-reader.md). The kernel has one inode for a name, and takes the name from the earlier one: `/proc/PID/fd` called a file deleted
+   as soon as anyone opened it again, and the second reader of an 8 MiB file found none of its 2,048 pages cached.
+3. Reads of the old version waited while the lock was held. The script hung, since its holder waits for the other reader.
 
-A mount that may not trace has the same choice for plain reads. `FUSE_AUTO_INVAL_DATA` would show it each `read`, but not where in the file, so every read on that mount would have to wait in an outage as one at the end does.
-
-Readers that are [waiting for the lock](847-waiting-readers-kept-each-other-back.md) now follow together, so they no longer meet this bug.
-
-**Test.** `two-mappings-share-old-pages-under-a-flock.py`, which is expected to fail.
+**Tests.** `two-mappings-share-old-pages-under-a-flock.py`. `a_holder_never_reads_a_version_that_an_earlier_holder_has_replaced` and the mount's model now require the refusal where they required failing reads.
+`exec-of-a-reader-hangs-a-lock.py` waited for the `O_DIRECT` flag; its reader now runs its program while the grant waits.

@@ -5,15 +5,21 @@ Instead the grant borrowed the reader's descriptors, which waits for its `exec`.
 """
 from rig import *
 
-# It has many descriptors, and runs a program as soon as the mount has borrowed the first.
+# It has many descriptors, and runs a program just as the second lock is asked for.
 READER = """import fcntl, os, sys
 fd = os.open(sys.argv[1], os.O_RDONLY)
 copies = [os.dup(fd) for _ in range(900)]
 fcntl.lockf(fd, fcntl.LOCK_SH), print(flush=True)
-while not fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_DIRECT: pass
+input()
 os.execvp("true", ["true"])"""
+# It is refused if the reader outlasts the grant's patience, and then opens the file again.
 LOCKER = """import fcntl, sys
-file = open(sys.argv[1]); print(flush=True); input(); fcntl.flock(file, fcntl.LOCK_SH)"""
+file = open(sys.argv[1]); print(flush=True); input(); print(flush=True)
+try:
+    fcntl.flock(file, fcntl.LOCK_SH)
+except OSError:
+    file = open(sys.argv[1]); fcntl.flock(file, fcntl.LOCK_SH)
+assert file.read() == 'new'"""
 
 given(os.getuid() == 0, "run it as root")
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 2) as c:
@@ -24,7 +30,8 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
     try:
         given(all(it.stdout.readline() for it in jobs), "the file was not opened")
         (b / "file").write_text("new")
-        locker.stdin.write(b"\n"), locker.stdin.flush()
+        locker.stdin.write(b"\n"), locker.stdin.flush(), locker.stdout.readline()
+        time.sleep(0.05), reader.stdin.write(b"\n"), reader.stdin.flush()
         promise(within(60, lambda: locker.poll() is not None), "the lock has hung for 60 s")
         given(within(120, lambda: reader.poll() is not None), "the reader ran no program")
         given([it.returncode for it in jobs] == [0, 0], "a job failed")

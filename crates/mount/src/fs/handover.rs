@@ -2,9 +2,9 @@
 //!
 //! Before an exclusive lock is given up, each file that its holder has changed under it is saved: the file that is
 //! locked often only stands for others. A grant brings the new holder's descriptors of the locked file to its
-//! newest version, and has the reads fail of those that cannot follow.
+//! newest version, and is refused if one cannot follow. To grant it and fail that descriptor's reads is not enough:
+//! the kernel serves cached pages and mappings without asking.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -16,15 +16,18 @@ use super::FileSystem;
 use super::files::{Open, OpenFile};
 use crate::draft::Draft;
 use crate::error::{Error, Result};
-use crate::inodes::Ino;
+use crate::inodes::{Ino, stat_of_found};
 use crate::locks::{FileLocks, Lock, Owner};
 use crate::procfs::{Life, Pid, Thread};
 
-/// A reader that has opened a file within this time may be about to lock or close it. A guess.
-const NEWCOMER_GRACE: Duration = Duration::from_millis(250);
+/// How long a grant waits for the readers of an old version, which may be about to lock or close it. A guess.
+const READER_GRACE: Duration = Duration::from_millis(250);
 
-/// How often a grant looks whether it has. A guess.
-const NEWCOMER_POLL: Duration = Duration::from_millis(2);
+/// How often it looks whether they have. A guess.
+const READER_POLL: Duration = Duration::from_millis(2);
+
+/// The refusal of a `flock` through a descriptor that cannot follow. NFS has taught flock(1) to open the file again for it.
+const OPEN_AGAIN: Error = Error(libc::EBADF);
 
 impl FileSystem {
     /// Saves what the thread's process has written, the draft that the lock was taken through, and the thread's
@@ -110,6 +113,11 @@ impl FileSystem {
         }
         let inode = self.inode(open.ino)?;
         let (Some(place), Some(file)) = (inode.place, inode.file) else { return Ok(None) };
+        if let Some(trail) = inode.trail
+            && let Some(found) = self.desk.locate(&trail.place, trail.since, file.inode()).await?
+        {
+            return Ok(Some(found));
+        }
         self.desk.locate(&place, inode.stat.as_of, file.inode()).await
     }
 
@@ -134,17 +142,6 @@ impl FileSystem {
         own.retain(|it| {
             Arc::ptr_eq(it, open) || (it.process == wanted.process && it.file_number() == file)
         });
-
-        let mut drafts = self.drafts_of_file(file);
-        drafts.retain(|draft| draft.is_kin(wanted.thread));
-        drafts.extend(own.iter().filter_map(|it| it.draft().cloned()));
-        drafts.sort_by_key(|draft| draft.ino);
-        drafts.dedup_by_key(|draft| draft.ino);
-        for draft in drafts.iter().filter(|draft| !is_pinned(draft.ino)) {
-            if draft.catch_up_for_lock().await? {
-                self.show_draft(draft).await?;
-            }
-        }
 
         // A `flock` through a descriptor that only reads speaks for no other such descriptor, and neither does any
         // lock for one that has a lock of its own. Those keep the version that they opened.
@@ -174,35 +171,29 @@ impl FileSystem {
             let last = if newest.is_none() { self.newest(readers[0]).await? } else { None };
             let newest = newest.or(last.as_ref().map(|it| &it.found));
             let is_current = self.refresh_inode(readers[0].ino, newest, may_move).await?;
-            readers
-                .iter()
-                .filter_map(|it| it.reading())
-                .for_each(|it| it.set_outdated(!is_current));
-            if !is_current {
-                self.drop_pages(readers[0].ino, 0).await?;
-                // A `flock` is granted all the same, since `flock FILE command` reads nothing through its descriptor.
-                let is_own = readers[0].ino == open.ino && matches!(wanted.owner, Owner::Record(_));
-                if is_own && newest.is_some() {
-                    return Err(Error::CONFLICT);
-                }
-                self.keep_out_old_pages(readers[0].ino, wanted.process).await?;
+            // Lock files are often empty, and are emptied again or removed. No reader can tell such versions apart.
+            let is_empty = readers[0].reading().is_some_and(|it| it.size() == 0)
+                && newest.is_none_or(|it| stat_of_found(it).size == 0);
+            // The kernel tells of a close only after it has returned.
+            let is_open = |it: &Arc<Open>| readers.iter().any(|own| Arc::ptr_eq(own, it));
+            if !is_current && !is_empty && self.files.all().iter().any(is_open) {
+                let is_flock = matches!(wanted.owner, Owner::Flock(_));
+                return Err(if is_flock { OPEN_AGAIN } else { Error::CONFLICT });
             }
         }
-        Ok(true)
-    }
 
-    /// Another's read would bring an outdated inode's pages back, and the kernel serves those unasked. So the `holder`'s
-    /// reads bypass the cache. Its mappings cannot, so the others' reads do too.
-    async fn keep_out_old_pages(&self, ino: Ino, holder: Pid) -> Result<()> {
-        let mut readers = BTreeSet::from([holder]);
-        if self.inode(ino)?.stat.size > 0 {
-            let is_news = |it: &Arc<Open>| it.ino == ino && !it.is_uncached.swap(true, SeqCst);
-            readers.extend(self.files.all().into_iter().filter(is_news).map(|it| it.process));
+        let mut drafts = self.drafts_of_file(file);
+        drafts.retain(|draft| draft.is_kin(wanted.thread));
+        drafts.extend(own.iter().filter_map(|it| it.draft().cloned()));
+        drafts.sort_by_key(|draft| draft.ino);
+        drafts.dedup_by_key(|draft| draft.ino);
+        for draft in drafts.iter().filter(|draft| !is_pinned(draft.ino)) {
+            if draft.catch_up_for_lock().await? {
+                self.show_draft(draft).await?;
+            }
         }
-        let processes = self.desk.processes.clone();
-        let bypass = move || readers.into_iter().for_each(|it| processes.bypass_cache(it, ino));
-        self.client.env().blocking(bypass).await;
-        self.drop_pages(ino, 0).await
+
+        Ok(true)
     }
 
     /// Brings a saved version's inode to the `newest`. All who have it open share its pages, so it follows a rewrite
@@ -213,15 +204,15 @@ impl FileSystem {
         newest: Option<&Timed<Found>>,
         may_move: impl Fn(&Arc<Open>) -> bool,
     ) -> Result<bool> {
+        let old = self.inode(ino)?;
         let Some(found @ Timed { value: Found { entry: Entry::File(file), .. }, .. }) = newest
         else {
             return Ok(false);
         };
-        let old = self.inode(ino)?;
         if old.file.is_some_and(|own| own.version().id == file.version().id) {
             self.grow(ino, Some(found.clone()), self.desk.changes.stamp()).await?;
         } else {
-            self.outwait_newcomers(ino, &may_move).await;
+            self.outwait_readers(ino, &may_move).await;
             let mut moving = Vec::new();
             for open in self.files.all().into_iter().filter(|open| open.ino == ino) {
                 let Some(client) = open.reading().map(|reading| &reading.client) else { continue };
@@ -239,12 +230,11 @@ impl FileSystem {
         Ok(true)
     }
 
-    /// Waits while only readers that have just opened the inode keep it from moving. None comes after the rewrite.
-    async fn outwait_newcomers(&self, ino: Ino, may_move: impl Fn(&Arc<Open>) -> bool) {
+    /// Waits a little for the readers that keep the inode from moving. No new one comes after the rewrite.
+    async fn outwait_readers(&self, ino: Ino, may_move: impl Fn(&Arc<Open>) -> bool) {
         let (began, stays) = (Instant::now(), |it: &Arc<Open>| it.ino == ino && !may_move(it));
-        let oldest = || self.files.all().into_iter().filter(stays).map(|it| it.opened_at).min();
-        while oldest().is_some_and(|opened_at| opened_at.min(began).elapsed() < NEWCOMER_GRACE) {
-            tokio::time::sleep(NEWCOMER_POLL).await;
+        while self.files.all().iter().any(stays) && began.elapsed() < READER_GRACE {
+            tokio::time::sleep(READER_POLL).await;
         }
     }
 

@@ -108,7 +108,6 @@ impl FileSystem {
         offset: u64,
         len: u32,
     ) -> Result<Bytes> {
-        reading.require_current()?;
         {
             let mut inodes = self.desk.inodes.lock();
             let Inode { is_cached, idle_looks, file, stat, .. } = inodes.get(ino)?;

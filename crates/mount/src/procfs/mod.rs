@@ -12,7 +12,6 @@ mod pidfd;
 mod real;
 mod rings;
 mod system_call;
-mod uncached;
 mod writing_call;
 
 use std::sync::Arc;
@@ -106,9 +105,6 @@ pub trait Processes: Send + Sync {
     fn descriptors_of(&self, _process: Pid, _node: u64) -> Vec<u32> {
         Vec::new()
     }
-
-    /// Has every read through those descriptors come to the mount, if it may trace the process. This waits for the mount.
-    fn bypass_cache(&self, _process: Pid, _node: u64) {}
 
     /// Whether the file is the process's standard error. This may wait for a process that is in `exec`.
     fn is_stderr(&self, process: Pid, file: Numbers) -> bool;

@@ -111,15 +111,6 @@ impl Processes for Procfs {
         unless_in_exec(self, process, look).unwrap_or_default()
     }
 
-    fn bypass_cache(&self, process: Pid, node: u64) {
-        let Some(device) = self.device.get().cloned() else { return };
-        let numbers = self.descriptors_of(process, node);
-        let borrow = move || super::uncached::bypass_cache(process, &numbers, (&device, node));
-        if let Some(Err(error)) = unless_in_exec(self, process, borrow) {
-            tracing::debug!(process, %error, "a lock's holder may be served another reader's pages");
-        }
-    }
-
     fn is_stderr(&self, process: Pid, file: Numbers) -> bool {
         let stderr = Descriptor::of(process, libc::STDERR_FILENO.cast_unsigned());
         let number = self.device.get().and_then(|it| stderr.writes_to(it, &WRITING).ok()?);

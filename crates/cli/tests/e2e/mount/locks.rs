@@ -489,15 +489,44 @@ fn a_holder_never_reads_a_version_that_an_earlier_holder_has_replaced() {
                 locker, bystander = os.open("a/f", os.O_RDONLY), os.open("a/f", os.O_RDONLY)
                 assert os.pread(locker, 200_000, 0) == old
                 write(f"{mount}/f", b"2")
-                fcntl.flock(locker, fcntl.LOCK_EX)
-                for size in 1, 200_000:
-                    with raises(errno.ESTALE):
-                        os.pread(locker, size, 0)
-                assert os.pread(bystander, 200_000, 0) == old
-                with raises(errno.ESTALE):
-                    os.pread(locker, 200_000, 0)
+                for kind in fcntl.LOCK_EX, fcntl.LOCK_SH:
+                    with raises(errno.EBADF):
+                        fcntl.flock(locker, kind)
+                assert os.pread(bystander, 200_000, 0) == old == os.pread(locker, 200_000, 0)
                 assert os.fstat(locker).st_ino == os.stat("a/f").st_ino and read("a/f") == b"2"
-                os.close(locker), os.close(bystander)
+                subprocess.check_call(["flock", "--wait", "60", "b/f", "true"])
+                os.close(bystander), fcntl.flock(locker, fcntl.LOCK_EX)
+                assert os.pread(locker, 200_000, 0) == b"2"
+                os.close(locker)
+
+        # A lock through a descriptor that writes speaks for its process's others too.
+        for lock, error in (fcntl.flock, errno.EBADF), (fcntl.lockf, errno.ESTALE):
+            write("a/f", b"1")
+            bystander = Process()
+            bystander("fd = os.open('a/f', os.O_RDONLY)")
+            reader = os.open("a/f", os.O_RDONLY)
+            write("b/f", b"2")
+            locker = os.open("a/f", os.O_RDWR)
+            with raises(error):
+                lock(locker, fcntl.LOCK_EX)
+            os.close(reader), lock(locker, fcntl.LOCK_EX)
+            assert os.pread(locker, 9, 0) == b"2" and bystander("os.pread(fd, 9, 0)") == b"1"
+            os.close(locker)
+
+        # An empty lock file that is emptied again has no old bytes.
+        write("a/lock", b"")
+        locker, bystander = os.open("a/lock", os.O_RDONLY), os.open("a/lock", os.O_RDONLY)
+        write("b/lock", b"1"), write("b/lock", b""), fcntl.flock(locker, fcntl.LOCK_EX)
+
+        # flock(1) opens the file again when it is refused.
+        write("a/g", b"1")
+        bystander, holder = os.open("a/g", os.O_RDONLY), os.open("b/g", os.O_RDWR)
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        waiter = subprocess.Popen(["flock", "a/g", "cat", "a/g"], stdout=subprocess.PIPE)
+        while not os.path.exists(f"/proc/{waiter.pid}/fdinfo/3"):
+            time.sleep(0.01)
+        time.sleep(0.5), os.pwrite(holder, b"2", 0), os.close(holder)
+        assert waiter.communicate()[0] == b"2" and waiter.returncode == 0
 
         locker = os.open("a/f", os.O_RDONLY)
         with open("b/f", "ab") as file:
