@@ -13,7 +13,7 @@ try:
     os.ftruncate(log, {SIZE}), print(flush=True)
 except OSError as error:
     print(errno.errorcode[error.errno], flush=True)
-input(), os.close(log)"""
+input(), os.write(log, b'own'), os.close(log)"""
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 1) as c:
     here, there = c.mount("east", "--timeout", "8s"), c.mount()
@@ -37,4 +37,4 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards"
     extender.communicate("\n")
     given(error == "ETIMEDOUT", "the call's outcome is known")
     left = c.run("cat", "/log")
-    promise(left in [OLD + LINE, OLD.ljust(SIZE, b"\0") + LINE, (OLD + LINE).ljust(SIZE, b"\0")], f"the log has {len(left)} bytes")
+    promise(left.endswith(b"own") and left[:-3] in [OLD + LINE, OLD.ljust(SIZE, b"\0") + LINE, (OLD + LINE).ljust(SIZE, b"\0")], f"the log has {len(left)} bytes")

@@ -35,7 +35,7 @@ pub enum Origin {
 /// What has been done to a draft since its last save.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unsaved {
-    /// No byte before this offset has changed.
+    /// No byte before this offset has changed, but for the zeros of a truncation that `may_yield`.
     from: u64,
     /// Whether every write, if there was any, was made with `O_APPEND`.
     only_appends: bool,
@@ -353,15 +353,17 @@ impl Outline {
         self.changes().is_some_and(|it| it.may_yield)
     }
 
-    /// Notes whether the truncation that has just been made may be given up.
+    /// Notes whether the truncation that has just been made may be given up. The zeros that it has added go with it.
     pub fn let_yield(&mut self, may_yield: bool) {
-        self.unsaved.iter_mut().for_each(|it| it.may_yield = may_yield);
+        if let Some(it) = &mut self.unsaved {
+            (it.may_yield, it.from) = (may_yield, if may_yield { self.stat.size } else { it.from });
+        }
     }
 
     /// Gives up such a truncation, so that what was written after it is appended. Returns whether there was one.
     pub fn yield_truncation(&mut self) -> bool {
         let Some(unsaved) = self.unsaved.filter(|it| it.may_yield) else { return false };
-        self.saved_len = self.saved_len.min(unsaved.from);
+        self.saved_len = unsaved.from;
         self.append_instead();
         true
     }

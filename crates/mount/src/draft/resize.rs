@@ -73,10 +73,10 @@ impl Draft {
                 outline.may_yield() || (size < outline.saved_len && !outline.overwrites()),
             )
         };
-        if !cuts_saved_bytes {
-            return Ok(size > old);
+        if !cuts_saved_bytes && size <= old {
+            return Ok(false);
         }
-        // Unsaved lines could not be brought back.
+        // If the truncation is given up, so is all that is unsaved before its length.
         match self.sync_with(thread, work).await {
             Ok(()) if self.size() == old => Ok(true),
             Ok(()) => Err(Error::CONFLICT),
