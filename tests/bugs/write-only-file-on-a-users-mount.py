@@ -1,16 +1,34 @@
 #!/usr/bin/env python3
-"""Owed (D2): the same as in write-only-file-cannot-be-updated-in-place.py, on a mount with that user's own credential.
+"""A limit: with a `user` credential, another's file that may be written but not read cannot be updated in place.
 
-Instead the write gives EIO. The new version is made of the old one's bytes, and those must not reach that machine (X5).
+The call gives EACCES and the file stays as it was. Appending and replacing work.
 """
-from rig import *
+
+import errno
+import os
+
+from rig import Cluster, promise
+
+CHANGES = {
+    "write": lambda fd: os.pwrite(fd, b"X", 1),
+    "truncate": lambda fd: os.ftruncate(fd, 2),
+    "write after a save": lambda fd: (os.pwrite(fd, b"!", 5), os.fsync(fd), os.pwrite(fd, b"X", 1)),
+}
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 2) as c:
     c.run("issue", c.dir, "user:1002:1002", c.root / "user.toml")
-    owners, users = c.mount() / "file", c.mount("east", "--cluster", c.root / "user.toml") / "file"
-    owners.write_bytes(b"bytes"), owners.chmod(0o622)
-    fd = os.open(users, os.O_WRONLY)
-    with contextlib.suppress(OSError):
-        os.pwrite(fd, b"X", 1), os.close(fd)
-    promise(owners.read_bytes() == b"bXtes", "the update failed")
-    print("held")
+    owners, users = c.mount(), c.mount("east", "--cluster", c.root / "user.toml")
+    for name, change in CHANGES.items():
+        (owners / name).write_bytes(b"bytes"), (owners / name).chmod(0o622)
+        fd, got = os.open(users / name, os.O_WRONLY), "no error"
+        try:
+            change(fd), os.close(fd)
+        except OSError as error:
+            got = errno.errorcode[error.errno]
+        promise(got == "EACCES", f"{name} gave {got}")
+        promise((owners / name).read_bytes() == b"bytes" + b"!" * ("save" in name), f"{name} changed the file")
+    (owners / "f").write_bytes(b"old"), (owners / "f").chmod(0o622)
+    (users / "f").write_bytes(b"new")
+    with open(users / "f", "ab") as file:
+        file.write(b"er")
+    promise((owners / "f").read_bytes() == b"newer", "it cannot be replaced and appended to")

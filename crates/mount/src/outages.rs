@@ -2,7 +2,7 @@
 //!
 //! Python, Perl and numpy take `EAGAIN` from a read for the end of the file, and report success. So a read
 //! waits, as on a hard NFS mount, until the bytes come, its thread gets a fatal signal, or the mount ends.
-//! The only error that it has is `EIO`.
+//! If they will never come it gives `EIO`, and if the credential may not have them, `EACCES`.
 //!
 //! The kernel's read-ahead is the exception. All files share a few slots for it, and every cached read needs one, so
 //! read-ahead that stalls may keep only some of them. Nobody sees the rest fail: the kernel asks again for a page that is needed.
@@ -118,7 +118,7 @@ impl Outages {
             loop {
                 match attempt().await {
                     Err(Error::OUT_OF_REACH) => self.stats.count_read_retry(),
-                    Err(Error(libc::ENOSPC)) => return Err(Error(libc::ENOSPC)),
+                    Err(error @ Error(libc::ENOSPC | libc::EACCES)) => return Err(error),
                     outcome => return outcome.map_err(|_| Error::GONE),
                 }
                 sleep(PAUSE).await;

@@ -60,7 +60,7 @@ fn a_file_is_saved_with_its_openers_rights_whatever_root_has_done_to_it() {
 
         # A file that another made while this one was open is not thereby open to read.
         eve("fd = create('a/drop-box', os.O_APPEND)"), write("b/drop-box", b"secret"), os.chmod("b/drop-box", 0o622)
-        with raises(errno.EIO):
+        with raises(errno.EACCES):
             eve("os.write(fd, b'+'); os.fsync(fd); os.pread(fd, 9, 0)")
 
         os.chown(f"/proc/{eve.pid}/fd/" + str(eve("fd = create('a/given'); os.write(fd, b'x'); fd")), 1004, 7)
