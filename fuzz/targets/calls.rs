@@ -13,7 +13,7 @@ use tidewater_protocol::block::{
 };
 use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::calendar::GetCalendar;
-use tidewater_protocol::lease::{IsLocked, LastKnownLock};
+use tidewater_protocol::lease::LastKnownLock;
 use tidewater_protocol::losses::ListDoubts;
 use tidewater_protocol::node::{
     CatchUp, FindMetadata, Hello, Instant, ReadClock, Status, TakeNumber,
@@ -85,7 +85,6 @@ impl Attacker<'_> {
             Method::GetCalendar => self.call::<GetCalendar>(Meta).await,
             Method::ProbedHealth => self.call::<ProbedHealth>(Meta).await,
             Method::GetTailAt => self.call::<GetTailAt>(Meta).await,
-            Method::IsLocked => self.call::<IsLocked>(Meta).await,
             Method::LastKnownLock => self.call::<LastKnownLock>(Meta).await,
             Method::Pin => self.call::<Pin>(Meta).await,
             Method::NameOpenFiles => self.call::<NameOpenFiles>(Meta).await,

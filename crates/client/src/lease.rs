@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidewater_net::Task;
 use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::lease::{
-    IsLocked, LIST_CLAIM_AFTER, LastKnownLock, Lease, Leased, LockRequest, Ranges, TERM,
+    LIST_CLAIM_AFTER, LastKnownLock, Lease, Leased, LockRequest, Ranges, TERM,
 };
 use tidewater_protocol::write::{NewContents, NewFile, Op};
 use tidewater_protocol::{DirId, FileId, FsError, Inode, LeaseId, Name, Time, Version};
@@ -92,11 +92,6 @@ impl Client {
             (request.id, request.turn) = (own.held.lease.id, u64::MAX);
         }
         self.mutate_lease(Op::Lock(request)).await.map(drop)
-    }
-
-    /// Whether an exclusive lock covers any of those bytes. A credential that can only read may ask this.
-    pub async fn is_locked(&self, inode: Inode, ranges: Ranges) -> Result<bool> {
-        Ok(self.call_leader(inode.home().into(), &IsLocked { inode, ranges }).await?.value)
     }
 
     /// When the exclusive lock that was held `at` some time was granted, and its bytes, as far as this region knows.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewater_kv::{KvError, State};
 use tidewater_namespace::shard::{Files, Polled, Query, Reading};
 use tidewater_net::{Context, Router};
-use tidewater_protocol::lease::{IsLocked, LastKnownLock, Ranges};
+use tidewater_protocol::lease::{LastKnownLock, Ranges};
 use tidewater_protocol::read::{
     Answer, GetExtents, GetLayout, GetTailAt, List, Lookup, StatDir, When,
 };
@@ -50,7 +50,6 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         .on(node, Node::get_layout)
         .on(node, Node::get_extents)
         .on(node, Node::get_tail_at)
-        .on(node, Node::is_locked)
         .on(node, Node::last_known_lock);
 }
 
@@ -183,32 +182,6 @@ impl Node {
                 })
             });
         earlier.await
-    }
-
-    /// Unlike other reads this goes to the primary, since a lock that has yet to reach this region is held all the same.
-    async fn is_locked(
-        self: Arc<Self>,
-        _: Context,
-        call: IsLocked,
-    ) -> Result<Timed<bool>, RpcError> {
-        let home = call.inode.home();
-        if !self.shards.contains(home) {
-            return Err(RpcError::Malformed("no such shard".into()));
-        }
-        if !self.is_primary() {
-            let from_afar = async {
-                let answer = self.call_leader(home.into(), &call).await?;
-                self.until_visible(answer.time).await.map(|_| answer)
-            };
-            return self.with_primary(from_afar).await;
-        }
-        self.host.confirm(home.into()).await?;
-        let now = self.now();
-        let answer = self.read(home, |shard, _, time| {
-            Ok(Timed { time, value: shard.is_locked(&call, now.max(time)) })
-        })?;
-        self.seals.want(answer.time);
-        Ok(answer)
     }
 
     async fn last_known_lock(

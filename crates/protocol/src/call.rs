@@ -109,7 +109,7 @@ methods! {
     13 List: Reader,
     14 ListRemoved: Reader,
     15 GetLayout: Reader,
-    16 Mutate: Writer,
+    16 Mutate: Reader,
     17 LookupByPath: Reader,
     18 ListByPath: Reader,
     19 Trace: Meta,
@@ -118,7 +118,6 @@ methods! {
     115 GetTailAt: Reader,
     116 Pin: Reader,
     192 NameOpenFiles: Reader,
-    201 IsLocked: Reader,
     202 LastKnownLock: Reader,
 
     // Between metadata nodes.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DirId, File, Inode, LeaseId, Name, ShardCount, ShardId, Time, Timed, call};
+use crate::{DirId, File, Inode, LeaseId, Name, ShardCount, ShardId, Time, call};
 
 /// Others may take a lease that has not been renewed for this long. Until one does, its holder keeps
 /// it. A guess: long enough to sit out a failover many times over, short enough to wait for.
@@ -29,6 +29,12 @@ pub const MAX_LEASES_OF_A_USER: usize = 1 << 16;
 /// A user who has this many leases on the shards of one node gets no more on a shard that has more than
 /// its share of them. Each takes up to 1.3 kB, so that is at most about 330 MB.
 pub const MAX_LEASES_ON_A_NODE: usize = 1 << 17;
+
+/// Whose leases those of a `read-only` credential of the user `uid` count among. They have a share of their own, so that
+/// they cannot use up what the same user's writers need. Systems keep their users below 2^31.
+pub fn read_only_account(uid: u32) -> u32 {
+    uid | 1 << 31
+}
 
 /// The most ranges that one lease lists. A guess: SQLite needs three.
 pub const MAX_RANGES: usize = 16;
@@ -130,17 +136,6 @@ impl LockRequest {
         }
     }
 }
-
-/// Asks the primary whether a file's exclusive lock covers some bytes, for a credential that cannot take a shared one.
-/// Once it is answered, the caller's region shows all that earlier holders saved.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IsLocked {
-    /// The file. Only those who may open it know this.
-    pub inode: Inode,
-    /// The bytes.
-    pub ranges: Ranges,
-}
-call!(IsLocked => Timed<bool>);
 
 /// Asks the caller's own region, while the primary is out of reach, about a file's exclusive lock. The answer is when
 /// that was granted and the bytes that it covers, if it was held at the time `at` and the region has not seen it end.

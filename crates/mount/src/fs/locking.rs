@@ -121,7 +121,6 @@ impl FileSystem {
         if let Some(file) = file {
             match locks.widen(caller.client(), file, &wanted).await {
                 Ok(Answer::Granted) => {}
-                Ok(Answer::Unleased) => wanted.is_exposed = true,
                 Ok(Answer::Unasked) if is_for_reading(open, &wanted) => {
                     (wanted.is_exposed, unasked) = (true, Some(file));
                 }

@@ -17,7 +17,7 @@ use crate::stats::Counters;
 pub struct Leases {
     pub exclusive: Option<Arc<FileLock>>,
     shared: Option<Arc<FileLock>>,
-    /// Who last asked for a lock, and on which file. Nobody, if the credential may not.
+    /// Who last asked for a lock, and on which file.
     asker: Option<(Client, Inode)>,
 }
 
@@ -27,8 +27,6 @@ pub enum Answer {
     Taken,
     /// It is a shared lock, and the primary cannot be asked. Reads must go on, so a reader's is granted all the same.
     Unasked,
-    /// It is a shared lock that no writer is in the way of, but this credential can have no lease for it.
-    Unleased,
 }
 
 impl Leases {
@@ -46,7 +44,7 @@ impl FileLocks {
         if self.is_covered(wanted.is_exclusive, &ranges) {
             return Ok(Answer::Granted);
         }
-        answer(self.cover(wanted.is_exclusive, ranges).await, client, file, wanted).await
+        answer(self.cover(wanted.is_exclusive, ranges).await, wanted)
     }
 
     /// Asks whether the primary would grant `wanted`.
@@ -59,7 +57,7 @@ impl FileLocks {
                 Err(error) if error.is(FsError::Outdated) => self.lose_share(),
                 // Another mount has taken it.
                 Err(error) if error.is(FsError::LeaseLost) => return Ok(Answer::Taken),
-                outcome => return answer(outcome, client, file, wanted).await,
+                outcome => return answer(outcome, wanted),
             }
         }
     }
@@ -128,10 +126,6 @@ impl FileLocks {
             let share_is_lost = if is_exclusive { FsError::Outdated } else { FsError::LeaseLost };
             match outcome {
                 Err(error) if error.is(share_is_lost) => self.lose_share(),
-                Err(Error::Forbidden) => {
-                    self.leases.lock().asker = None;
-                    return Err(Error::Forbidden);
-                }
                 outcome => return outcome,
             }
         }
@@ -143,20 +137,7 @@ impl FileLocks {
     }
 }
 
-async fn answer(
-    outcome: Result<()>,
-    client: &Client,
-    file: Inode,
-    wanted: &Lock,
-) -> Result<Answer> {
-    // A credential that can only read gets no lease, but can wait for a writer that came first.
-    if matches!(outcome, Err(Error::Forbidden)) {
-        match client.is_locked(file, Ranges::new([wanted.range_in_primary()])).await {
-            Ok(true) => return Ok(Answer::Taken),
-            Ok(false) if !wanted.is_exclusive => return Ok(Answer::Unleased),
-            _ => {}
-        }
-    }
+fn answer(outcome: Result<()>, wanted: &Lock) -> Result<Answer> {
     match outcome {
         Ok(()) => Ok(Answer::Granted),
         Err(error) if error.is(FsError::Locked) => Ok(Answer::Taken),
@@ -165,10 +146,10 @@ async fn answer(
     }
 }
 
-/// Whether the primary is out of reach, or closed to this credential's writes.
+/// Whether the primary is out of reach.
 pub fn cannot_ask(error: &Error) -> bool {
     match error {
         Error::Refused(why) => *why != RpcError::Busy,
-        _ => matches!(error, Error::OutcomeUnknown(_) | Error::RetryLater(_) | Error::Forbidden),
+        _ => matches!(error, Error::OutcomeUnknown(_) | Error::RetryLater(_)),
     }
 }

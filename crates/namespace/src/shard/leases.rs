@@ -53,11 +53,6 @@ impl Leases {
         Some(Fact::Leased(on, grant))
     }
 
-    pub fn is_locked(&self, inode: Inode, ranges: &Ranges, now: Time) -> bool {
-        let writer = self.grants.get(&Leased::File(inode));
-        writer.is_some_and(|it| it.excludes_at(now) && it.ranges.overlaps(ranges))
-    }
-
     pub fn lock_held_at(&self, inode: Inode, at: Time) -> Option<&Grant> {
         self.grants.get(&Leased::File(inode)).filter(|it| it.since <= at && it.excludes_at(at))
     }

@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
-use tidewater_protocol::lease::{IsLocked, LastKnownLock, Ranges};
+use tidewater_protocol::lease::{LastKnownLock, Ranges};
 use tidewater_protocol::reconcile::{Progress, Step};
 use tidewater_protocol::txn::{Steps, Vote};
 use tidewater_protocol::upkeep::Task;
@@ -237,11 +237,6 @@ impl Shard {
     /// How many locks and claims a user has here.
     pub fn leases_of(&self, uid: u32) -> usize {
         self.leases.count_of(uid)
-    }
-
-    /// Whether an exclusive lock that has not outlasted its term covers any of those bytes.
-    pub fn is_locked(&self, IsLocked { inode, ranges }: &IsLocked, now: Time) -> bool {
-        self.leases.is_locked(*inode, ranges, now)
     }
 
     /// See [`LastKnownLock`].

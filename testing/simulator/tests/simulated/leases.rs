@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use futures::future::join;
-use tidewater_client::{Client, FileLock, FsError, Onto, Result, Version, Wanted};
+use tidewater_client::{Client, Error, FileLock, FsError, Onto, Result, User, Version, Wanted};
 use tidewater_protocol::lease::{LIST_CLAIM_AFTER, Ranges, TERM};
 use tidewater_protocol::{Entry, Role};
 use tidewater_simulator::sim::Death;
 use tokio::time::{Instant, sleep};
 
 use crate::versions::{assert_no, check, save};
-use crate::{ALICE, EAST};
+use crate::{ALICE, EAST, WEST};
 
 async fn save_locked(client: &Client, path: &str, lock: &FileLock, text: &str) -> Result<Version> {
     let mut writer = client.writer(path, Onto::Overwrite).await?;
@@ -315,5 +315,39 @@ fn a_lease_that_has_ended_without_being_lost_guards_nothing() {
         let _next = west.try_lock(inode).await?;
         sleep(2 * TERM).await;
         guarded.put("/b/data", "1").await.map(drop)
+    });
+}
+
+#[test]
+fn a_read_only_credential_holds_shared_locks_and_changes_nothing_else() {
+    check(async |cluster, east, _| {
+        let inode = save(east, "/a/f", Onto::Nothing, "0").await?.inode;
+        let whole =
+            |is_shared| Wanted { is_shared, ranges: Ranges::new([(0, u64::MAX)]), beside: None };
+        for region in [EAST, WEST] {
+            let reader = cluster.caller_as(region, Role::ReadOnly(User::ROOT)).await.unwrap();
+            let client = &reader.client;
+            let share = client.try_lock_ranges(inode, whole(true)).await?;
+            sleep(2 * TERM).await;
+            assert_no(east.try_lock(inode).await, FsError::Locked);
+            share.unlock().await?;
+            let lock = east.try_lock(inode).await?;
+            assert_no(client.try_lock_ranges(inode, whole(true)).await, FsError::Locked);
+            assert_no(client.test_lock(inode, whole(false), None).await, FsError::Locked);
+            lock.unlock().await?;
+
+            assert_eq!(client.try_lock(inode).await.err(), Some(Error::Forbidden));
+            assert_eq!(client.claim("/a/g", 0o644).await.err(), Some(Error::Forbidden));
+            assert_eq!(client.pause("/a/f").await.err(), Some(Error::Forbidden));
+            assert_eq!(client.chmod("/a/f", 0).await.err(), Some(Error::Forbidden));
+            assert_eq!(client.rename("/a/f", "/a/g").await.err(), Some(Error::Forbidden));
+
+            // A reader that falls silent keeps nobody out for longer than a term.
+            let _share = client.try_lock_ranges(inode, whole(true)).await?;
+            reader.machine.stop(Death::Kill);
+            sleep(TERM + Duration::from_secs(1)).await;
+            east.try_lock(inode).await?.unlock().await?;
+        }
+        Ok(())
     });
 }
