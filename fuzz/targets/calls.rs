@@ -19,7 +19,7 @@ use tidewater_protocol::node::{
     CatchUp, FindMetadata, Hello, Instant, ReadClock, Status, TakeNumber,
 };
 use tidewater_protocol::read::{
-    GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup, NameOpenFiles, Pin,
+    AwaitChange, GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup, NameOpenFiles, Pin,
     Resolve, StatDir,
 };
 use tidewater_protocol::upkeep::AreReplicated;
@@ -86,6 +86,7 @@ impl Attacker<'_> {
             Method::ProbedHealth => self.call::<ProbedHealth>(Meta).await,
             Method::GetTailAt => self.call::<GetTailAt>(Meta).await,
             Method::LastKnownLock => self.call::<LastKnownLock>(Meta).await,
+            Method::AwaitChange => self.call::<AwaitChange>(Meta).await,
             Method::Pin => self.call::<Pin>(Meta).await,
             Method::NameOpenFiles => self.call::<NameOpenFiles>(Meta).await,
             Method::ChangedSites => self.call::<ChangedSites>(Meta).await,

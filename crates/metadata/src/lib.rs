@@ -51,6 +51,7 @@ mod transactions;
 mod upkeep;
 mod uptime;
 mod vitals;
+mod watches;
 mod window;
 mod witnesses;
 mod writes;
@@ -129,6 +130,7 @@ impl MetadataServer {
             steps::routes,
             upkeep::routes,
             open_files::routes,
+            watches::routes,
             replication::routes,
             registry::routes,
             status::routes,
@@ -144,6 +146,7 @@ impl MetadataServer {
             env.spawn_owned(node.clone().take_census()),
             env.spawn_owned(node.clone().summon_the_silent()),
             env.spawn_owned(node.clone().pin_for_the_quiet()),
+            env.spawn_owned(watches::wake_watchers(node.clone())),
         ];
         tasks.extend(config.data_dir.map(|it| env.spawn_owned(node.clone().watch_data_disk(it))));
         if node.is_primary() {

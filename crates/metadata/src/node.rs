@@ -33,6 +33,7 @@ use crate::tide::{Floors, Telling, Tide};
 use crate::transactions::Requests;
 use crate::uptime::UnloggedUptime;
 use crate::vitals::ShardCounts;
+use crate::watches::Watches;
 use crate::witnesses::Witnesses;
 use crate::{Config, StartError, map, stored_map};
 
@@ -53,6 +54,7 @@ pub struct Node {
     pub ancestors: AncestorCache,
     pub found_spans: FoundSpans,
     pub open_files: OpenFiles,
+    pub watches: Watches,
     pub detached_steps: DetachedSteps,
     pub regions: Regions,
     pub dates: Dates,
@@ -108,6 +110,7 @@ impl Node {
             ancestors: AncestorCache::new(config.limits.cache_bytes / 8),
             found_spans: FoundSpans::default(),
             open_files: OpenFiles::default(),
+            watches: Watches::default(),
             detached_steps: DetachedSteps::default(),
             regions: Regions::new(map.regions.len()),
             dates: Dates::default(),

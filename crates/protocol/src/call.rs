@@ -118,6 +118,7 @@ methods! {
     115 GetTailAt: Reader,
     116 Pin: Reader,
     192 NameOpenFiles: Reader,
+    176 AwaitChange: Reader,
     202 LastKnownLock: Reader,
 
     // Between metadata nodes.

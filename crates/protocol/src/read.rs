@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::write::Bulk;
 use crate::{
     Access, ClientId, Date, DirId, Directory, Entry, Extent, FileId, FsError, Inode, InodeNumber,
-    Kind, Layout, Name, Resolved, ShardId, Tail, Time, Timed, Times, User, call,
+    Kind, Layout, Name, Resolved, ShardId, Tail, Time, Timed, Times, User, Version, call,
 };
 
 /// The answer to a read. In the primary its time is the shard's, which on an idle shard is earlier
@@ -298,4 +298,26 @@ call!(NameOpenFiles => u64);
 impl NameOpenFiles {
     /// The most files in one list, which keeps the call within what a user may send.
     pub const MAX_FILES: usize = 65_536;
+}
+
+/// A version of a file, and the name that had it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watched {
+    /// The directory.
+    pub dir: DirId,
+    /// The name.
+    pub name: Name,
+    /// Only those who may open the file know this, so nobody else learns when it changes.
+    pub version: Version,
+}
+
+/// Asks a replica of these names' shards to answer once one of them has another version, or none. The reply has their
+/// places in the list, and may be empty. It is only a hint to look: the replica may be ahead of its region, or behind.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitChange(pub Vec<Watched>);
+call!(AwaitChange => Vec<u16>);
+
+impl AwaitChange {
+    /// The most files in one call. A guess, which keeps its work near that of a page of a listing.
+    pub const MAX_FILES: usize = 1024;
 }

@@ -5,7 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use tidewater_client::{Error as ClientError, FileId, Found, Inode, Located, Time, Timed, Version};
+use tidewater_client::{
+    Error as ClientError, FileId, Found, Inode, Located, Time, Timed, Version, Watched,
+};
 use tidewater_protocol::Entry;
 
 use super::{Base, Draft, Origin};
@@ -78,12 +80,22 @@ impl Draft {
         self.look(true).await
     }
 
-    /// Only looks where the file is. Once it has been moved and the retention has passed, nothing else leads there.
-    pub async fn keep_trail(&self) -> Result<()> {
+    /// The same for no caller. `sendfile` needs that, and so does a file that has been moved: once the retention has
+    /// passed, only the trail leads there.
+    pub async fn follow_unasked(&self) -> Result<()> {
         self.look(false).await
     }
 
-    async fn look(&self, follows: bool) -> Result<()> {
+    /// What its readers find, and where that was last seen, if it would follow an append.
+    pub fn watched(&self) -> Option<Watched> {
+        let place = self.place().filter(|_| self.may_follow())?;
+        let own = self.outline.lock().version()?;
+        let trail = self.readers.lock().following.trail.clone().filter(|it| it.0 == own.inode);
+        let Place { dir, name } = trail.map_or(place, |it| it.1);
+        Some(Watched { dir, name, version: Version { size: self.shown_size(), ..own } })
+    }
+
+    async fn look(&self, has_asked: bool) -> Result<()> {
         let (place, own, as_of) = {
             let outline = self.outline.lock();
             (outline.place.clone(), outline.version(), outline.stat.as_of)
@@ -106,9 +118,6 @@ impl Draft {
             self.readers.lock().following.trail =
                 Some((own.inode, Place { dir, name }, found.time));
         }
-        if !follows {
-            return Ok(());
-        }
         let is_rewritten =
             newest.as_ref().and_then(|it| version_of(&it.found)).is_some_and(|it| it.id != own.id);
         let last = match is_rewritten {
@@ -118,9 +127,11 @@ impl Draft {
         if let Some(last) = &last {
             self.take_in(&place, &last.found).await;
         }
-        let following = &mut self.readers.lock().following;
-        following.looked_at = Some(began);
-        following.idle_looks = following.idle_looks.saturating_add(1) * u8::from(is_rewritten);
+        if has_asked {
+            let following = &mut self.readers.lock().following;
+            following.looked_at = Some(began);
+            following.idle_looks = following.idle_looks.saturating_add(1) * u8::from(is_rewritten);
+        }
         Ok(())
     }
 

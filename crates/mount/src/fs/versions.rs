@@ -249,9 +249,9 @@ impl FileSystem {
         let _ = tokio::time::timeout(self.client.timeout(), drop_it).await;
     }
 
-    /// Looks for appends to a draft that `sendfile` or a mapping has read. Those go by the kernel's length.
+    /// Looks for appends to a draft for the sake of `sendfile` and mappings, which go by the kernel's length.
     pub(super) async fn follow_draft(&self, draft: &Draft) -> Result<()> {
-        draft.follow_appends().await?;
+        draft.follow_unasked().await?;
         let _alone = self.lock_length(draft.ino).await?;
         match draft.take_untold_growth() {
             Some(old_end) => self.show_draft_from(draft, old_end).await,

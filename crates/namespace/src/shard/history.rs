@@ -98,6 +98,14 @@ pub fn add_entry(state: &mut dyn State, dir: DirId, until: Time, name: Name, pas
     ENDED.put(state, &(until, dir, Some(name)), &());
 }
 
+/// The names whose versions have ended after `time`, oldest first. `None` stands for a directory's own version.
+pub fn ended_after(
+    state: &dyn State,
+    time: Time,
+) -> impl Iterator<Item = Result<(DirId, Option<Name>), KvError>> {
+    ENDED.scan(state, &(), &time.next()).map(|row| row.map(|((_, dir, name), ())| (dir, name)))
+}
+
 fn class_of(found: &Found, until: Time) -> u8 {
     LIFETIMES.partition_point(|&longest| longest < until.since(found.since)) as u8
 }

@@ -10,6 +10,7 @@
 //! `sharing` keeps the appends by those names apart.
 
 mod breaks;
+pub mod changes;
 mod dirs;
 mod files;
 mod held;
