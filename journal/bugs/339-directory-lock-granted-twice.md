@@ -1,6 +1,8 @@
 # 339: `flock` on a directory is granted on two mounts at once
 
-**Open, and no fix is possible in a FUSE mount.**
+This is **not fixed**. It is a stated limit, in [limits.md](../../docs/limits.md).
+
+**No fix is possible in a FUSE mount.**
 
 **Cause.** The kernel's FUSE driver has no lock operation for directories, so it keeps those locks itself. With the mount's process stopped by `SIGSTOP`, `flock` on an open directory still returned 0.
 
@@ -8,4 +10,4 @@
 influence that beforehand, by holding the kernel's lock itself. If neither does, both calls succeed. If one does, its caller is refused a lock that is free, for as long as anyone on
 the other machine is listing the directory, and leaves no trace that the mount could react to.
 
-**Test.** The script, which is expected to fail. Lock a file in the directory instead.
+**Test.** The script, which requires what does happen. Lock a file in the directory instead.

@@ -1,5 +1,7 @@
 # 604: Python: half a file, a transaction that is not atomic, and an outage that looks like absence
 
+What is left of this is **not fixed**. It is a stated limit, in [limits.md](../../docs/limits.md).
+
 **Showed.** Five cases. (1) An `async with` that raised saved half a file. (2) So does a stream of pyarrow that is only collected. (3) A transaction that fails at its end keeps the files before the failure. (4) In an outage a mapper's `getitems(on_error="omit")` said absent, and (5) so does `simplecache`.
 
 **Cause.** (1) The frame waits in another instruction than a plain `with`. (2) pyarrow's destructor calls `close`. (3) Files are saved one by one. (4) and (5) fsspec takes any error for absence.
@@ -17,7 +19,7 @@ The native stack can, since it has Arrow's `CloseFromDestructor`. That close is 
 
 **Cost.** A transaction of several files takes two reads for each, and outside the primary a round trip to it. With pyarrow loaded, each close walks the native stack.
 
-**Still open:** a transaction is not atomic, which fsspec does not promise either ("semi-atomically"). A kill, an outage or another writer between two of its saves leaves the earlier files. `test_a_transaction_that_loses_a_race_saves_none_of_its_files` is expected to fail.
+**What is left:** a transaction is not atomic, which fsspec does not promise either ("semi-atomically"). A kill, an outage or another writer between two of its saves leaves the earlier files. `test_a_transaction_that_loses_a_race_keeps_its_earlier_files_and_says_so` requires what does happen.
 No client can mend that: one that is killed or cut off can undo nothing, and readers have seen the files by then. It takes an operation of the cluster that saves any number of names, which is a new feature.
 
 A second look found no way either. Each `Op` of `tree` saves at most one name, and only the move of a directory shows many files at one instant. Three ways around that were thought through, and none was built:

@@ -1,6 +1,8 @@
 # 701: `syncfs` and `sync` save nothing
 
-**Open.** This was a part of 611.
+This is **not fixed**. It is a stated limit, in [limits.md](../../docs/limits.md).
+
+This was a part of 611.
 
 **Showed.** `syncfs-saves-nothing.py`.
 
@@ -19,4 +21,4 @@ We also tried to hear of `syncfs` by the write-back that it starts, with a minim
 
 So it would take a file that some process keeps dirty for the purpose, and wrong answers from `stat`. The kernel's periodic write-back would send the same request, and so save half-written files.
 
-**Test.** The script, which is expected to fail.
+**Test.** The script, which requires what does happen.

@@ -1,5 +1,7 @@
 # 730: a FIFO that a user may open one way can be reopened the other way
 
+This is **not fixed**. It is a stated limit, in [limits.md](../../docs/limits.md).
+
 **Showed.** A user who may only read a FIFO of mode 644 reopens it to write through `/proc/self/fd`.
 
 **Cause.** The kernel opens FIFOs without asking the mount, which since 405 judges them at the lookup. A reopen has no lookup.
@@ -11,6 +13,6 @@ attributes in the middle of each walk, by the request that ends a `stat`, so the
 
 Two more attempts with that option are under [894](894-inotify-in-an-unreadable-directory.md). By reading, the only other thing that makes the kernel refuse the reopen is an inode that is marked bad, and the next lookup would then get another pipe.
 
-**Test.** Its script, which is expected to fail.
+**Test.** Its script, which requires what does happen.
 
 **Cost.** None.

@@ -1,5 +1,7 @@
 # 822: a region that is cut off again while it catches up says "retry" for what changed in its absence
 
+This is **not fixed**. It is a stated limit, in [limits.md](../../docs/limits.md).
+
 **Showed.** In the simulator: west is away beyond `region_grace`, one of its two sets catches up, and it is cut off again. It no longer lists directories that it listed all through the first cut. This is what [519](519-second-cut.md) left.
 
 **Cause.** One set has only the old cut, and the other no longer has it. So no time is left at which the region can show those directories together with the rest.
@@ -13,6 +15,6 @@
 So one of them must say "retry", and a wrong answer is worse. A region with room for two stores could keep its old cut until all its sets had caught up. That was not built: the tide mark would have to know, for each shard,
 the times that it cannot serve, and jump over them in all sets at once. What could be mended is what has *not* changed: see the end of 519.
 
-**Test.** `absent_regions::a_region_that_is_cut_off_again_while_it_catches_up_lists_what_had_changed`, which is expected to fail.
+**Test.** `absent_regions::a_region_that_is_cut_off_again_while_it_catches_up_says_retry_for_what_had_changed`, which requires what does happen.
 
 **Cost.** No answer is wrong, and the region recovers when the link does.

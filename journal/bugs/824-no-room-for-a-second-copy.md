@@ -1,6 +1,8 @@
 # 824: a node with no room for a second copy of what it must replace needs an operator
 
-**Open.** This is what [523](523-a-disk-over-half-full.md) left.
+This is **not fixed**. It is a stated limit, in [limits.md](../../docs/limits.md).
+
+This is what [523](523-a-disk-over-half-full.md) left.
 
 **Showed.** A voter had a bad block in its store, and less room than the store takes. It stopped at every start, and lost nothing. By reading, so does a node that must replace one shard which is larger than its free room.
 
@@ -11,4 +13,4 @@ has not thereby shown that it can read it to the end: in [107](107-one-bad-block
 
 One bad block could be mended in less room, by sharing the sound tables with the old store as [825](825-a-bad-index-cost-the-whole-store.md) does, and dropping only the groups that the block touches. That was not tried.
 
-**Test.** `damaged-voter-without-room-stays-down.py`, which is expected to fail.
+**Test.** `damaged-voter-without-room-stays-down.py`, which requires what does happen.

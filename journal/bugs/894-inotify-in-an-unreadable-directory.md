@@ -1,4 +1,6 @@
-# 894: inotify shows names in a directory that may only be searched (open)
+# 894: inotify shows names in a directory that may only be searched
+
+This is **not fixed**. It is a stated limit, in [limits.md](../../docs/limits.md).
 
 **Showed.** Through root's mount, a user entered a directory of mode 711, watched `.`, and saw the name of a file that root made there.
 

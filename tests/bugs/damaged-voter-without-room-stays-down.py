@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""A voter's store has a bad block, and its disk has no room for a second copy of the store. The voter stays down.
+"""A limit: a voter whose store is damaged stays down while its disk has no room for a second copy.
 
-Owed (P6): a damaged copy costs time. Instead: the node keeps the damaged store, which may be the last copy, while it fills
-a new one, and stops at every start until an operator gives it room. It needs leave to mount a tmpfs.
+The others serve meanwhile, and it catches up once it has room. It needs leave to mount a tmpfs.
 """
 import os, re, subprocess
 from rig import *
@@ -38,4 +37,9 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 16) as c:
             c.attempt("dev", "start", c.dir, B)
         return c.attempt("admin", "wait-healthy", "--timeout", "1s").returncode == 0
 
-    promise(within(15, is_well), "the voter is still down")
+    c.attempt("dev", "start", c.dir, B)
+    promise(within(120, lambda: not c.nodes(name=B)[0]["pid"]), "the voter runs without room")
+    promise(c.attempt("admin", "wait-healthy", "--timeout", "1s").returncode != 0, "the cluster is said to be healthy")
+    promise(c.run("cat", "/19/1999") == (files / "1999").read_bytes(), "the others do not serve")
+    subprocess.run(["mount", "-o", "remount,size=1g", data], check=True)
+    promise(within(120, is_well), "the voter is still down, though it has room")

@@ -1,24 +1,30 @@
 #!/usr/bin/env python3
-"""Owed: a user who may enter a directory but not read it learns no names there.
+"""A limit: a user who may enter a directory but not list it can watch it, and sees the names that are used on that mount.
 
-Instead: he watches it as ".". The kernel asks the mount nothing for that.
+Names that are used on other mounts stay hidden, and mode 700 keeps the user out.
 """
 import ctypes
 from rig import *
 
-def is_watched(top):
-    (top / "home").mkdir(), (top / "home").chmod(0o711)
+def names_seen(home, mode, elsewhere):
+    home.mkdir(), home.chmod(mode)
     libc, IN_CREATE = ctypes.CDLL(None), 0x100
     events = libc.inotify_init1(os.O_NONBLOCK)
     if (pid := os.fork()) == 0:
-        os.setgroups([]), os.setgid(1002), os.setuid(1002), os.chdir(top / "home")
-        os._exit(libc.inotify_add_watch(events, b".", IN_CREATE) < 0)
+        try:
+            os.setgroups([]), os.setgid(1002), os.setuid(1002), os.chdir(home)
+            os._exit(libc.inotify_add_watch(events, b".", IN_CREATE) < 0)
+        finally:
+            os._exit(1)
     is_granted = os.waitpid(pid, 0)[1] == 0
-    (top / "home/private-name").write_bytes(b"")
-    return is_granted and b"private-name" in os.read(events, 4096)
+    (elsewhere / home.name / "far").write_bytes(b""), (home / "near").write_bytes(b"")
+    heard = os.read(events, 4096) if is_granted else b""
+    return [name for name in (b"far", b"near") if name in heard]
 
 given(os.getuid() == 0, "run it as root")
 with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8) as c:
     c.root.chmod(0o755)
-    given(not is_watched(c.root), "it works on a local disk too")
-    promise(not is_watched(c.mount()), "another user saw a name in root's directory of mode 711")
+    a, b = c.mount(), c.mount()
+    given(names_seen(c.root / "home", 0o711, c.root) == [], "it works on a local disk too")
+    promise(names_seen(a / "open", 0o711, b) == [b"near"], "the watcher saw other names than its own mount's")
+    promise(names_seen(a / "closed", 0o700, b) == [], "another user saw a name in root's directory of mode 700")

@@ -7,6 +7,7 @@ the file got none.
 
 import os
 import time
+from functools import partial
 
 from rig import Cluster, promise, within
 
@@ -27,7 +28,7 @@ with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 8, "--rtt", 20) a
         with open(path.rename(f"{path}.1") if how == "moved" else path, "ab") as file:
             file.write(b"2")
         c.run("sync", region=region)
-        has_grown = within(1.5, lambda: os.sendfile(copy, fd, 1, 1))
+        has_grown = within(1.5, partial(os.sendfile, copy, fd, 1, 1))
         promise(has_grown, f"{path.name} has ended, over a second after an append")
     promise(os.pread(copy, 99, 0) == b"2" * len(cases), "sendfile copied other bytes")
     print("ok")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Owed (M7, P3): a reader keeps the version that it opened, whatever becomes of the name.
+"""A limit: a mount that is stopped right after an open, for longer than the retention period, can lose a removed file.
 
-Instead: if its mount is stopped right after the open, and for longer than the retention period, the removed version is purged, and `read` gives EIO.
+`read` then gives EIO, and never other bytes or an early end.
 """
 import os, signal, subprocess
 from rig import *
@@ -11,10 +11,14 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8, "--retention",
     c.run("put", "-", "/f", data=data)
     used = lambda: c.json("df")[0]["used_bytes"]
     given(within(30, lambda: used() > len(data)), "the file takes no room")
-    reader = subprocess.Popen(["sh", "-c", 'exec 3< "$0"; echo; read _; exec cat <&3', mount / "f"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    reader = subprocess.Popen(["sh", "-c", 'exec 3< "$0"; echo; read _; exec cat <&3', mount / "f"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
     reader.stdout.readline()
     c.mounts[mount].send_signal(signal.SIGSTOP)
     c.run("rm", "/f")
-    within(90, lambda: used() < 5_000_000)
+    is_purged = within(90, lambda: used() < 5_000_000)
     c.mounts[mount].send_signal(signal.SIGCONT)
-    promise(reader.communicate(b"\n")[0] == data, "the open file was purged")
+    read, error = reader.communicate(b"\n")
+    # On a slow machine the mount names the file to a node before it is stopped, and keeps it.
+    has_failed = is_purged and b"Input/output error" in error and data.startswith(read)
+    promise(has_failed if reader.returncode else read == data, f"cat read {len(read)} bytes, and said {error}")
+    promise(has_failed or not is_purged, "a purged file was read")

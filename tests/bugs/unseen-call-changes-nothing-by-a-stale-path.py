@@ -13,6 +13,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from rig import Cluster, given, promise, within
@@ -93,12 +94,12 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8, "--rtt", ROUND
     shell(east / "cut", STAGED)
     c.run("sync", region="west")
     for kind, (west, user) in callers.items():
-        is_quick = within(20, lambda: outcome(west / "cut", user, QUICK_READS) == "done")
+        is_quick = within(20, lambda west=west, user=user: outcome(west / "cut", user, QUICK_READS) == "done")
         promise(is_quick, f"{kind}: a read waits for the primary")
 
     wrong = []
     for top, west, user, heard, unheard, call in runs:
-        got = outcome(west / top, user, call, lambda: shell(east / top, unheard)), tree(east / top)
+        got = outcome(west / top, user, call, partial(shell, east / top, unheard)), tree(east / top)
         due = allowed(c.root / top, user, heard, unheard, call)
         wrong += [f"{top}: {call} gave {got}, not one of {due}"] * (got not in due)
     promise(not wrong, "\n".join(wrong))

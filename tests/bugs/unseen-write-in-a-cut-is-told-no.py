@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""P5: in a cut a write in the west is refused, with EROFS. Run as root.
+"""A limit: in a cut the region's past answers a write, if the mount may not trace the caller or the name is a directory's there.
 
-Instead the region's past answers it, if the mount may not trace the caller or the name is a directory's there.
+Nothing is changed, any other write gives EROFS, and `sync` fails. Run as root.
 """
 import errno
 from rig import *
@@ -24,5 +24,9 @@ with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 2) as c:
     given(within(30, lambda: c.attempt("--timeout", "2s", "mkdir", "/d", region="west").returncode == 69), "the cut did not begin")
     (east / "f").touch(), (east / "d").rmdir()
     got = outcome(1000, "os.unlink('f')"), outcome(0, "os.mkdir('d')")
-    promise(got == ("EROFS", "EROFS"), f"unlink and mkdir gave {got}")
+    promise(got == ("ENOENT", "EEXIST"), f"unlink and mkdir gave {got}")
+    got = outcome(0, "os.unlink('f')"), outcome(1000, "os.mkdir('e')")
+    promise(got == ("EROFS", "EROFS"), f"a traced unlink, and a mkdir that reaches the mount, gave {got}")
+    promise(c.attempt("--timeout", "2s", "sync", region="west").returncode != 0, "sync succeeded in the cut")
+    promise(os.listdir(east) == ["f"], "a write in the cut has changed something")
     print("held")

@@ -125,10 +125,9 @@ fn a_region_erases_nothing_that_it_lists_at_its_own_mark() {
     });
 }
 
-// Bug 822 is open.
+/// A stated limit.
 #[test]
-#[should_panic(expected = "west does not list")]
-fn a_region_that_is_cut_off_again_while_it_catches_up_lists_what_had_changed() {
+fn a_region_that_is_cut_off_again_while_it_catches_up_says_retry_for_what_had_changed() {
     check(0..1, impatient(Shape { learner_sets: 2, ..shape(2, 6) }), async |shelf| {
         shelf.add(EAST, 24).await?;
         shelf.verify().await?;
@@ -145,8 +144,17 @@ fn a_region_that_is_cut_off_again_while_it_catches_up_lists_what_had_changed() {
         pass_s(10).await;
         let cut = cut_off(shelf, WEST);
         shelf.world.mend(lag);
-        assert!(shelf.listed(WEST).await.is_ok(), "west does not list its directories");
+        let mut refused = 0;
+        for dir in 0..Shelf::DIRS {
+            match shelf.client(WEST).list(format!("/{dir}").as_str()).await {
+                Err(Error::RetryLater(_)) => refused += 1,
+                listing => assert!(!listing.map_err(violation)?.entries.is_empty(), "a later cut"),
+            }
+        }
+        assert!(refused > 0, "west lists all its directories");
         shelf.world.mend(cut);
+        pass_s(30).await;
+        assert_eq!(shelf.listed(WEST).await?, Vec::<String>::new());
         Ok(())
     });
 }

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use tidewater_client::Reader;
+use tidewater_client::{Error, Reader};
 use tidewater_protocol::read::NameOpenFiles;
 use tidewater_protocol::registry::StoragePolicy;
-use tidewater_protocol::{ClientId, ClusterMap, FileId, NodeKind, RegionId, Role, Time, User};
+use tidewater_protocol::{
+    ClientId, ClusterMap, FileId, NodeKind, RegionId, Role, RpcError, Time, User,
+};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Caller, Shape};
 use tidewater_simulator::sim::{Death, Route, Side, Trouble};
@@ -227,18 +229,20 @@ fn open_files_are_kept_when_the_retention_is_shortened_just_after_their_node_res
     });
 }
 
-// Bug 921 is open.
+/// A stated limit.
 #[test]
-#[should_panic(expected = "it was purged")]
-fn the_open_files_of_a_stopped_client_are_kept_when_its_node_restarts() {
+fn a_stopped_client_whose_node_restarts_loses_a_removed_file_with_an_error() {
     check(0..1, lasting(), async |shelf| {
         let (caller, open) = open_briefly(shelf, WEST).await?;
         caller.machine.set_paused(true);
         shelf.client(EAST).remove("/file").await.map_err(violation)?;
         restart_each_metadata_node(shelf).await;
         pass_s(60).await;
-        assert!(!shelf.blocks(WEST).is_empty(), "it was purged");
+        assert!(shelf.blocks(WEST).is_empty(), "it was kept");
         caller.machine.set_paused(false);
-        read_and_close(shelf, open).await
+        for (mut reader, _) in open {
+            assert_eq!(reader.read_to_end().await.err(), Some(Error::RetryLater(RpcError::Purged)));
+        }
+        Ok(())
     });
 }
