@@ -18,6 +18,7 @@ use tidewater_protocol::losses::ListDoubts;
 use tidewater_protocol::node::{
     CatchUp, FindMetadata, Hello, Instant, ReadClock, Status, TakeNumber,
 };
+use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::read::{
     AwaitChange, GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup, NameOpenFiles, Pin,
     Resolve, StatDir,
@@ -73,6 +74,7 @@ impl Attacker<'_> {
             Method::StatDir => self.call::<StatDir>(Meta).await,
             Method::List => self.call::<List>(Meta).await,
             Method::ListRemoved => self.call::<ListRemoved>(Meta).await,
+            Method::ListUnfinished => self.call::<ListUnfinished>(Meta).await,
             Method::Locate => self.call::<Locate>(Meta).await,
             Method::GetLayout => self.call::<GetLayout>(Meta).await,
             Method::Mutate => self.call::<Mutate>(Meta).await,

@@ -5,7 +5,7 @@
 **Cause.** It came with [206](206-restored-directory-has-too-much.md): a directory's removal was dated by the run that finished it.
 
 **Fix.** Each removal that `rm -r` makes below its top says so (`Bulk::Surely`), and the removed version keeps that mark. `restore` takes every marked version that is the last of its name, whichever run removed it.
-A mount sets the mark for a process named `rm` that has listed the directory (`mount/src/emptying.rs`).
+A mount sets the mark for a process named `rm` that has listed the directory (`mount/src/emptying.rs`, which [923](923-restore-guesses-what-a-removal-took.md) has removed).
 
 A mark on the directory was considered. It takes a write of its own, and is wrong once an `rm -r` has failed before it removed anything.
 

@@ -1,6 +1,7 @@
 # 850: a truncating writer is refused if another has written at an offset since its open
 
-**Open.** It is what is left of 761.
+**Closed by changing the rule.** M5 now says what is built: a truncating save keeps what others have appended since its open, and gives `ESTALE` rather than undo their update.
+The refused bytes, which were the real harm, become an [unfinished version](../unfinished-versions.md). It is what was left of 761.
 
 **Showed.** A opens with `O_TRUNC`. B changes a byte of the file, and its close returns 0. A writes, and its close gives `ESTALE`, where M5 says that it replaces the file.
 
@@ -15,9 +16,9 @@ Nor would it do to merge the two by their offsets. A version does not say which 
 That proof has one exception. If A rewrites every byte of B's version, and does so after B's close, a local disk too is left with only A's bytes. We do not use it. The order of A's writes and B's save is known
 only by a round trip for each write, the documents promise `ESTALE` to writers at offsets that overlap in time, and B may have read what it changed. Where A writes less than that, the proof stands.
 
-**Test.** `truncating-writer-is-refused-after-an-update.py`, which is expected to fail.
+**Test.** `truncating-writer-is-refused-after-an-update.py`. It asked for the withdrawn rule. It now asks for `ESTALE`, the update intact, and the refused bytes readable and restorable.
 
-**Cost.** The refused writer's bytes are only in the spool, and a shell does not report a failed close.
+**Cost.** A shell does not report a failed close.
 
 **A log can be refused too.** Seed 1800070 of the mount's model showed it on an overloaded machine: another wrote to the file after the log's open, a third moved a file onto the name, and the log's first save gave `ESTALE`.
 It takes a race, and happened in 3 of 8 tries there. By reading, the periodic save gives up the truncation for an append to the updated file, and the move replaces that file before the append arrives.

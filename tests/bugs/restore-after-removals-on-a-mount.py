@@ -2,7 +2,7 @@
 """Owed (H1): `restore` brings back a directory as it was when its removal began, on a mount too.
 
 Instead: it went by pauses of 30 s. So it brought back what had been removed just before `rm -r`, and left out what an `rm -r` had removed
-before it was interrupted, or before it was held up.
+before it was interrupted. Runs on a mount that are over 30 s apart are in restore-guesses-what-a-removal-took.py.
 """
 from rig import *
 
@@ -32,8 +32,8 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 8) as c:
         promise(files(top) == FILES, f"after {how}, `restore` brought back {files(top)}")
 
     make("twice", FILES), make("mixed", FILES)
-    interrupt("twice"), interrupt("mixed")
-    interrupted = time.monotonic()
+    interrupt("twice"), shell("rm -r twice"), check("twice", "two runs of `rm -r`")
+    interrupt("mixed"), c.run("rm", "-r", "/mixed"), check("mixed", "`rm -r` and `tidewater rm -r`")
 
     for top, remove in ("rm", "rm -r rm"), ("find", "find find -delete"), ("python", f"{sys.executable} -c 'import shutil; shutil.rmtree(\"python\")'"):
         make(top, FILES + ["old", "a/old", "gone/1"])
@@ -50,7 +50,3 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 8) as c:
     make("linked", FILES), shell("ln -s linked/a link")
     c.run("rm", "-r", "/link/b/c", "/linked/z/../2", "/link/../z", "/linked")
     check("linked", "`tidewater rm -r` of paths that come by a link or by `..`")
-
-    time.sleep(max(0, interrupted + 32 - time.monotonic()))  # The pause is what is tested.
-    shell("rm -r twice"), check("twice", "two runs of `rm -r`")
-    c.run("rm", "-r", "/mixed"), check("mixed", "`rm -r` and `tidewater rm -r`")

@@ -1,27 +1,57 @@
 #!/usr/bin/env python3
-"""Owed (H1): `restore` brings back a directory as it was when its removal began.
+"""Owed (H1): `restore` of a directory says which instant it has gone back to, and names the removals before that.
 
-Instead: for programs other than `rm` a mount goes by pauses of 30 s. A program that closes its listing before it removes the entries
-(`os.walk`, `rsync --delete`) gets back a file that was removed just before. And what an interrupted `shutil.rmtree` took is left out.
+Instead: it guessed in silence. After `os.walk` it brought back a file that was removed just before, and it left out what
+an interrupted run had taken, with no word of that.
 """
-from rig import *
 
-WALK = "import os\nfor top, _, names in os.walk('walked', False): [os.remove(f'{top}/{it}') for it in names], os.rmdir(top)"
-INTERRUPTED = "import os, shutil; unlink = os.unlink; os.unlink = lambda *a, **k: (unlink(*a, **k), os._exit(1)); shutil.rmtree('twice')"
+import os
+import shutil
+import subprocess
+import sys
+import time
+
+from rig import Cluster, promise
+
+WALK = """import os
+for top, _, names in os.walk('walked', False):
+    [os.remove(f'{top}/{it}') for it in names], os.rmdir(top)"""
+INTERRUPTED = """import os, shutil
+unlink = os.unlink
+os.unlink = lambda *a, **k: (unlink(*a, **k), os._exit(1))
+shutil.rmtree('twice')"""
 
 with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 8) as c:
     mount = c.mount()
-    for top, names in ("walked", "12x"), ("twice", "12"):
-        (mount / top).mkdir()
+    for top, names in ("walked", "12x"), ("twice/sub", "12"):
+        (mount / top).mkdir(parents=True)
         for name in names:
             (mount / top / name).write_text("bytes")
 
-    def check(top):
-        c.run("restore", f"/{top}")
-        promise(sorted(os.listdir(mount / top)) == ["1", "2"], f"/{top} came back with {os.listdir(mount / top)}")
+    def files(top: str, *at: str) -> list[str]:
+        return [it["path"] for it in c.json("ls", "-R", *at, top) if it["kind"] == "file"]
+
+    def restore(top: str) -> dict[str, str]:
+        """The paths that it has left out, each with a time at which it was there."""
+        first, *rest = c.run("restore", top).decode().splitlines()
+        promise(files(top) == files(top, "--at", first.split()[-1]), f"{top} holds {files(top)} after: {first}")
+        return {path: at for at, path in map(str.split, rest[1:])}
+
+    subprocess.run([sys.executable, "-c", INTERRUPTED], cwd=mount)
+    interrupted, (taken,) = time.monotonic(), {"1", "2"} - {*os.listdir(mount / "twice/sub")}
 
     (mount / "walked/x").unlink()
-    subprocess.run([sys.executable, "-c", WALK], cwd=mount, check=True), check("walked")
-    subprocess.run([sys.executable, "-c", INTERRUPTED], cwd=mount)
-    time.sleep(32)  # The pause is what is tested.
-    shutil.rmtree(mount / "twice"), check("twice")
+    subprocess.run([sys.executable, "-c", WALK], cwd=mount, check=True)
+    left_out = restore("/walked")
+    promise(files("/walked") == ["/walked/1", "/walked/2"], f"/walked came back with {files('/walked')}")
+    promise([*left_out] == ["/walked/x"], f"it named {left_out}")
+
+    time.sleep(max(0, interrupted + 32 - time.monotonic()))  # The pause is what is tested.
+    shutil.rmtree(mount / "twice")
+    left_out, whole = restore("/twice"), ["/twice/sub/1", "/twice/sub/2"]
+    promise([*left_out] == [path := f"/twice/sub/{taken}"], f"it named {left_out}")
+    c.run("restore", "--at", left_out[path], path)
+    promise(files("/twice") == whole, "the file that it named did not come back")
+    c.run("rm", "-r", "/twice"), c.run("restore", "--at", left_out[path], "/twice")
+    promise(files("/twice") == whole, f"`restore --at` of the directory gave {files('/twice')}")
+    print("ok")

@@ -178,40 +178,6 @@ impl Rmdir {
     }
 }
 
-/// Bring back the last removed or replaced version of a file or a directory
-///
-/// A directory gets what it held when its removal began, even if that took several runs of `rm -r`. If part of that is
-/// past its retention, it gets the rest and the exit code is 1. If the restore is interrupted, run it again.
-/// Unless you are root, the files of other users in it come back as your copies, if you may read them.
-/// What you may not read, and devices, are left out, and the exit code is 1.
-#[derive(clap::Args)]
-#[command(
-    after_help = "Examples:\n  tidewater restore /shared/result-7\n  tidewater restore --at '3h ago' /shared/result-7"
-)]
-pub struct Restore {
-    /// Instead, the version that a file had at TIME. Before the retention period, the next that is still kept,
-    /// less what was appended since
-    #[arg(long, value_name = "TIME")]
-    at: Option<When>,
-    #[arg(required = true, value_name = "PATH")]
-    paths: Vec<PathBuf>,
-}
-
-impl Restore {
-    pub async fn run(self, options: &Options) -> Result<()> {
-        let command = async |client: &Client| {
-            // "10m ago" is one date for all paths, however long they take.
-            let date = self.at.map(|when| when.date(client));
-            paths::for_each(&self.paths, async |path| match date {
-                Some(date) => client.restore_as_of(path, date).await.map(drop),
-                None => client.restore(path).await.map(drop),
-            })
-            .await
-        };
-        options.write(command).await
-    }
-}
-
 /// Make a symbolic link
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater ln -s result-7 /shared/latest")]

@@ -18,6 +18,7 @@ use tidewater_protocol::read::FileStat;
 use tidewater_protocol::{Access, Special};
 
 use crate::exit::Exit;
+use crate::history;
 use crate::options::Options;
 use crate::paths::{self, MAX_LINKS, Refusals, Taken, destinations, sources_and_target};
 use crate::process::stop_signal;
@@ -28,6 +29,7 @@ use crate::transfer::{AfterError, PARALLEL_FILES, in_parallel, local_io, progres
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tidewater get /shared/model.bin model.bin\n  \
                         tidewater get -r /shared/dataset ./dataset\n  \
+                        tidewater get --unfinished /jobs/7/model.bin model.part\n  \
                         tidewater get /shared/last-run -")]
 #[command(override_usage = "tidewater get [OPTIONS] <PATH>... <LOCAL>")]
 pub struct Get {
@@ -40,6 +42,9 @@ pub struct Get {
     /// closes the past of a file. One that was removed keeps the permissions that it last had.
     #[arg(long, value_name = "TIME")]
     at: Option<When>,
+    /// Copy the newest unfinished version: see `history`
+    #[arg(long, conflicts_with_all = ["at", "recursive"])]
+    unfinished: bool,
     /// What to copy, then LOCAL: the copy, or - for stdout. A single file or several paths go into it if it is a directory
     #[arg(required = true, value_name = "PATH")]
     operands: Vec<PathBuf>,
@@ -71,7 +76,7 @@ impl Get {
         for (path, local) in sources.iter().zip(locals) {
             let is_named = local == target;
             let mut download = Download { path: path.clone(), local, is_named, taken };
-            refusals.note(path, download.run(&client, self.recursive).await)?;
+            refusals.note(path, download.run(&client, &self).await)?;
             taken = download.taken;
         }
         refusals.end()
@@ -80,11 +85,15 @@ impl Get {
 
 /// Print files. Each byte is verified before it is printed
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater cat /jobs/7/log /jobs/8/log | grep error")]
+#[command(after_help = "Examples:\n  tidewater cat /jobs/7/log /jobs/8/log | grep error\n  \
+                        tidewater cat --unfinished /jobs/7/results.csv")]
 pub struct Cat {
     /// Print what was there at that time: RFC 3339, or as in "10m ago"
     #[arg(long, value_name = "TIME")]
     at: Option<When>,
+    /// Print the newest unfinished version: see `history`
+    #[arg(long, conflicts_with = "at")]
+    unfinished: bool,
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
 }
@@ -92,7 +101,9 @@ pub struct Cat {
 impl Cat {
     pub async fn run(self, options: &Options) -> Result<()> {
         let (client, bar) = (options.reader_at(self.at).await?, ProgressBar::hidden());
-        let print = async |path: &Path| stream(client.open(path).await?, stdout()?, &bar).await;
+        let print = async |path: &Path| {
+            stream(history::open(&client, path, self.unfinished).await?, stdout()?, &bar).await
+        };
         paths::for_each(&self.paths, print).await
     }
 }
@@ -113,11 +124,11 @@ struct Download {
 }
 
 impl Download {
-    async fn run(&mut self, client: &Client, recursive: bool) -> Result<()> {
-        if recursive && client.stat(&self.path).await?.kind == Kind::Directory {
+    async fn run(&mut self, client: &Client, get: &Get) -> Result<()> {
+        if get.recursive && client.stat(&self.path).await?.kind == Kind::Directory {
             return self.tree(&client.snapshot().await?).await;
         }
-        self.single(client.open(&self.path).await?).await
+        self.single(history::open(client, &self.path, get.unfinished).await?).await
     }
 
     async fn single(&mut self, reader: Reader) -> Result<()> {

@@ -16,6 +16,7 @@ mod df;
 mod du;
 mod exit;
 mod get;
+mod history;
 mod import;
 mod ls;
 mod mount;
@@ -84,7 +85,8 @@ enum Command {
     Mv(change::Mv),
     Rm(change::Rm),
     Rmdir(change::Rmdir),
-    Restore(change::Restore),
+    History(history::History),
+    Restore(history::Restore),
     Ln(change::Ln),
     Chmod(change::Chmod),
     Chown(change::Chown),
@@ -120,6 +122,7 @@ impl Command {
             Command::Mv(command) => block_on(command.run(options)),
             Command::Rm(command) => block_on(command.run(options)),
             Command::Rmdir(command) => block_on(command.run(options)),
+            Command::History(command) => block_on(command.run(options)),
             Command::Restore(command) => block_on(command.run(options)),
             Command::Ln(command) => block_on(command.run(options)),
             Command::Chmod(command) => block_on(command.run(options)),

@@ -16,6 +16,7 @@ use tidewater_protocol::read::{
     Answer, Found, List, ListRemoved, Listed, Locate, Lookup, Page, Scope, StatDir, When,
     Whereabouts,
 };
+use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{
     Access, Call, DirId, Directory, Entry, FsError, MAX_DEPTH, Name, Resolved, RpcError, Time,
@@ -103,6 +104,12 @@ impl PastRead for List {
 }
 
 impl PastRead for ListRemoved {
+    fn is_of_the_past(&self) -> bool {
+        true
+    }
+}
+
+impl PastRead for ListUnfinished {
     fn is_of_the_past(&self) -> bool {
         true
     }

@@ -14,6 +14,7 @@ use tidewater_protocol::lease::{LastKnownLock, Ranges};
 use tidewater_protocol::read::{
     Answer, GetExtents, GetLayout, GetTailAt, List, Lookup, StatDir, When,
 };
+use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::{
     Extent, FsError, Layout, Redact, Resolved, Role, RpcError, ShardId, Tail, Time, Timed,
 };
@@ -46,6 +47,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         .on(node, Node::query_by_id::<StatDir>)
         .on(node, Node::query_by_id::<List>)
         .on(node, Node::list_removed)
+        .on(node, async |node, context, call: ListUnfinished| node.query(&context, &call).await)
         .on(node, Node::locate)
         .on(node, Node::get_layout)
         .on(node, Node::get_extents)

@@ -14,7 +14,6 @@ mod caller;
 mod changes;
 mod close;
 mod draft;
-mod emptying;
 mod error;
 mod fs;
 mod fuse;

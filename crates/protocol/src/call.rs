@@ -117,6 +117,7 @@ methods! {
     100 Locate: Reader,
     115 GetTailAt: Reader,
     116 Pin: Reader,
+    170 ListUnfinished: Reader,
     192 NameOpenFiles: Reader,
     176 AwaitChange: Reader,
     202 LastKnownLock: Reader,
@@ -210,7 +211,7 @@ impl Method {
         let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout | GetExtents);
         is_listing
             || matches!(self, Hello | Status | GetCalendar | AreReplicated | ListDoubts)
-            || matches!(self, GetTailAt | Pin | FindMetadata)
+            || matches!(self, GetTailAt | Pin | FindMetadata | ListUnfinished)
             || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)
     }
 

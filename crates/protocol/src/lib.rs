@@ -46,6 +46,7 @@ pub mod registry;
 mod role;
 mod time;
 pub mod txn;
+pub mod unfinished;
 pub mod upkeep;
 mod veil;
 mod version;

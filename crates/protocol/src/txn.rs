@@ -201,4 +201,6 @@ pub enum Effect {
     RemoveDir(DirId, Option<Time>),
     /// Makes every cached path through a directory stale. Applied wherever those are locked.
     BreakPaths(DirId),
+    /// Adds an unfinished version to a name's history, which owns it.
+    KeepUnfinished(DirId, Name, File),
 }

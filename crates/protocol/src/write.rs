@@ -48,9 +48,9 @@ call!(Mutate => Outcome);
 /// keeps that, so a restore of the directory finds it although that client was interrupted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Bulk {
-    /// A process on a mount removes it while going through the directory. It may mean to leave others.
+    /// A process on a mount removes it after it has listed the directory. It may mean to leave others.
     Maybe,
-    /// It is `rm -r`.
+    /// It is `tidewater rm -r`.
     Surely,
 }
 
@@ -212,12 +212,15 @@ pub enum Onto {
     /// Only a file that the user may not write, or would have to close but does not own, is replaced.
     #[allow(missing_docs, reason = "described above")]
     Supersede { at_most: u16 },
+    /// The name stays as it is, and the bytes become an [unfinished](crate::unfinished) version of it. This needs the
+    /// right to write the directory, or the file that is there. The id's home must be the directory's shard.
+    Unfinished,
 }
 
 impl Onto {
     /// Whether the save certainly makes a new file, and never the next version of one.
     pub fn is_new_file(self) -> bool {
-        matches!(self, Onto::Nothing | Onto::Replace)
+        matches!(self, Onto::Nothing | Onto::Replace | Onto::Unfinished)
     }
 
     /// Whether the bytes go on the end of a file that is there.
@@ -244,7 +247,7 @@ impl Onto {
             }
             Onto::Append(version) => version,
             Onto::Nothing | Onto::Replace | Onto::Overwrite | Onto::Supersede { .. } => None,
-            Onto::Truncate(_) => None,
+            Onto::Truncate(_) | Onto::Unfinished => None,
         }
     }
 }

@@ -14,6 +14,7 @@ use tidewater_protocol::{
     Access, DirId, Directory, FsError, Name, Resolved, Time, Timed, XattrChange, Xattrs,
 };
 
+use super::RestoredDir;
 use crate::error::IsNo;
 use crate::path::Path;
 use crate::retry::Purpose;
@@ -38,6 +39,8 @@ struct Taken {
     entries: BTreeMap<Name, Part>,
     /// Whether it took more, at any depth, which has been pruned.
     is_partial: bool,
+    /// The names that had been removed apart from it, and when.
+    left_out: Vec<(Time, Name)>,
 }
 
 enum Part {
@@ -60,6 +63,17 @@ impl Taken {
         }
     }
 
+    /// Adds all that it leaves out, at any depth, by paths that begin with `above`.
+    fn list_left_out(&self, above: &[u8], all: &mut Vec<(Time, Vec<u8>)>) {
+        let absent = self.left_out.iter().filter(|(_, name)| !self.entries.contains_key(name));
+        all.extend(absent.map(|(until, name)| (*until, [above, name.as_bytes()].concat())));
+        for (name, part) in &self.entries {
+            if let Part::Directory(child) = part {
+                child.list_left_out(&[above, name.as_bytes(), b"/"].concat(), all);
+            }
+        }
+    }
+
     /// Adds what an unfinished restore had yet to take from the directory that it was restoring.
     fn finish_from(&mut self, original: Taken) {
         if self.access.mode & 0o1777 != UNFINISHED_MODE {
@@ -67,6 +81,8 @@ impl Taken {
         }
         (self.access, self.xattrs) = (original.access, original.xattrs);
         self.is_partial |= original.is_partial;
+        self.began = original.began;
+        self.left_out.extend(original.left_out);
         for (name, part) in original.entries {
             match (self.entries.get_mut(&name), part) {
                 (Some(Part::Directory(half)), Part::Directory(whole)) => half.finish_from(whole),
@@ -83,9 +99,9 @@ impl Client {
         &self,
         at: (DirId, &[u8]),
         mut removed: Vec<Timed<DirId>>,
-    ) -> Result<Timed<DirId>> {
+    ) -> Result<(Timed<DirId>, RestoredDir)> {
         let survey = async |Timed { time, value }| {
-            self.at(time).survey(value, time).await.map_err(Error::before_write)
+            self.at(time).survey(value, time, None).await.map_err(Error::before_write)
         };
         let mut taken = survey(removed.pop().ok_or(FsError::NotFound)?).await?;
         while taken.access.mode & 0o1777 == UNFINISHED_MODE
@@ -97,14 +113,32 @@ impl Client {
                 earlier => taken.finish_from(earlier?),
             }
         }
+        let mut report = RestoredDir { as_of: taken.began.previous(), left_out: Vec::new() };
+        taken.list_left_out(b"", &mut report.left_out);
+        report.left_out.sort_by_key(|(until, _)| Reverse(*until));
+        Ok((self.fill_whole(at, taken).await?, report))
+    }
+
+    /// Restores a directory that was `removed`, with the entries that it had at `time`.
+    pub(super) async fn restore_dir_at(
+        &self,
+        at: (DirId, &[u8]),
+        removed: Timed<DirId>,
+        time: Time,
+    ) -> Result<Timed<DirId>> {
+        let taken = self.at(removed.time).survey(removed.value, removed.time, Some(time)).await;
+        self.fill_whole(at, taken.map_err(Error::before_write)?).await
+    }
+
+    async fn fill_whole(&self, at: (DirId, &[u8]), taken: Taken) -> Result<Timed<DirId>> {
         let is_partial = taken.is_partial;
         let new = self.fill(at, taken).await?;
         if is_partial { Err(Error::FsError(FsError::PartlyPruned, new.time)) } else { Ok(new) }
     }
 
     /// Finds what the removal of `dir` took, which ended at `until`. This view is of a time after that
-    /// and before any restore, so each run finds the same.
-    async fn survey(&self, dir: DirId, until: Time) -> Result<Taken> {
+    /// and before any restore, so each run finds the same. With `as_of`, that is all that it had at that time.
+    async fn survey(&self, dir: DirId, until: Time, as_of: Option<Time>) -> Result<Taken> {
         let (path, before) = (Path::new(dir)?, self.at(until.previous()));
         let last = Walk::new(&before, &path, Purpose::Read).stat_dir(Resolved::handle(dir)).await?;
         let Directory { access, xattrs, .. } = last.value;
@@ -112,15 +146,26 @@ impl Client {
         let page = walk.versions(Resolved::handle(dir), None).await?.value;
         let mut versions = page.entries;
         versions.sort_by_key(|(until, ..)| Reverse(*until));
-        let mut taken =
-            Taken { access, xattrs, began: until, entries: BTreeMap::new(), is_partial: false };
+        if let Some(time) = as_of {
+            // A name's version of that time is the first that ended after it.
+            let had = self.at(time).list(dir).await?.entries;
+            let had: BTreeSet<_> = had.into_iter().map(|(name, _)| name).collect();
+            versions.retain(|(until, name, ..)| *until > time && had.contains(name));
+            versions.reverse();
+        }
+        let (entries, left_out, is_partial) = Default::default();
+        let mut taken = Taken { access, xattrs, began: until, entries, is_partial, left_out };
         let mut names = BTreeSet::new();
         for (until, name, bulk, listed) in versions {
-            if !names.insert(name.clone()) || !taken.includes(page.emptied, until, bulk) {
+            if !names.insert(name.clone()) {
+                continue;
+            }
+            if as_of.is_none() && !taken.includes(page.emptied, until, bulk) {
+                taken.left_out.push((until, name));
                 continue;
             }
             // A version that was replaced was not there for the removal to take.
-            if bulk.is_none() && page.emptied.after.is_none() {
+            if as_of.is_none() && bulk.is_none() && page.emptied.after.is_none() {
                 match self.at(until).has(dir, &name).await {
                     Ok(false) => {}
                     Err(error) if !error.is(FsError::Pruned) => return Err(error),
@@ -129,23 +174,27 @@ impl Client {
             }
             let (began, part) = match listed {
                 Listed::File(_) => (until, Part::File(Removed { dir, name: name.clone(), until })),
-                Listed::Directory(child) => match Box::pin(self.survey(child, until)).await {
-                    Err(error) if error.is(FsError::Pruned) => {
-                        taken.is_partial = true;
-                        continue;
+                Listed::Directory(child) => {
+                    match Box::pin(self.survey(child, until, as_of)).await {
+                        Err(error) if error.is(FsError::Pruned) => {
+                            taken.is_partial = true;
+                            continue;
+                        }
+                        Err(error) if error.is(FsError::AccessDenied) => {
+                            (until, Part::Closed(error))
+                        }
+                        Err(error) => return Err(error),
+                        Ok(child) => {
+                            taken.is_partial |= child.is_partial;
+                            (child.began, Part::Directory(child))
+                        }
                     }
-                    Err(error) if error.is(FsError::AccessDenied) => (until, Part::Closed(error)),
-                    Err(error) => return Err(error),
-                    Ok(child) => {
-                        taken.is_partial |= child.is_partial;
-                        (child.began, Part::Directory(child))
-                    }
-                },
+                }
             };
             taken.began = taken.began.min(began);
             taken.entries.insert(name, part);
         }
-        let pruned = page.emptied.pruned;
+        let pruned = page.emptied.pruned.filter(|_| as_of.is_none());
         taken.is_partial |= pruned.is_some_and(|(at, bulk)| taken.includes(page.emptied, at, bulk));
         Ok(taken)
     }

@@ -6,12 +6,23 @@ mod directory;
 use tidewater_protocol::permissions::of_new_file;
 use tidewater_protocol::read::{FileStat, Found, ListRemoved, Listed, RemovedPage};
 use tidewater_protocol::write::{Change, NewContents, Op, Removed, SetTime};
-use tidewater_protocol::{Access, Contents, DirId, Entry, FsError, Name, Resolved, Time, Timed};
+use tidewater_protocol::{
+    Access, Contents, Date, DirId, Entry, FsError, Name, Resolved, Time, Timed,
+};
 
 use crate::path::Path;
 use crate::retry::Purpose;
 use crate::walk::Walk;
 use crate::{AsPath, Client, Error, Onto, Result};
+
+/// What a restore has taken for the removal of a directory.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RestoredDir {
+    /// The last time before that removal began.
+    pub as_of: Time,
+    /// What had been removed apart from it, and so is not back: when, and its path below the directory. The last comes first.
+    pub left_out: Vec<(Time, Vec<u8>)>,
+}
 
 /// What was last removed at a name.
 enum Last {
@@ -28,6 +39,14 @@ impl Client {
     /// anew, with what it held when its removal began. If that is interrupted, another call finishes it.
     /// If some of that is past its retention, the rest is restored and the answer is [`FsError::PartlyPruned`].
     pub async fn restore(&self, path: impl AsPath) -> Result<Timed<Listed>> {
+        Ok(self.restore_and_report(path).await?.0)
+    }
+
+    /// Like [`Client::restore`], and says where it has drawn the line if that was a directory.
+    pub async fn restore_and_report(
+        &self,
+        path: impl AsPath,
+    ) -> Result<(Timed<Listed>, Option<RestoredDir>)> {
         let parsed = Path::new(&path)?;
         let mut walk = self.walk_to_write(&parsed)?;
         walk.catch_up().await?;
@@ -35,19 +54,48 @@ impl Client {
             let last = walk.restore_file().await;
             if walk.stands(&last).await? {
                 match last? {
-                    Last::Restored(file) => return Ok(file),
+                    Last::Restored(file) => return Ok((file, None)),
                     Last::Directories(removed) => break removed,
                 }
             }
         };
         let steps = self.in_steps();
         let restored = steps.restore_dir(path.parts(), removed).await;
-        let Timed { time, value: new } = restored.map_err(|error| steps.after_steps(error))?;
-        Ok(Timed { time, value: Listed::Directory(new) })
+        let (new, report) = restored.map_err(|error| steps.after_steps(error))?;
+        Ok((Timed { time: new.time, value: Listed::Directory(new.value) }, Some(report)))
+    }
+
+    /// Brings back the directory that `path` led to on `date` and that has been removed since, with what it held then.
+    /// What has been moved out of it since stays where it is.
+    pub async fn restore_dir_as_of(&self, path: impl AsPath, date: Date) -> Result<Timed<DirId>> {
+        let find = async {
+            self.sync().await?;
+            let then = self.at_date(date).await?;
+            let (found, parsed) = (then.lookup(&path).await?, Path::new(&path)?);
+            let Entry::Directory(dir) = found.value.entry else {
+                return Err(Error::FsError(FsError::IsDirectory, found.time));
+            };
+            let mut walk = Walk::new(&then, &parsed, Purpose::Read);
+            let place = walk.place(FsError::Invalid).await?;
+            let walk = Walk::new(self, &parsed, Purpose::Read);
+            let all = walk.versions(Resolved::handle(place.dir.id), Some(&place.name)).await?;
+            let removal = all.value.entries.iter().find(|it| it.3 == Listed::Directory(dir));
+            let (until, ..) = removal.ok_or(Error::FsError(FsError::IsDirectory, all.time))?;
+            Ok((Timed { time: *until, value: dir }, found.time))
+        };
+        let (removed, time) = find.await.map_err(Error::before_write)?;
+        let steps = self.in_steps();
+        let restored = steps.restore_dir_at(path.parts(), removed, time).await;
+        restored.map_err(|error| steps.after_steps(error))
     }
 
     /// Saves a copy of a version that was found in the past, with its attributes unless it follows another.
-    async fn copy_version(&self, old: Timed<Found>, to: impl AsPath, onto: Onto) -> Result<Time> {
+    pub(crate) async fn copy_version(
+        &self,
+        old: Timed<Found>,
+        to: impl AsPath,
+        onto: Onto,
+    ) -> Result<Time> {
         let Entry::File(file) = old.value.entry.clone() else {
             return Err(Error::FsError(FsError::IsDirectory, old.time));
         };
@@ -145,7 +193,11 @@ impl Walk<'_> {
     }
 
     /// All that can be restored from `dir`, under `only` that name or under any.
-    async fn versions(&self, dir: Resolved, only: Option<&Name>) -> Result<Timed<RemovedPage>> {
+    pub(crate) async fn versions(
+        &self,
+        dir: Resolved,
+        only: Option<&Name>,
+    ) -> Result<Timed<RemovedPage>> {
         let mut call = ListRemoved { scope: self.scope(dir), only: only.cloned(), after: None };
         let mut entries = Vec::new();
         loop {

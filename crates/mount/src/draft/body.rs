@@ -42,6 +42,8 @@ pub struct Body {
     /// Whether saved bytes have been written over. That tends to happen again, so the spool is then
     /// kept from one save to the next.
     pub is_updated_in_place: bool,
+    /// Whether the spool has saved bytes that were read with the rights of a proxy.
+    pub is_copied_by_proxy: bool,
 }
 
 /// A read that has yet to get its saved bytes.
@@ -69,7 +71,8 @@ impl Fetch {
 impl Body {
     pub fn new(client: Client, room: Arc<Room>) -> Body {
         let spool = Spool::new(room.clone());
-        Body { client, proxy: None, room, base: None, kept: 0, spool, is_updated_in_place: false }
+        let (proxy, base, kept, is_updated_in_place, is_copied_by_proxy) = Default::default();
+        Body { client, proxy, room, base, kept, spool, is_updated_in_place, is_copied_by_proxy }
     }
 
     /// Makes it the whole of `base`, or empty.
@@ -78,7 +81,12 @@ impl Body {
         (self.kept, self.is_updated_in_place) =
             (base.as_ref().map_or(0, |it| it.version.size), false);
         (self.base, self.spool) = (base.map(Arc::new), Spool::new(self.room.clone()));
-        self.proxy = None;
+        (self.proxy, self.is_copied_by_proxy) = (None, false);
+    }
+
+    /// Its base, and where and when that was seen.
+    pub fn base_seen(&self) -> Option<(Version, Place, Time)> {
+        self.base.as_ref().map(|it| (it.version, it.place.clone(), it.time))
     }
 
     /// Has its present base read with the rights of `proxy`.
@@ -133,12 +141,13 @@ impl Body {
         for offset in (0..size).step_by(PIECE_BYTES as usize) {
             copy.write(offset, self.read(offset, PIECE_BYTES.min(size - offset)).await?).await?;
         }
-        Ok(Body { is_updated_in_place: true, ..copy })
+        let is_copied_by_proxy = self.proxy.is_some() || self.is_copied_by_proxy;
+        Ok(Body { is_updated_in_place: true, is_copied_by_proxy, ..copy })
     }
 
     pub async fn write(&mut self, offset: u64, bytes: Bytes) -> Result<()> {
         assert!(offset >= self.kept, "saved bytes are copied before they are written over");
-        Ok(self.spool.write(offset - self.kept, bytes).await?)
+        Ok(self.spool.write(self.client.user().uid, offset - self.kept, bytes).await?)
     }
 
     pub async fn resize(&mut self, size: u64) -> Result<()> {

@@ -278,7 +278,8 @@ impl Draft {
     async fn cut(&self, work: &mut Work, ranges: &[Range<u64>]) -> Result<()> {
         let (mut cut, mut cut_len, mut is_kept) = (Spool::new(self.desk.room.clone()), 0, true);
         for (at, len) in ranges.iter().cloned().flat_map(pieces) {
-            is_kept = is_kept && cut.write(cut_len, work.body.read(at, len).await?).await.is_ok();
+            is_kept =
+                is_kept && cut.write(0, cut_len, work.body.read(at, len).await?).await.is_ok();
             cut_len += len;
         }
         let start = ranges[0].start;
@@ -296,7 +297,10 @@ impl Draft {
         work.body.resize(size).await?;
         self.readers.lock().settle(false);
         let why = work.last_failure.unwrap_or(Error(libc::EROFS));
-        self.keep_unsaved(Some(&mut cut).filter(|_| is_kept), start, why).await;
+        let mut body = super::Body::new(self.desk.client.clone(), self.desk.room.clone());
+        body.spool = cut;
+        let len = ranges.iter().filter(|_| is_kept).map(|it| it.end - it.start).sum();
+        self.keep_unsaved(&mut body, len, why).await;
         Ok(())
     }
 

@@ -6,7 +6,7 @@
 //! `outline` is what is known of it and `body` its bytes, of which `spool` keeps those that are local.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
 //! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `lines` and `pending` are what outages do to a log.
-//! `occupancy` keeps the directory of a new file.
+//! `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved.
 
 mod attributes;
 mod body;
@@ -24,7 +24,9 @@ mod resize;
 mod save;
 mod spool;
 mod table;
+mod unfinished;
 mod upload;
+mod waiting;
 
 use std::ops::Deref;
 use std::sync::Arc;

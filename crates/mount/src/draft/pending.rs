@@ -211,7 +211,7 @@ impl Draft {
 }
 
 impl Desk {
-    fn identity(&self) -> (ClusterId, User) {
+    pub(super) fn identity(&self) -> (ClusterId, User) {
         (self.client.map().cluster, self.client.user().clone())
     }
 

@@ -15,7 +15,6 @@ use tidewater_protocol::{Entry, RpcError};
 use super::body::Base;
 use super::lines::FailedClose;
 use super::merge::Carrying;
-use super::spool::Spool;
 use super::upload::Sending;
 use super::{Draft, Origin, Work};
 use crate::close::{Decision, Release, Remains};
@@ -474,10 +473,7 @@ impl Draft {
         self.outline.lock().is_left = false;
         let why = work.failure.or(work.last_failure).unwrap_or(Error::WRITER_KILLED);
         if self.is_dirty() && is_in_use {
-            // A full spool has no room to spare.
-            let from = work.body.kept;
-            let has_bytes = self.size() > from && work.failure != Some(Error(libc::ENOSPC));
-            self.keep_unsaved(Some(&mut work.body.spool).filter(|_| has_bytes), from, why).await;
+            self.keep_unsaved(&mut work.body, self.size(), why).await;
         } else if let Some(place) = self.place().filter(|_| !self.is_dirty()) {
             let stat = self.outline.lock().stat;
             self.desk.inodes.lock().retire(self.ino, place, stat);
@@ -489,21 +485,6 @@ impl Draft {
         work.upload.restart(0);
         if let Some(claim) = work.claim.take() {
             drop(claim.release().await);
-        }
-    }
-
-    /// The `spool` has the bytes `from` that offset on.
-    pub(super) async fn keep_unsaved(&self, spool: Option<&mut Spool>, from: u64, why: Error) {
-        self.desk.stats.count_unsaved_file();
-        let path = self.path();
-        let kept = if let Some(spool) = spool { spool.keep().await.map(Some) } else { Ok(None) };
-        match kept {
-            Ok(Some(kept)) => {
-                let kept = kept.display();
-                tracing::warn!(path, %why, %kept, from, "a file was not saved; its bytes are kept");
-            }
-            Ok(None) => tracing::warn!(path, %why, "a file was not saved"),
-            Err(error) => tracing::warn!(path, %why, %error, "a file was neither saved nor kept"),
         }
     }
 }

@@ -18,6 +18,8 @@ use rustix::process::{Resource, getrlimit};
 use tidewater_client::Env;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::waiting::{Waiting, note_of};
+
 /// Copying fewer bytes than this takes less time than handing the work to another thread.
 const BRIEF_BYTES: usize = 64 << 10;
 
@@ -32,17 +34,20 @@ const MEMORY_BYTES: usize = 128 << 20;
 const RESERVED_SHARE: u64 = 4;
 
 /// How the names of unsaved files begin.
-const KEPT_PREFIX: &str = "tidewater-unsaved-";
+pub const KEPT_PREFIX: &str = "tidewater-unsaved-";
 
-/// How long those are kept: enough to notice a failed job, and short, since a killed one may leave gigabytes.
+/// How long one of those is kept if it has no note, so that no mount can tell where it belongs. A guess.
 pub const KEEP_FOR: Duration = Duration::from_secs(3600);
+
+/// Younger bytes may be about to get their note. A guess.
+const NOTE_FOLLOWS_WITHIN: Duration = Duration::from_secs(10);
 
 /// How the names begin of logs that are still to be saved, and how those of their notes end.
 const PENDING_PREFIX: &str = "tidewater-pending-";
 const NOTE: &str = "note";
 
 /// How the name of a note begins while it is being written.
-const UNFINISHED_PREFIX: &str = "tidewater-unfinished-";
+const NEW_NOTE_PREFIX: &str = "tidewater-unfinished-";
 
 /// The first line of a note that has been synced. That of any other is the id of the boot in which it was written:
 /// a power cut may bring back a note that had been replaced, or one whose bytes never reached the disk.
@@ -65,15 +70,17 @@ pub struct Room {
     memory: Arc<Semaphore>,
     /// The logs that have been reported for their notes.
     unreadable: Mutex<HashSet<PathBuf>>,
+    pub(super) waiting: Waiting,
 }
 
 impl Room {
     pub fn new(env: Env, directory: PathBuf) -> Room {
         let memory = Arc::new(Semaphore::new(MEMORY_BYTES));
-        Room { env, directory, memory, unreadable: Mutex::default() }
+        let waiting = Waiting::new(env.clone(), directory.clone());
+        Room { env, directory, memory, unreadable: Mutex::default(), waiting }
     }
 
-    /// Removes the unsaved files that have been kept for long enough, those of earlier mounts too.
+    /// Removes the unsaved files that have no note and have been kept for long enough, those of earlier mounts too.
     pub async fn drop_old(&self) {
         self.drop_kept(KEEP_FOR).await;
     }
@@ -87,9 +94,16 @@ impl Room {
                     entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes())
                         && age().unwrap_or_default() >= min_age
                 };
-                if is_old(KEPT_PREFIX, min_age) || is_old(UNFINISHED_PREFIX, KEEP_FOR) {
-                    // In a shared directory it may be another user's.
-                    drop(std::fs::remove_file(entry.path()));
+                let path = entry.path();
+                let has_note = || note_of(&path).is_some_and(|it| it.try_exists().unwrap_or(true));
+                // In a shared directory it may be another user's.
+                if is_old(KEPT_PREFIX, min_age)
+                    && !has_note()
+                    && std::fs::remove_file(&path).is_ok()
+                {
+                    tracing::warn!(kept = %path.display(), "bytes without a note are evicted from the spool");
+                } else if is_old(NEW_NOTE_PREFIX, KEEP_FOR) {
+                    drop(std::fs::remove_file(path));
                 }
             }
         };
@@ -109,12 +123,9 @@ impl Room {
             // Its mount may have saved and removed it just before the lock came free.
             let len =
                 file.try_lock().ok().and(file.metadata().ok()).filter(|it| it.nlink() > 0)?.len();
-            let mut text = Vec::new();
-            if path.with_extension(NOTE).try_exists().ok()? {
-                open_own(&path.with_extension(NOTE))?.read_to_end(&mut text).ok()?;
-            }
-            let of_this_boot = || text.strip_prefix(THIS_BOOT.as_deref()?);
-            let Some(note) = text.strip_prefix(ANY_BOOT).or_else(of_this_boot) else {
+            let has_note = path.with_extension(NOTE).try_exists().ok()?;
+            let note = if has_note { read_note(&path.with_extension(NOTE))? } else { None };
+            let Some(note) = note else {
                 let kept = room.directory.join(format!("{KEPT_PREFIX}{id}"));
                 drop(std::fs::remove_file(path.with_extension(NOTE)));
                 std::fs::rename(&path, &kept).ok()?;
@@ -127,7 +138,7 @@ impl Room {
                     tracing::warn!(%kept, why, "a mount has left a log that this one cannot save");
                 }
             };
-            let value = read(note, len).inspect_err(report).ok()??;
+            let value = read(&note, len).inspect_err(report).ok()??;
             let mut spool = Spool::new(room.clone());
             let name =
                 Name { path, outlives: Some(Outlives::APowerCut), note: Vec::new(), is_left: true };
@@ -179,7 +190,7 @@ impl Drop for Name {
 }
 
 /// Opens a file that nobody else can have made or changed. The directory may be one that all users share.
-fn open_own(path: &Path) -> Option<File> {
+pub fn open_own(path: &Path) -> Option<File> {
     let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
     let file = File::options().read(true).write(true).custom_flags(flags).open(path).ok()?;
     let (own, found) = (rustix::process::geteuid().as_raw(), file.metadata().ok()?);
@@ -187,19 +198,52 @@ fn open_own(path: &Path) -> Option<File> {
         .then_some(file)
 }
 
+/// Nothing if the note cannot be read now, and `Some(None)` if it was not meant to outlive the boot that wrote it.
+pub fn read_note(path: &Path) -> Option<Option<Vec<u8>>> {
+    let mut text = Vec::new();
+    open_own(path)?.read_to_end(&mut text).ok()?;
+    let of_this_boot = || text.strip_prefix(THIS_BOOT.as_deref()?);
+    Some(text.strip_prefix(ANY_BOOT).or_else(of_this_boot).map(Vec::from))
+}
+
+/// Replaces the note of `bytes` atomically. If it is to outlive a power cut, both are synced.
+pub fn write_note(path: &Path, bytes: &File, note: &[u8], outlives: Outlives) -> io::Result<()> {
+    let directory = path.parent().expect("a note is in the spool");
+    let boot = THIS_BOOT.as_deref().filter(|_| outlives == Outlives::TheMount);
+    let mut new = tempfile::NamedTempFile::with_prefix_in(NEW_NOTE_PREFIX, directory)?;
+    new.write_all(&[boot.unwrap_or(ANY_BOOT), note].concat())?;
+    if boot.is_some() {
+        // A plain rename over a file has ext4 write the new one to its disk.
+        return renameat_with(CWD, new.path(), CWD, path, RenameFlags::EXCHANGE)
+            .or_else(|_| Ok(new.persist(path).map(drop)?));
+    }
+    bytes.sync_data().and(new.as_file().sync_data())?;
+    new.persist(path)?;
+    File::open(directory)?.sync_all()
+}
+
 impl Spool {
     pub fn new(room: Arc<Room>) -> Spool {
         Spool { room, held: Vec::new(), file: None, name: None }
     }
 
-    /// Bytes that are being written come before those that are kept of unsaved files.
-    pub async fn write(&mut self, offset: u64, bytes: Bytes) -> io::Result<()> {
-        match self.try_to_write(offset, bytes.clone()).await {
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                self.room.drop_kept(Duration::ZERO).await;
-                self.try_to_write(offset, bytes).await
+    pub fn of_file(room: Arc<Room>, file: File) -> Spool {
+        Spool { file: Some(file.into()), ..Spool::new(room) }
+    }
+
+    /// Bytes that a user is writing come before those of the same user's unsaved files.
+    pub async fn write(&mut self, uid: u32, offset: u64, bytes: Bytes) -> io::Result<()> {
+        let mut has_cleaned = false;
+        loop {
+            match self.try_to_write(offset, bytes.clone()).await {
+                Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
+                Err(_) if !has_cleaned => {
+                    self.room.drop_kept(NOTE_FOLLOWS_WITHIN).await;
+                    has_cleaned = true;
+                }
+                Err(_) if self.room.waiting.make_room_for(uid) => {}
+                written => return written,
             }
-            written => written,
         }
     }
 
@@ -231,7 +275,7 @@ impl Spool {
         self.room.env.blocking(move || file.set_len(size)).await
     }
 
-    /// Keeps the bytes for a while, in a file that only the mount's own user can read.
+    /// Gives the bytes a name, of a file that only the mount's own user can read.
     pub async fn keep(&mut self) -> io::Result<PathBuf> {
         // This file is closed at once, so it may take any descriptor.
         let file = self.file_below(u64::MAX).await?;
@@ -252,24 +296,13 @@ impl Spool {
             return Ok(());
         }
         let is_brief = name.outlives.max(Some(outlives)) == Some(Outlives::TheMount);
-        let boot = THIS_BOOT.as_deref().filter(|_| is_brief);
-        name.outlives = Some(boot.map_or(Outlives::APowerCut, |_| Outlives::TheMount));
+        let outlives =
+            if is_brief && THIS_BOOT.is_some() { Outlives::TheMount } else { Outlives::APowerCut };
+        name.outlives = Some(outlives);
         name.note.clear();
-        let (path, directory) = (name.path.with_extension(NOTE), self.room.directory.clone());
-        let text = [boot.unwrap_or(ANY_BOOT), &note].concat();
-        let write = move || {
-            let mut new = tempfile::NamedTempFile::with_prefix_in(UNFINISHED_PREFIX, &directory)?;
-            new.write_all(&text)?;
-            if boot.is_some() {
-                // A plain rename over a file has ext4 write the new one to its disk.
-                return renameat_with(CWD, new.path(), CWD, &path, RenameFlags::EXCHANGE)
-                    .or_else(|_| Ok(new.persist(path).map(drop)?));
-            }
-            file.sync_data().and(new.as_file().sync_data())?;
-            new.persist(path)?;
-            File::open(directory)?.sync_all()
-        };
-        self.room.env.blocking(write).await.map(|()| name.note = note)
+        let path = name.path.with_extension(NOTE);
+        let write = move || write_note(&path, &file, &note, outlives).map(|()| note);
+        self.room.env.blocking(write).await.map(|note| name.note = note)
     }
 
     /// Nothing if it has no note.

@@ -228,6 +228,7 @@ impl Desk {
         };
         let drafts = [&self.drafts, &self.failed].map(|table| table.lock().all()).concat();
         join_all(drafts.into_iter().map(end)).await;
+        self.leave_unfinished().await;
         self.occupancies.leave_all().await;
     }
 }

@@ -111,7 +111,7 @@ impl FileSystem {
     pub(super) async fn note_opening(&self, caller: &Caller, handle: Handle, end: (Ino, DirId)) {
         if self.writes_from_afar {
             let steps = self.whole_path(caller, &caller.walked, end).await;
-            self.openings.open(handle, self.process_of(caller), end.0, steps);
+            self.openings.open(handle, self.process_of(caller.thread), end.0, steps);
         }
     }
 
@@ -149,7 +149,8 @@ impl FileSystem {
         is_glimpse: bool,
     ) {
         let steps = self.whole_path(caller, walked, end).await;
-        let visit = Visit { process: self.process_of(caller), at: tick(), steps, is_glimpse };
+        let visit =
+            Visit { process: self.process_of(caller.thread), at: tick(), steps, is_glimpse };
         self.doubts.note(&visit);
         // Each of those has had a glimpse of its own.
         let above = visit.steps.iter().filter(|_| !is_glimpse).map(|it| (it.from, it.hop.dir));
@@ -214,7 +215,7 @@ impl FileSystem {
     /// How the caller came by its descriptor of a saved version. An open to write has had its path checked.
     async fn steps_to_file(&self, caller: &Caller, ino: Ino) -> Option<Steps> {
         let inode = self.inode(ino).ok().filter(|it| it.draft.is_none())?;
-        let process = self.process_of(caller);
+        let process = self.process_of(caller.thread);
         let opens = self.files.all().into_iter().filter(|it| it.ino == ino);
         // The kernel does not say which descriptor it is, and the latest is the likeliest to be stale.
         let (own, others): (Vec<_>, Vec<_>) = opens.partition(|it| it.process == process);
@@ -255,7 +256,7 @@ impl FileSystem {
             if visits.is_none() && self.openings.is_empty() {
                 continue;
             }
-            let process = self.process_of(caller);
+            let process = self.process_of(caller.thread);
             steps.extend(match (self.openings.steps_to(process, start), visits) {
                 (Some(opened), _) => opened,
                 (None, Some((it, number))) => {
@@ -268,8 +269,8 @@ impl FileSystem {
     }
 
     /// All callers that the mount cannot see count as one process.
-    fn process_of(&self, caller: &Caller) -> Pid {
-        self.desk.processes.thread(caller.thread).map_or(0, |it| it.process)
+    pub(super) fn process_of(&self, thread: Pid) -> Pid {
+        self.desk.processes.thread(thread).map_or(0, |it| it.process)
     }
 }
 

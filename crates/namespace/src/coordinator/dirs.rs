@@ -295,6 +295,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             | Effect::Amend(..)
             | Effect::SetParent(..)
             | Effect::Rewrite(..)
+            | Effect::KeepUnfinished(..)
             | Effect::BeginTail(..)
             | Effect::Extend(..)
             | Effect::Lease(..)

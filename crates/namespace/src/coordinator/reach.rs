@@ -105,6 +105,7 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::Remove(dir, ..)
         | Effect::MoveOut(dir, _)
         | Effect::MoveFile(dir, ..)
+        | Effect::KeepUnfinished(dir, ..)
         | Effect::MakeDir(dir, ..)
         | Effect::SetParent(dir, _)
         | Effect::ChangeDir(dir, ..)

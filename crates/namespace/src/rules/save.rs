@@ -9,8 +9,8 @@ use tidewater_protocol::permissions::{
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{AccessChanges, Change, NewContents, NewFile, Onto, Opened};
 use tidewater_protocol::{
-    Access, Branch, Contents, Entry, Extent, File, FileId, FsError, Kind, MAX_REPEATED_SPANS,
-    Place, Special, Stored, Tail, Times, Xattrs,
+    Access, Branch, Contents, Entry, Extent, File, FileId, FsError, Inode, Kind,
+    MAX_REPEATED_SPANS, Place, Special, Stored, Tail, Times, Xattrs,
 };
 
 use super::{OpContext, OpPlan, put, times_at};
@@ -19,6 +19,9 @@ impl OpContext<'_> {
     pub(super) fn save(&self, at: &Place, new: &NewFile, onto: Onto) -> OpPlan {
         if let Onto::Supersede { at_most } = onto {
             return self.supersede(at, new, at_most);
+        }
+        if onto == Onto::Unfinished {
+            return self.keep_unfinished(at, new);
         }
         let old = self.previous_version(at, onto)?;
         // A claim's file is a previous version that has no entry yet.
@@ -31,14 +34,7 @@ impl OpContext<'_> {
         if keeps_entry && !matches!(onto, Onto::Carry(..)) {
             self.require_unclaimed(at)?;
         }
-        if self.facts.contains(&Fact::Spent(new.id)) {
-            return Err(FsError::Fenced);
-        }
-        if !new.epochs.is_empty() {
-            return Err(FsError::SiteChanged);
-        }
-        let mut effects = Vec::with_capacity(2);
-        effects.extend(new.layout().map(|layout| Effect::Record(new.id, layout.clone())));
+        let mut effects = self.record(new)?;
         let file = match old {
             None => self.new_file(at, new)?,
             Some(old) if onto.appends() => self.appended(at, old, new, &mut effects)?,
@@ -72,6 +68,43 @@ impl OpContext<'_> {
             _ if onto.appends() => Some(Effect::Amend(dir, name, Entry::File(file))),
             _ => Some(Effect::Rewrite(dir, name, Entry::File(file))),
         });
+        Ok(effects)
+    }
+
+    /// The first effects of any save: the record of its blocks, if it has some.
+    fn record(&self, new: &NewFile) -> OpPlan {
+        if self.facts.contains(&Fact::Spent(new.id)) {
+            return Err(FsError::Fenced);
+        }
+        if !new.epochs.is_empty() {
+            return Err(FsError::SiteChanged);
+        }
+        let mut effects = Vec::with_capacity(2);
+        effects.extend(new.layout().map(|layout| Effect::Record(new.id, layout.clone())));
+        Ok(effects)
+    }
+
+    /// No lock or claim is in its way, since it changes nothing that they guard.
+    fn keep_unfinished(&self, at: &Place, new: &NewFile) -> OpPlan {
+        let is_writable =
+            |it: &&File| it.contents.kind() == Kind::File && self.may_write(it).is_ok();
+        let writable = self.file(at, None).ok().filter(is_writable);
+        if writable.is_none() {
+            self.require(at.dir.id, Access::WRITE)?;
+        }
+        let mut effects = self.record(new)?;
+        // A restore tells by the inode whether the name still holds the file that the bytes were written for.
+        let is_meant = |inode: &Inode| new.opened.is_some_and(|it| it.inode == inode.number());
+        let inherited = writable.map(File::inode).filter(is_meant);
+        let mut file = File { inherited, ..self.new_file(at, new)? };
+        if let Some(Opened { access, .. }) = new.opened {
+            // If it is restored as a new file, nobody must gain a right to the bytes.
+            let anyone = access.mode & access.mode >> 3 & 0o7;
+            let is_same_group = access.gid == file.access.gid;
+            file.access.mode &= if is_same_group { 0o777 } else { 0o700 | anyone << 3 | anyone };
+        }
+        file.access.mode |= 0o400;
+        effects.push(Effect::KeepUnfinished(at.dir.id, at.name.clone(), file));
         Ok(effects)
     }
 

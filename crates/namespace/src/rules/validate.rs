@@ -2,7 +2,7 @@
 
 use tidewater_protocol::block::MAX_SPAN_BYTES;
 use tidewater_protocol::lease::{Leased, MAX_RANGES};
-use tidewater_protocol::write::{Detour, Mutate, NewContents, NewFile, Op};
+use tidewater_protocol::write::{Detour, Mutate, NewContents, NewFile, Onto, Op};
 use tidewater_protocol::{
     ClusterMap, FsError, MAX_DEPTH, MAX_INLINE_BYTES, MAX_SPANS, MAX_SYMLINK_BYTES, Xattrs,
 };
@@ -31,6 +31,11 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
         return Err(FsError::Invalid);
     }
     match op {
+        Op::Save { at, file, onto: Onto::Unfinished, lock } => {
+            let is_at_home = file.id.home() == map.shards.of(at.dir.id);
+            require(file.contents.size().is_some() && is_at_home && lock.is_none())?;
+            validate_file(file, map)
+        }
         Op::Save { file, onto, lock, .. } => {
             let is_bytes =
                 matches!(file.contents, NewContents::Inline { .. } | NewContents::Stored(_));

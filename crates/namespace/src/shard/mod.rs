@@ -7,7 +7,7 @@
 //! claims), `intents` (transactions under way) and `breaks` (which cached paths are stale).
 //! `position` says where a directory was, and `uptime` how old the history is. `reconcile` gets
 //! back the records that were lost in a restore, and finds the files that it left with two names.
-//! `sharing` keeps the appends by those names apart.
+//! `sharing` keeps the appends by those names apart. `unfinished` has the bytes that could not be saved.
 
 mod breaks;
 pub mod changes;
@@ -25,6 +25,7 @@ mod read;
 mod reconcile;
 mod sharing;
 mod tails;
+mod unfinished;
 mod uptime;
 mod write;
 mod youngest;
@@ -55,6 +56,7 @@ pub use position::Position;
 pub use queries::Query;
 pub use read::{Detached, Polled, Reading};
 use sharing::LastLoss;
+use unfinished::Space;
 pub use uptime::{Moment, Uptime};
 
 const REPORTED_LEAP: Cell<u64> = Table::new(b'R');
@@ -94,6 +96,8 @@ pub enum Command {
     LeapReported(u64),
     /// A step of the pass that writes lost records again.
     Reconcile(Step),
+    /// Storage is short, so a batch of the oldest unfinished versions that have blocks is dropped.
+    DropUnfinished,
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -172,6 +176,10 @@ impl Shard {
             }
             Command::AddUptime { counted, shown } => {
                 self.uptime.add(state, Moment { time: *now, shown }, counted, self.history_begins);
+                Output::Done
+            }
+            Command::DropUnfinished => {
+                unfinished::prune(state, &mut self.files, *now, Space::Blocks, Time::MAX)?;
                 Output::Done
             }
             Command::LeapReported(term) => {
@@ -266,7 +274,15 @@ impl Shard {
     }
 
     fn any_ended_by(&self, state: &dyn State, time: Time) -> Result<bool, KvError> {
-        Ok(history::any_ended_by(state, time)? || self.files.any_pin_ended_by(state, time)?)
+        Ok(history::any_ended_by(state, time)?
+            || self.files.any_pin_ended_by(state, time)?
+            || unfinished::any_stored_by(state, Space::Inline, time)?
+            || unfinished::any_stored_by(state, Space::Blocks, time)?)
+    }
+
+    /// Whether [`Command::DropUnfinished`] would find anything to drop.
+    pub fn has_unfinished_blocks(&self, state: &dyn State) -> Result<bool, KvError> {
+        unfinished::any_stored_by(state, Space::Blocks, Time::MAX)
     }
 
     /// Whether `Command::Prune(until)` would find anything to drop at log time `now`.
@@ -294,6 +310,7 @@ impl Shard {
     ) -> Result<(), KvError> {
         dirs::inspect(state, page)?;
         history::inspect(state, page)?;
+        unfinished::inspect(state, page)?;
         tails::inspect(state, page)?;
         files::inspect(&self.files, state, region, page)
     }
@@ -307,6 +324,9 @@ impl Shard {
         let has_other_regions = self.files.all_regions().count() > 1;
         let until = self.prunable(now, until);
         self.files.prune_pins(state, now, until)?;
+        for space in [Space::Inline, Space::Blocks] {
+            unfinished::prune(state, &mut self.files, now, space, until)?;
+        }
         for entry in history::prune(state, now, until, has_other_regions)? {
             if let Entry::File(file) = entry {
                 self.files.let_go(state, now, &file)?;

@@ -11,7 +11,7 @@ use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Steps, Sweep, Vote};
 use tidewater_protocol::write::{Mutate, RequestId};
 use tidewater_protocol::{Date, DateOffset, DirId, Entry, FsError, Time, Timed, TxnId};
 
-use super::{Output, Shard, dirs, history, tails};
+use super::{Output, Shard, dirs, history, tails, unfinished};
 use crate::rules::{OpContext, Plan};
 use crate::{locks, tally};
 
@@ -260,6 +260,10 @@ impl Shard {
                     history::note_emptied(state, dir, after)?;
                 }
                 dirs::remove(state, time, dir)
+            }
+            Effect::KeepUnfinished(dir, name, file) => {
+                let when = (time, offset.date_of(time));
+                unfinished::add(state, &mut self.files, (dir, name), when, file)
             }
             Effect::BreakPaths(dir) => {
                 self.breaks.add(state, time, dir);

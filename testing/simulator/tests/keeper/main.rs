@@ -22,6 +22,7 @@ mod restored_primary;
 mod returning_disks;
 mod shelf;
 mod stale_answers;
+mod unfinished;
 
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;

@@ -387,11 +387,14 @@ fn what_was_not_saved_is_logged_counted_and_kept() {
         os.mkdir("a/d"), os.mkdir("a/gone")
         subprocess.run(["sh", "-c", "exec > a/d/killed; echo half; kill -9 $$"])
         subprocess.check_call(["bash", "-c", "{ rmdir b/gone; echo unheard; } > a/gone/f"])
-        pattern = rb'a file was not saved.*path="(.*?)".* kept=(\S+)'
-        kept = lambda: dict(re.findall(pattern, read("tw/logs/mount-1.log")))
-        eventually(lambda: len(kept()) == 2)
-        assert {name: read(path) for name, path in kept().items()} == {b"/d/killed": b"half\n", b"/gone/f": b"unheard\n"}
-        assert all(os.stat(path).st_mode == 0o100600 for path in kept().values())
+        logged = lambda pattern: re.findall(pattern, read("tw/logs/mount-1.log"))
+        unfinished = lambda: subprocess.run([os.environ["TIDEWATER"], "cat", "--unfinished", "/d/killed"], capture_output=True)
+        eventually(lambda: unfinished().stdout == b"half\n")
+        eventually(lambda: sorted(logged(rb'a file was not saved.*path="(.*?)"')) == [b"/d/killed", b"/gone/f"])
+        # The cluster cannot take one whose directory is gone.
+        waiting = lambda: logged(rb'waits in the spool.*path="/gone/f".* kept=(\S+)')
+        eventually(waiting)
+        assert (read(waiting()[0]), os.stat(waiting()[0]).st_mode) == (b"unheard\n", 0o100600)
         count = metrics(address)
         assert (count("unsaved_files"), count("failed_saves", "ENOENT"), count("mount_saves")) == (2, 1, 0)
         "#;

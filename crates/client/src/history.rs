@@ -1,0 +1,171 @@
+//! The versions of one name, and the unfinished ones in particular.
+
+use std::cmp::Reverse;
+
+use tidewater_protocol::read::{Found, Listed};
+use tidewater_protocol::unfinished::ListUnfinished;
+use tidewater_protocol::{Date, DirId, Entry, FsError, Name, Resolved, Time, Timed};
+
+use crate::path::{Ending, Path};
+use crate::retry::Purpose;
+use crate::walk::Walk;
+use crate::{AsPath, Client, Error, Id, Onto, Reader, Result};
+
+/// Only so many of the directories that have had one path are looked into, the newest. A guess.
+const MAX_FORMER_DIRS: usize = 64;
+
+/// What a path holds and has held, as far as it is still kept. A link at the end of the path is not followed.
+pub struct History<'a> {
+    client: &'a Client,
+    path: Path,
+    name: Name,
+    /// The directory that the name is in, and those that were removed from that path.
+    dirs: Vec<DirId>,
+}
+
+/// One version of a file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct VersionStat {
+    /// When it was saved, moved here or last changed.
+    pub date: Date,
+    /// Its length.
+    pub size: u64,
+    /// Whether it is of bytes that could not be saved.
+    pub is_unfinished: bool,
+}
+
+impl<'a> History<'a> {
+    /// The history of `path`. Its directory may have been removed, or made again.
+    pub async fn of(client: &'a Client, path: impl AsPath) -> Result<History<'a>> {
+        let path = Path::new(path)?;
+        if path.ending != Ending::Name {
+            return Err(FsError::IsDirectory.into());
+        }
+        let name = path.name(&path.last())?;
+        let mut history = History { client, path, name, dirs: Vec::new() };
+        history.dirs = history.find_dirs().await?;
+        Ok(history)
+    }
+
+    async fn find_dirs(&self) -> Result<Vec<DirId>> {
+        let (mut dirs, mut missing) = (vec![self.path.base], FsError::NotFound.into());
+        for component in self.path.components(0..self.path.last().start) {
+            let mut former = Vec::new();
+            for &dir in dirs.iter().filter(|_| self.path.bytes(&component) != b"..") {
+                former.extend(self.removed(dir, &self.path.name(&component)?).await?);
+            }
+            former.sort_by_key(|(until, _)| Reverse(*until));
+            let former = former.into_iter().filter_map(|(_, listed)| match listed {
+                Listed::Directory(dir) => Some(dir),
+                Listed::File(_) => None,
+            });
+            let way = (self.path.base, self.path.prefix(component.end));
+            dirs = match self.client.stat(way).await.map(|stat| stat.id) {
+                Ok(Id::Directory(dir)) => vec![dir],
+                Ok(Id::File(_)) => Vec::new(),
+                Err(no @ Error::FsError(..)) => {
+                    missing = no;
+                    Vec::new()
+                }
+                Err(error) => return Err(error),
+            };
+            dirs.extend(former.take(MAX_FORMER_DIRS));
+        }
+        if dirs.is_empty() { Err(missing) } else { Ok(dirs) }
+    }
+
+    /// What can be restored of a name, with when it was removed. Nothing if the user may not list `dir`.
+    async fn removed(&self, dir: DirId, name: &Name) -> Result<Vec<(Time, Listed)>> {
+        let walk = Walk::new(self.client, &self.path, Purpose::Read);
+        let page = unless_no(walk.versions(Resolved::handle(dir), Some(name)).await)?;
+        let entries = page.into_iter().flat_map(|page| page.value.entries);
+        Ok(entries.map(|(until, .., listed)| (until, listed)).collect())
+    }
+
+    /// The unfinished versions that the user may see, newest first.
+    async fn unfinished(&self) -> Result<Vec<Timed<Found>>> {
+        let mut all = Vec::new();
+        for &dir in &self.dirs {
+            let walk = Walk::new(self.client, &self.path, Purpose::Read);
+            let scope = walk.scope(Resolved::handle(dir));
+            let call = ListUnfinished { scope, name: self.name.clone() };
+            if let Some(Timed { time, value }) = unless_no(walk.ask(&call.scope, &call).await)? {
+                all.extend(value.0.into_iter().map(|value| Timed { time, value }));
+            }
+        }
+        all.sort_by_key(|found| Reverse(found.value.since));
+        Ok(all)
+    }
+
+    fn whole_path(&self) -> (DirId, &[u8]) {
+        (self.path.base, self.path.prefix(self.path.end() - 1))
+    }
+
+    async fn present(&self) -> Result<Option<Found>> {
+        match self.client.lookup(self.whole_path()).await {
+            Err(error) if error.is(FsError::NotFound) || error.is(FsError::NotDirectory) => {
+                Ok(None)
+            }
+            found => Ok(Some(found?.value)),
+        }
+    }
+
+    /// The present version, those that can be restored, and the user's unfinished ones, newest first.
+    pub async fn versions(&self) -> Result<Vec<VersionStat>> {
+        let stat = |listed, is_unfinished| match listed {
+            Listed::File(it) => Some(VersionStat { date: it.ctime, size: it.size, is_unfinished }),
+            Listed::Directory(_) => None,
+        };
+        let present = self.present().await?;
+        let mut ended = Vec::new();
+        for &dir in &self.dirs {
+            ended.extend(self.removed(dir, &self.name).await?);
+        }
+        ended.sort_by_key(|(until, _)| Reverse(*until));
+        let mut saved: Vec<_> = present.iter().map(Listed::from).collect();
+        saved.extend(ended.into_iter().map(|(_, listed)| listed));
+        let mut all: Vec<_> = saved.into_iter().filter_map(|it| stat(it, false)).collect();
+        let unfinished = self.unfinished().await?;
+        all.extend(unfinished.iter().filter_map(|it| stat(Listed::from(&it.value), true)));
+        all.sort_by_key(|version| Reverse(version.date));
+        // The present version may have been replaced between the two reads.
+        all.dedup();
+        match present {
+            Some(Found { entry: Entry::Directory(_), .. }) if all.is_empty() => {
+                Err(FsError::IsDirectory.into())
+            }
+            _ => Ok(all),
+        }
+    }
+
+    async fn newest_unfinished(&self) -> Result<Timed<Found>> {
+        let newest = self.unfinished().await?.into_iter().next();
+        newest.ok_or(Error::FsError(FsError::NotFound, self.client.seen()))
+    }
+
+    /// Opens the newest unfinished version that the user may see.
+    pub async fn open_unfinished(&self) -> Result<Reader> {
+        self.client.open_found(self.newest_unfinished().await?).await
+    }
+
+    /// Saves a copy of that version under the path. It is the next version of the file that it was written for, if
+    /// that is still there. Any other file is replaced, and can be restored in its turn.
+    pub async fn restore_unfinished(&self) -> Result<Time> {
+        let newest = self.newest_unfinished().await.map_err(Error::before_write)?;
+        let present = self.present().await.map_err(Error::before_write)?;
+        let onto = match (present.map(|it| it.entry), &newest.value.entry) {
+            (Some(Entry::File(file)), Entry::File(own)) if file.inode() == own.inode() => {
+                Onto::Follow(file.version())
+            }
+            _ => Onto::Replace,
+        };
+        self.client.copy_version(newest, self.whole_path(), onto).await
+    }
+}
+
+fn unless_no<T>(answer: Result<T>) -> Result<Option<T>> {
+    match answer {
+        Err(Error::FsError(..)) => Ok(None),
+        answer => answer.map(Some),
+    }
+}

@@ -1,0 +1,218 @@
+//! What a draft could not save becomes an unfinished version in its name's history.
+//!
+//! The bytes first get a name and a note in the spool, where they wait (see `waiting`), and are sent from there in the
+//! background. They leave the spool only once the cluster has them. The note has the key of the version's id, so one
+//! that is sent again after a crash is stored once.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use tidewater_client::{Client, DirId, FsError, Name, Onto, Opened, Time, User, Version, WriteKey};
+use tidewater_protocol::unfinished::has_room_for;
+use tidewater_protocol::volume::Health;
+use tidewater_protocol::{Access, ClusterId, GroupId, MAX_INLINE_BYTES, codec};
+
+use super::body::{Base, Body, PIECE_BYTES, may_read};
+use super::spool::Spool;
+use super::waiting::{Setback, Ticket};
+use super::{Desk, Draft};
+use crate::error::{Error, Result};
+use crate::inodes::Place;
+
+/// Rises with each change to [`Note`], or to what it holds.
+const FORMAT: u8 = 1;
+
+/// For how long a mount that is ending waits for a first answer of the primary. A guess, above a failover.
+const LAST_CHANCE: Duration = Duration::from_secs(3);
+const POLL_EVERY: Duration = Duration::from_millis(20);
+
+/// Whose the bytes in a file of the spool are, and where they belong.
+#[derive(Serialize, Deserialize)]
+pub struct Note {
+    format: u8,
+    /// Only a mount that is alike in these takes it up.
+    left_by: (ClusterId, User),
+    pub user: User,
+    pub place: (DirId, Name),
+    /// For the log.
+    pub path: String,
+    /// The versions of a name are sent in the order of this.
+    pub ended: Time,
+    mode: u16,
+    opened: Opened,
+    key: WriteKey,
+    /// The saved version that the draft began with, where and when that was seen, and how many of its bytes.
+    base: Option<(Version, (DirId, Name), Time, u64)>,
+    /// How many bytes of the spool follow those.
+    pub len: u64,
+}
+
+impl Draft {
+    /// Takes the spool of a `body` of that `size`, which will never be saved.
+    pub(super) async fn keep_unsaved(&self, body: &mut Body, size: u64, why: Error) {
+        let (desk, path) = (&self.desk, self.path());
+        desk.stats.count_unsaved_file();
+        let Some(note) = self.note_unfinished(body, size, path.clone()) else {
+            return tracing::warn!(path, %why, "a file was not saved");
+        };
+        tracing::warn!(path, %why, "a file was not saved; its bytes are kept as an unfinished version");
+        let mut spool = std::mem::replace(&mut body.spool, Spool::new(desk.room.clone()));
+        let note = Arc::new(note);
+        match desk.room.waiting.add(&mut spool, note.clone()).await {
+            Ok(()) => {
+                // A log's spool has its file locked.
+                drop(spool);
+                desk.send_unfinished();
+            }
+            Err(no_room) => {
+                let desk = desk.clone();
+                self.desk.runtime.spawn(async move {
+                    let sent = desk.store(&note, spool, || ());
+                    if let Err(Setback { error, .. }) = sent.await {
+                        tracing::warn!(path, %no_room, %error, "a file was neither saved nor kept");
+                    }
+                });
+            }
+        }
+    }
+
+    fn note_unfinished(&self, body: &Body, size: u64, path: String) -> Option<Note> {
+        let (outline, client) = (self.outline.lock(), &self.desk.client);
+        let Place { dir, name } = outline.place.clone()?;
+        let len = size.checked_sub(body.kept).filter(|&len| len > 0)?;
+        // A user who may only write the file must not get to read what others have put there.
+        let (writer, access) = (outline.client.user(), outline.stat.access);
+        let has_secrets =
+            body.is_copied_by_proxy || (outline.opened.is_shared && !may_read(writer, access));
+        let base = body.base_seen().filter(|_| body.kept > 0);
+        Some(Note {
+            format: FORMAT,
+            left_by: self.desk.identity(),
+            user: if has_secrets { client.user() } else { writer }.clone(),
+            place: (dir, name),
+            path,
+            ended: client.now(),
+            mode: access.mode,
+            opened: outline.opened,
+            key: client.new_key(),
+            base: base.map(|(version, at, time)| (version, (at.dir, at.name), time, body.kept)),
+            len,
+        })
+    }
+}
+
+impl Desk {
+    /// Takes up the unfinished versions that other mounts have left in the spool.
+    pub async fn take_up_unfinished(self: &Arc<Desk>) {
+        let identity = self.identity();
+        let read = move |bytes: &[u8]| match bytes.first() {
+            Some(&FORMAT) => match codec::decode::<Note>(bytes) {
+                Ok(note) => Ok((note.left_by == identity).then_some(note)),
+                Err(_) => Err("its note is damaged"),
+            },
+            _ => Err("its note has another format"),
+        };
+        self.room.waiting.take_up(read).await;
+        self.send_unfinished();
+    }
+
+    /// Begins to send those whose turn has come.
+    pub fn send_unfinished(self: &Arc<Desk>) {
+        for ticket in self.room.waiting.due(self.client.map().retention) {
+            self.runtime.spawn(self.clone().send(ticket));
+        }
+    }
+
+    async fn send(self: Arc<Desk>, ticket: Ticket) {
+        let waiting = &self.room.waiting;
+        let turn = waiting.turn().await;
+        let outcome = match waiting.open(&ticket) {
+            Ok(Some(file)) => {
+                let spool = Spool::of_file(self.room.clone(), file);
+                self.store(&ticket.note, spool, || waiting.note_uploading(&ticket)).await
+            }
+            // Another mount has sent it, or it was evicted.
+            Ok(None) => Ok(()),
+            Err(error) => Err(Setback::before_upload(error.into())),
+        };
+        drop(turn);
+        waiting.finish(ticket, outcome).await;
+        self.send_unfinished();
+    }
+
+    /// The blocks of a save that fails take up room until they are swept. So it asks first whether the cluster is
+    /// likely to take the version, and then says that it `begins` to upload.
+    async fn store(&self, note: &Note, spool: Spool, begins: impl Fn()) -> Result<(), Setback> {
+        let client = self.client.as_user(note.user.clone());
+        let mut body = Body::new(client.clone(), self.room.clone());
+        if let Some((version, (dir, name), time, kept)) = note.base.clone() {
+            body.reset(Some(Base::saved(version, Place { dir, name }, time)));
+            body.kept = kept;
+        }
+        body.spool = spool;
+        let size = body.kept + note.len;
+        require_welcome(&client, &note.place, size).await.map_err(Setback::before_upload)?;
+        begins();
+        let mut stored = upload(&client, note, &body, 0).await;
+        if body.kept > 0 && matches!(stored, Ok(false)) {
+            let (path, from) = (&note.path, body.kept);
+            tracing::warn!(
+                path,
+                from,
+                "an unfinished version lacks the saved bytes before an offset"
+            );
+            stored = upload(&client, note, &body, from).await;
+        }
+        stored.map(drop).map_err(Setback::in_upload)
+    }
+
+    /// Gives the first attempts the time to end, and leaves the rest to the next mount with this spool.
+    pub(super) async fn leave_unfinished(&self) {
+        let (waiting, began) = (&self.room.waiting, Instant::now());
+        while let Some(is_uploading) = waiting.first_attempts()
+            && began.elapsed() < if is_uploading { self.client.timeout() } else { LAST_CHANCE }
+        {
+            tokio::time::sleep(POLL_EVERY).await;
+        }
+        waiting.leave().await;
+    }
+}
+
+/// This is asked again and again in an outage, so its errors are not logged.
+async fn require_welcome(client: &Client, (dir, name): &(DirId, Name), size: u64) -> Result<()> {
+    let ask = async {
+        client.require_writes(*dir).await?;
+        if size <= MAX_INLINE_BYTES as u64 {
+            return Ok(());
+        }
+        if !client.stat(*dir).await?.access.allows(client.user(), Access::WRITE) {
+            let file = client.lstat((*dir, name)).await?.access;
+            if !file.is_owned_by(client.user()) && !file.allows(client.user(), Access::WRITE) {
+                return Err(FsError::AccessDenied.into());
+            }
+        }
+        let regions = client.call_replica(GroupId::Registry, &Health).await?;
+        has_room_for(size, &regions).then_some(()).ok_or(FsError::NoSpace.into())
+    };
+    ask.await.map_err(|error: tidewater_client::Error| Error(error.errno()))
+}
+
+/// Stores the bytes `from` that offset on. It returns false if the saved ones are gone, or closed to the writer.
+async fn upload(client: &Client, note: &Note, body: &Body, from: u64) -> Result<bool> {
+    let (dir, name) = &note.place;
+    let mut writer =
+        client.writer_with((*dir, name), Onto::Unfinished, note.key, Time::ZERO).await?;
+    writer.set_mode(note.mode).set_opened(note.opened);
+    let size = body.kept + note.len;
+    for offset in (from..size).step_by(PIECE_BYTES as usize) {
+        match body.read(offset, PIECE_BYTES.min(size - offset)).await {
+            Err(Error::GONE | Error(libc::EACCES | libc::ENOENT)) if offset < body.kept => {
+                return Ok(false);
+            }
+            piece => writer.write(piece?).await?,
+        }
+    }
+    writer.close().await?;
+    Ok(true)
+}

@@ -1,0 +1,8 @@
+# 1340: what a mount could not save stayed on one machine, for an hour
+
+**Showed.** A killed writer's bytes were in a file of the spool that only root could read, and any user who filled the spool erased them all with no line in the log.
+
+**Fix.** They become an [unfinished version](../unfinished-versions.md), and wait in the spool within their user's share until the cluster takes them.
+
+**Test.** `unsaved-bytes-stay-on-one-machine.py`, and `unfinished` in the keeper's scenarios. `close::what_was_not_saved_is_logged_counted_and_kept` read both of its files
+from the spool. It now reads one from the cluster, and from the spool the one whose directory is gone.
