@@ -23,4 +23,4 @@ so two runs of that one test cannot share a machine at the same moment.
 
 We had overlooked configuration. Starting a node of `62114e1` on the new code gave no word about versions, but a missing field in its file's founding map. That format was raised too.
 
-**Not built:** reading the format before one's own, and a rolling restart across wire versions. There has been no release to convert from.
+**Not built then:** reading the format before one's own, and a rolling restart across wire versions. [added-fields.md](added-fields.md) and [growing-the-wire.md](growing-the-wire.md) came later.
