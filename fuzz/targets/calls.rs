@@ -18,11 +18,11 @@ use tidewater_protocol::losses::ListDoubts;
 use tidewater_protocol::node::{
     CatchUp, FindMetadata, Hello, Instant, ReadClock, Status, TakeNumber,
 };
-use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::read::{
-    AwaitChange, GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup, NameOpenFiles, Pin,
-    Resolve, StatDir,
+    AwaitChange, GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup,
+    NameOpenFiles, Pin, Resolve, StatDir,
 };
+use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::upkeep::AreReplicated;
 use tidewater_protocol::volume::{ChangedSites, GetVolumes, Health, OpenVolumes, ProbedHealth};
 use tidewater_protocol::write::Mutate;
