@@ -1,5 +1,7 @@
 # 1130: a launcher's close emptied the output of a program that was then killed
 
+**Settled by a change of rule**: under every launcher the file holds what the program has printed. Its script now checks that. See [private files and streams](../private-files-and-streams.md). The rest of this page is about the old rule.
+
 **Open, and no fix is possible under P1.**
 
 **Showed.** By killing a program under many shells and wrappers. `program > f` left an empty `f` under fish, and at the end of a pipeline under ksh. So did `strace program > f`.

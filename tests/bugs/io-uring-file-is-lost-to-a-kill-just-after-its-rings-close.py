@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Expected: a writer that has closed its whole io_uring, with a direct descriptor still in it, keeps its file though it is killed next.
+"""Owed (semantics.md, rule 3): a writer that has closed its whole io_uring, with a direct descriptor still in it, keeps its file though it is killed next.
 
-Instead the file is given up if the kill comes before the mount has seen the ring go. The mount is stopped here so that it does.
+Instead the file was given up if the kill came before the mount had seen the ring go. The mount is stopped here so that it does.
 """
 from rig import *
 from ring import killed_after, left_of

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Owed (M3, M5, E5): a log is saved when its writer is killed, and a line is never saved without those that its writer wrote before it.
 
-Instead: an appender whose `fsync` is refused in a cut goes on writing, and is killed. Its later line is saved after the cut, and the earlier one never.
+Instead: an appender whose `fsync` fails in a cut goes on writing, and is killed. Its later line is saved after the cut, and the earlier one never.
 """
 import subprocess, sys
 from rig import *
@@ -23,7 +23,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8) as c:
     appender.stdout.readline()
     c.dev("cut", "west")
     given(within(60, lambda: c.attempt("mkdir", f"/{time.time()}", "--timeout", "2s", region="west").returncode == 69), "the cut was not noticed")
-    given(appender.communicate(b"\n")[0] == b"EROFS\n", "the fsync was not refused")
+    given(appender.communicate(b"\n")[0] == b"ETIMEDOUT\n", "the fsync did not fail")
     c.dev("heal")
     promise(within(60, lambda: b"third" in c.run("cat", "/log")), "the log of a killed writer was not saved")
     promise(c.run("cat", "/log") == b"first\nsecond\nthird\n", f"the log has a hole: {c.run('cat', '/log')}")

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Owed (semantics.md, "Errors"): a log whose writer could not be told is saved after the outage, and one whose writer was told is not.
+"""Owed (semantics.md, "Errors"): a log is saved after the outage, and a writer that hears of the failure is not told that it was refused.
 
 Instead a save that failed when a close or an exit ended the writer's lock on another file counted as a refused `fsync`.
 """
+import errno
 from rig import *
 
 JOB = """import fcntl, os, sys
@@ -14,8 +15,8 @@ os.write(log, b"1" * 100_000)
 try:
     ending == "closes" and os.close(lock)
     ending == "unlocks" and getattr(fcntl, call)(lock, fcntl.LOCK_UN)
-except OSError:
-    os._exit(1)
+except OSError as error:
+    os._exit(error.errno)
 os._exit(0)"""
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 8) as c:
@@ -31,8 +32,8 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards"
     c.kill(*storage)
     [job.stdin.write(b"\n") for job in jobs.values()]
     codes = {name: job.wait() for name, job in jobs.items()}
-    given(all(code == ("unlocks" in name) for name, code in codes.items()), f"the jobs ended with {codes}")
+    promise(all(code == errno.ETIMEDOUT * ("unlocks" in name) for name, code in codes.items()), f"the jobs ended with {codes}")
     c.start(*storage)
     given(within(90, lambda: not any(spool.glob("tidewater-pending-*"))), "a log is still pending")
-    wrong = [name for name, code in codes.items() if c.run("cat", f"/{name}") != b"0" + b"1" * 100_000 * (code == 0)]
-    promise(not wrong, f"these logs do not agree with what their writers were told: {wrong}")
+    wrong = [name for name in codes if c.run("cat", f"/{name}") != b"0" + b"1" * 100_000]
+    promise(not wrong, f"these logs were not saved once: {wrong}")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Owed (semantics.md, "Errors"): the lines of a job that exits in an outage are saved after it, whatever other writers of its log were told.
 
-Instead they were lost if the thread that wrote them had ended, and another process's `fsync` was refused.
+Instead they were lost if the thread that wrote them had ended, and another process's `fsync` had failed.
 """
 import errno
 from rig import *
@@ -25,7 +25,7 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards"
         try:
             call(other), given(False, "a save succeeded without storage")
         except OSError as error:
-            given(error.errno == errno.EROFS, error)
+            promise(error.errno == errno.ETIMEDOUT, f"a line that is yet to be saved got {error}")
     job.communicate(), c.start(*storage)
     given(within(90, lambda: not any(c.root.glob("tidewater-pending-*"))), "a log is still pending")
-    promise((found := c.run("cat", "/log")) == b"0" + b"1" * 3000, f"the job exited with {job.returncode}, and the log has {len(found)} bytes")
+    promise((found := c.run("cat", "/log")) == b"0" + b"1" * 3000 + b"2", f"the job exited with {job.returncode}, and the log has {len(found)} bytes")

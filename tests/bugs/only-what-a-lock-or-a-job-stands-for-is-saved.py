@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Owed: both M2, and the fixes of 304 and 311. A step that dies by itself leaves the last version, and so does a file that was left alone
-under a lock. Workers that their job has killed leave their output, and a file that was changed under a lock is saved with its end.
+"""Owed (semantics.md, rules 1 and 2): a killed writer's file is saved with the end of a lock only if it was changed under that.
+The steps of a redirected job leave their output, whatever has killed them.
 """
 import subprocess, sys
 from rig import *
@@ -16,11 +16,8 @@ sqlite3.connect("db", isolation_level=None).execute("create table t (n)"), os.ki
 KILLS = """import subprocess
 worker = subprocess.Popen(["sh", "-c", "printf new; (echo done >&2); exec sleep 99"], stderr=subprocess.PIPE)
 worker.stderr.readline(), worker.kill(), worker.wait()"""
-# The pauses only keep the shell asleep from the write to the death. The outcome that is owed does not depend on them.
 SIBLING = """rm -f ../done; mkfifo ../done; sh -c 'sleep 0.1; printf new; (echo > ../done); exec sleep 99' &
 sh -c "read _ < ../done; kill -9 $!; sleep 0.1"; wait"""
-# A step begins once its shell waits for it. The mount waits for that too, but not for as long as a busy machine may need.
-ASLEEP = 'until grep -q "^State:.S" /proc/$PPID/status && ! grep -qx 0 /proc/$PPID/wchan; do sleep 0.01; done'
 CASES = [(["-c", COMMITS], b"old")]
 for call in "flock", "lockf":
     for steps, left in [("write(), take(), unlock()", b"old"), ("write(), take(), os.close(lock)", b"old"), ("take(), write(), unlock()", b"new"),
@@ -28,8 +25,8 @@ for call in "flock", "lockf":
         CASES.append((["-c", LOCKS.format(call, steps)], left))
 CASES = [([sys.executable, *arguments], left) for arguments, left in CASES]
 for shell in "bash", "dash":
-    for step, left in [(f"sh -c '{ASLEEP}; printf new; kill -KILL $$'", b"old"), ("sh -c 'printf new; kill -SEGV $$'", b"old"),
-                       (f"timeout --foreground -s KILL 99 sh -c '{ASLEEP}; printf new; kill -ALRM $PPID; exec sleep 99'", b"new"), ('"$0" -c "$1"', b"new"), (SIBLING, b"new"),
+    for step, left in [("sh -c 'printf new; kill -KILL $$'", b"new"), ("sh -c 'printf new; kill -SEGV $$'", b"new"),
+                       ("timeout --foreground -s KILL 99 sh -c 'printf new; kill -ALRM $PPID; exec sleep 99'", b"new"), ('"$0" -c "$1"', b"new"), (SIBLING, b"new"),
                        ('''sh -c 'printf new; kill -SEGV $$'; "$0" -c "$1"''', b"newnew")]:
         CASES.append(([shell, "-c", f"ulimit -c 0; ({step}; true) > f", sys.executable, KILLS], left))
 

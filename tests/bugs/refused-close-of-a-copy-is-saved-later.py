@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Owed (semantics.md, "Errors"): appends whose close gave EROFS are never saved.
+"""Owed (semantics.md, "Errors"): no close gives EROFS for appends that are yet to be saved, and those are saved once.
 
-Instead they were if their writer had another copy of the descriptor, as under `exec 3>> log; command >&3`.
+Instead one did if its writer had another copy of the descriptor, as under `exec 3>> log; command >&3`.
 """
 import errno
 from rig import *
@@ -20,8 +20,8 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards"
     c.kill(*storage)
     jobs = {name: subprocess.Popen(["bash", "-c", line, sys.executable, WRITER], cwd=mount) for name, line in lines.items()}
     codes = {name: job.wait() for name, job in jobs.items()}
-    given(codes["last"] == errno.EROFS and codes["copy"] in (errno.EROFS, errno.ETIMEDOUT), f"the writers ended with {codes}")
+    promise(set(codes.values()) == {errno.ETIMEDOUT}, f"the writers ended with {codes}")
     c.start(*storage)
     given(within(90, lambda: not any(c.root.glob("tidewater-pending-*"))), "a log is still pending")
-    wrong = [name for name, code in codes.items() if code == errno.EROFS and c.run("cat", f"/{name}") != b"0"]
-    promise(not wrong, f"these closes were refused, and their bytes were saved: {wrong}")
+    wrong = [name for name in codes if c.run("cat", f"/{name}") != b"0" + b"1" * 3000]
+    promise(not wrong, f"these logs were not saved once: {wrong}")

@@ -50,8 +50,8 @@ impl Draft {
     }
 
     fn may_take_in(&self) -> bool {
-        let is_unwritten = self.readers.lock().writing.is_empty();
-        is_unwritten || self.writers.lock().is_log()
+        let writers = self.writers.lock();
+        !writers.rules.has_opens() || writers.is_log()
     }
 
     /// A `reader` takes the length for the end of the file, so it waits for the true one. Any other call goes on without.
@@ -65,8 +65,8 @@ impl Draft {
 
     /// Fails if nobody writes to it, and so many `looks` in a row have found its file rewritten. That is for `tail -F`.
     pub fn require_in_use(&self, looks: u8) -> Result<()> {
-        let readers = self.readers.lock();
-        let is_idle = readers.writing.is_empty() && readers.following.idle_looks >= looks;
+        let is_written = self.writers.lock().rules.has_opens();
+        let is_idle = !is_written && self.readers.lock().following.idle_looks >= looks;
         if is_idle { Err(Error::CONFLICT) } else { Ok(()) }
     }
 

@@ -71,6 +71,7 @@ impl Draft {
                 self.outline.lock().append_instead();
                 Ok(true)
             }
+            Onto::Extend(_) if self.is_stream() => self.follow_move(&place).await,
             Onto::Append(Some(_)) if self.is_listed() => self.follow_move(&place).await,
             _ => Ok(false),
         }

@@ -5,13 +5,12 @@
 //!
 //! `outline` is what is known of it and `body` its bytes, of which `spool` keeps those that are local.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
-//! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `lines` and `pending` are what outages do to a log.
+//! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream.
 //! `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved.
 
 mod attributes;
 mod body;
 mod following;
-mod lines;
 mod locking;
 mod long_write;
 mod merge;
@@ -37,7 +36,6 @@ use std::time::Instant;
 pub use body::Base;
 use body::Body;
 use bytes::Bytes;
-use lines::{Lines, Waiter};
 use long_write::LongWrites;
 pub use names::{Frozen, Taken};
 pub use outline::{Origin, Outline};
@@ -57,7 +55,7 @@ use crate::error::{Error, Result};
 use crate::fs::Handle;
 use crate::inodes::{Ino, Place, number_of};
 use crate::locks::Guards;
-use crate::procfs::Pid;
+use crate::procfs::{Pid, Thread};
 
 pub struct Draft {
     pub ino: Ino,
@@ -80,9 +78,6 @@ struct Work {
     claim: Option<Claim>,
     unsettled: Option<Unsettled>,
     undo: Option<Undo>,
-    lines: Lines,
-    /// Set while the call that holds it saves a log.
-    waiter: Option<Waiter>,
     guards: Guards,
     /// Why the last save failed, if it did.
     last_failure: Option<Error>,
@@ -95,11 +90,6 @@ struct Work {
 }
 
 impl Work {
-    /// How much of the draft is part of a save whose outcome is unknown.
-    fn in_doubt(&self) -> u64 {
-        self.unsettled.as_ref().map_or(0, |it| it.attempt.size)
-    }
-
     fn require_sound(&self) -> Result<()> {
         self.failure.map_or(Ok(()), Err)
     }
@@ -165,7 +155,7 @@ impl Draft {
             (Body::new(outline.client.clone(), desk.room.clone()), Upload::default());
         body.reset(base);
         upload.restart(body.kept);
-        let (unsettled, lines, last_failure, failure, is_outdated) = Default::default();
+        let (unsettled, last_failure, failure, is_outdated) = Default::default();
         let mut work = Work {
             holds: 1,
             body,
@@ -173,8 +163,6 @@ impl Draft {
             claim,
             unsettled,
             undo: None,
-            lines,
-            waiter: None,
             guards: Guards::default(),
             last_failure,
             tried_at: None,
@@ -212,12 +200,8 @@ impl Draft {
     async fn release(self: Arc<Draft>) {
         let mut work = self.work.lock().await;
         work.holds -= 1;
-        if work.last_failure.is_some() && work.failure.is_none() {
-            self.withdraw(&mut work).await;
-            self.keep_pending(&mut work).await;
-        }
         if work.holds == 0 {
-            let decision = self.writers.lock().released();
+            let decision = self.writers.lock().rules.ended();
             tracing::debug!(ino = self.ino, ?decision, "released");
             self.end(&mut work, decision).await;
         }
@@ -236,11 +220,6 @@ impl Draft {
 
     pub fn place(&self) -> Option<Place> {
         self.outline.lock().place.clone()
-    }
-
-    /// Where it is, or was until this mount removed or replaced it.
-    pub fn last_place(&self) -> Option<Place> {
-        self.outline.lock().last_place()
     }
 
     fn path(&self) -> String {
@@ -274,10 +253,29 @@ impl Draft {
             outline.emptied(caller);
             work.is_outdated = false;
             work.body.reset(None);
-            work.lines.forget();
             work.upload.restart(0);
         }
         Ok(())
+    }
+
+    /// Notes that an open to write has been given a `handle`.
+    pub fn note_writer(&self, handle: Handle, opener: Option<&Thread>, flags: i32) {
+        let is_change = flags & libc::O_TRUNC != 0 || !self.is_listed();
+        let rules = &mut self.writers.lock().rules;
+        rules.opened(handle, opener.map_or(0, |it| it.process), flags, is_change);
+        // A direct descriptor of an `io_uring` is closed without a flush.
+        if is_change && opener.is_some_and(|it| it.is_ring_worker) {
+            rules.used(handle);
+        }
+    }
+
+    /// Comes before each change through `handle`.
+    pub fn note_use(&self, handle: Handle, is_locked: bool) {
+        let rules = &mut self.writers.lock().rules;
+        if is_locked {
+            rules.locked(handle);
+        }
+        rules.used(handle);
     }
 
     fn leave_table(&self) {
@@ -300,17 +298,11 @@ impl Draft {
             None => self.long_writes.resume(&*self.desk.processes, thread, len).await,
             Some(_) => None,
         };
-        let mut job = self.writers.lock().job_to_watch(thread);
-        if let Some(awake) = job {
-            job = awake.once_asleep(&*self.desk.processes).await;
-        }
         let mut work = self.work.lock().await;
         work.require_sound()?;
-        job.into_iter().for_each(|job| self.writers.lock().note_sleeping(job));
         let (size, appends) = (self.size(), offset.is_none());
-        self.writers.lock().note_message(thread, len);
         self.guard_write(&mut work, thread).await?;
-        let admitted = self.writers.lock().written_by(thread, appends);
+        let admitted = self.writers.lock().written_by(thread, handle);
         let is_log = || self.writers.lock().is_log();
         let offset = offset.map_or(size, |it| self.outline.lock().locate(it, len, is_log));
         let written = async {
@@ -330,17 +322,7 @@ impl Draft {
         );
         // Not every program checks its writes, and none wants a file with a piece missing.
         written.map_err(|error| self.fail(&mut work, error))?;
-        self.writers.lock().count_bytes(thread, len);
-        let process = self.writers.lock().process_of(thread);
-        if work.last_failure.is_some() {
-            work.lines.reopen_refused(process, handle);
-        }
-        let in_doubt = work.in_doubt();
-        let Work { upload, body, lines, .. } = &mut *work;
-        match appends {
-            true => lines.add(process, handle, offset..offset + len, in_doubt),
-            false => lines.forget(),
-        }
+        let Work { upload, body, .. } = &mut *work;
         upload.follow(self, body, offset, len).await;
         self.long_writes.pause(long, len);
         Ok(())

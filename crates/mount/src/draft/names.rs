@@ -87,8 +87,12 @@ impl Draft {
         // It is saved with its first opener's rights, so another user's lines go by a draft of their own.
         let is_same_user = outline.client.user().uid == caller.user().uid;
         let both_append = flags & libc::O_APPEND != 0 && outline.appends && is_same_user;
+        // What is written next comes after a redirection that waits for the end of an outage, or replaces it.
+        let goes_on = flags & libc::O_APPEND != 0 && outline.is_listed();
+        let follows_on =
+            outline.is_left_output() && is_same_user && (goes_on || flags & libc::O_TRUNC != 0);
         drop(outline);
-        is_current && (both_append || self.is_kin(caller.thread))
+        is_current && (both_append || follows_on || self.is_kin(caller.thread))
     }
 
     /// The caller holds `work`.
@@ -163,9 +167,12 @@ impl Frozen<'_> {
         self.draft.outline.lock().version().is_some_and(|own| Some(own.inode.number()) == file)
     }
 
-    /// Saves the lines whose writers have closed it and heard of no failure.
-    pub async fn save_if_owed(&mut self) -> Result<()> {
-        if self.draft.is_owed(&self.work) { self.draft.save(&mut self.work).await } else { Ok(()) }
+    /// Saves a stream whose last save failed in an outage. Its writers may have gone without hearing of that.
+    pub async fn save_if_pending(&mut self) -> Result<()> {
+        match self.draft.is_pending(&self.work) {
+            true => self.draft.save(&mut self.work).await,
+            false => Ok(()),
+        }
     }
 
     pub async fn settle(&mut self) -> Result<()> {
@@ -220,7 +227,10 @@ impl Frozen<'_> {
     /// Loses its name with its file. In doubt it keeps the name: another mount may have moved the file first, and then
     /// its writer must hear that it is not saved.
     pub fn unlink_if_taken(&mut self, removed: Taken) {
+        let is_left_output = self.draft.outline.lock().is_left_output();
         match removed {
+            // It was closed before this call, so it must not appear after it.
+            _ if is_left_output && !self.draft.is_listed() => self.unlink(),
             _ if !self.draft.is_listed() => {}
             Taken::Known(file) if self.is_of(file) => self.unlink(),
             Taken::Known(_) => {}
@@ -241,10 +251,7 @@ impl Frozen<'_> {
     /// Takes its name, so that it is never saved again. Call this only once nothing can fail any more.
     pub fn unlink(&mut self) {
         self.draft.leave_table();
-        let mut outline = self.draft.outline.lock();
-        outline.removed_from = outline.last_place();
-        outline.place = None;
-        drop(outline);
+        self.draft.outline.lock().place = None;
         self.work.upload.restart(u64::MAX);
         self.work.body.spool.unname();
         self.work.claim = None;

@@ -69,8 +69,6 @@ pub struct Outline {
     pub xattrs: Xattrs,
     /// Where it is saved. Nowhere, once this mount has removed or replaced it.
     pub place: Option<Place>,
-    /// Where it was until then.
-    pub removed_from: Option<Place>,
     /// Set if this mount has asked to move or remove its name since its last save, and has not learnt what that did to
     /// its file. These are the other names of those renames.
     pub doubt: Option<Vec<Place>>,
@@ -102,7 +100,7 @@ pub struct Outline {
     pub being_saved: Option<Unsaved>,
     /// Whether it has been opened to write since its last save.
     pub is_reopened: bool,
-    /// Whether it is a log that nothing holds, and that waits for the end of an outage.
+    /// Whether it is a stream that nothing holds, and that waits for the end of an outage.
     pub is_left: bool,
     /// Whether it has ever been opened with `O_APPEND`.
     pub appends: bool,
@@ -146,16 +144,11 @@ impl Outline {
         Outline { is_write_only: !may_read(caller.user(), file.access), ..outline }
     }
 
-    pub fn last_place(&self) -> Option<Place> {
-        self.place.clone().or_else(|| self.removed_from.clone())
-    }
-
     fn new(caller: &Caller, place: Place, stat: Stat) -> Outline {
         Outline {
             stat,
             xattrs: Xattrs::default(),
             place: Some(place),
-            removed_from: None,
             doubt: None,
             is_displaced: false,
             origin: Origin::Free,
@@ -324,12 +317,9 @@ impl Outline {
         (self.is_left, self.truncates_exactly) = (true, may_overwrite);
     }
 
-    /// Notes that appends have been taken out, which leaves `size` bytes.
-    pub fn withdraw_to(&mut self, size: u64) {
-        self.stat.size = size;
-        if self.is_listed() && self.being_saved.is_none() && !self.has_unsaved_bytes() {
-            self.unsaved = None;
-        }
+    /// Whether it is so left, and was never opened to append.
+    pub fn is_left_output(&self) -> bool {
+        self.is_left && !self.appends
     }
 
     /// All that the cluster may lack.
@@ -341,6 +331,11 @@ impl Outline {
     pub fn only_grows(&self) -> bool {
         self.changes()
             .is_none_or(|it| it.only_appends || (!it.overwrites && it.from >= self.saved_len))
+    }
+
+    /// Whether a save would send only bytes that no earlier one has.
+    pub fn saves_only_new_bytes(&self) -> bool {
+        self.only_grows() || self.changes().is_some_and(|it| it.overwrites)
     }
 
     /// Has what is unsaved go on the end of whatever version there is by then.

@@ -1,4 +1,4 @@
-//! A log that cannot be saved for now outlives its writers, and its mount.
+//! A stream that cannot be saved for now outlives its writers, and its mount.
 //!
 //! Before each save its spool gets a name, and a note that says where the bytes belong. The next mount with that
 //! spool makes a draft of the two. The note is a write-ahead log: no request is sent until the note has it, and the
@@ -11,10 +11,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Change, DirId, Name, Opened, Timed, User, Version, Writer, Xattrs};
+use tidewater_protocol::codec::Added;
 use tidewater_protocol::write::Mutate;
 use tidewater_protocol::{Access, ClusterId, codec};
 
-use super::lines::{Lines, Waiter};
 use super::outline::Unsaved;
 use super::save::{Attempt, Unsettled};
 use super::spool::{Outlives, Spool};
@@ -44,9 +44,13 @@ struct Note {
     unsaved: Option<Unsaved>,
     /// With what it takes of the draft: which changes, and which bytes.
     in_doubt: Option<(Mutate, Unsaved, Range<u64>)>,
+    /// Bytes that must not be saved. Only earlier releases have noted any.
     refused: Vec<Range<u64>>,
     /// See [`Outline::doubt`].
     doubt: Option<Vec<(DirId, Name)>>,
+    /// Whether it is a stream that is no log.
+    #[serde(default, with = "Added::<1302>")]
+    is_output: bool,
 }
 
 impl Note {
@@ -59,29 +63,30 @@ impl Note {
         let is_whole = |Note { spooled, .. }: &Note| {
             spooled.end.checked_sub(spooled.start).is_some_and(|it| it <= len)
         };
-        codec::decode(bytes).ok().filter(is_whole).ok_or("it is damaged".into())
+        match codec::decode(bytes).ok().filter(is_whole) {
+            Some(note) if note.refused.is_empty() => Ok(note),
+            Some(_) => {
+                Err("it has refused lines, which the release that left it must take out".into())
+            }
+            None => Err("it is damaged".into()),
+        }
     }
 }
 
 impl Draft {
-    /// Whether it is a log that can be saved once an outage is over.
+    /// Whether it is a stream that can be saved once an outage is over. It then stays although nothing holds it.
     pub(super) fn is_pending(&self, work: &Work) -> bool {
-        let is_outage =
-            matches!(work.last_failure, Some(Error(libc::EROFS | libc::ETIMEDOUT | libc::ENOSPC)));
-        is_outage && work.failure.is_none() && self.is_dirty() && self.writers.lock().is_log()
+        let may_pass = match work.last_failure {
+            Some(Error(libc::EROFS | libc::ETIMEDOUT)) => true,
+            Some(Error(libc::ENOSPC | libc::EDQUOT)) => self.is_log(),
+            _ => false,
+        };
+        may_pass && work.failure.is_none() && self.is_stream()
     }
 
-    /// Whether it must stay although nothing holds it.
-    pub(super) fn is_owed(&self, work: &Work) -> bool {
-        work.lines.are_owed && self.is_pending(work)
-    }
-
-    /// Has its bytes outlive the mount if it is such a log, and someone may still count on them.
+    /// Has its bytes outlive the mount if it is such a stream.
     pub(super) async fn keep_pending(&self, work: &mut Work) {
-        let is_wanted = work.lines.are_owed
-            || work.waiter == Some(Waiter::Untold)
-            || !self.writers.lock().are_all_gone();
-        let kept = match self.place().filter(|_| is_wanted && self.is_pending(work)) {
+        let kept = match self.place().filter(|_| self.is_pending(work)) {
             Some(place) => {
                 let note = codec::encode(&self.note(work, place));
                 work.body.spool.keep_note(note, Outlives::APowerCut).await
@@ -93,14 +98,9 @@ impl Draft {
         }
     }
 
-    /// Where a log belongs, if the death of the mount would now cost lines whose writer is not told so.
+    /// Where a stream belongs, if the death of the mount would now cost it bytes.
     fn place_to_note(&self, work: &Work) -> Option<Place> {
-        let may_be_untold = || match work.waiter {
-            Some(Waiter::Told(thread, _)) => self.writers.lock().has_writes_besides(thread),
-            _ => true,
-        };
-        let is_log = self.writers.lock().is_known_log();
-        let is_wanted = work.body.spool.note_outlives().is_some() || (is_log && may_be_untold());
+        let is_wanted = work.body.spool.note_outlives().is_some() || self.is_stream();
         self.place().filter(|_| is_wanted && work.failure.is_none() && self.is_dirty())
     }
 
@@ -109,20 +109,6 @@ impl Draft {
         if let Some(note) = self.place_to_note(work).map(|place| self.note(work, place)) {
             self.try_to_note(work, note).await;
         }
-    }
-
-    /// Says that the draft's bytes from `start` on have given way to a copy that lies after them, up to `end`.
-    /// Those can then be moved about.
-    pub(super) async fn note_copy(&self, work: &mut Work, start: u64, end: u64) -> bool {
-        let Some(place) = self.place() else { return false };
-        let (mut note, size) = (self.note(work, place), self.size());
-        for range in note.refused.iter_mut().filter(|it| it.start >= start) {
-            *range = range.start + (size - start)..range.end + (size - start);
-        }
-        note.refused.push(start..size);
-        note.refused.sort_by_key(|it| it.start);
-        note.spooled.end = end;
-        self.try_to_note(work, note).await
     }
 
     /// Leaves a note of the draft as it is now, or none.
@@ -184,7 +170,7 @@ impl Draft {
     }
 
     fn note(&self, work: &Work, place: Place) -> Note {
-        let refused = self.refused(work);
+        let is_log = self.is_log();
         let outline = self.outline.lock();
         let in_doubt = work.unsettled.as_ref().and_then(|Unsettled { writer, attempt }| {
             Some((writer.in_doubt()?.clone(), outline.being_saved?, attempt.from..attempt.size))
@@ -203,9 +189,10 @@ impl Draft {
             saved_len: outline.saved_len,
             unsaved: outline.unsaved,
             in_doubt,
-            refused,
+            refused: Vec::new(),
             doubt: (outline.doubt.clone())
                 .map(|others| others.into_iter().map(|it| (it.dir, it.name)).collect()),
+            is_output: !is_log,
         }
     }
 }
@@ -247,7 +234,7 @@ impl Desk {
             truncated: note.truncated,
             doubt: (note.doubt)
                 .map(|others| others.into_iter().map(|(dir, name)| Place { dir, name }).collect()),
-            appends: true,
+            appends: !note.is_output,
             opened: note.opened,
             pending: note.pending.0,
             has_pending_xattrs: note.pending.1.is_some(),
@@ -263,10 +250,9 @@ impl Desk {
             outline.stat.size = note.spooled.end;
             (work.body.spool, work.unsettled) = (spool, unsettled);
             work.body.spool.adopt();
-            (work.lines, work.last_failure) =
-                (Lines::left_with(note.refused), Some(Error(libc::EROFS)));
+            work.last_failure = Some(Error(libc::EROFS));
         });
-        let _ = draft.writers.lock().opened_by(0, libc::O_WRONLY | libc::O_APPEND);
+        draft.writers.lock().take_up(!note.is_output);
         tracing::info!(path = draft.path(), "took up a log that an earlier mount could not save");
         draft.release().await;
     }

@@ -3,7 +3,7 @@
 //! Where a log's unsaved bytes will lie is not known, since another machine's may come first. So a read that reaches
 //! them saves them. If that fails it gets them all the same, and is refused later if they have not stayed there.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,12 +15,11 @@ use crate::error::{Error, Result};
 use crate::fs::Handle;
 use crate::procfs::Pid;
 
-/// Who has a draft open.
+/// Who reads a draft.
 #[derive(Default)]
 pub struct Readers {
-    /// The open files that can only read, and those that can write, with the processes that opened them.
+    /// The open files that can only read.
     pub(super) reading: HashSet<Handle>,
-    pub(super) writing: HashMap<Handle, Pid>,
     pub(super) following: Following,
     /// Those that have been given unsaved bytes of a log.
     early: HashSet<Handle>,
@@ -32,17 +31,10 @@ pub struct Readers {
 }
 
 impl Readers {
-    pub fn is_writing(&self, handle: Handle) -> bool {
-        self.writing.contains_key(&handle)
-    }
-
-    pub fn has_writer_besides(&self, handle: Handle) -> bool {
-        self.writing.keys().any(|&it| it != handle)
-    }
-
-    /// How many others that can write the `process` has opened.
-    pub fn opens_besides(&self, handle: Handle, process: Pid) -> usize {
-        self.writing.iter().filter(|&(&it, &opener)| it != handle && opener == process).count()
+    pub fn forget(&mut self, handle: Handle) {
+        for handles in [&mut self.reading, &mut self.early, &mut self.misled] {
+            handles.remove(&handle);
+        }
     }
 
     /// Notes that the unsaved bytes have been saved or dropped, and whether they `stayed` where they were read.
@@ -53,20 +45,8 @@ impl Readers {
 }
 
 impl Draft {
-    pub fn note_open(&self, handle: Handle, opener: Pid, can_write: bool) {
-        let Readers { reading, writing, .. } = &mut *self.readers.lock();
-        match can_write {
-            true => _ = writing.insert(handle, opener),
-            false => _ = reading.insert(handle),
-        }
-    }
-
-    pub fn note_release(&self, handle: Handle) {
-        let Readers { reading, writing, early, misled, .. } = &mut *self.readers.lock();
-        writing.remove(&handle);
-        for handles in [reading, early, misled] {
-            handles.remove(&handle);
-        }
+    pub fn note_reader(&self, handle: Handle) {
+        self.readers.lock().reading.insert(handle);
     }
 
     pub async fn read(

@@ -97,7 +97,7 @@ impl Draft {
         let (thread, old) = (caller.thread, self.size());
         // The size that it asks for may be another's unsaved change, which its close must then save.
         if size != old || self.is_dirty() {
-            self.writers.lock().written_by(thread, false)?;
+            self.writers.lock().resized_by(thread)?;
         }
         if size != old {
             self.guard_change(work, thread);
@@ -106,7 +106,6 @@ impl Draft {
             }
             work.body.resize(size).await?;
             work.upload.touch(size);
-            work.lines.forget();
             self.outline.lock().modified(caller, size.min(old), size, false);
         }
         Ok(())

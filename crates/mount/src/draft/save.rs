@@ -1,7 +1,10 @@
 //! Saving a draft as the next version of its file, and what becomes of one that cannot be saved.
 //!
-//! A save that fails leaves the draft as it was, for the next close or `fsync` to try again. Two things end
-//! the draft instead: a conflict with another machine, which no retry can cure, and the refusal of its one writer's last close.
+//! A private file whose save fails stays as it was, for the next close or `fsync` to try again. Two things end it instead:
+//! a conflict with another machine, which no retry can cure, and the refusal of its one writer's last close.
+//!
+//! A stream's writers mostly hear of no close. So it waits for the end of an outage, and any other failure ends it: its
+//! writes fail from then on, and this mount does not rename the part that was saved.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -13,15 +16,15 @@ use tidewater_client::{
 use tidewater_protocol::{Entry, RpcError};
 
 use super::body::Base;
-use super::lines::FailedClose;
 use super::merge::Carrying;
+use super::table::Loss;
 use super::upload::Sending;
 use super::{Draft, Origin, Work};
-use crate::close::{Decision, Release, Remains};
+use crate::close::{Decision, FailedClose};
 use crate::error::{Error, Result};
 use crate::fs::Handle;
 use crate::inodes::Place;
-use crate::procfs::{Mode, Pid, Thread};
+use crate::procfs::{Pid, Thread};
 
 /// A save whose outcome is unknown. It is sent again before any other, so that an append is neither lost
 /// nor made twice.
@@ -42,42 +45,47 @@ pub struct Attempt {
 
 impl Draft {
     /// One descriptor has been closed. This is the answer to that close.
-    pub async fn flush(&self, thread: Pid, handle: Handle, mode: Mode) -> Result<()> {
+    pub async fn flush(&self, thread: Pid, handle: Handle) -> Result<()> {
         let mut work = self.between_writes(thread).await;
-        let decision = self.writers.lock().flushed_by(thread, mode, self.is_dirty());
+        let decision = self.writers.lock().flushed_by(thread, handle, self.is_dirty());
         tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
-        let outcome = self.act_for(thread, Some(handle), decision, &mut work).await;
-        let other_opens = self.readers.lock().has_writer_besides(handle);
-        let remains = (outcome == Err(Error(libc::EROFS)))
-            .then(|| self.writers.lock().remains_of(thread, other_opens));
-        self.writers.lock().closed_by(thread, outcome.is_err());
-        if outcome.is_ok() || decision != Decision::Save || work.failure.is_some() {
-            return outcome;
+        let mut outcome = self.act_on(decision, &mut work).await;
+        if decision == Decision::Save && work.failure.is_none() {
+            outcome = outcome.map_err(|error| self.fail_close(&mut work, (thread, handle), error));
         }
-        let FailedClose { is_told, may_be_saved } =
-            self.note_failed_close(&mut work, thread, handle).await;
-        match remains.flatten().filter(|_| is_told) {
-            _ if may_be_saved => Err(Error(libc::ETIMEDOUT)),
-            Some(Remains::GoWithOthers) => Err(Error(libc::ETIMEDOUT)),
-            Some(Remains::AreVoid) => Err(self.fail(&mut work, Error(libc::EROFS))),
-            None => outcome,
+        self.writers.lock().closed_by(thread, outcome.is_err());
+        outcome
+    }
+
+    /// The answer to a close whose save has failed. It is a refusal only if the caller's bytes will never be saved.
+    fn fail_close(&self, work: &mut Work, (thread, handle): (Pid, Handle), error: Error) -> Error {
+        if self.is_pending(work) {
+            return Error(libc::ETIMEDOUT);
+        }
+        let FailedClose { is_told, is_shared, has_given_up } =
+            self.writers.lock().judge_failed_close(thread, handle);
+        let seen = self.outline.lock().seen;
+        if let Some(place) =
+            self.place().filter(|_| !is_told || seen.is_some_and(|it| it.size == 0))
+        {
+            self.desk.note_outdated(place, seen, if is_told { Loss::Told } else { Loss::Unheard });
+        }
+        match error {
+            Error(libc::EROFS) if is_shared => Error(libc::ETIMEDOUT),
+            // A process that has inherited the file must not save them either.
+            Error(libc::EROFS) if is_told && has_given_up => self.fail(work, error),
+            error => error,
         }
     }
 
     /// Saves it now, for an `fsync` or an unlock.
     pub async fn sync(&self, thread: Pid) -> Result<()> {
-        self.sync_and_note(thread, &mut *self.between_writes(thread).await).await
+        self.sync_and_tell(thread, &mut *self.between_writes(thread).await).await
     }
 
     /// Saves the holder's changes for the unlock of another file. That may have waited behind another thread's
     /// close. If the close was refused, the changes are no longer the holder's, and must never be saved.
-    /// A holder that ends its lock by a close or an exit is not told of a failure here.
-    pub async fn sync_for_unlock(
-        &self,
-        holder: &Thread,
-        locked_at: Instant,
-        is_told: bool,
-    ) -> Result<()> {
+    pub async fn sync_for_unlock(&self, holder: &Thread, locked_at: Instant) -> Result<()> {
         let mut work = self.between_writes(holder.id).await;
         if !self.has_changes_of(holder.process, locked_at) {
             return Ok(());
@@ -86,20 +94,18 @@ impl Draft {
         if let Some(failure) = work.last_failure
             && !self.writers.lock().can_surely_write(holder.id)
         {
-            return Err(failure);
+            return Err(self.as_told(&work, failure));
         }
-        match is_told {
-            true => self.sync_and_note(holder.id, &mut work).await,
-            false => self.sync_with(holder.id, &mut work).await,
-        }
+        self.sync_and_tell(holder.id, &mut work).await
     }
 
-    async fn sync_and_note(&self, thread: Pid, work: &mut Work) -> Result<()> {
-        let outcome = self.sync_with(thread, work).await;
-        if outcome == Err(Error(libc::EROFS)) {
-            self.note_failed_sync(work, thread).await;
-        }
-        outcome
+    async fn sync_and_tell(&self, thread: Pid, work: &mut Work) -> Result<()> {
+        self.sync_with(thread, work).await.map_err(|error| self.as_told(work, error))
+    }
+
+    /// Nobody must hear that bytes were refused which are to be saved after the outage.
+    fn as_told(&self, work: &Work, error: Error) -> Error {
+        if self.is_pending(work) { Error(libc::ETIMEDOUT) } else { error }
     }
 
     /// The same, for a call that has just changed it. The change stays for a later save if this one is refused, so
@@ -117,57 +123,37 @@ impl Draft {
         if let Some(failure) = work.last_failure
             && (work.tried_at >= Some(locked_at) || !self.writers.lock().can_surely_write(thread))
         {
-            return Err(failure);
+            return Err(self.as_told(&work, failure));
         }
-        self.sync_with(thread, &mut work).await
+        self.sync_and_tell(thread, &mut work).await
     }
 
-    /// An open file has been released. If it has changes that no flush has followed they are saved,
-    /// unless it went with the `io_uring` of a process that was killed. Nobody is told of a failure.
-    pub async fn close_unflushed(&self, handle: Handle, release: Release) {
-        let mut work = self.work.lock().await;
-        let has_changes = self.writers.lock().note_release(release);
-        if has_changes && work.last_failure.is_none() {
-            let _ = self.sync_with(0, &mut work).await;
-        }
-        if has_changes && work.last_failure.is_some() {
-            work.lines.release_failed(handle);
+    /// An open file has been released. Nobody is told if a save fails now.
+    pub async fn note_release(&self, handle: Handle) {
+        self.readers.lock().forget(handle);
+        let decision = self.writers.lock().rules.released(handle);
+        if decision == Decision::Save {
+            let mut work = self.work.lock().await;
+            if work.last_failure.is_none() {
+                let _ = self.act_on(decision, &mut work).await;
+            }
         }
     }
 
     pub(super) async fn sync_with(&self, thread: Pid, work: &mut Work) -> Result<()> {
         let decision = self.writers.lock().synced_by(thread);
-        self.act_for(thread, None, decision, work).await
+        self.act_on(decision, work).await
     }
 
-    /// Acts for a `thread` that closes `handle`, or else syncs.
-    async fn act_for(
-        &self,
-        thread: Pid,
-        handle: Option<Handle>,
-        decision: Decision,
-        work: &mut Work,
-    ) -> Result<()> {
-        if decision == Decision::Save && self.is_dirty() && self.writers.lock().is_known_log() {
-            work.waiter = Some(self.waiter(thread, handle).await);
-        }
-        let outcome = self.act_on(decision, work).await;
-        work.waiter = None;
-        outcome
-    }
-
-    /// Saves it if it is a log, unless it is being saved already. Nobody is there to be told of a failure.
-    pub async fn save_if_log(self: Arc<Draft>) {
-        if !self.is_dirty()
-            || !self.writers.lock().is_log()
-            || self.is_ticking.swap(true, super::SeqCst)
-        {
+    /// Saves it if it is a stream that grows at its end, unless it is being saved already. One that has gone back on
+    /// saved bytes would be sent whole each time, so that waits for its close. Nobody is there to be told of a failure.
+    pub async fn save_if_growing(self: Arc<Draft>) {
+        if !self.is_stream() || self.is_ticking.swap(true, super::SeqCst) {
             return;
         }
         let mut work = self.between_writes(0).await;
-        // This may have waited behind the last close. If that failed, its caller may append the same again.
-        let is_given_up = work.last_failure.is_some() && self.writers.lock().are_all_gone();
-        if !is_given_up || work.lines.are_owed {
+        let grows = self.outline.lock().saves_only_new_bytes();
+        if self.is_stream() && (grows || self.is_log() || self.is_pending(&work)) {
             let _ = self.act_on(Decision::Save, &mut work).await;
         }
         self.is_ticking.store(false, super::SeqCst);
@@ -181,12 +167,9 @@ impl Draft {
         self.writers.lock().is_log()
     }
 
-    pub fn is_known_log(&self) -> bool {
-        self.writers.lock().is_known_log()
-    }
-
-    pub fn has_ring_users(&self) -> bool {
-        self.writers.lock().has_ring_users()
+    /// Whether it has unsaved changes that are a stream's.
+    pub fn is_stream(&self) -> bool {
+        self.is_dirty() && self.writers.lock().rules.has_streamed()
     }
 
     pub fn is_dirty(&self) -> bool {
@@ -214,12 +197,19 @@ impl Draft {
         if let Err(error) = outcome {
             self.outlast_guards(work);
             self.desk.stats.count_failed_save(error);
-            // A log is tried again every few seconds.
+            // A stream is tried again every few seconds.
             if work.last_failure != Some(error) {
                 tracing::warn!(path = self.path(), %error, "a save failed");
             }
         }
         (work.last_failure, work.tried_at) = (outcome.err(), Some(Instant::now()));
+        if let Err(error) = outcome
+            && work.failure.is_none()
+            && self.is_stream()
+            && !self.is_pending(work)
+        {
+            self.fail(work, error);
+        }
         self.keep_pending(work).await;
         self.finish_if_left(work).await;
         outcome
@@ -228,7 +218,6 @@ impl Draft {
     async fn try_to_save(&self, work: &mut Work) -> Result<()> {
         self.note_ahead(work).await;
         self.settle(work).await?;
-        self.withdraw(work).await;
         work.require_sound()?;
         let mut carrying = Carrying::default();
         loop {
@@ -408,7 +397,6 @@ impl Draft {
         }
         let mut outline = self.outline.lock();
         (outline.being_saved, outline.stat.as_of, outline.truncates_exactly) = (None, time, false);
-        work.lines.saved(size, outline.unsaved.is_none());
         outline.is_overwrite &= !matches!(onto, Onto::Append(_)) && onto.carried() == 0;
         if outline.unsaved.is_some() {
             // It has been written to while this save was unsettled, and keeps its own offsets. If another
@@ -440,6 +428,7 @@ impl Draft {
     /// Ends the draft with an error, which every later call gets.
     pub(super) fn fail(&self, work: &mut Work, error: Error) -> Error {
         work.failure = Some(error);
+        self.note_if_cut_short();
         if let Some(place) = self.place()
             && let Some(draft) = self.desk.drafts.lock().remove(&place, self)
         {
@@ -448,15 +437,27 @@ impl Draft {
         error
     }
 
+    /// Keeps this mount from renaming what has been saved of a stream that has failed for good.
+    fn note_if_cut_short(&self) {
+        let Some(place) = self.place().filter(|_| self.writers.lock().rules.has_stream()) else {
+            return;
+        };
+        let own = self.outline.lock().version();
+        match self.is_log() {
+            true => self.desk.note_outdated(place, own, Loss::Unheard),
+            false => self.desk.note_cut_short(place),
+        }
+    }
+
     /// Nothing holds it any more, or the mount is ending. It is saved only if `decision` says so and no
-    /// close has reported an error, since the caller of that close may have written the file anew. A log whose
-    /// writer has heard of none is left to wait for the end of the outage.
+    /// close has reported an error, since the caller of that close may have written the file anew. A stream
+    /// is left to wait for the end of an outage.
     pub(super) async fn end(&self, work: &mut Work, decision: Decision) {
         let is_in_use = decision != Decision::Wait || work.last_failure.is_some();
-        if work.last_failure.is_none() && self.act_for(0, None, decision, work).await.is_err() {
-            work.lines.are_owed = true;
+        if work.last_failure.is_none() {
+            let _ = self.act_on(decision, work).await;
         }
-        if !self.is_owed(work) {
+        if !self.is_pending(work) {
             return self.finish(work, is_in_use).await;
         }
         self.keep_pending(work).await;
@@ -464,7 +465,7 @@ impl Draft {
     }
 
     async fn finish_if_left(&self, work: &mut Work) {
-        if self.outline.lock().is_left && !self.is_owed(work) {
+        if self.outline.lock().is_left && !self.is_pending(work) {
             self.finish(work, true).await;
         }
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_client::{Client, DirId, Inode, Located, Name, Time, Version};
+use tidewater_client::{Client, DirId, FsError, Inode, Located, Name, Time, Version};
 use tidewater_protocol::{Entry, File};
 use tokio::runtime::Handle as Runtime;
 
@@ -29,6 +29,9 @@ const LOOK_FOR_OUTAGE_EVERY: Duration = Duration::from_secs(1);
 /// The longest that a call waits for the primary, if it also works without. A guess, far above a failover.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// How many names are remembered for longer than [`KEEP_FOR`] as holding part of a stream. A guess: a few megabytes.
+const MAX_OUTDATED: usize = 1 << 16;
+
 pub struct Desk {
     /// Has the rights of the mount's credential.
     pub client: Client,
@@ -48,20 +51,31 @@ pub struct Desk {
     pub(super) turns: Turns,
 }
 
-/// What a name held when a close failed to replace that.
+/// What a name held when a save failed to replace or complete that.
 #[derive(Clone, Copy)]
 struct Outdated {
     version: Option<Version>,
-    /// Whether the close's bytes are lost unheard, so that the file lacks them whatever is appended to it.
-    is_lost: bool,
+    loss: Loss,
     since: Instant,
+}
+
+/// What is known about the bytes of a save that has failed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Loss {
+    /// Their writer has been told.
+    Told,
+    /// The file lacks them, whatever is appended to it, and their writer may not know.
+    Unheard,
+    /// The same, for a stream that is no log. That is remembered for longer, since no rotation needs to rename it.
+    Output,
 }
 
 impl Outdated {
     fn includes(&self, file: &File) -> bool {
         match self.version {
-            Some(version) if self.is_lost => file.version().id == version.id,
+            Some(version) if self.loss > Loss::Told => file.version().id == version.id,
             Some(version) => file.version() == version,
+            None if self.loss == Loss::Output => true,
             None => file.appended == file.size() && file.appended > 0 && file.moved_size == 0,
         }
     }
@@ -139,16 +153,36 @@ impl Desk {
         drafts.values().flatten().any(|it| !it.is_listed() && is_wanted(it))
     }
 
-    pub(super) fn note_outdated(&self, place: Place, version: Option<Version>, is_lost: bool) {
+    pub(super) fn note_outdated(&self, place: Place, version: Option<Version>, loss: Loss) {
         let mut outdated = self.outdated.lock();
-        if is_lost || !outdated.get(&place).is_some_and(|it| it.is_lost) {
-            outdated.insert(place, Outdated { version, is_lost, since: Instant::now() });
+        if loss > Loss::Told || outdated.get(&place).is_none_or(|it| it.loss == Loss::Told) {
+            outdated.insert(place, Outdated { version, loss, since: Instant::now() });
         }
+    }
+
+    /// A stream that is no log has failed at `place`. Another machine may have changed the file, so no version there
+    /// is renamed until a lookup has shown which one the stream has left behind.
+    pub(super) fn note_cut_short(self: &Arc<Desk>, place: Place) {
+        self.note_outdated(place.clone(), None, Loss::Output);
+        let desk = self.clone();
+        self.runtime.spawn(async move {
+            let found = desk.client.lookup(&place).await.map(|found| found.value.entry);
+            let mut outdated = desk.outdated.lock();
+            match found {
+                Ok(Entry::File(file)) => {
+                    outdated
+                        .entry(place)
+                        .and_modify(|it| _ = it.version.get_or_insert(file.version()));
+                }
+                Err(error) if !error.is(FsError::NotFound) => {}
+                _ => _ = outdated.remove(&place),
+            }
+        });
     }
 
     pub(super) fn note_saved(&self, place: &Place, is_append: bool) {
         let mut outdated = self.outdated.lock();
-        if outdated.get(place).is_some_and(|it| !(it.is_lost && is_append)) {
+        if outdated.get(place).is_some_and(|it| it.loss == Loss::Told || !is_append) {
             outdated.remove(place);
         }
         drop(outdated);
@@ -163,8 +197,8 @@ impl Desk {
         }
     }
 
-    /// Refuses to publish a version that a failed close was to replace. `job > tmp && mv tmp final` hears of
-    /// no close, and would put an empty file in the place of a good one.
+    /// Refuses to publish a version that a failed save was to replace or complete. `job > tmp && mv tmp final` hears of
+    /// no close, and would put part of a file in the place of a good one.
     pub async fn require_not_outdated(&self, place: &Place) -> Result<()> {
         let Some(outdated) = self.outdated.lock().get(place).copied() else { return Ok(()) };
         let found = self.client.lookup(place).await.map_err(|error| error.before_write())?;
@@ -186,16 +220,21 @@ impl Desk {
         Ok(())
     }
 
-    /// Begins to save each log that has grown, and keeps the date and the saved bytes at hand for files that stay open.
+    /// Begins to save each stream that has grown, and keeps the date and the saved bytes at hand for files that stay open.
     pub fn tend_drafts(&self) {
-        self.outdated.lock().retain(|_, it| it.since.elapsed() < KEEP_FOR);
+        let mut outdated = self.outdated.lock();
+        let has_room = outdated.len() <= MAX_OUTDATED;
+        outdated
+            .retain(|_, it| it.since.elapsed() < KEEP_FOR || (it.loss == Loss::Output && has_room));
+        drop(outdated);
         let (drafts, client) = (self.drafts.lock().all(), self.client.clone());
         if !drafts.is_empty() {
             self.runtime.spawn(async move { client.refresh_date().await });
         }
         for draft in drafts {
+            draft.writers.lock().forget_ended();
             self.runtime.spawn(draft.clone().find_base());
-            self.runtime.spawn(draft.save_if_log());
+            self.runtime.spawn(draft.save_if_growing());
         }
     }
 
@@ -209,17 +248,16 @@ impl Desk {
         }
     }
 
-    /// Waits for the saves that are under way, saves the logs, and keeps what is unsaved of the other drafts.
+    /// Waits for the saves that are under way, saves the streams, and keeps what is unsaved of the other drafts.
     pub async fn shut_down(&self) {
         let end = async |draft: Arc<Draft>| {
             let mut work = draft.work.lock().await;
-            let is_log = draft.writers.lock().is_log();
-            work.last_failure = (!is_log).then_some(Error(libc::ENOTCONN));
+            work.last_failure = (!draft.is_stream()).then_some(Error(libc::ENOTCONN));
             draft.end(&mut work, Decision::Save).await;
             if draft.outline.lock().is_left {
                 if let Some(left) = work.body.spool.leave() {
                     let (path, left) = (draft.path(), left.display());
-                    tracing::warn!(path, %left, "a log is left to the next mount with this spool");
+                    tracing::warn!(path, %left, "a stream is left to the next mount with this spool");
                     draft.leave_table();
                     draft.outline.lock().place = None;
                 }

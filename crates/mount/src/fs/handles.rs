@@ -34,11 +34,6 @@ impl<T> Handles<T> {
         self.open.lock().remove(&handle)
     }
 
-    /// Unlike [`Handles::all`], this never leaves the caller with the last reference to a value.
-    pub fn pick<U>(&self, pick: impl Fn(Handle, &T) -> Option<U>) -> Vec<U> {
-        self.open.lock().iter().filter_map(|(&handle, it)| pick(handle, it)).collect()
-    }
-
     pub fn all(&self) -> Vec<Arc<T>> {
         self.open.lock().values().cloned().collect()
     }

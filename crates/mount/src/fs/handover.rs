@@ -31,10 +31,10 @@ const OPEN_AGAIN: Error = Error(libc::EBADF);
 
 impl FileSystem {
     /// Saves what the thread's process has written, the draft that the lock was taken through, and the thread's
-    /// others of the same file. `is_told` says whether the thread gets the result.
+    /// others of the same file.
     pub(super) async fn save_before_unlock(
         &self,
-        (thread, is_told): (Pid, bool),
+        thread: Pid,
         open: &Open,
         ending: &Lock,
     ) -> Result<()> {
@@ -42,9 +42,9 @@ impl FileSystem {
         let mut saved = Ok(());
         if let Some(holder) = &holder {
             let file = open.file_number();
-            saved = self.save_other_files((holder, is_told), file, ending.since).await;
+            saved = self.save_other_files(holder, file, ending.since).await;
             if let Some(other) = self.other_holder(holder, ending) {
-                saved = saved.and(self.save_other_files((&other, false), file, ending.since).await);
+                saved = saved.and(self.save_other_files(&other, file, ending.since).await);
             }
         }
         if holder.is_some_and(|holder| is_killed(&holder)) {
@@ -72,7 +72,7 @@ impl FileSystem {
     /// The kernel tells of the last close, which ends a `flock`, only after it has returned, and does not say who
     /// made it. So each close through which one is held saves what its process has written.
     pub(super) async fn save_before_close(&self, closer: &Thread, open: &Open, locked_at: Instant) {
-        let _ = self.save_other_files((closer, false), open.file_number(), locked_at).await;
+        let _ = self.save_other_files(closer, open.file_number(), locked_at).await;
         for draft in self.drafts_of_file(open.file_number()) {
             if draft.has_changes_of(closer.process, locked_at) && !is_killed(closer) {
                 let _ = draft.sync_unless_failed(closer.id, locked_at).await;
@@ -83,7 +83,7 @@ impl FileSystem {
     /// A file that the process has locked too is left to that lock: it may be a database in the middle of a commit.
     async fn save_other_files(
         &self,
-        (holder, is_told): (&Thread, bool),
+        holder: &Thread,
         locked: InodeNumber,
         locked_at: Instant,
     ) -> Result<()> {
@@ -99,8 +99,8 @@ impl FileSystem {
         let mut saved = Ok(());
         for draft in drafts {
             match is_killed(holder) {
-                true => draft.save_if_log().await,
-                false => saved = saved.and(draft.sync_for_unlock(holder, locked_at, is_told).await),
+                true => draft.save_if_growing().await,
+                false => saved = saved.and(draft.sync_for_unlock(holder, locked_at).await),
             }
         }
         saved
@@ -246,5 +246,5 @@ impl FileSystem {
 }
 
 fn is_killed(thread: &Thread) -> bool {
-    matches!(thread.life, Life::KilledCopy | Life::KilledProgram)
+    thread.life == Life::Killed
 }

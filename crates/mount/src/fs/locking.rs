@@ -73,7 +73,7 @@ impl FileSystem {
             // As on Linux, `flock` gives up a lock of the other type before it waits.
             let is_other =
                 |it: &Lock| it.owner == wanted.owner && it.is_exclusive != wanted.is_exclusive;
-            self.give_up((caller.thread, true), &open, is_other, (0, END)).await?;
+            self.give_up(caller.thread, &open, is_other, (0, END)).await?;
         }
         let is_one_try =
             !is_flock && interrupted.is_none() && (wanted.first, wanted.last) == (0, END);
@@ -164,7 +164,7 @@ impl FileSystem {
         let ends_exclusive = |held: &Lock| held.is_exclusive && held.is_replaced_by(wanted);
         let ending = locks.table.lock().oldest(ends_exclusive);
         if let Some(ending) = ending.filter(|_| !wanted.is_exclusive) {
-            self.save_before_unlock((wanted.thread, true), open, &ending).await?;
+            self.save_before_unlock(wanted.thread, open, &ending).await?;
         }
         let newest = self.newest(open).await?.map(|it| it.found);
         newest.iter().for_each(|newest| locks.note_found(newest));
@@ -287,7 +287,7 @@ impl FileSystem {
     /// Gives up the locks of `request`'s owner on its bytes. They are gone even if the save fails.
     pub async fn unlock(&self, thread: Pid, request: Lock) -> Result<()> {
         let (open, range) = (self.files.get(request.handle)?, (request.first, request.last));
-        self.give_up((thread, true), &open, |held| held.is_replaced_by(&request), range).await
+        self.give_up(thread, &open, |held| held.is_replaced_by(&request), range).await
     }
 
     /// Any close gives up the `fcntl` locks that its process had on the file when the close `began`. A save that
@@ -329,20 +329,19 @@ impl FileSystem {
             !is_rival && held.since <= began
         };
         let is_chosen = |held: &Lock| held.owner == Owner::Record(owner) && was_held(held);
-        let _ = self.give_up((thread, false), open, is_chosen, (0, END)).await;
+        let _ = self.give_up(thread, open, is_chosen, (0, END)).await;
         if let Some(dead) = closer.filter(|it| !matches!(it.life, Life::Running | Life::Doomed)) {
             locks.table.lock().forget_processes(|it| it == dead.process);
         }
     }
 
     pub(super) async fn unlock_at_release(&self, handle: Handle, open: &Open) {
-        let _ = self.give_up((0, false), open, |held| held.handle == handle, (0, END)).await;
+        let _ = self.give_up(0, open, |held| held.handle == handle, (0, END)).await;
     }
 
-    /// `holder` is a thread, and whether it gets the result.
     async fn give_up(
         &self,
-        holder: (Pid, bool),
+        holder: Pid,
         open: &Open,
         is_chosen: impl Fn(&Lock) -> bool,
         range: (u64, u64),

@@ -44,11 +44,6 @@ impl Descriptor {
         matches!(self.number_on(device), Ok(Some(_))) && self.node_id() == Some(node)
     }
 
-    /// Its file's `st_ino`, on whichever device.
-    pub fn inode_number(&self) -> Option<u64> {
-        Some(statx(CWD, &self.0, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?.stx_ino)
-    }
-
     fn number_on(&self, device: &str) -> Result<Option<u64>, Errno> {
         let cached = statx(CWD, &self.0, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
         let is_there = format!("{}:{}", cached.stx_dev_major, cached.stx_dev_minor) == device;

@@ -2,25 +2,18 @@
 //!
 //! A FUSE request names only the calling thread. [`Processes`] answers the other questions: whose thread
 //! it is, whether it is dying, which descriptors it has, and which system call it is in. Only a process
-//! that has made a request, and its ancestors, are ever looked at. The rules in `close` see nothing but
-//! this trait, so their tests need no real processes.
+//! that has made a request, and its ancestors, are ever looked at.
 
 mod descriptor;
 mod exec;
 mod lineage;
-mod pidfd;
 mod real;
-mod rings;
 mod system_call;
 mod writing_call;
-
-use std::sync::Arc;
-use std::time::Duration;
 
 pub use exec::unless_in_exec;
 pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
 pub use real::Procfs;
-pub use rings::{Slot, Sought};
 pub use system_call::{Grip, SystemCall, Window};
 pub use writing_call::{Action, Finding, WritingCall};
 
@@ -35,10 +28,6 @@ pub struct Thread {
     pub parent: Pid,
     pub groups: Vec<u32>,
     pub life: Life,
-    /// Whether its process has exited with status 0.
-    pub has_succeeded: bool,
-    /// The signal that has killed it, if that can be seen.
-    pub fatal_signal: Option<i32>,
     /// Whether its process has other threads.
     pub has_siblings: bool,
     /// Whether the kernel made it to serve an `io_uring`.
@@ -53,26 +42,10 @@ pub enum Life {
     Running,
     /// A fatal signal is pending, and will end the thread as soon as its call returns.
     Doomed,
-    /// Its process has exited normally, and is closing all its descriptors.
+    /// Its process has exited, or SIGPIPE has ended it, and it is closing all its descriptors.
     Exited,
-    /// Killed by a signal, while it was a forked copy of its parent, like a worker in a pool.
-    KilledCopy,
-    /// Killed by a signal, while it ran a program of its own.
-    KilledProgram,
-}
-
-/// What a process of one thread is doing.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Activity {
-    pub is_asleep: bool,
-    /// All that it has had so far.
-    pub processor_time: Duration,
-}
-
-#[derive(Debug, Clone, Copy)]
-pub struct Traffic {
-    pub read_bytes: u64,
-    pub written_bytes: u64,
+    /// The same, for any other signal.
+    Killed,
 }
 
 /// A draft's node id in the kernel, which is its alone, and its `st_ino`, which all drafts of its file share.
@@ -111,30 +84,6 @@ pub trait Processes: Send + Sync {
 
     /// Whether the thread is seen to be asleep, and not for the answer to a request.
     fn sleeps_elsewhere(&self, thread: Pid) -> bool;
-
-    /// Nothing if the process has several threads or several children, or if this cannot be seen.
-    fn activity(&self, process: Pid) -> Option<Activity>;
-
-    /// Whether the thread's standard output is a pipe, and its input is no device such as a terminal or `/dev/null`.
-    fn is_filter(&self, thread: Pid) -> bool;
-
-    /// How many bytes the process has read and written so far, of anything. This waits for a process that is in `exec`.
-    fn traffic(&self, process: Pid) -> Option<Traffic>;
-
-    /// See [`rings::Rings::watch`].
-    fn watch_slot(&self, _process: Pid, _file: Sought, _is_new: bool) -> Option<Arc<Slot>> {
-        None
-    }
-
-    /// Whether the thread runs a program of that name.
-    fn is_named(&self, _thread: Pid, _name: &str) -> bool {
-        false
-    }
-
-    /// Whether the thread is seen to run a shell, which drops the error of every close. This may wait for an `exec`.
-    fn is_shell(&self, _thread: Pid) -> bool {
-        false
-    }
 
     /// The process, and the id of its parent. This may wait for a process that is in `exec`.
     fn forebear(&self, _process: Pid) -> Option<(Forebear, Pid)> {

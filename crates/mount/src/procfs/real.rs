@@ -5,26 +5,18 @@
 //! `exec` closes descriptors: `maps`, the `stat` of a process that is not exiting, and on some `wchan` and the links.
 //! [`super::exec`] has the ways round.
 
-use std::fs::{DirEntry, File, read_dir, read_link};
+use std::fs::{File, read_dir, read_link};
 use std::io::{self, Read};
 use std::path::Path;
 use std::str::FromStr;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::OnceLock;
 
 use super::descriptor::Descriptor;
 use super::exec::{FdInfo, unless_in_exec};
-use super::rings::Rings;
-use super::{
-    Activity, Life, Mode, Numbers, Pid, Processes, Slot, Sought, Thread, Traffic, WRITING, Window,
-};
+use super::{Life, Mode, Numbers, Pid, Processes, Thread, WRITING, Window};
 
 /// The bits of a wait status that hold the fatal signal.
-pub(super) const SIGNAL_BITS: u32 = 0x7f;
-
-/// The task flag of a process that has forked and not yet run a program of its own.
-const PF_FORKNOEXEC: u32 = 0x40;
+const SIGNAL_BITS: u32 = 0x7f;
 
 /// The task flag of a thread that a signal ended, or the exit of another thread of its process.
 const PF_SIGNALED: u32 = 0x400;
@@ -32,12 +24,6 @@ const PF_SIGNALED: u32 = 0x400;
 /// How many of a process's descriptors are looked at, so that nobody can keep the mount busy with a million.
 /// It is the usual limit of a process. Of one that has more, the mount may not be able to tell.
 pub(super) const MAX_DESCRIPTORS: usize = 1024;
-
-/// Only its name tells a shell from a program that checks its close.
-const SHELLS: [&str; 16] = [
-    "ash", "bash", "bsd-csh", "busybox", "csh", "dash", "fish", "ksh", "lksh", "mksh", "oksh",
-    "posh", "sh", "tcsh", "yash", "zsh",
-];
 
 /// Positions in `/proc/PID/stat`, counted from the field after the name.
 const FLAGS_FIELD: usize = 6;
@@ -47,17 +33,14 @@ const EXIT_CODE_FIELD: usize = 49;
 pub struct Procfs {
     /// The mount's device, as `major:minor`. Another mount of the cluster has the same inode numbers.
     pub device: OnceLock<String>,
-    rings: Rings,
     fdinfo: FdInfo,
-    /// Whether the kernel has been seen to say where a thread sleeps.
-    shows_sleep: AtomicBool,
 }
 
 impl Processes for Procfs {
     fn thread(&self, id: Pid) -> Option<Thread> {
         let status = read_text(&format!("/proc/{id}/status")).ok()?;
         let groups = field(&status, "Groups:")?.split_ascii_whitespace();
-        let Some((life, code)) = self.life(id, &status) else {
+        let Some(life) = self.life(id, &status) else {
             return self.is_in_exec(id).then(|| self.thread(id))?;
         };
         Some(Thread {
@@ -66,8 +49,6 @@ impl Processes for Procfs {
             parent: number(&status, "PPid:")?,
             groups: groups.filter_map(|group| group.parse().ok()).collect(),
             life,
-            has_succeeded: code == Some(0),
-            fatal_signal: code.map(|it| (it & SIGNAL_BITS).cast_signed()).filter(|&it| it != 0),
             has_siblings: number::<u32>(&status, "Threads:")? > 1,
             is_in_exec: is_in_exec(&status),
             is_ring_worker: field(&status, "Name:")?.starts_with("iou-wrk-"),
@@ -130,52 +111,6 @@ impl Processes for Procfs {
             })
     }
 
-    fn activity(&self, process: Pid) -> Option<Activity> {
-        self.thread(process).filter(|it| !it.has_siblings)?;
-        let look = move || wchan(process).filter(|_| can_trace(process));
-        // Unlike its state, this shows a function only once the process has left its core.
-        let is_asleep = unless_in_exec(self, process, look)?? != "0";
-        if !is_asleep && !self.shows_sleep() {
-            return None;
-        }
-        let children = read_text(&format!("/proc/{process}/task/{process}/children")).ok()?;
-        if children.split_ascii_whitespace().count() > 1 {
-            return None;
-        }
-        let times = read_text(&format!("/proc/{process}/schedstat")).ok()?;
-        let nanoseconds =
-            times.split(' ').next()?.parse().ok().filter(|&it| it > 0 || !is_asleep)?;
-        Some(Activity { is_asleep, processor_time: Duration::from_nanos(nanoseconds) })
-    }
-
-    fn is_filter(&self, thread: Pid) -> bool {
-        let stream = |number| read_link(format!("/proc/{thread}/fd/{number}")).ok();
-        stream(1).is_some_and(|it| it.as_os_str().as_encoded_bytes().starts_with(b"pipe:"))
-            && stream(0).is_some_and(|it| !it.starts_with("/dev"))
-    }
-
-    fn traffic(&self, process: Pid) -> Option<Traffic> {
-        let io = read_text(&format!("/proc/{process}/io")).ok()?;
-        Some(Traffic { read_bytes: number(&io, "rchar:")?, written_bytes: number(&io, "wchar:")? })
-    }
-
-    fn watch_slot(&self, process: Pid, file: Sought, is_new: bool) -> Option<Arc<Slot>> {
-        self.rings.watch(process, file, is_new)
-    }
-
-    fn is_named(&self, thread: Pid, name: &str) -> bool {
-        read_text(&format!("/proc/{thread}/comm")).is_ok_and(|it| it.trim_end() == name)
-    }
-
-    fn is_shell(&self, thread: Pid) -> bool {
-        // A script's own name is that of its file.
-        let program = read_link(format!("/proc/{thread}/exe")).unwrap_or_default();
-        let name = program.file_name().unwrap_or_default().to_string_lossy();
-        // An upgrade removes the program of a shell that is running, and some names end in a version.
-        let name = name.trim_end_matches(" (deleted)").trim_end_matches("-static");
-        SHELLS.contains(&name.trim_end_matches(|it: char| !it.is_ascii_alphabetic()))
-    }
-
     fn forebear(&self, process: Pid) -> Option<(super::Forebear, Pid)> {
         super::lineage::forebear(process, self.device.get()?)
     }
@@ -186,27 +121,14 @@ impl Processes for Procfs {
 }
 
 impl Procfs {
-    /// Some kernels show 0 in every `wchan`. Some of the mount's own threads are asleep at any time.
-    fn shows_sleep(&self) -> bool {
-        let sleeps =
-            |task: DirEntry| std::fs::read(task.path().join("wchan")).is_ok_and(|it| it != b"0");
-        if !self.shows_sleep.load(Relaxed)
-            && read_dir("/proc/self/task").into_iter().flatten().flatten().any(sleeps)
-        {
-            self.shows_sleep.store(true, Relaxed);
-        }
-        self.shows_sleep.load(Relaxed)
-    }
-
     /// An exiting thread lets go of its table of descriptors before it closes them. Its own flags do not tell
     /// why it ends, since a process that exits normally kills its other threads. The exit code does.
-    /// This also returns that code, if there is one to be seen.
-    fn life(&self, thread: Pid, status: &str) -> Option<(Life, Option<u32>)> {
+    fn life(&self, thread: Pid, status: &str) -> Option<Life> {
         if number(status, "FDSize:") != Some(0) {
             // The kernel makes a `SIGKILL` of any signal that ends a process at once.
             let pending = u64::from_str_radix(field(status, "SigPnd:")?, 16).ok()?;
             let is_doomed = pending & (1 << (libc::SIGKILL - 1)) != 0;
-            return Some((if is_doomed { Life::Doomed } else { Life::Running }, None));
+            return Some(if is_doomed { Life::Doomed } else { Life::Running });
         }
         let look =
             move || Some((read_text(&format!("/proc/{thread}/stat")).ok()?, can_trace(thread)));
@@ -223,15 +145,10 @@ impl Procfs {
         let is_killed = match (code & SIGNAL_BITS).cast_signed() {
             0 => is_hidden && flags & PF_SIGNALED != 0,
             // In `tee file | head` this is how `tee` is meant to end, and the file has all that it is to have.
-            libc::SIGPIPE => field(status, "Name:") != Some("tee"),
+            libc::SIGPIPE => false,
             _ => true,
         };
-        let life = match (is_killed, flags & PF_FORKNOEXEC) {
-            (false, _) => Life::Exited,
-            (true, 0) => Life::KilledProgram,
-            (true, _) => Life::KilledCopy,
-        };
-        Some((life, (!is_hidden).then_some(code)))
+        Some(if is_killed { Life::Killed } else { Life::Exited })
     }
 }
 
@@ -242,12 +159,6 @@ fn wchan(thread: Pid) -> Option<String> {
 /// Its new memory has no program in it yet.
 fn is_in_exec(status: &str) -> bool {
     field(status, "VmExe:") == Some("0 kB")
-}
-
-/// Whether the thread has let go of its memory, and not yet of its descriptors.
-pub(super) fn is_amid_exit(thread: Pid) -> bool {
-    read_text(&format!("/proc/{thread}/status"))
-        .is_ok_and(|it| field(&it, "VmExe:").is_none() && number(&it, "FDSize:") != Some(0))
 }
 
 fn can_trace(thread: Pid) -> bool {

@@ -63,15 +63,6 @@ const OPENING_CALLS: &[libc::c_long] = &[
     322,
 ];
 
-const SILENTLY_CLOSING_CALLS: &[libc::c_long] = &[
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_dup2,
-    libc::SYS_dup3,
-    libc::SYS_close_range,
-    libc::SYS_execve,
-    libc::SYS_execveat,
-];
-
 /// Shows what one thread is doing, as often as it is asked.
 pub struct Window {
     thread: Pid,
@@ -181,31 +172,6 @@ impl Window {
     /// Whether the thread is seen to wait in `lseek`.
     pub fn is_seeking(&self) -> bool {
         self.registers().and_then(|it| number(&it)) == Some(libc::SYS_lseek)
-    }
-
-    /// Whether the thread closes a descriptor by a call that does not say how that went. Nothing if
-    /// its call cannot be seen. This blocks for as long as the thread is in `exec`.
-    pub fn closes_in_passing(&self) -> Option<bool> {
-        let call = number(&self.wait_for_registers()?);
-        Some(call.is_some_and(|it| SILENTLY_CLOSING_CALLS.contains(&it)))
-    }
-
-    /// Whether the last call of a thread that is dying wrote to its standard output. Nothing if that cannot be seen.
-    pub fn has_died_printing(&self) -> Option<bool> {
-        let registers = self.wait_for_registers()?;
-        let is_write = matches!(number(&registers), Some(libc::SYS_write | libc::SYS_writev));
-        Some(is_write && argument(&registers, 0) == Some(libc::STDOUT_FILENO as usize))
-    }
-
-    fn wait_for_registers(&self) -> Option<String> {
-        for _ in 0..MAX_SLEEP_PAUSES / 5 {
-            if let Some(registers) = self.registers() {
-                return Some(registers);
-            }
-            self.file.read_at(&mut [0], 0).ok()?;
-            std::thread::sleep(SLEEP_PAUSE);
-        }
-        None
     }
 
     /// How many bytes the thread has asked to write, if it is seen to be writing, and whether from one buffer.

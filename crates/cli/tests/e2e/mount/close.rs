@@ -316,7 +316,7 @@ fn a_writer_that_exits_without_closing_has_saved_the_file() {
 }
 
 #[test]
-fn a_killed_writer_leaves_nothing() {
+fn a_killed_writer_leaves_the_last_version_of_its_private_file() {
     let machine = Machine::new();
     machine.python(
         r#"
@@ -337,24 +337,31 @@ fn a_killed_writer_leaves_nothing() {
             os.pwrite(os.open("a/old", os.O_RDWR), b"half", 1), os.kill(os.getpid(), signal.SIGKILL)
         join(fork(die_updating), -signal.SIGKILL)
 
+        # Its parent has opened the file too, and is told.
         fd = create("a/old")
-        subprocess.run(["sh", "-c", "echo half; kill -9 $$"], stdout=fd)
+        join(fork(die_updating), -signal.SIGKILL)
         with raises(errno.ECANCELED):
             os.close(fd)
         assert read("b/old") == b"old"
         "#,
     );
+}
+
+#[test]
+fn a_killed_program_leaves_what_it_has_printed() {
+    let machine = Machine::new();
     for shell in SHELLS {
         machine.shell(
             shell,
             r#"
-            for name in new old; do
-                sh -c 'echo half; kill -9 $$' > a/$name || true
-                sh -c 'kill -9 $$' > a/$name || true
-                { sh -c 'echo 1; kill $$' || true; sh -c 'echo 2; kill $$' || true; } > a/$name
-                setsid -w "$0" -c "{ echo 1; sleep 1000 & kill -9 0; } > a/$name" || true
+            echo old > a/old
+            for name in "new-$0" old; do
+                sh -c 'echo half; kill -9 $$' > a/$name || holds b/$name half
+                sh -c 'kill -9 $$' > a/$name || holds b/$name ''
+                { sh -c 'echo 1; kill $$' || true; sh -c 'echo 2; kill $$' || true; } > a/$name; holds b/$name '1\n2'
+                setsid -w "$0" -c "{ echo 3; sleep 1000 & kill -9 0; } > a/$name" || true; holds b/$name 3
+                timeout 2 sh -c 'echo 4; exec sleep 1000' > a/$name || holds b/$name 4
             done
-            absent b/new; holds b/old old
             { echo 1; sh -c 'echo 2; kill $$' || true; echo 3; } > a/other; holds b/other '1\n2\n3'
             "#,
         );
@@ -369,10 +376,75 @@ fn the_shell_of_a_killed_writer_finds_the_last_version_at_once() {
         r#"
         echo old > a/f
         for round in $(seq 300); do
-            sh -c 'echo half; kill -PIPE $$' > a/f || true
-            sh -c 'echo half; kill -PIPE $$' > a/f || read line < a/f
+            sh -c 'exec 1<> a/f; echo half; kill $$' || true
+            sh -c 'exec 1<> a/f; echo half; kill $$' || read line < a/f
             [ $line = old ]
         done
+        "#,
+    );
+}
+
+#[test]
+fn a_redirection_is_saved_while_it_grows_and_a_private_file_is_not() {
+    Machine::new().python(
+        r#"
+        write("a/patched", b"old"), write("a/private", b"old"), write("a/readable", b"old"), write("a/locked", b"old")
+        job = Process()
+        job("os.write(os.open('a/private', os.O_WRONLY | os.O_TRUNC), b'new')")
+        for name, flags in ("patched", "O_WRONLY"), ("readable", "O_RDWR | os.O_TRUNC"), ("locked", "O_WRONLY | os.O_TRUNC"):
+            job(f"fd = os.open('a/{name}', os.{flags}); os.close(os.dup(fd))")
+            name == "locked" and job("fcntl.flock(fd, fcntl.LOCK_EX)")
+            job("os.write(fd, b'n')")
+        # Its mode, which lets nobody write, stops no later save.
+        shell = subprocess.Popen(["sh", "-c", "umask 222; exec cat > a/out"], stdin=subprocess.PIPE, bufsize=0)
+        for count in 1, 2, 3:
+            shell.stdin.write(b"x"), eventually(lambda: holds("b/out", b"x" * count))
+        assert {read(f"b/{name}") for name in ("patched", "private", "readable", "locked")} == {b"old"}
+        job.kill(), shell.communicate()
+        assert [read(f"b/{name}") for name in ("patched", "private", "readable", "locked")] == [b"nld", b"old", b"old", b"old"]
+        "#,
+    );
+}
+
+#[test]
+fn a_stream_that_has_failed_takes_no_writes_and_is_not_renamed() {
+    Machine::new().python(
+        r#"
+        def append(path):
+            with open(path, "ab") as file:
+                file.write(b"theirs")
+
+        def update(path):
+            with open(path, "r+b") as file:
+                file.write(b"P")
+
+        for spoil in append, update, lambda path: write(path, b"theirs"):
+            write("a/final", b"good")
+            job = Process()
+            job("fd = os.open('a/tmp', os.O_WRONLY | os.O_CREAT | os.O_TRUNC); os.close(os.dup(fd)); os.write(fd, b'prefix')")
+            eventually(lambda: holds("b/tmp", b"prefix")), spoil("b/tmp")
+            theirs = read("b/tmp")
+            with raises(errno.ESTALE):
+                eventually(lambda: not job("os.write(fd, b'more')"))
+            for end in job.kill, lambda: append("a/tmp"), lambda: None:
+                with raises(errno.ECANCELED):
+                    os.rename("a/tmp", "a/final")
+                end()
+            assert read("b/final") == b"good" and read("b/tmp") == theirs + b"theirs"
+            write("b/tmp", b"whole"), os.rename("a/tmp", "a/final")
+            assert read("b/final") == b"whole"
+        "#,
+    );
+}
+
+#[test]
+fn a_stream_follows_its_file_when_another_machine_moves_it() {
+    Machine::new().python(
+        r#"
+        job = subprocess.Popen(["sh", "-c", "exec cat > a/out"], stdin=subprocess.PIPE, bufsize=0)
+        job.stdin.write(b"1"), eventually(lambda: holds("b/out", b"1"))
+        os.mkdir("b/old"), os.rename("b/out", "b/old/out"), job.communicate(b"2" * 5000)
+        assert job.returncode == 0 and read("b/old/out") == b"1" + b"2" * 5000 and not exists("b/out")
         "#,
     );
 }
@@ -385,7 +457,7 @@ fn what_was_not_saved_is_logged_counted_and_kept() {
     let script = r#"
         import re
         os.mkdir("a/d"), os.mkdir("a/gone")
-        subprocess.run(["sh", "-c", "exec > a/d/killed; echo half; kill -9 $$"])
+        join(fork(lambda: (os.write(create("a/d/killed"), b"half\n"), os.kill(os.getpid(), 9))), -9)
         subprocess.check_call(["bash", "-c", "{ rmdir b/gone; echo unheard; } > a/gone/f"])
         logged = lambda pattern: re.findall(pattern, read("tw/logs/mount-1.log"))
         unfinished = lambda: subprocess.run([os.environ["TIDEWATER"], "cat", "--unfinished", "/d/killed"], capture_output=True)
@@ -631,14 +703,14 @@ fn a_truncation_is_saved_by_its_own_close_whatever_else_the_process_has_open() {
 }
 
 #[test]
-fn a_killed_program_leaves_nothing_though_its_shell_holds_the_file_for_a_lock() {
+fn a_killed_program_leaves_its_private_file_unsaved_though_its_shell_holds_that_for_a_lock() {
     let machine = Machine::new();
     for shell in SHELLS {
         machine.shell(
             shell,
             r#"
             echo old > a/f
-            "$0" -c 'exec 9<> a/f; flock 9; sh -c "echo half; kill -9 \$\$" > a/f; exit 1' || true
+            "$0" -c 'exec 9<> a/f; flock 9; sh -c "exec 1<> a/f; echo half; kill -9 \$\$"; exit 1' || true
             holds b/f old
             "#,
         );
@@ -646,16 +718,17 @@ fn a_killed_program_leaves_nothing_though_its_shell_holds_the_file_for_a_lock() 
 }
 
 #[test]
-fn a_job_that_ends_well_leaves_the_output_of_the_workers_that_it_has_ended() {
+fn a_job_leaves_the_output_of_the_workers_that_it_has_ended() {
     let machine = Machine::new();
     for shell in SHELLS {
         machine.shell(
             shell,
             r#"
             worker='sh -c "echo result; kill \$\$"'
-            echo old > a/f
-            sh -c "$worker; exit 1" > a/f || holds b/f old
-            sh -c "$worker; exit 0" > a/f; holds b/f result
+            for code in 1 0; do
+                echo old > a/f
+                sh -c "$worker; exit $code" > a/f || true; holds b/f result
+            done
             sh -c 'timeout 0.1 sleep 9; exit 0' > a/f; holds b/f ''
             "#,
         );
@@ -674,35 +747,32 @@ fn tee_leaves_its_file_when_its_reader_has_had_enough() {
     );
 }
 
-#[test]
-fn exec_saves_a_truncation_only_if_it_closes_the_last_descriptor() {
-    Machine::new().python(
-        r#"
-        for hands_on, left in (True, b"old"), (False, b""):
-            def run():
-                fd = create("a/f")
-                hands_on and os.dup2(fd, 1)
-                os.execvp("sh", ["sh", "-c", "kill -9 $$"])
-            write("a/f", b"old")
-            join(fork(run), -signal.SIGKILL)
-            assert read("b/f") == left
-        "#,
-    );
-}
+/// What `b` holds once a program has started, whose parent had called `before` with a descriptor that truncates `a/f`.
+const AFTER_EXEC: &str = r#"
+def after_exec(mode, before):
+    started, say_started = os.pipe()
+    def run():
+        before(os.open("a/f", mode | os.O_TRUNC)), os.dup2(say_started, 9)
+        os.execvp("sh", ["sh", "-c", "(echo >&9); exec sleep 1000"])
+    write("a/f", b"old")
+    child = fork(run)
+    os.read(started, 1)
+    left = read("b/f")
+    os.kill(child, signal.SIGKILL), join(child, -signal.SIGKILL)
+    return left
+"#;
 
 #[test]
-fn exec_counts_only_descriptors_of_the_same_file() {
-    Machine::new().python(
+fn exec_saves_a_truncation_only_if_it_closes_the_last_descriptor_of_the_file() {
+    Machine::new().python_with(
+        AFTER_EXEC,
         r#"
-        for other, left in ("a/f", b"old"), ("a/g", b""), ("local", b""):
-            for mode in os.O_WRONLY, os.O_RDWR:
-                def run():
-                    fd = os.open("a/f", mode | os.O_TRUNC)
-                    os.dup2(fd if other == "a/f" else os.open(other, mode | os.O_CREAT), 1)
-                    os.execvp("sh", ["sh", "-c", "kill -9 $$"])
-                write("a/f", b"old")
-                join(fork(run), -signal.SIGKILL)
-                assert read("b/f") == left, (other, mode)
+        for mode in os.O_WRONLY, os.O_RDWR:
+            assert after_exec(mode, lambda fd: None) == b""
+            assert after_exec(mode, lambda fd: os.dup2(fd, 1)) == b"old"
+            assert read("b/f") == (b"old" if mode == os.O_RDWR else b""), "only a stream is saved by the kill"
+            for other in "a/g", "local":
+                assert after_exec(mode, lambda fd: os.dup2(os.open(other, mode | os.O_CREAT), 1)) == b"", (other, mode)
         "#,
     );
 }

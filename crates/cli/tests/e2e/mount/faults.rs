@@ -59,7 +59,7 @@ fn without_storage_reads_wait_and_closes_fail() {
 
 /// The periodic save of a log waits behind the close, and storage is back when its turn comes.
 #[test]
-fn an_append_whose_close_was_refused_does_not_arrive_later() {
+fn an_append_whose_close_has_failed_arrives_once_and_first() {
     Machine::up(ONE_REGION, &["a", "b --timeout 8s"]).python(
         r#"
         write("a/log", b"first")
@@ -68,14 +68,45 @@ fn an_append_whose_close_was_refused_does_not_arrive_later() {
                 os.kill(node["pid"], signal.SIGKILL)
         log = os.open("b/log", os.O_WRONLY | os.O_APPEND)
         os.write(log, noise(1, 5000))
-        with raises(errno.EROFS):
+        with raises(errno.ETIMEDOUT):
             os.close(log)
         tidewater("dev", "up", "tw")
 
         log = os.open("b/log", os.O_WRONLY | os.O_APPEND)
-        os.write(log, noise(1, 5000)), os.close(log)
+        os.write(log, noise(2, 5000)), os.close(log)
         time.sleep(3)
-        assert read("a/log") == b"first" + noise(1, 5000)
+        assert read("a/log") == b"first" + noise(1, 5000) + noise(2, 5000)
+        "#,
+    );
+}
+
+/// Without storage nodes only a few bytes can be saved, which stay with their name.
+#[test]
+fn a_redirection_outlasts_an_outage_and_its_mount_and_is_not_renamed_meanwhile() {
+    let mut machine = Machine::up(ONE_REGION, &["a", "b --timeout 3s"]);
+    machine.python(
+        r#"
+        write("a/final", b"good")
+        jobs = {name: subprocess.Popen(["sh", "-c", f"exec cat > b/{name}"], stdin=subprocess.PIPE, bufsize=0) for name in ("tmp", "spoilt")}
+        for name, job in jobs.items():
+            job.stdin.write(b"prefix"), eventually(lambda: holds(f"a/{name}", b"prefix"))
+        [os.kill(it["pid"], signal.SIGKILL) for it in nodes() if it["role"] == "storage"]
+        together(*[lambda job=job: job.communicate(noise(1, 5000)) for job in jobs.values()])
+        with raises(errno.EROFS):
+            os.rename("b/tmp", "b/final")
+        write("a/spoilt", b"theirs")
+        "#,
+    );
+    machine.mounts[1].stop(rustix::process::Signal::TERM);
+    machine.bash("$TIDEWATER dev up tw");
+    machine.mount("b");
+    machine.python(
+        r#"
+        os.rename("b/tmp", "b/final")
+        assert read("a/final") == b"prefix" + noise(1, 5000)
+        with raises(errno.ECANCELED, errno.ESTALE):
+            os.rename("b/spoilt", "b/final")
+        assert read("a/spoilt") == b"theirs", "a stream that is no log has been appended to another's file"
         "#,
     );
 }

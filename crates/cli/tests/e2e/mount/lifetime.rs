@@ -138,7 +138,8 @@ fn a_user_mounts_it_with_fusermount() {
             read line < ready
             saved() { ./tidewater --cluster cluster.toml get "$1" -; }
             { echo 1; env echo 2; } > c/f; [ "$(saved /f)" = "$(seq 2)" ]
-            sh -c 'exec > c/f; echo half; kill -9 $$' || [ "$(saved /f)" = "$(seq 2)" ]
+            sh -c 'exec 1<> c/f; echo half; kill -9 $$' || [ "$(saved /f)" = "$(seq 2)" ]
+            sh -c 'exec > c/f; echo half; kill -9 $$' || [ "$(saved /f)" = half ]
             sh -c 'exec > c/f; echo whole'; [ "$(saved /f)" = whole ]
             [ "$(stat -c %u c/f)" = 65534 ]
             kill $mount; wait $mount; [ ! -e c/f ]

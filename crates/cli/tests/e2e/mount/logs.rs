@@ -291,9 +291,9 @@ fn a_reader_beside_a_writer_waits_for_the_length_and_learns_of_a_rewrite() {
     );
 }
 
-/// All have the log open before the cut, and share one draft.
+/// All have the log open before the cut, and share one draft. None is told that its line was refused.
 #[test]
-fn what_becomes_of_a_line_in_a_cut_depends_on_whether_its_writer_was_told() {
+fn every_line_of_a_cut_arrives_once_whatever_its_writer_was_told() {
     Machine::up(TWO_REGIONS, &["a", "b --region west"]).python(
         r#"
         write("b/log", b"before\n")
@@ -306,14 +306,14 @@ fn what_becomes_of_a_line_in_a_cut_depends_on_whether_its_writer_was_told() {
 
         told("os.write(fd, b'told\\n')"), killed("os.write(fd, b'killed\\n')")
         told("os.write(other, b'other\\n')"), synced("os.write(fd, b'synced\\n')")
-        with raises(errno.EROFS):
+        with raises(errno.ETIMEDOUT):
             told("os.close(fd)")
-        with raises(errno.EROFS):
+        with raises(errno.ETIMEDOUT):
             synced("os.fsync(fd)")
         shell.communicate(b"\n"), [it.kill() for it in writers]
         tidewater("dev", "heal", "tw")
         eventually(lambda: read("a/log") != b"before\n")
-        assert read("a/log") == b"before\nkilled\nother\nshell\n", read("a/log")
+        assert read("a/log") == b"before\ntold\nkilled\nother\nsynced\nshell\n", read("a/log")
         "#,
     );
 }

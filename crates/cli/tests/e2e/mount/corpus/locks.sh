@@ -109,6 +109,73 @@ os.kill(os.getpid(), 9)" || true; } 2> /dev/null
 }
 look_sqlite_after_a_kill() { check_databases; }
 
+# A writer commits, closes a second connection, and is killed in a transaction that has spilled pages into the database.
+# Without a journal on the disk that would ruin a local database, so there the writer is killed before it begins.
+killed_in_a_transaction() {
+  python3 -c "
+import os, sqlite3, sys, time
+journal, synchronous = sys.argv[1:]
+connect = lambda: sqlite3.connect(f'{journal}-{synchronous}.db', timeout=120, isolation_level=None)
+database, second = connect(), connect()
+second.close()
+journal == 'wal' and database.execute('pragma locking_mode = exclusive')
+database.executescript(f'pragma journal_mode = {journal}; pragma synchronous = {synchronous}; pragma cache_size = 1')
+database.executescript('create table if not exists turns (n, filler); create index if not exists by_n on turns (n)')
+for _ in range(20):
+    database.execute('insert into turns select count(*), zeroblob(3000) from turns')
+if journal == 'wal':
+    # It never unlocks, so only a sync saves.
+    database.executescript(f'pragma synchronous = full; pragma wal_checkpoint; pragma synchronous = {synchronous}')
+else:
+    second = connect()
+    second.execute('select count(*) from turns').fetchall(), second.close()
+is_local = not os.path.ismount('..')
+if journal not in ('memory', 'off') or not is_local:
+    database.executescript('begin; update turns set n = 0, filler = zeroblob(9000)')
+time.sleep(2.5), os.kill(os.getpid(), 9)" "$@" || [ $? = 137 ]
+}
+
+case_sqlite_is_killed_in_each_mode() {
+  local jobs=() journal synchronous job
+  for journal in delete truncate persist memory off wal; do
+    for synchronous in off normal full; do
+      killed_in_a_transaction $journal $synchronous &
+      jobs+=($!)
+    done
+  done
+  for job in "${jobs[@]}"; do wait "$job"; done
+  (cd "$OTHER"; await recovers_databases > /dev/null; recovers_databases)
+} 2> /dev/null
+
+# Unlike `check_databases`, this may roll a journal back.
+recovers_databases() {
+  for file in *.db; do
+    sqlite3 -cmd '.timeout 120000' "$file" 'pragma locking_mode = exclusive; pragma integrity_check; select count(*), count(distinct n), max(n) from turns' || return
+  done
+}
+look_sqlite_is_killed_in_each_mode() { recovers_databases; }
+
+case_duckdb_is_killed() {
+  for end in in-a-transaction after-a-checkpoint; do
+    python3 -c "
+import duckdb, os, sys, time
+database = duckdb.connect(sys.argv[1] + '.duckdb')
+database.execute('create table if not exists turns (n bigint primary key, filler text)')
+add = lambda count: database.execute(f'insert into turns select range + (select count(*) from turns), md5(range::text) from range({count})')
+add(1000), sys.argv[1] == 'after-a-checkpoint' and database.execute('checkpoint'), add(1000)
+database.execute('begin'), add(300_000)
+time.sleep(2.5), os.kill(os.getpid(), 9)" $end || [ $? = 137 ]
+  done
+} 2> /dev/null
+look_duckdb_is_killed() {
+  for file in *.duckdb; do
+    # It checks the checksum of each block that it reads.
+    python3 -c "
+import duckdb, sys
+print(duckdb.connect(sys.argv[1], read_only=True).sql('select count(*), count(distinct n), max(n), bit_xor(hash(filler)) from turns').fetchall())" "$file"
+  done
+}
+
 case_sqlite_with_a_write_ahead_log_and_one_user() {
   sqlite3 wal.db 'pragma locking_mode = exclusive; pragma journal_mode = wal; create table if not exists turns (n);
     insert into turns select count(*) from turns; pragma journal_mode = delete'

@@ -84,6 +84,7 @@ case_jobs_that_fail() {
   for signal in KILL TERM SEGV; do
     job="import os, signal; print('step', $ROUND, flush=True); os.kill(os.getpid(), signal.SIG$signal)"
     { (ulimit -c 0; exec python3 -c "$job" > "$signal" 2>&1) || true; } 2> /dev/null
+    { (ulimit -c 0; exec python3 -c "$job" > "$signal.out") || true; } 2> /dev/null
     { (ulimit -c 0; exec python3 -c "$job" >> "$signal.appended") || true; } 2> /dev/null
     { (ulimit -c 0; exec python3 -c "$job") | cat > "$signal.piped" || true; } 2> /dev/null
   done
@@ -95,7 +96,7 @@ case_a_script_that_redirects_its_errors_late() {
   { sh -c 'exec > dash; echo "begun $ROUND"; exec 2>&1; echo dying; kill -9 $$' || true; } 2> /dev/null
   python3 - <<'END' || true
 import os
-os.dup2(os.open("python", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 1), print("begun", flush=True)
+os.dup2(fd := os.open("python", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 1), os.close(fd), print("begun", flush=True)
 os.dup2(1, 2), print("dying", flush=True), os.kill(os.getpid(), 9)
 END
 } 2> /dev/null

@@ -20,6 +20,11 @@ fn so_do_those_that_take_shared_locks_too() {
     run_seeds("1000000..1000012");
 }
 
+#[test]
+fn so_do_those_that_redirect() {
+    run_seeds("2000000..2000016");
+}
+
 fn run_seeds(seeds: &str) {
     if !can_mount() {
         return;

@@ -6,6 +6,7 @@ MODES = {
     "r": os.O_RDONLY,
     "r+": os.O_RDWR,
     "w": os.O_RDWR | os.O_CREAT | os.O_TRUNC,
+    "o": os.O_WRONLY | os.O_CREAT | os.O_TRUNC,
     "a": os.O_RDWR | os.O_CREAT | os.O_APPEND,
     "x": os.O_RDWR | os.O_CREAT | os.O_EXCL,
     "c": os.O_RDWR | os.O_CREAT,

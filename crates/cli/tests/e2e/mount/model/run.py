@@ -2,7 +2,7 @@
 
 A seed draws system calls for a few processes on two mounts of its own. After each call a stranger reads every name.
 The driver keeps all the model's worlds that explain what has been seen so far, and fails once there is none.
-A seed fixes the draws, but not when a log is saved or a node fails, so a rare failure may take several runs to repeat.
+A seed fixes the draws, but not when a stream is saved or a node fails, so a rare failure may take several runs to repeat.
 """
 
 import errno, itertools, json, marshal, os, random, re, select, signal, socket, subprocess, sys, tempfile, time
@@ -23,6 +23,9 @@ WEIGHTS.update(lock=8, unlock=5, fork=6, exec=3, exit=3, kill=5, kill_mount=0.3)
 
 # Seeds from here on also take shared locks, and lock more often.
 FIRST_SHARING_SEED = 1_000_000
+
+# Those from here on do not. They also open files only to write, as redirections do, and fork and copy descriptors more often.
+FIRST_STREAMING_SEED = 2_000_000
 
 # These take effect at one instant, so two that are made at once must have the results of one order or the other.
 ATOMIC = {"write", "close", "fsync"}
@@ -136,7 +139,10 @@ class Sequence:
         self.weights.update({call: WEIGHTS[call] for call in ["open", "write", "close"]})
         self.names = NAMES[: self.random.randint(2, 3)] if self.weights["rename"] else NAMES[: self.random.randint(1, 2)]
         self.lock_kind = self.random.choice(["flock", "lockf"])
-        self.shares = seed >= FIRST_SHARING_SEED
+        self.shares, self.modes = FIRST_SHARING_SEED <= seed < FIRST_STREAMING_SEED, "r r r+ r+ w w w a a x c".split()
+        if seed >= FIRST_STREAMING_SEED:
+            self.modes = "r r+ w o o o o o a".split()
+            self.weights.update(fork=2 * WEIGHTS["fork"], dup2=2 * WEIGHTS["dup2"], kill=WEIGHTS["kill"])
         if self.shares:
             self.weights.update(lock=3 * WEIGHTS["lock"], unlock=WEIGHTS["unlock"])
 
@@ -182,19 +188,20 @@ class Sequence:
         own, number = world.processes[process], next(self.numbers)
         fds = sorted(own.fds)
         writable = [fd for fd in fds if world.opened(process, fd)[0].mode != "r"]
+        readable = [fd for fd in fds if world.opened(process, fd)[0].mode != "o"]
         lockable = fds if self.lock_kind == "flock" else writable
         while True:
             call = self.random.choices(list(self.weights), self.weights.values())[0]
             if call == "open" and len(fds) < MAX_FDS:
-                return call, pick(self.names), pick("r r r+ r+ w w w a a x c".split()), pick([False, True])
+                return call, pick(self.names), pick(self.modes), pick([False, True])
             if call in ("write", "truncate") and writable:
                 size = len(world.opened(process, fd := pick(writable))[1].data)
                 offset = pick([size, size, size, 0, size // 2, size + 3])
                 # Contents of over 1 KiB go to the storage nodes, and shorter ones stay with their name.
                 data = b"[%d]" % number + b"." * pick([0, 0, 0, 0, 700, 1500])
                 return (call, fd, offset, data) if call == "write" else (call, fd, offset)
-            if call in ("close", "read") and fds:
-                return call, pick(fds)
+            if call in ("close", "read") and (usable := readable if call == "read" else fds):
+                return call, pick(usable)
             if call == "fsync" and writable:
                 return call, pick(writable)
             if call == "dup2" and fds:
@@ -226,12 +233,12 @@ class Sequence:
                 self.make((process, "lock", fd, kind, is_shared, True))
         self.look()
 
-    def wait_for_logs(self):
-        """Until now a log may have been saved at any time. In the end it must be."""
+    def wait_for_streams(self):
+        """Until now a stream may have been saved at any time. In the end it must be."""
         deadline = time.monotonic() + PATIENCE
-        while all(world.has_unsaved_logs() for world in self.worlds):
+        while all(world.has_unsaved_streams() for world in self.worlds):
             if time.monotonic() > deadline:
-                raise Disagreement("a log is never saved")
+                raise Disagreement("a stream is never saved")
             time.sleep(0.2), self.look()
 
 
@@ -242,7 +249,7 @@ def run(seed):
         sequence.machines.mount("a"), sequence.machines.mount("b")
         for _ in range(STEPS):
             sequence.step()
-        sequence.wait_for_logs()
+        sequence.wait_for_streams()
     except Disagreement as error:
         return "\n".join([f"seed {seed}:", *sequence.trace, f"seed {seed} ends here: {error}\n"])
     except TooManyWorlds:

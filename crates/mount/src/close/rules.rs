@@ -1,0 +1,371 @@
+//! The rules for when a draft is saved, as a state machine. It is told of each open, write, flush and release, and
+//! answers with a [`Decision`]. It looks at nothing by itself.
+//!
+//! * An open file is **private** if the process that writes it has opened it. A killed process leaves that unfinished.
+//! * It is a **stream** if it appends, if its first write comes from another process, or if its opener has closed a
+//!   copy of the descriptor before that. A stream is also saved when a writer is killed, and while it grows.
+//! * An open that does not append is never a stream if it can read or is locked. It may be a database, which is
+//!   whole only at an `fsync` or an unlock.
+
+use std::collections::HashMap;
+use std::time::Instant;
+
+use crate::fs::Handle;
+use crate::procfs::{Life, Mode, Pid};
+
+/// What to do about a draft's unsaved changes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Decision {
+    Save,
+    /// Leave them to a later call.
+    Wait,
+    /// Save nothing, and tell the caller that a killed writer left the file unfinished.
+    Cancel,
+    /// Save nothing, and tell the caller that the mount cannot see whether it is closing or dying.
+    Unseen,
+}
+
+/// What is known of the opens and the writers of one draft.
+#[derive(Default)]
+pub struct Rules {
+    opens: HashMap<Handle, Open>,
+    writers: HashMap<Pid, Writer>,
+    /// Whether any of the unsaved changes is a stream's.
+    has_streamed: bool,
+    /// Set if a process that had a part in unsaved private changes was killed.
+    unfinished: Option<Unfinished>,
+    /// False if the kernel may never have given out a descriptor, because the open failed after the mount's answer.
+    was_used: bool,
+}
+
+/// An open file that can write.
+struct Open {
+    opener: Pid,
+    mode: Mode,
+    appends: bool,
+    kind: Kind,
+    /// Whether it has created, truncated or written the draft since the last save.
+    has_unsaved_changes: bool,
+    /// Whether it has changed the draft since its latest flush. A direct descriptor of an `io_uring` never gets one.
+    has_unflushed_changes: bool,
+    was_flushed: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    /// Nobody has written through it yet, and its opener has closed no copy.
+    Undecided,
+    Private,
+    Stream,
+    /// It does not append, and can read or is locked.
+    NeverStream,
+}
+
+/// A process that has opened the draft to write, or has written to it.
+#[derive(Default, Clone, Copy)]
+struct Writer {
+    has_opened: bool,
+    /// Whether it has written since it last opened the file with `O_TRUNC`.
+    has_written: bool,
+    has_unsaved_writes: bool,
+    /// Whether any of those went through a stream, and whether any did not.
+    has_streamed: bool,
+    has_private_writes: bool,
+    has_unsaved_truncation: bool,
+    /// Whether a change of attributes that it has made waits for the next save.
+    has_unsaved_attributes: bool,
+    /// When it last wrote or truncated.
+    changed_at: Option<Instant>,
+    /// Whether it has had two opens with one mode. Nothing shows which of them a descriptor is from.
+    has_twin_opens: bool,
+}
+
+impl Writer {
+    fn has_changes(&self) -> bool {
+        self.has_unsaved_writes || self.has_unsaved_truncation
+    }
+
+    fn forget_changes(&mut self) {
+        (self.has_unsaved_writes, self.has_streamed, self.has_private_writes) = Default::default();
+        self.has_unsaved_truncation = false;
+    }
+}
+
+/// Who has been killed, and so who may still declare the draft whole.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Unfinished {
+    /// A process that had only inherited the file, such as a worker that its job has ended. The file's other writers may.
+    ByHeir,
+    /// A process that had opened it. Nobody may.
+    ByOpener,
+}
+
+impl Rules {
+    /// Makes the process one of the draft's writers, ahead of its open.
+    pub fn begun_by(&mut self, process: Pid) {
+        self.writers.entry(process).or_default().has_opened = true;
+    }
+
+    /// The process is opening the draft with the `flags` of `open`. `has_open` says whether it may have a descriptor
+    /// with that mode already.
+    pub fn opening(
+        &mut self,
+        process: Option<Pid>,
+        flags: i32,
+        now: Instant,
+        has_open: impl FnOnce() -> bool,
+    ) {
+        let (mode, empties) = (flags & libc::O_ACCMODE, flags & libc::O_TRUNC != 0);
+        if empties {
+            (self.unfinished, self.has_streamed) = (None, false);
+        }
+        let Some(process) = process else { return };
+        let mut alike = self.opens.values().filter(|it| it.mode == mode);
+        let is_twin = alike.next().is_some() && has_open();
+        let writer = self.writers.entry(process).or_default();
+        (writer.has_opened, writer.has_twin_opens) = (true, writer.has_twin_opens || is_twin);
+        if empties {
+            writer.forget_changes();
+            (writer.has_written, writer.has_unsaved_truncation) = (false, true);
+            writer.changed_at = Some(now);
+        }
+    }
+
+    /// That open has been given a `handle`. It `is_change` if it has truncated or created the file.
+    pub fn opened(&mut self, handle: Handle, opener: Pid, flags: i32, is_change: bool) {
+        let (mode, appends) = (flags & libc::O_ACCMODE, flags & libc::O_APPEND != 0);
+        let kind = match mode {
+            _ if appends => Kind::Stream,
+            libc::O_WRONLY => Kind::Undecided,
+            _ => Kind::NeverStream,
+        };
+        // Another thread's open may have had no descriptor yet when this one began.
+        if self
+            .opens
+            .values()
+            .any(|it| (it.opener, it.mode, it.was_flushed) == (opener, mode, false))
+        {
+            self.writers.entry(opener).and_modify(|it| it.has_twin_opens = true);
+        }
+        self.has_streamed |= appends && is_change;
+        let (has_unsaved_changes, has_unflushed_changes, was_flushed) = (is_change, false, false);
+        let open = Open {
+            opener,
+            mode,
+            appends,
+            kind,
+            has_unsaved_changes,
+            has_unflushed_changes,
+            was_flushed,
+        };
+        self.opens.insert(handle, open);
+    }
+
+    /// A lock has been asked for through the open file.
+    pub fn locked(&mut self, handle: Handle) {
+        if let Some(open) = self.opens.get_mut(&handle).filter(|it| !it.appends) {
+            open.kind = Kind::NeverStream;
+        }
+    }
+
+    /// The open file has reached its process, and has changed the draft or is about to.
+    pub fn used(&mut self, handle: Handle) {
+        self.was_used = true;
+        if let Some(open) = self.opens.get_mut(&handle) {
+            (open.has_unsaved_changes, open.has_unflushed_changes) = (true, true);
+        }
+    }
+
+    /// Whether a write by the process through `handle` would be a stream's.
+    pub fn would_stream(&self, process: Pid, handle: Handle) -> bool {
+        self.opens.get(&handle).is_some_and(|it| {
+            it.kind == Kind::Stream || (it.kind == Kind::Undecided && it.opener != process)
+        })
+    }
+
+    /// The process has written through `handle`.
+    pub fn written(&mut self, process: Pid, handle: Handle, now: Instant) {
+        let is_streamed = self.would_stream(process, handle);
+        if let Some(open) = self.opens.get_mut(&handle).filter(|it| it.kind == Kind::Undecided) {
+            open.kind = if is_streamed { Kind::Stream } else { Kind::Private };
+        }
+        self.used(handle);
+        self.resized(process, is_streamed, now);
+        let writer = self.writers.entry(process).or_default();
+        writer.has_private_writes |= !is_streamed;
+    }
+
+    /// The process has changed the length. That decides nothing about an open.
+    pub fn resized(&mut self, process: Pid, is_streamed: bool, now: Instant) {
+        (self.was_used, self.has_streamed) = (true, self.has_streamed || is_streamed);
+        let writer = self.writers.entry(process).or_default();
+        (writer.has_written, writer.has_unsaved_writes) = (true, true);
+        (writer.has_streamed, writer.changed_at) = (writer.has_streamed || is_streamed, Some(now));
+    }
+
+    /// The process has made a change of attributes that waits for the next save.
+    pub fn deferred(&mut self, process: Pid) {
+        self.writers.entry(process).and_modify(|it| it.has_unsaved_attributes = true);
+    }
+
+    /// All that is unsaved is an earlier mount's stream.
+    pub fn taken_up(&mut self) {
+        self.has_streamed = true;
+    }
+
+    /// The draft has been saved, or its changes have been dropped.
+    pub fn saved(&mut self) {
+        (self.unfinished, self.has_streamed) = (None, false);
+        for open in self.opens.values_mut() {
+            (open.has_unsaved_changes, open.has_unflushed_changes) = (false, false);
+        }
+        for writer in self.writers.values_mut() {
+            writer.forget_changes();
+            writer.has_unsaved_attributes = false;
+        }
+    }
+
+    /// Judges the close of one descriptor, in a draft that `is_dirty` or not. `has_another` says whether the process is
+    /// seen to have another descriptor with that mode. It is asked only about an opener that has no unsaved writes.
+    pub fn flushed(
+        &mut self,
+        (process, life): (Pid, Life),
+        handle: Handle,
+        is_dirty: bool,
+        has_another: impl FnOnce(Mode) -> bool,
+    ) -> Decision {
+        self.was_used = true;
+        let Some(open) = self.opens.get_mut(&handle) else { return Decision::Wait };
+        let writer = match life {
+            Life::Running | Life::Doomed => self.writers.get(&process).copied(),
+            Life::Exited | Life::Killed => self.writers.remove(&process),
+        };
+        let (writer, is_opener) = (writer.unwrap_or_default(), open.opener == process);
+        (open.has_unflushed_changes, open.was_flushed) = (false, true);
+        let (kind, mode, has_changes) = (open.kind, open.mode, open.has_unsaved_changes);
+        if kind == Kind::Undecided && is_opener && life == Life::Running {
+            open.kind = Kind::Stream;
+        }
+        let is_streams = kind == Kind::Stream && !writer.has_private_writes;
+        let decision = match life {
+            _ if !is_dirty => Decision::Wait,
+            Life::Killed if writer.has_streamed => Decision::Save,
+            Life::Killed if is_streams && is_opener && has_changes => Decision::Save,
+            Life::Killed => {
+                if (is_opener && has_changes) || (writer.has_opened && writer.has_changes()) {
+                    self.unfinished = Some(Unfinished::ByOpener);
+                } else if writer.has_unsaved_writes && kind == Kind::NeverStream {
+                    self.unfinished.get_or_insert(Unfinished::ByHeir);
+                }
+                Decision::Wait
+            }
+            _ if writer.has_unsaved_writes => Decision::Save,
+            _ if !writer.has_opened => Decision::Wait,
+            Life::Exited => self.allow(writer),
+            _ if writer.has_twin_opens || !has_another(mode) => self.allow(writer),
+            _ => Decision::Wait,
+        };
+        self.has_streamed |= decision == Decision::Save && is_streams && has_changes;
+        decision
+    }
+
+    /// Judges the close of a process of which nothing can be seen, not even whether it is being killed.
+    pub fn flushed_unseen(&mut self, is_dirty: bool) -> Decision {
+        self.was_used = true;
+        match (is_dirty, self.has_streamed) {
+            (false, _) => Decision::Wait,
+            (true, true) => Decision::Save,
+            (true, false) => {
+                self.unfinished = Some(Unfinished::ByOpener);
+                Decision::Unseen
+            }
+        }
+    }
+
+    /// Judges an `fsync`, an unlock or a rename.
+    pub fn synced(&mut self, process: Option<Pid>) -> Decision {
+        self.allow(process.and_then(|it| self.writers.get(&it)).copied().unwrap_or_default())
+    }
+
+    /// Judges the end of one open file. Changes that no flush has followed are saved.
+    pub fn released(&mut self, handle: Handle) -> Decision {
+        match self.opens.remove(&handle) {
+            Some(open) if open.has_unflushed_changes => Decision::Save,
+            _ => Decision::Wait,
+        }
+    }
+
+    /// Judges what is still unsaved once nothing holds the draft.
+    pub fn ended(&mut self) -> Decision {
+        if self.was_used { self.allow(Writer::default()) } else { Decision::Wait }
+    }
+
+    /// What a killed opener has left is saved only along with another's bytes. A writer whose own changes are all saved
+    /// has lost nothing by that death, and is told of nothing.
+    fn allow(&mut self, writer: Writer) -> Decision {
+        let has_other_changes = writer.has_unsaved_truncation || writer.has_unsaved_attributes;
+        match self.unfinished {
+            None => Decision::Save,
+            _ if self.has_streamed || writer.has_unsaved_writes => Decision::Save,
+            Some(Unfinished::ByHeir) if writer.has_opened || writer.has_written => Decision::Save,
+            _ if writer.has_written && !has_other_changes => Decision::Wait,
+            _ => {
+                self.unfinished = Some(Unfinished::ByOpener);
+                Decision::Cancel
+            }
+        }
+    }
+
+    pub fn forget(&mut self, is_gone: impl Fn(Pid) -> bool) {
+        self.writers.retain(|&process, _| !is_gone(process));
+    }
+
+    /// Whether any of the unsaved changes is a stream's. The draft is then saved as it grows, and outlasts an outage.
+    pub fn has_streamed(&self) -> bool {
+        self.has_streamed
+    }
+
+    /// Whether that is so, or a stream is open.
+    pub fn has_stream(&self) -> bool {
+        self.has_streamed || self.opens.values().any(|it| it.kind == Kind::Stream)
+    }
+
+    pub fn is_unfinished(&self) -> bool {
+        self.unfinished.is_some()
+    }
+
+    /// Whether all that is unsaved was left by the killed, and nobody may declare it whole.
+    pub fn is_abandoned(&self) -> bool {
+        self.unfinished == Some(Unfinished::ByOpener)
+            && !self.has_streamed
+            && !self.writers.values().any(Writer::has_changes)
+    }
+
+    pub fn has_opens(&self) -> bool {
+        !self.opens.is_empty()
+    }
+
+    /// Whether another open file, or another process's writes, may yet lead to a save.
+    pub fn is_shared_beyond(&self, process: Pid, handle: Handle) -> bool {
+        self.opens.keys().any(|&it| it != handle)
+            || self.writers.iter().any(|(&other, it)| other != process && it.has_unsaved_writes)
+    }
+
+    /// The processes that have opened or written the draft, and whether each has unsaved writes.
+    pub fn writers(&self) -> impl Iterator<Item = (Pid, bool)> {
+        self.writers.iter().map(|(&process, it)| (process, it.has_unsaved_writes))
+    }
+
+    pub fn is_writer(&self, process: Pid) -> bool {
+        self.writers.contains_key(&process)
+    }
+
+    pub fn has_writes_of(&self, process: Pid) -> bool {
+        self.writers.get(&process).is_some_and(|it| it.has_unsaved_writes)
+    }
+
+    /// When the process last wrote or truncated, if any of that is unsaved.
+    pub fn changed_at(&self, process: Pid) -> Option<Instant> {
+        self.writers.get(&process).filter(|it| it.has_changes())?.changed_at
+    }
+}
