@@ -1,5 +1,7 @@
 # 1036: deaths that were misjudged with a direct descriptor of an `io_uring`
 
+The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
+
 **Showed.** On a kernel that names no thread in a `RELEASE`, such as Linux 6.18, the fix of [703](703-killed-io-uring-writer.md) still saved a killed writer's file in three cases:
 
 - It had created the file and not yet written: `killed-io-uring-creator-leaves-an-empty-file.py`.

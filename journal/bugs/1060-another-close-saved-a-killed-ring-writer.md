@@ -1,5 +1,7 @@
 # 1060: the end of another open saved the half file of a killed `io_uring` writer
 
+The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
+
 **Showed.** On Linux 6.18, in an attempt to break the fix of [703](703-killed-io-uring-writer.md). A process opened a file with `O_TRUNC`, wrote through a second, direct descriptor, and was killed.
 Half a file replaced the old one. That came with the fix, since the flush of the plain descriptor had shown the death. The same happened to a writer with only a direct descriptor,
 if a reader had kept the draft since an earlier version was closed.

@@ -1,5 +1,7 @@
 # 1061: writers with an `io_uring` could use up the mount's descriptors
 
+The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
+
 **Showed.** After 50 killed writers the mount had 50 pidfds, and kept them for as long as nobody looked those files up again. Any user could go on until the mount had no descriptor left.
 
 **Cause.** The fix of [703](703-killed-io-uring-writer.md) takes a pidfd for each process that opens or writes through a ring. Only a save closed it. A draft that is given up stays until the kernel forgets its inode.

@@ -1,5 +1,7 @@
 # 1090: a direct descriptor of an `io_uring` was closed with success, and its file was lost to a kill
 
+The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
+
 **Showed.** A program wrote, waited for the write, closed, got 0 and was killed. With `IORING_SETUP_DEFER_TASKRUN`, 8 of 300 such files were given up. On any ring nearly all were,
 if a request was still under way at the close: `io-uring-close-is-lost-to-a-request-that-outlives-it.py`. It came with the fix of [703](703-killed-io-uring-writer.md).
 

@@ -1,5 +1,7 @@
 # 1182: killed writers that shared a direct descriptor left half a file
 
+The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
+
 **Showed.** `killed-io-uring-writers-that-share-a-ring-leave-half-a-file.py`. It was part of [1092](1092-rings-that-the-mount-cannot-follow.md).
 
 **Cause.** The mount followed one process for each open file. A second one might close it after the first had died, so its write made the mount save.

@@ -1,5 +1,7 @@
 # 316: an append whose close was refused arrived all the same
 
+The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
+
 **Showed.** While another process had a log open, each refused attempt of a retrying writer was saved after the cut.
 
 **Cause.** Appenders share a draft, and it did not know whose bytes were whose.

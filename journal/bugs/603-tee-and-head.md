@@ -1,5 +1,7 @@
 # 603: `program | tee f | head` left no `f`
 
+The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
+
 **Cause.** SIGPIPE ends `tee`, and death by a signal saves nothing.
 
 **Fix.** A process named `tee` that SIGPIPE ends counts as having exited. That left out `tee` under another name, `awk`, `sed` and scripts, which we saw fail for the first of them. So does now any process whose output was

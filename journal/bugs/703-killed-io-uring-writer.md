@@ -1,5 +1,7 @@
 # 703: a killed writer left half a file, if it wrote through a direct descriptor of an `io_uring`
 
+The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
+
 **Showed.** `killed-io-uring-writer-leaves-half-a-file.py`. It came with the fix of [333](333-closes-that-were-missed.md).
 
 **Cause.** The mount gets a `RELEASE`, and no `FLUSH`, for a close, an exit and a death alike, and it saved at each.

@@ -1,5 +1,7 @@
 # 815: a killed writer's half file is saved by an unlock, or by its shell
 
+The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
+
 **Showed.** By trying to break the fixes of 304 and 311. `d27304e` kept the old file in both cases.
 
 **Cause.** Since [311](311-lock-file-given-up-before-the-data.md) an exclusive unlock saved all that its process had written. Since [304](304-output-of-ended-workers.md) a job that exits with 0 answered for the bytes of all its killed children.

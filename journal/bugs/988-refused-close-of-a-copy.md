@@ -1,5 +1,7 @@
 # 988: a close said "refused" of appends that were saved later
 
+The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
+
 **Showed.** By trying the fix of 316 with `exec 3>> log; /usr/bin/printf … >&3` in a cut. `printf` reported `EROFS` and exited with 1, and its line arrived after the cut.
 
 **Cause.** The close of a copy takes nothing back, since shells close copies all the time. But it gave the same error as one that does.

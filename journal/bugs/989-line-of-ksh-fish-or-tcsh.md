@@ -1,5 +1,7 @@
 # 989: `echo >> log` in an outage was lost under ksh, fish and tcsh
 
+The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
+
 **Showed.** By trying the fix of 321 with other shells. Each exited with 0, and only fish printed anything.
 
 **Cause.** They take back a redirection by `close`, where bash, dash, zsh and busybox use `dup2`. So they counted as told, and their lines were taken back.
