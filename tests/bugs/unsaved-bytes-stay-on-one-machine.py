@@ -50,6 +50,10 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4) as c:
         die(ALICE, "grown", 2, os.O_RDWR, 3), check(ALICE, "grown", b"oldxx")
         history = [(it["size"], it["unfinished"]) for it in c.json("history", "/grown")]
         promise(history == [(5, True), (3, False)], f"its history is {history}")
+        c.run("get", "--unfinished", "/grown", c.root / "copy"), c.run("restore", "--unfinished", "/grown")
+        promise((c.root / "copy").read_bytes() == c.run("cat", "/grown") == b"oldxx", "it was not copied, or restored")
+        oldest = c.json("history", "/grown")[-1]["time"]
+        promise(c.run("cat", "--at", oldest, "/grown") == b"old", "a version is not found by the time that it shows")
         die(ALICE, "blind", 2, os.O_WRONLY, 3), check(ALICE, "blind", b"xx")
         die(ALICE, "secret", 1, os.O_WRONLY), check(0, "secret", b"xld")
         promise(not unfinished(ALICE, "secret"), "a user who may only write a file can read it")

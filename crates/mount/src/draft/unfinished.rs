@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Client, DirId, FsError, Name, Onto, Opened, Time, User, Version, WriteKey};
 use tidewater_protocol::unfinished::has_room_for;
@@ -68,8 +69,8 @@ impl Draft {
             Err(no_room) => {
                 let desk = desk.clone();
                 self.desk.runtime.spawn(async move {
-                    let sent = desk.store(&note, spool, || ());
-                    if let Err(Setback { error, .. }) = sent.await {
+                    let sent = desk.require_welcome(&note).and_then(|()| desk.store(&note, spool));
+                    if let Err(error) = sent.await {
                         tracing::warn!(path, %no_room, %error, "a file was neither saved nor kept");
                     }
                 });
@@ -125,25 +126,45 @@ impl Desk {
     }
 
     async fn send(self: Arc<Desk>, ticket: Ticket) {
-        let waiting = &self.room.waiting;
-        let turn = waiting.turn().await;
-        let outcome = match waiting.open(&ticket) {
-            Ok(Some(file)) => {
-                let spool = Spool::of_file(self.room.clone(), file);
-                self.store(&ticket.note, spool, || waiting.note_uploading(&ticket)).await
-            }
-            // Another mount has sent it, or it was evicted.
-            Ok(None) => Ok(()),
-            Err(error) => Err(Setback::before_upload(error.into())),
+        let (waiting, note) = (&self.room.waiting, &ticket.note);
+        let attempt = async {
+            let _turn = waiting.turn().await;
+            self.require_welcome(note).await.map_err(Setback::before_upload)?;
+            // If it is gone, another mount has sent it, or it was evicted.
+            let file = waiting.begin_upload(&ticket).map_err(Setback::before_upload)?;
+            let Some(file) = file else { return Ok(()) };
+            self.store(note, Spool::of_file(self.room.clone(), file))
+                .await
+                .map_err(Setback::in_upload)
         };
-        drop(turn);
+        let outcome = attempt.await;
         waiting.finish(ticket, outcome).await;
         self.send_unfinished();
     }
 
-    /// The blocks of a save that fails take up room until they are swept. So it asks first whether the cluster is
-    /// likely to take the version, and then says that it `begins` to upload.
-    async fn store(&self, note: &Note, spool: Spool, begins: impl Fn()) -> Result<(), Setback> {
+    /// Whether the cluster is likely to take it. The blocks of a save that fails take up room until they are swept.
+    /// This is asked again and again in an outage, so its errors are not logged.
+    async fn require_welcome(&self, note: &Note) -> Result<()> {
+        let (client, (dir, name)) = (self.client.as_user(note.user.clone()), &note.place);
+        let size = note.base.as_ref().map_or(0, |&(.., kept)| kept) + note.len;
+        let ask = async {
+            client.require_writes(*dir).await?;
+            if size <= MAX_INLINE_BYTES as u64 {
+                return Ok(());
+            }
+            if !client.stat(*dir).await?.access.allows(client.user(), Access::WRITE) {
+                let file = client.lstat((*dir, name)).await?.access;
+                if !file.is_owned_by(client.user()) && !file.allows(client.user(), Access::WRITE) {
+                    return Err(FsError::AccessDenied.into());
+                }
+            }
+            let regions = client.call_replica(GroupId::Registry, &Health).await?;
+            has_room_for(size, &regions).then_some(()).ok_or(FsError::NoSpace.into())
+        };
+        ask.await.map_err(|error: tidewater_client::Error| Error(error.errno()))
+    }
+
+    async fn store(&self, note: &Note, spool: Spool) -> Result<()> {
         let client = self.client.as_user(note.user.clone());
         let mut body = Body::new(client.clone(), self.room.clone());
         if let Some((version, (dir, name), time, kept)) = note.base.clone() {
@@ -151,9 +172,6 @@ impl Desk {
             body.kept = kept;
         }
         body.spool = spool;
-        let size = body.kept + note.len;
-        require_welcome(&client, &note.place, size).await.map_err(Setback::before_upload)?;
-        begins();
         let mut stored = upload(&client, note, &body, 0).await;
         if body.kept > 0 && matches!(stored, Ok(false)) {
             let (path, from) = (&note.path, body.kept);
@@ -164,7 +182,7 @@ impl Desk {
             );
             stored = upload(&client, note, &body, from).await;
         }
-        stored.map(drop).map_err(Setback::in_upload)
+        stored.map(drop)
     }
 
     /// Gives the first attempts the time to end, and leaves the rest to the next mount with this spool.
@@ -177,25 +195,6 @@ impl Desk {
         }
         waiting.leave().await;
     }
-}
-
-/// This is asked again and again in an outage, so its errors are not logged.
-async fn require_welcome(client: &Client, (dir, name): &(DirId, Name), size: u64) -> Result<()> {
-    let ask = async {
-        client.require_writes(*dir).await?;
-        if size <= MAX_INLINE_BYTES as u64 {
-            return Ok(());
-        }
-        if !client.stat(*dir).await?.access.allows(client.user(), Access::WRITE) {
-            let file = client.lstat((*dir, name)).await?.access;
-            if !file.is_owned_by(client.user()) && !file.allows(client.user(), Access::WRITE) {
-                return Err(FsError::AccessDenied.into());
-            }
-        }
-        let regions = client.call_replica(GroupId::Registry, &Health).await?;
-        has_room_for(size, &regions).then_some(()).ok_or(FsError::NoSpace.into())
-    };
-    ask.await.map_err(|error: tidewater_client::Error| Error(error.errno()))
 }
 
 /// Stores the bytes `from` that offset on. It returns false if the saved ones are gone, or closed to the writer.

@@ -73,7 +73,7 @@ pub struct Ticket {
 
 /// Why an attempt to send one has failed.
 pub struct Setback {
-    pub error: Error,
+    error: Error,
     has_uploaded: bool,
 }
 
@@ -249,17 +249,14 @@ impl Waiting {
         self.turns.acquire().await.expect("it is never closed")
     }
 
-    /// Its bytes, locked against other mounts, unless they are gone.
-    pub fn open(&self, ticket: &Ticket) -> io::Result<Option<File>> {
+    /// Its bytes, locked against other mounts, unless they are gone. It is not evicted until the attempt has ended.
+    pub fn begin_upload(&self, ticket: &Ticket) -> Result<Option<File>, Error> {
+        self.update(ticket, |entry| entry.stage = Stage::Uploading);
         let file = open_own(&ticket.bytes).filter(|file| file.try_lock().is_ok());
         match ticket.bytes.try_exists()? {
-            true => file.map(Some).ok_or(io::Error::from_raw_os_error(libc::EBUSY)),
+            true => file.map(Some).ok_or(Error(libc::EBUSY)),
             false => Ok(None),
         }
-    }
-
-    pub fn note_uploading(&self, ticket: &Ticket) {
-        self.update(ticket, |entry| entry.stage = Stage::Uploading);
     }
 
     fn update<T>(&self, ticket: &Ticket, change: impl FnOnce(&mut Entry) -> T) -> Option<T> {
