@@ -33,7 +33,8 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 8) as c:
 
     def restore(top: str) -> dict[str, str]:
         """The paths that it has left out, each with a time at which it was there."""
-        first, *rest = c.run("restore", top).decode().splitlines()
+        promise(said := c.run("restore", top).decode(), "it names no instant")
+        first, *rest = said.splitlines()
         promise(files(top) == files(top, "--at", first.split()[-1]), f"{top} holds {files(top)} after: {first}")
         return {path: at for at, path in map(str.split, rest[1:])}
 
