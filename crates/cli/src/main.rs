@@ -29,6 +29,7 @@ mod paths;
 mod process;
 mod put;
 mod revoked;
+mod s3;
 mod stat;
 mod status;
 mod sync;
@@ -95,6 +96,7 @@ enum Command {
     Sync(sync::Sync),
     Status(status::Status),
     Console(console::Console),
+    S3(s3::S3),
     Bench(bench::Bench),
     Demo(demo::Demo),
     Check(check::Check),
@@ -132,6 +134,7 @@ impl Command {
             Command::Sync(command) => block_on(command.run(options)),
             Command::Status(command) => block_on(command.run(options)),
             Command::Console(command) => block_on(command.run(options)),
+            Command::S3(command) => block_on(command.run(options)),
             Command::Bench(command) => block_on(command.run(options)),
             Command::Demo(command) => block_on(command.run()),
             Command::Check(command) => block_on(command.run(options)),

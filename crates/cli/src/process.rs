@@ -27,6 +27,8 @@ pub fn prepare(is_server: bool) {
     let usual = Targets::new().with_default(LevelFilter::WARN).with_target("tidewater", own_level);
     // It warns of each optional request that the mount leaves to the kernel.
     let usual = usual.with_target("fuser", LevelFilter::ERROR);
+    // It logs each refusal of a request as an error, "no such key" included.
+    let usual = usual.with_target("s3s", LevelFilter::OFF);
     let wanted = std::env::var("TIDEWATER_LOG").ok().and_then(|filter| filter.parse().ok());
     let format = tracing_subscriber::fmt::layer().with_writer(io::stderr);
     // A log that cannot be written, as on a full disk, must not stop the process.

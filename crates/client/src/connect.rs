@@ -112,10 +112,16 @@ impl Client {
             timeout,
         };
         client.follow_announced_maps();
-        if client.region() != RegionId::PRIMARY {
-            client.see_tide_mark(deadline).await?;
-        }
+        client.with_timeout(deadline - Instant::now()).sync_with_region().await?;
         Ok(client)
+    }
+
+    /// From now on this client sees every write that has been answered in its region, to whichever client.
+    pub async fn sync_with_region(&self) -> Result<()> {
+        match self.region() {
+            RegionId::PRIMARY => Ok(()),
+            _ => self.see_tide_mark(deadline_after(self.timeout)).await,
+        }
     }
 
     /// Opens the connections that reads will take, and learns who leads each group, so that no call

@@ -25,4 +25,5 @@ mod operations;
 mod revocation;
 mod roles;
 mod rolling_restart;
+mod s3;
 mod transfers;

@@ -164,7 +164,7 @@ impl Identity {
     }
 }
 
-fn roots(authority: &str) -> anyhow::Result<Arc<RootCertStore>> {
+pub(super) fn roots(authority: &str) -> anyhow::Result<Arc<RootCertStore>> {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(authority.as_bytes())?)?;
     Ok(Arc::new(roots))

@@ -1,0 +1,131 @@
+//! What S3 keeps with an object besides its bytes. All of it is in extended attributes, which are saved in the
+//! same step as the bytes.
+
+use std::collections::BTreeMap;
+
+use hyper::HeaderMap;
+use hyper::header::{HeaderName, HeaderValue};
+use s3s::crypto::{Checksum as _, Md5};
+use s3s::dto::Metadata;
+use s3s::{S3Result, s3_error};
+use serde::{Deserialize, Serialize};
+use tidewater_client::{Version, XattrChange, Xattrs};
+
+use crate::checksum::{Checksum, hex};
+
+const DIGESTS: &str = "user.s3.digests";
+const METADATA: &str = "user.s3.meta.";
+
+/// The headers that are given back as they came, each with its attribute.
+const HEADERS: [(&str, &str); 6] = [
+    ("cache-control", "user.s3.cache-control"),
+    ("content-disposition", "user.s3.content-disposition"),
+    ("content-encoding", "user.s3.content-encoding"),
+    ("content-language", "user.s3.content-language"),
+    ("content-type", "user.mime_type"),
+    ("expires", "user.s3.expires"),
+];
+
+/// Room that is left for the digests, and to spare. That leaves more than S3's 2 KB.
+const MAX_ATTRIBUTE_BYTES: usize = tidewater_protocol::MAX_XATTR_BYTES - 512;
+
+/// An object's headers and user metadata, by the names of their extended attributes.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Attributes(BTreeMap<String, String>);
+
+impl Attributes {
+    pub fn of_request(headers: &HeaderMap, metadata: Option<Metadata>) -> S3Result<Attributes> {
+        let of_header = |&(header, attribute): &(&str, &str)| {
+            let mut value = String::from_utf8_lossy(headers.get(header)?.as_bytes()).into_owned();
+            if header == "content-encoding" {
+                // That one only says how the request was framed.
+                let kept: Vec<_> =
+                    value.split(',').filter(|it| it.trim() != "aws-chunked").collect();
+                value = kept.join(",").trim().into();
+            }
+            (!value.is_empty()).then(|| (attribute.to_owned(), value))
+        };
+        let metadata = metadata.into_iter().flatten();
+        let metadata = metadata.map(|(name, value)| (format!("{METADATA}{name}"), value));
+        let all: BTreeMap<_, _> = HEADERS.iter().filter_map(of_header).chain(metadata).collect();
+        match all.iter().map(|(name, value)| name.len() + value.len()).sum() {
+            ..=MAX_ATTRIBUTE_BYTES => Ok(Attributes(all)),
+            _ => Err(s3_error!(MetadataTooLarge)),
+        }
+    }
+
+    /// Anything can be put there through a mount. What cannot be a header is left out.
+    pub fn of_file(xattrs: &Xattrs) -> Attributes {
+        let is_ours = |name: &str| match name.strip_prefix(METADATA) {
+            Some(name) => HeaderName::try_from(name).is_ok(),
+            None => HEADERS.iter().any(|(_, attribute)| *attribute == name),
+        };
+        let pairs = xattrs.names().filter_map(|name| {
+            let name = str::from_utf8(&name).ok().filter(|name| is_ours(name))?;
+            let value = String::from_utf8(xattrs.get(name.as_bytes())?.into()).ok()?;
+            Some((name.to_owned(), value))
+        });
+        Attributes(pairs.collect())
+    }
+
+    pub fn headers(&self) -> HeaderMap {
+        let headers = HEADERS.iter().filter_map(|&(header, attribute)| {
+            let value = HeaderValue::from_bytes(self.0.get(attribute)?.as_bytes()).ok()?;
+            Some((HeaderName::from_static(header), value))
+        });
+        headers.collect()
+    }
+
+    pub fn metadata(&self) -> Metadata {
+        let pairs =
+            self.0.iter().filter_map(|(name, value)| Some((name.strip_prefix(METADATA)?, value)));
+        pairs.map(|(name, value)| (name.to_owned(), value.clone())).collect()
+    }
+
+    /// All the extended attributes of a new object.
+    pub fn with(&self, digests: &Digests) -> S3Result<Xattrs> {
+        let digests = (DIGESTS.into(), serde_json::to_string(digests).expect("it is plain data"));
+        let mut xattrs = Xattrs::default();
+        for (name, value) in self.0.clone().into_iter().chain([digests]) {
+            let change = XattrChange { name: name.into(), value: Some(value.into()), expect: None };
+            xattrs.apply(&change).map_err(|_| s3_error!(MetadataTooLarge))?;
+        }
+        Ok(xattrs)
+    }
+}
+
+/// The ETag and the checksum of one version of a file.
+///
+/// Extended attributes outlive a rewrite or an append through a mount, and `cp -a` takes them to other files. So
+/// digests name their version, and count for no other.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Digests {
+    version: String,
+    pub etag: String,
+    pub checksum: Option<Checksum>,
+    /// The multipart upload that made it.
+    pub upload: Option<String>,
+}
+
+impl Digests {
+    /// For bytes that the gateway has not hashed. The dash tells clients that this ETag is not an MD5.
+    pub fn unknown(version: Version) -> Digests {
+        let identity = [&version.id.0[..], &version.size.to_be_bytes()].concat();
+        let version = hex(&Md5::checksum(&identity));
+        Digests { etag: format!("{version}-1"), version, checksum: None, upload: None }
+    }
+
+    pub fn new(version: Version, etag: String, checksum: Option<Checksum>) -> Digests {
+        Digests { etag, checksum, ..Digests::unknown(version) }
+    }
+
+    pub fn of_file(version: Version, xattrs: &Xattrs) -> Digests {
+        let unknown = Digests::unknown(version);
+        let kept = xattrs.get(DIGESTS.as_bytes()).and_then(|it| serde_json::from_slice(&it).ok());
+        let is_valid = |kept: &Digests| {
+            let is_plain = kept.etag.bytes().all(|it| it.is_ascii_hexdigit() || it == b'-');
+            kept.version == unknown.version && is_plain
+        };
+        kept.filter(is_valid).unwrap_or(unknown)
+    }
+}

@@ -1,0 +1,124 @@
+//! Who has signed a request, and whether their key allows that kind of request.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use hyper::Method;
+use quick_cache::sync::Cache;
+use s3s::access::{S3Access, S3AccessContext};
+use s3s::auth::{S3Auth, SecretKey};
+use s3s::{S3Result, s3_error};
+use tidewater_client::Client;
+
+use crate::error::{InS3, unsupported};
+use crate::{Key, Keys};
+
+/// A key's file is read for each request, but its two signatures are checked only this often. So a key outlives
+/// the credential that made it by this much.
+const VERIFIED_FOR: Duration = Duration::from_secs(1);
+
+/// A guess at how many keys are in use at once.
+const CACHED_KEYS: usize = 4096;
+
+/// The beginnings of headers that ask for a protection or an effect which the gateway cannot give.
+const UNSUPPORTED_HEADERS: [(&str, &str); 11] = [
+    ("x-amz-bucket-object-lock-enabled", "object locks"),
+    ("x-amz-checksum-md5", "that checksum algorithm"),
+    ("x-amz-checksum-sha512", "that checksum algorithm"),
+    ("x-amz-checksum-xxhash", "that checksum algorithm"),
+    ("x-amz-copy-source-server-side-encryption", "server-side encryption"),
+    ("x-amz-grant-", "ACLs"),
+    ("x-amz-if-match-", "conditional deletes"),
+    ("x-amz-object-lock-", "object locks"),
+    ("x-amz-server-side-encryption", "server-side encryption"),
+    ("x-amz-website-", "websites"),
+    ("x-amz-write-offset-bytes", "appending"),
+];
+
+#[derive(Clone)]
+pub struct Auth(Arc<Shared>);
+
+struct Shared {
+    client: Client,
+    keys: Keys,
+    verified: Cache<String, Arc<Verified>>,
+}
+
+struct Verified {
+    record: Bytes,
+    key: Key,
+    at: Instant,
+}
+
+impl Auth {
+    pub fn new(client: Client, keys: Keys) -> Auth {
+        Auth(Arc::new(Shared { client, keys, verified: Cache::new(CACHED_KEYS) }))
+    }
+
+    async fn load(&self, access_key: &str) -> S3Result<Arc<Verified>> {
+        let Shared { keys, verified, .. } = &*self.0;
+        let unknown = || s3_error!(InvalidAccessKeyId, "The access key is unknown or revoked.");
+        let record = keys.record(access_key).await.in_s3()?.ok_or_else(unknown)?;
+        let is_good = |it: &Arc<Verified>| it.record == record && it.at.elapsed() < VERIFIED_FOR;
+        if let Some(known) = verified.get(access_key).filter(is_good) {
+            return Ok(known);
+        }
+        let key = keys.verify(access_key, &record).ok_or_else(unknown)?;
+        let loaded = Arc::new(Verified { record, key, at: Instant::now() });
+        verified.insert(access_key.into(), loaded.clone());
+        Ok(loaded)
+    }
+}
+
+#[async_trait]
+impl S3Auth for Auth {
+    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
+        // The caller's last request may have gone to another gateway of this region.
+        self.0.client.sync_with_region().await.in_s3()?;
+        Ok(self.load(access_key).await?.key.secret_key.as_str().into())
+    }
+}
+
+#[async_trait]
+impl S3Access for Auth {
+    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
+        let signer = request.credentials().ok_or_else(|| s3_error!(AccessDenied))?;
+        let verified = match self.0.verified.get(&signer.access_key) {
+            Some(verified) => verified,
+            None => self.load(&signer.access_key).await?,
+        };
+        // The file may have been replaced since the signature was checked.
+        if verified.key.secret_key != signer.secret_key.expose() {
+            return Err(s3_error!(InvalidAccessKeyId));
+        }
+        if verified.key.read_only && ![Method::GET, Method::HEAD].contains(request.method()) {
+            return Err(s3_error!(AccessDenied, "The access key is read-only."));
+        }
+        refuse_unsupported(request)?;
+        request.extensions_mut().insert(verified.key.user.clone());
+        Ok(())
+    }
+}
+
+fn refuse_unsupported(request: &S3AccessContext<'_>) -> S3Result<()> {
+    for (name, value) in request.headers() {
+        let (name, value) = (name.as_str(), value.as_bytes());
+        let known = UNSUPPORTED_HEADERS.iter().find(|(start, _)| name.starts_with(start));
+        match (name, value, known) {
+            (_, b"" | b"false" | b"False", _) => {}
+            // Clients send these by default. The file's mode decides all the same.
+            ("x-amz-acl", b"private" | b"bucket-owner-full-control", _) => {}
+            ("x-amz-acl", ..) => return Err(unsupported("ACLs")),
+            ("x-amz-tagging", ..) => return Err(unsupported("tags")),
+            (.., Some((_, what))) => return Err(unsupported(what)),
+            _ => {}
+        }
+    }
+    let mut query = form_urlencoded::parse(request.uri().query().unwrap_or_default().as_bytes());
+    match query.any(|(name, value)| name == "versionId" && value != "null") {
+        true => Err(s3_error!(InvalidArgument, "Buckets have no versions.")),
+        false => Ok(()),
+    }
+}

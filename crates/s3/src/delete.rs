@@ -1,0 +1,94 @@
+//! `DeleteObject` and `DeleteObjects`. As in S3, deleting what is not there succeeds.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, stream};
+use s3s::dto::{
+    self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
+    DeletedObject, ObjectIdentifier,
+};
+use s3s::{S3Result, s3_error};
+use tidewater_client::FsError;
+
+use crate::address::Address;
+use crate::directories;
+use crate::error::{InS3, unsupported};
+use crate::session::Session;
+
+/// S3's limit.
+const MAX_KEYS: usize = 1000;
+
+/// How many keys of a batch are deleted at a time. A guess.
+const PARALLEL_DELETES: usize = 64;
+
+pub async fn one(session: &Session, input: DeleteObjectInput) -> S3Result<DeleteObjectOutput> {
+    if input.if_match.is_some_and(|it| !it.is_any()) {
+        return Err(unsupported("conditional deletes"));
+    }
+    let address = Address::new(&input.bucket, &input.key)?;
+    match remove(session, &address).await? {
+        true => directories::prune_parents(&session.client, &address).await,
+        false => _ = session.require_bucket(&address).await?,
+    }
+    Ok(DeleteObjectOutput::default())
+}
+
+pub async fn many(session: &Session, input: DeleteObjectsInput) -> S3Result<DeleteObjectsOutput> {
+    if input.delete.objects.len() > MAX_KEYS {
+        return Err(s3_error!(MalformedXML, "A request can delete at most {MAX_KEYS} keys."));
+    }
+    let bucket = &input.bucket;
+    session.require_bucket(&Address::of_bucket(bucket)?).await?;
+    let outcomes = stream::iter(input.delete.objects).map(|object| async move {
+        (remove_named(session, bucket, &object).await, Some(object.key), object.version_id)
+    });
+    let outcomes: Vec<_> = outcomes.buffered(PARALLEL_DELETES).collect().await;
+    let (mut deleted, mut errors, mut by_parent) = (Vec::new(), Vec::new(), BTreeMap::new());
+    for (outcome, key, version_id) in outcomes {
+        match outcome {
+            Ok(address) => {
+                let parent = address.parents().next_back().map(str::to_owned);
+                by_parent.insert(parent, address);
+                deleted.push(DeletedObject { key, version_id, ..Default::default() });
+            }
+            Err(error) => {
+                let (code, message) =
+                    (Some(error.code().as_str().into()), error.message().map(Into::into));
+                errors.push(dto::Error { code, message, key, version_id });
+            }
+        }
+    }
+    // Whichever of two siblings is pruned last finds their parent empty.
+    let prune =
+        |address| async move { directories::prune_parents(&session.client, &address).await };
+    stream::iter(by_parent.into_values()).for_each_concurrent(PARALLEL_DELETES, prune).await;
+    let deleted = Some(deleted).filter(|_| input.delete.quiet != Some(true));
+    Ok(DeleteObjectsOutput { deleted, errors: Some(errors), ..Default::default() })
+}
+
+async fn remove_named(
+    session: &Session,
+    bucket: &str,
+    object: &ObjectIdentifier,
+) -> S3Result<Address> {
+    if object.e_tag.is_some() || object.last_modified_time.is_some() || object.size.is_some() {
+        return Err(unsupported("conditional deletes"));
+    }
+    if object.version_id.as_deref().is_some_and(|it| it != "null") {
+        return Err(s3_error!(NoSuchVersion));
+    }
+    let address = Address::new(bucket, &object.key)?;
+    remove(session, &address).await.map(|_| address)
+}
+
+/// Returns whether there was something at the key.
+async fn remove(session: &Session, address: &Address) -> S3Result<bool> {
+    let removed = match address.is_directory() {
+        true => directories::delete(&session.client, address.path()).await,
+        false => session.client.remove(address.path()).await.map(drop),
+    };
+    match removed {
+        Err(error) if error.is(FsError::IsDirectory) => Ok(false),
+        removed => Ok(removed.if_found()?.is_some()),
+    }
+}

@@ -1,0 +1,32 @@
+//! The directories in which all gateways keep what they share.
+
+use tidewater_client::{Change, Client, Result};
+
+const HOME: &str = "/.s3";
+pub const KEYS: &str = "/.s3/keys";
+pub const UPLOADS: &str = "/.s3/uploads";
+
+/// Everybody can add a key, and remove only their own.
+const MODES: [(&str, u16); 3] = [(HOME, 0o755), (KEYS, 0o1777), (UPLOADS, 0o700)];
+
+/// A view that follows no symbolic link, wherever on a path it is.
+pub fn without_links(client: &Client) -> Client {
+    client.without_links_in_last(usize::MAX)
+}
+
+/// Makes those that are missing. A user may have been first to make them, so root takes them over. If all is
+/// in order this only reads, so a gateway can start in a region that is cut off.
+pub async fn prepare(client: &Client) -> Result<()> {
+    for (path, mode) in MODES {
+        let stat = match client.stat(format!("{path}/")).await {
+            Ok(stat) => stat,
+            Err(_) => client.stat(client.make_dir_all(path, mode).await?.value).await?,
+        };
+        if client.user().is_root() && (stat.access.uid, stat.access.mode) != (0, mode) {
+            let change =
+                Change { mode: Some(mode), uid: Some(0), gid: Some(0), ..Change::default() };
+            client.change(path, change).await?;
+        }
+    }
+    Ok(())
+}

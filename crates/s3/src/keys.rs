@@ -1,0 +1,146 @@
+//! Access keys. Each is a file in `/.s3/keys` that only its user can read.
+//!
+//! A file's owner cannot prove a user's groups, so the credential that makes a key signs it. A key thus never has
+//! more rights than that credential, and ends when the credential expires or is revoked.
+
+use std::time::SystemTime;
+
+use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE, Engine};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tidewater_client::{Change, Client, ClusterFile, Error, FsError, Kind, Result, User};
+use tidewater_net::Signed;
+use tidewater_protocol::Role;
+
+use crate::home::{self, KEYS};
+
+/// Enough for a user with the most groups that there can be.
+const MAX_RECORD_BYTES: u64 = 64 << 10;
+
+/// How many keys a listing reads at a time. A guess.
+const PARALLEL_READS: usize = 32;
+
+/// An access key, and what it allows.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Key {
+    /// Its public name.
+    pub access_key: String,
+    /// What requests are signed with.
+    pub secret_key: String,
+    /// Whose rights they have.
+    pub user: User,
+    /// Whether they may change nothing.
+    pub read_only: bool,
+    /// When it was made, in seconds since 1970.
+    pub created: u64,
+}
+
+/// A key's file, as JSON.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    /// The [`Key`] as JSON, which is what was signed.
+    key: String,
+    certificate: String,
+    signature: String,
+}
+
+/// The keys of a cluster, as far as one user may see and change them.
+pub struct Keys {
+    client: Client,
+    cluster: ClusterFile,
+}
+
+impl Keys {
+    /// For the user of `client`, whose credential is in `cluster`.
+    pub fn new(client: &Client, cluster: ClusterFile) -> Keys {
+        Keys { client: home::without_links(client), cluster }
+    }
+
+    /// Makes a key with the rights of `user`.
+    pub async fn create(&self, user: User, read_only: bool) -> Result<Key> {
+        let role = self.cluster.role()?;
+        if !role.speaks_for(&user) {
+            return Err(Error::Forbidden);
+        }
+        home::prepare(&self.client.as_user(role.user().cloned().unwrap_or(User::ROOT))).await?;
+        let key = Key {
+            access_key: format!("TW{:018X}", rand::random::<u128>() >> 56),
+            secret_key: BASE64_URL_SAFE.encode(rand::random::<[u8; 30]>()).replace('-', "x"),
+            user,
+            read_only,
+            created: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+        };
+        let text = serde_json::to_string(&key).expect("it is plain data");
+        let signed = Signed::new(&self.cluster, text.as_bytes());
+        let signed = signed.map_err(|error| Error::Config(error.to_string()))?;
+        let record = Record {
+            key: text,
+            certificate: BASE64_STANDARD.encode(signed.certificate),
+            signature: BASE64_STANDARD.encode(signed.signature),
+        };
+        let mut writer = self.client.create(path_of(&key.access_key)?).await?;
+        writer.set_mode(0o600).set_change(Change { uid: Some(key.user.uid), ..Change::default() });
+        writer.write(serde_json::to_vec(&record).expect("it is plain data")).await?;
+        writer.close().await.map(|_| key)
+    }
+
+    /// The valid keys that the user may read.
+    pub async fn list(&self) -> Result<Vec<Key>> {
+        let names = match self.client.list(KEYS).await {
+            Err(error) if error.is(FsError::NotFound) => return Ok(Vec::new()),
+            listing => listing?.entries.into_iter().map(|(name, _)| name.to_string()),
+        };
+        let keys = stream::iter(names).map(|name| async move { self.get(&name).await });
+        let keys: Vec<_> = keys.buffered(PARALLEL_READS).try_collect().await?;
+        Ok(keys.into_iter().flatten().collect())
+    }
+
+    /// Ends a key for good. An empty file keeps its name, so that its user cannot undo root's revocation
+    /// by a restore.
+    pub async fn revoke(&self, access_key: &str) -> Result<()> {
+        let path = path_of(access_key)?;
+        self.client.lookup(&path).await?;
+        self.client.replace(&path, "").await.map(drop)
+    }
+
+    async fn get(&self, access_key: &str) -> Result<Option<Key>> {
+        Ok(self.record(access_key).await?.and_then(|record| self.verify(access_key, &record)))
+    }
+
+    /// What the file of a key holds, unless there is none that the user may read.
+    pub(crate) async fn record(&self, access_key: &str) -> Result<Option<bytes::Bytes>> {
+        let read = async {
+            let mut reader = self.client.open(path_of(access_key)?).await?;
+            match reader.stat() {
+                stat if stat.kind != Kind::File || stat.size > MAX_RECORD_BYTES => Ok(None),
+                _ => reader.read_to_end().await.map(Some),
+            }
+        };
+        match read.await {
+            Err(Error::FsError(..)) => Ok(None),
+            other => other,
+        }
+    }
+
+    /// The key in `record`, if a credential that may do so has signed it under that name.
+    pub(crate) fn verify(&self, access_key: &str, record: &[u8]) -> Option<Key> {
+        let record: Record = serde_json::from_slice(record).ok()?;
+        let signed = Signed {
+            certificate: BASE64_STANDARD.decode(record.certificate).ok()?,
+            signature: BASE64_STANDARD.decode(record.signature).ok()?,
+        };
+        let (role, serial) = signed.signer(&self.cluster, record.key.as_bytes()).ok()?;
+        let key: Key = serde_json::from_str(&record.key).ok()?;
+        let is_allowed = role.speaks_for(&key.user)
+            && (key.read_only || !matches!(role, Role::ReadOnly(_)))
+            && !self.client.map().revoked.contains(&serial);
+        (is_allowed && key.access_key == access_key).then_some(key)
+    }
+}
+
+fn path_of(access_key: &str) -> Result<String> {
+    match access_key.len() == 20 && access_key.bytes().all(|it| it.is_ascii_alphanumeric()) {
+        true => Ok(format!("{KEYS}/{access_key}")),
+        false => Err(FsError::NotFound.into()),
+    }
+}

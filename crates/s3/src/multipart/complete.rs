@@ -1,0 +1,130 @@
+//! `CompleteMultipartUpload`: one save makes the object, and then the upload is ended.
+
+use futures::{StreamExt, stream};
+use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart, ETag};
+use s3s::{S3Request, S3Result, s3_error};
+
+use crate::address::Address;
+use crate::attributes::Digests;
+use crate::checksum::{Checksum, Verifier, etag_of_parts};
+use crate::object::Object;
+use crate::saving::{Expected, Saving};
+use crate::session::Session;
+use crate::transfer::object_bytes;
+use crate::uploads::{Manifest, Upload};
+
+/// S3's limit for every part but the last. It also keeps a file from being many short extents.
+const MIN_PART_BYTES: u64 = 5 << 20;
+
+pub async fn complete(
+    session: &Session,
+    request: S3Request<CompleteMultipartUploadInput>,
+) -> S3Result<CompleteMultipartUploadOutput> {
+    let S3Request { input, headers, .. } = request;
+    let (address, id) = (Address::new(&input.bucket, &input.key)?, input.upload_id);
+    session.catch_up().await?;
+    // The object is looked at last, so a repeat that finds the upload ended finds what it made.
+    let upload = session.uploads.open(session.client.user().uid, &id, &address).await;
+    let made =
+        Object::find(&session.client, &address).await?.filter(|it| it.upload.as_ref() == Some(&id));
+    let (etag, checksum) = match (made, &upload) {
+        (Some(made), _) => (made.etag, made.checksum),
+        (None, Err(_)) => return Err(upload.err().expect("it is an error")),
+        (None, Ok(upload)) => {
+            let named = input.multipart_upload.and_then(|it| it.parts).unwrap_or_default();
+            let parts = parts_named(upload, &named).await?;
+            let size = parts.iter().map(|part| part.size).sum();
+            if input.mpu_object_size.is_some_and(|it| it as u64 != size) {
+                return Err(s3_error!(
+                    InvalidRequest,
+                    "The parts do not add up to the object's size."
+                ));
+            }
+            let checksum = checksum_of(&upload.manifest, &parts, Checksum::in_headers(&headers))?;
+            let etag = etag_of_parts(parts.iter().map(|part| &*part.etag));
+            let expected =
+                Expected { if_match: input.if_match, if_none_match: input.if_none_match };
+            let mut saving = Saving::begin(session, &address, expected, None).await?;
+            let client = session.client.clone();
+            let bytes = stream::iter(parts)
+                .flat_map(move |part| object_bytes(&client, &part, 0..part.size));
+            session
+                .transfers
+                .receive(bytes.fuse().boxed(), Some(size), Verifier::default(), &mut saving.writer)
+                .await?;
+            let mut digests = Digests::new(saving.version(size), etag, checksum);
+            digests.upload = Some(id);
+            saving.save(upload.manifest.attributes.with(&digests)?).await?;
+            (digests.etag, digests.checksum)
+        }
+    };
+    // The object is saved, so the answer is yes. An upload that cannot be ended now goes as an abandoned one does.
+    if let Ok(upload) = upload {
+        _ = upload.end().await;
+    }
+    let sums = Checksum::fields(checksum.as_ref());
+    Ok(CompleteMultipartUploadOutput {
+        location: crate::list::Encoding::URL.of(Some(address.path().into())),
+        bucket: Some(input.bucket),
+        key: Some(input.key),
+        e_tag: Some(ETag::Strong(etag)),
+        checksum_crc32: sums.checksum_crc32,
+        checksum_crc32c: sums.checksum_crc32c,
+        checksum_crc64nvme: sums.checksum_crc64nvme,
+        checksum_sha1: sums.checksum_sha1,
+        checksum_sha256: sums.checksum_sha256,
+        checksum_type: sums.checksum_type,
+        ..Default::default()
+    })
+}
+
+/// The stored parts, if they are the very ones that the caller names.
+async fn parts_named(upload: &Upload, named: &[CompletedPart]) -> S3Result<Vec<Object>> {
+    let numbers: Vec<_> = named.iter().map(|part| part.part_number.unwrap_or_default()).collect();
+    if numbers.is_empty() {
+        return Err(s3_error!(MalformedXML, "An upload needs at least one part."));
+    } else if !numbers.is_sorted_by(|a, b| a < b) {
+        return Err(s3_error!(InvalidPartOrder));
+    } else if !numbers.iter().all(|it| super::PART_NUMBERS.contains(it)) {
+        return Err(s3_error!(InvalidPart));
+    }
+    let stored = upload.parts(numbers).await?.into_iter().zip(named).map(|(stored, named)| {
+        let crc = named
+            .checksum_crc32
+            .iter()
+            .chain(&named.checksum_crc32c)
+            .chain(&named.checksum_crc64nvme);
+        let mut sums = crc.chain(&named.checksum_sha1).chain(&named.checksum_sha256);
+        let is_same = |stored: &Object| {
+            named.e_tag.as_ref().is_some_and(|it| it.value() == stored.etag)
+                && sums.all(|sum| stored.checksum.as_ref().is_none_or(|it| it.value == *sum))
+        };
+        stored.filter(is_same).ok_or_else(|| s3_error!(InvalidPart))
+    });
+    let parts: Vec<_> = stored.collect::<S3Result<_>>()?;
+    match parts.iter().rev().skip(1).any(|part| part.size < MIN_PART_BYTES) {
+        true => Err(s3_error!(EntityTooSmall, "Every part but the last needs 5 MiB.")),
+        false => Ok(parts),
+    }
+}
+
+/// The object's checksum, which must be the one that the caller has `declared`.
+fn checksum_of(
+    manifest: &Manifest,
+    parts: &[Object],
+    declared: Option<Checksum>,
+) -> S3Result<Option<Checksum>> {
+    let sums: Option<Vec<_>> =
+        parts.iter().map(|it| Some((it.checksum.as_ref()?, it.size))).collect();
+    let checksum = match (manifest.algorithm, &declared, sums) {
+        (Some(algorithm), _, Some(sums)) if !manifest.is_full_object => algorithm.composite(&sums),
+        (Some(algorithm), _, Some(sums))
+        | (None, &Some(Checksum { algorithm, .. }), Some(sums)) => algorithm.combined(&sums),
+        _ => None,
+    };
+    let bare = |it: &Checksum| (it.algorithm, it.value.split('-').next().map(str::to_owned));
+    match declared.is_none_or(|declared| checksum.as_ref().map(bare) == Some(bare(&declared))) {
+        true => Ok(checksum),
+        false => Err(s3_error!(BadDigest, "The parts do not match the object's checksum.")),
+    }
+}

@@ -1,0 +1,163 @@
+//! The requests of a multipart upload. `uploads` keeps the parts until `complete` makes one file of them.
+
+pub mod complete;
+pub mod list;
+
+use std::ops::RangeInclusive;
+use std::time::SystemTime;
+
+use s3s::dto::{
+    AbortMultipartUploadInput, ChecksumType, CopyPartResult, CreateMultipartUploadInput,
+    CreateMultipartUploadOutput, ETag, Range, UploadPartCopyInput, UploadPartCopyOutput,
+    UploadPartInput, UploadPartOutput,
+};
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+use tidewater_client::Version;
+use tidewater_protocol::Access;
+
+use crate::address::Address;
+use crate::attributes::{Attributes, Digests};
+use crate::checksum::{Algorithm, Checksum, Verifier};
+use crate::error::{InS3, conflict};
+use crate::object::Conditions;
+use crate::put::open_source;
+use crate::session::Session;
+use crate::transfer::{Source, object_bytes, request_body};
+use crate::uploads::{Manifest, Upload};
+
+/// S3's limits.
+const PART_NUMBERS: RangeInclusive<i32> = 1..=10_000;
+
+pub async fn create(
+    session: &Session,
+    request: S3Request<CreateMultipartUploadInput>,
+) -> S3Result<CreateMultipartUploadOutput> {
+    let S3Request { input, headers, .. } = request;
+    let address = Address::new(&input.bucket, &input.key)?;
+    let algorithm =
+        input.checksum_algorithm.as_ref().map(|it| Algorithm::named(it.as_str())).transpose()?;
+    let manifest = Manifest {
+        path: address.path().into(),
+        attributes: Attributes::of_request(&headers, input.metadata)?,
+        algorithm,
+        is_full_object: algorithm == Some(Algorithm::Crc64Nvme)
+            || input
+                .checksum_type
+                .as_ref()
+                .is_some_and(|it| it.as_str() == ChecksumType::FULL_OBJECT),
+        begun: SystemTime::now(),
+    };
+    foresee_refusal(session, &address).await?;
+    Ok(CreateMultipartUploadOutput {
+        upload_id: Some(session.uploads.begin(session.client.user().uid, &manifest).await?),
+        bucket: Some(input.bucket),
+        key: Some(input.key),
+        checksum_algorithm: input.checksum_algorithm,
+        checksum_type: input.checksum_type,
+        ..Default::default()
+    })
+}
+
+/// The save decides. This only spares the user an upload in vain, and the cluster the parts of one who may not write.
+async fn foresee_refusal(session: &Session, address: &Address) -> S3Result<()> {
+    let client = &session.client;
+    session.catch_up().await?;
+    session.require_bucket(address).await?;
+    let there = client.lstat(address.path()).await.if_found()?;
+    if address.is_directory() || there.is_some_and(|it| it.inode().is_none()) {
+        return Err(conflict("The key is the name of a directory."));
+    }
+    for dir in address.parents().rev().chain([address.bucket_path()]) {
+        match client.lstat(dir).await.if_found()? {
+            Some(stat) if stat.inode().is_some() => {
+                return Err(conflict("A prefix of the key is the name of a file."));
+            }
+            Some(stat) if stat.access.allows(client.user(), Access::WRITE) => break,
+            Some(_) => return Err(s3_error!(AccessDenied)),
+            None => {}
+        }
+    }
+    Ok(())
+}
+
+/// The upload that a request names. Another region's gateway may just have begun it.
+async fn open(session: &Session, bucket: &str, key: &str, id: &str) -> S3Result<Upload> {
+    let (uid, address) = (session.client.user().uid, Address::new(bucket, key)?);
+    if let Ok(upload) = session.uploads.open(uid, id, &address).await {
+        return Ok(upload);
+    }
+    session.catch_up().await?;
+    session.uploads.open(uid, id, &address).await
+}
+
+pub async fn abort(session: &Session, input: AbortMultipartUploadInput) -> S3Result<()> {
+    open(session, &input.bucket, &input.key, &input.upload_id).await?.end().await
+}
+
+pub async fn upload_part(
+    session: &Session,
+    request: S3Request<UploadPartInput>,
+) -> S3Result<S3Response<UploadPartOutput>> {
+    let S3Request { input, headers, trailing_headers, .. } = request;
+    let upload = open(session, &input.bucket, &input.key, &input.upload_id).await?;
+    let verifier = Verifier::new(&headers, trailing_headers, upload.manifest.algorithm)?;
+    let (body, len) = (request_body(input.body), input.content_length.map(|len| len as u64));
+    let Digests { etag, checksum, .. } =
+        save_part(session, &upload, input.part_number, body, len, verifier).await?;
+    let output = UploadPartOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() };
+    Ok(S3Response::with_headers(output, checksum.map(|it| it.headers()).unwrap_or_default()))
+}
+
+pub async fn copy_part(
+    session: &Session,
+    input: UploadPartCopyInput,
+) -> S3Result<UploadPartCopyOutput> {
+    let upload = open(session, &input.bucket, &input.key, &input.upload_id).await?;
+    let conditions = Conditions {
+        if_match: input.copy_source_if_match,
+        if_none_match: input.copy_source_if_none_match,
+        if_modified_since: input.copy_source_if_modified_since,
+        if_unmodified_since: input.copy_source_if_unmodified_since,
+    };
+    let (_, source) = open_source(session, &input.copy_source, conditions).await?;
+    let range = match input.copy_source_range.as_deref().map(Range::parse) {
+        None => 0..source.size,
+        Some(Ok(Range::Int { first, last: Some(last) })) if last < source.size => first..last + 1,
+        Some(Ok(Range::Int { last: Some(_), .. })) => return Err(s3_error!(InvalidRange)),
+        Some(_) => return Err(s3_error!(InvalidArgument, "The range must be bytes=FIRST-LAST.")),
+    };
+    let (len, verifier) =
+        (Some(range.end - range.start), Verifier::computing(upload.manifest.algorithm));
+    let bytes = object_bytes(&session.client, &source, range);
+    let digests = save_part(session, &upload, input.part_number, bytes, len, verifier).await?;
+    let sums = Checksum::fields(digests.checksum.as_ref());
+    let result = CopyPartResult {
+        e_tag: Some(ETag::Strong(digests.etag)),
+        last_modified: Some(SystemTime::now().into()),
+        checksum_crc32: sums.checksum_crc32,
+        checksum_crc32c: sums.checksum_crc32c,
+        checksum_crc64nvme: sums.checksum_crc64nvme,
+        checksum_sha1: sums.checksum_sha1,
+        checksum_sha256: sums.checksum_sha256,
+    };
+    Ok(UploadPartCopyOutput { copy_part_result: Some(result), ..Default::default() })
+}
+
+async fn save_part(
+    session: &Session,
+    upload: &Upload,
+    number: i32,
+    bytes: Source,
+    len: Option<u64>,
+    verifier: Verifier,
+) -> S3Result<Digests> {
+    if !PART_NUMBERS.contains(&number) {
+        return Err(s3_error!(InvalidArgument, "Parts are numbered from 1 to 10,000."));
+    }
+    let mut writer = upload.write_part(number).await?;
+    let (size, verifier) = session.transfers.receive(bytes, len, verifier, &mut writer).await?;
+    let (etag, checksum) = verifier.finish()?;
+    let digests = Digests::new(Version::first(writer.id(), size), etag, checksum);
+    writer.set_xattrs(Attributes::default().with(&digests)?);
+    writer.close().await.if_found()?.map(|_| digests).ok_or_else(|| s3_error!(NoSuchUpload))
+}

@@ -1,0 +1,135 @@
+//! What is an object: a regular file, or a directory that `directories` says is one.
+
+use std::time::{Duration, SystemTime};
+
+use hyper::header::ETAG;
+use s3s::dto::{ETag, ETagCondition, Timestamp};
+use s3s::{S3Result, s3_error};
+use tidewater_client::{Client, Found, Kind, Timed, Version, Xattrs};
+use tidewater_protocol::{Access, Entry, File};
+
+use crate::address::Address;
+use crate::attributes::{Attributes, Digests};
+use crate::checksum::Checksum;
+use crate::directories;
+use crate::error::InS3;
+use crate::session::Session;
+
+/// The MD5 of no bytes.
+pub const EMPTY_ETAG: &str = "d41d8cd98f00b204e9800998ecf8427e";
+
+#[derive(Clone)]
+pub struct Object {
+    /// Its entry, unless it is a directory.
+    pub found: Option<Timed<Found>>,
+    pub size: u64,
+    pub access: Access,
+    pub modified: Timestamp,
+    pub etag: String,
+    pub checksum: Option<Checksum>,
+    /// The multipart upload that made it.
+    pub upload: Option<String>,
+}
+
+impl Object {
+    /// The object at `address`, if there is one.
+    pub async fn find(client: &Client, address: &Address) -> S3Result<Option<Object>> {
+        if address.is_directory() {
+            return directories::as_object(client, address.path()).await;
+        }
+        let found = client.lookup(address.path()).await.if_found()?;
+        Ok(found.and_then(|found| Object::of_file(client, found)))
+    }
+
+    /// The object at `address`, which the user must be allowed to read.
+    pub async fn open(session: &Session, address: &Address) -> S3Result<Object> {
+        match Object::find(&session.client, address).await? {
+            Some(object) if object.access.allows(session.client.user(), Access::READ) => Ok(object),
+            Some(_) => Err(s3_error!(AccessDenied)),
+            None => Err(session.missing(address).await),
+        }
+    }
+
+    pub fn of_file(client: &Client, found: Timed<Found>) -> Option<Object> {
+        let Entry::File(file) = &found.value.entry else { return None };
+        // A hash would let a user test guesses at bytes that they may not read.
+        let Digests { etag, checksum, upload, .. } =
+            match file.access.allows(client.user(), Access::READ) {
+                true => Digests::of_file(file.version(), &file.xattrs),
+                false => Digests::unknown(file.version()),
+            };
+        let (size, access, modified) = (file.size(), file.access, timestamp(file.times.mtime_ns));
+        (file.contents.kind() == Kind::File).then(|| Object {
+            found: Some(found),
+            size,
+            access,
+            modified,
+            etag,
+            checksum,
+            upload,
+        })
+    }
+
+    pub fn of_directory(access: Access, mtime_ns: i64) -> Object {
+        let (modified, etag) = (timestamp(mtime_ns), EMPTY_ETAG.into());
+        Object { found: None, size: 0, access, modified, etag, checksum: None, upload: None }
+    }
+
+    fn file(&self) -> Option<&File> {
+        if let Entry::File(file) = &self.found.as_ref()?.value.entry { Some(file) } else { None }
+    }
+
+    pub fn version(&self) -> Option<Version> {
+        self.file().map(File::version)
+    }
+
+    pub fn attributes(&self) -> Attributes {
+        Attributes::of_file(self.file().map_or(&Xattrs::default(), |file| &file.xattrs))
+    }
+
+    pub fn e_tag(&self) -> Option<ETag> {
+        Some(ETag::Strong(self.etag.clone()))
+    }
+
+    pub fn matches(&self, condition: &ETagCondition) -> bool {
+        condition.as_etag().is_none_or(|etag| etag.value() == self.etag)
+    }
+}
+
+/// S3 has whole seconds, and its clients know of no date before 1970.
+pub fn timestamp(ns_since_1970: i64) -> Timestamp {
+    let seconds = ns_since_1970.max(0) as u64 / 1_000_000_000;
+    (SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)).into()
+}
+
+/// The conditions of a read.
+pub struct Conditions {
+    pub if_match: Option<ETagCondition>,
+    pub if_none_match: Option<ETagCondition>,
+    pub if_modified_since: Option<Timestamp>,
+    pub if_unmodified_since: Option<Timestamp>,
+}
+
+impl Conditions {
+    /// As in HTTP, a condition on the ETag overrides its counterpart on the date.
+    pub fn check(&self, object: &Object) -> S3Result<()> {
+        let is_expected = match &self.if_match {
+            Some(condition) => object.matches(condition),
+            None => self.if_unmodified_since.as_ref().is_none_or(|it| object.modified <= *it),
+        };
+        let is_known = match &self.if_none_match {
+            Some(condition) => object.matches(condition),
+            None => self.if_modified_since.as_ref().is_some_and(|it| object.modified <= *it),
+        };
+        if !is_expected {
+            return Err(s3_error!(PreconditionFailed));
+        }
+        if is_known {
+            let mut error = s3_error!(NotModified, "Not Modified");
+            let etag = object.e_tag().and_then(|etag| etag.to_http_header().ok());
+            error.set_headers(etag.map(|etag| (ETAG, etag)).into_iter().collect());
+            return Err(error);
+        }
+        Ok(())
+    }
+}

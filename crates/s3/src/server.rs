@@ -1,0 +1,158 @@
+//! Connections, with or without TLS.
+
+use std::convert::Infallible;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use hyper::body::{Body as _, Incoming};
+use hyper::header::{CONNECTION, CONTENT_LENGTH, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::validation::NameValidation;
+use s3s::{Body, s3_error};
+use tidewater_client::{Client, ClusterFile, User};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+
+use crate::api::Api;
+use crate::auth::Auth;
+use crate::screen::screen;
+use crate::transfer::{PATIENCE, Transfers};
+use crate::uploads::Uploads;
+use crate::{Keys, address, chunks, home};
+
+/// How long to wait after a connection could not be accepted, as when descriptors have run out.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// What an operator chooses for a gateway.
+pub struct Settings {
+    /// The permission bits that new files and directories do not get.
+    pub umask: u16,
+    /// A multipart upload is removed once no part has been added for this long.
+    pub abandon_after: Duration,
+    /// Without it the gateway speaks plain HTTP.
+    pub tls: Option<Tls>,
+}
+
+/// A server's certificate and key.
+#[derive(Clone)]
+pub struct Tls(TlsAcceptor);
+
+impl Tls {
+    /// Reads a chain of certificates and its private key from PEM files.
+    pub fn load(certificate: &Path, key: &Path) -> anyhow::Result<Tls> {
+        let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
+        let chain = chain.with_context(|| certificate.display().to_string())?;
+        let key = PrivateKeyDer::from_pem_file(key).with_context(|| key.display().to_string())?;
+        #[allow(deprecated, reason = "only because ring has no post-quantum key exchange")]
+        let config = ServerConfig::builder().with_no_client_auth().with_single_cert(chain, key)?;
+        Ok(Tls(Arc::new(config).into()))
+    }
+}
+
+/// A gateway that is ready to serve.
+pub struct Gateway {
+    service: S3Service,
+    uploads: Uploads,
+    settings: Settings,
+}
+
+struct BucketNames;
+
+impl NameValidation for BucketNames {
+    fn validate_bucket_name(&self, name: &str) -> bool {
+        address::is_bucket_name(name)
+    }
+}
+
+impl Gateway {
+    /// The credential of `client`, which is in `cluster`, must speak for every user.
+    pub async fn new(
+        client: &Client,
+        cluster: ClusterFile,
+        settings: Settings,
+    ) -> tidewater_client::Result<Gateway> {
+        let root = home::without_links(&client.as_user(User::ROOT));
+        home::prepare(&root).await?;
+        let auth = Auth::new(root.clone(), Keys::new(&root, cluster));
+        let uploads = Uploads::new(root.clone());
+        let api = Api { root, umask: settings.umask, transfers: Transfers::new(), uploads };
+        let uploads = api.uploads.clone();
+        let mut service = S3ServiceBuilder::new(api);
+        service.set_auth(auth.clone());
+        service.set_access(auth);
+        service.set_validation(BucketNames);
+        Ok(Gateway { service: service.build(), uploads, settings })
+    }
+
+    /// Serves for ever.
+    pub async fn serve(self, listener: TcpListener) {
+        tokio::join!(
+            self.accept(listener),
+            self.uploads.collect_garbage(self.settings.abandon_after)
+        );
+    }
+
+    async fn accept(&self, listener: TcpListener) {
+        loop {
+            let Ok((socket, _)) = listener.accept().await else {
+                sleep(ACCEPT_PAUSE).await;
+                continue;
+            };
+            _ = socket.set_nodelay(true);
+            let (service, tls) = (self.service.clone(), self.settings.tls.clone());
+            tokio::spawn(async move {
+                let Some(Tls(tls)) = tls else { return converse(socket, service).await };
+                if let Ok(Ok(stream)) = timeout(PATIENCE, tls.accept(socket)).await {
+                    converse(stream, service).await;
+                }
+            });
+        }
+    }
+}
+
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, service: S3Service) {
+    // A request has a task of its own, so that a caller who hangs up leaves no write in doubt.
+    let answer = service_fn(|request| {
+        let answering = tokio::spawn(answer(service.clone(), request));
+        async { Ok::<_, Infallible>(answering.await.unwrap_or_else(|_| failure())) }
+    });
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE);
+    if let Err(error) = http.serve_connection(TokioIo::new(stream), answer).await {
+        tracing::debug!(%error, "a connection has failed");
+    }
+}
+
+async fn answer(service: S3Service, mut request: Request<Incoming>) -> Response<Body> {
+    let has_body = !request.body().is_end_stream();
+    if !has_body {
+        // HTTP lets a client leave it out, and `s3s` does not always.
+        request.headers_mut().entry(CONTENT_LENGTH).or_insert(HeaderValue::from(0));
+    }
+    let query = request.uri().query().unwrap_or_default();
+    let response = match screen(request.method(), query, request.headers()) {
+        Ok(()) => service.call(chunks::bound(request)).await.ok(),
+        Err(refusal) => refusal.to_http_response().ok(),
+    };
+    let mut response = response.unwrap_or_else(failure);
+    // The rest of the body may not have been read, and then the connection is of no more use.
+    if has_body && !response.status().is_success() {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
+}
+
+fn failure() -> Response<Body> {
+    s3_error!(InternalError).to_http_response().expect("it has no message")
+}

@@ -1,0 +1,46 @@
+//! What one request works with.
+
+use s3s::dto::Owner;
+use s3s::{S3Error, S3Result, s3_error};
+use tidewater_client::{Client, DirId, RegionId};
+use tidewater_protocol::Entry;
+
+use crate::address::Address;
+use crate::error::InS3;
+use crate::transfer::Transfers;
+use crate::uploads::Uploads;
+
+pub struct Session {
+    /// It acts for the user of the request's key, and follows no symbolic link.
+    pub client: Client,
+    pub umask: u16,
+    pub transfers: Transfers,
+    pub uploads: Uploads,
+}
+
+impl Session {
+    pub async fn require_bucket(&self, address: &Address) -> S3Result<DirId> {
+        let found = self.client.lookup(address.bucket_path().trim_end_matches('/')).await;
+        match found.if_found()?.map(|found| found.value.entry) {
+            Some(Entry::Directory(dir)) => Ok(dir),
+            _ => Err(s3_error!(NoSuchBucket)),
+        }
+    }
+
+    /// The error for an object that a shard has said is not there.
+    pub async fn missing(&self, address: &Address) -> S3Error {
+        self.require_bucket(address).await.err().unwrap_or_else(|| s3_error!(NoSuchKey))
+    }
+
+    /// For a write that goes by what it reads: outside the primary region, reads may lag.
+    pub async fn catch_up(&self) -> S3Result<()> {
+        match self.client.region() {
+            RegionId::PRIMARY => Ok(()),
+            _ => self.client.sync().await.map(drop).in_s3(),
+        }
+    }
+}
+
+pub fn owner(uid: u32) -> Owner {
+    Owner { id: Some(uid.to_string()), display_name: Some(uid.to_string()) }
+}

@@ -1,0 +1,176 @@
+//! Moving bytes between a connection and the cluster, in bounded memory and time.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use hyper::StatusCode;
+use s3s::dto::StreamingBlob;
+use s3s::{S3Result, s3_error};
+use tidewater_client::{Client, Writer};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::checksum::Verifier;
+use crate::error::{InS3, custom, translate};
+use crate::object::Object;
+
+/// How long a caller may send or take nothing.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The size of piece that the client stores without copying it.
+const PIECE_BYTES: usize = 4 << 20;
+
+/// A shorter piece is hashed sooner than it could be handed to another thread. A guess.
+const HASHED_IN_PLACE_BYTES: usize = 64 << 10;
+
+/// A range up to this long is one read, and so makes the client read nothing ahead. The usual tools ask for 8 to 16 MiB.
+const READ_BYTES: u64 = 16 << 20;
+const PARALLEL_READS: usize = 3;
+
+/// About the most that one transfer holds, and what all may hold together, besides the client's own bounded buffers.
+const TRANSFER_BYTES: u64 = 64 << 20;
+const ALL_TRANSFERS_BYTES: usize = 4 << 30;
+
+/// A transfer this short does not queue behind long ones. A connection's own buffer is larger.
+const FREE_BYTES: u64 = 256 << 10;
+
+pub type Source = BoxStream<'static, S3Result<Bytes>>;
+
+/// The memory that a gateway's transfers share.
+#[derive(Clone)]
+pub struct Transfers(Arc<Semaphore>);
+
+impl Transfers {
+    pub fn new() -> Transfers {
+        Transfers(Arc::new(Semaphore::new(ALL_TRANSFERS_BYTES)))
+    }
+
+    async fn admit(&self, len: u64) -> S3Result<Option<OwnedSemaphorePermit>> {
+        if len <= FREE_BYTES {
+            return Ok(None);
+        }
+        let room = self.0.clone().acquire_many_owned(len.min(TRANSFER_BYTES) as u32);
+        timeout(PATIENCE, room).await.map(Result::ok).map_err(|_| s3_error!(SlowDown))
+    }
+
+    /// Writes and hashes all of `source`, which must have `len` bytes if that is known. Returns how many it had.
+    pub async fn receive(
+        &self,
+        mut source: Source,
+        len: Option<u64>,
+        mut verifier: Verifier,
+        writer: &mut Writer,
+    ) -> S3Result<(u64, Verifier)> {
+        let _room = self.admit(len.unwrap_or(u64::MAX)).await?;
+        let (mut rest, mut received) = (Bytes::new(), 0);
+        let capacity = len.map_or(PIECE_BYTES, |len| len.min(PIECE_BYTES as u64) as usize);
+        let mut piece = next_piece(&mut source, &mut rest, capacity).await?;
+        while !piece.is_empty() {
+            received += piece.len() as u64;
+            let (hashed, is_short) = (piece.clone(), piece.len() <= HASHED_IN_PLACE_BYTES);
+            let hash = move || {
+                verifier.update(&hashed);
+                verifier
+            };
+            // MD5 is the slowest step, so it has a thread to itself.
+            let hashing = async { if is_short { Ok(hash()) } else { spawn_blocking(hash).await } };
+            let going_on = async {
+                writer.write(piece).await.in_s3()?;
+                next_piece(&mut source, &mut rest, capacity).await
+            };
+            let (hashed, next) = tokio::join!(hashing, going_on);
+            (verifier, piece) = (hashed.map_err(|_| s3_error!(InternalError))?, next?);
+        }
+        match len.is_none_or(|len| len == received) {
+            true => Ok((received, verifier)),
+            false => Err(s3_error!(IncompleteBody)),
+        }
+    }
+
+    /// The body of a response with the `len` bytes of `source`. An error before the first byte is returned, so that it
+    /// gets its status. A later one cuts the connection, which leaves the response short of its length.
+    pub async fn send(&self, mut source: Source, len: u64) -> S3Result<StreamingBlob> {
+        let room = self.admit(len).await?;
+        let first = source.try_next().await?.unwrap_or_default();
+        if first.len() as u64 == len {
+            return Ok(s3s::Body::from(first).into());
+        }
+        let (sender, mut receiver) = mpsc::channel(1);
+        // The task ends if the caller stops reading, so such a caller cannot keep the room.
+        tokio::spawn(async move {
+            let (_room, mut all) = (room, stream::iter([Ok(first)]).chain(source));
+            while let Some(next) = all.next().await
+                && sender.send_timeout(next.map_err(io::Error::other), PATIENCE).await.is_ok()
+            {
+            }
+        });
+        Ok(StreamingBlob::wrap(stream::poll_fn(move |context| receiver.poll_recv(context))))
+    }
+}
+
+/// Up to [`PIECE_BYTES`] from `rest` and then from `source`. It is shorter only at the end.
+async fn next_piece(source: &mut Source, rest: &mut Bytes, capacity: usize) -> S3Result<Bytes> {
+    let mut piece = BytesMut::new();
+    while piece.len() < PIECE_BYTES {
+        if rest.is_empty() {
+            let Some(next) = source.try_next().await? else { break };
+            *rest = next;
+        }
+        piece.reserve(capacity.saturating_sub(piece.len()));
+        piece.extend_from_slice(&rest.split_to(rest.len().min(PIECE_BYTES - piece.len())));
+    }
+    Ok(piece.freeze())
+}
+
+/// The body of a request.
+pub fn request_body(body: Option<StreamingBlob>) -> Source {
+    let next = |body: Option<StreamingBlob>| async {
+        let Some(mut body) = body else { return Ok(None) };
+        let next =
+            timeout(PATIENCE, body.try_next()).await.map_err(|_| s3_error!(RequestTimeout))?;
+        // `s3s` does not export the types of these errors.
+        let next = next.map_err(|error| match error.to_string() {
+            why if why.contains("Sha256Mismatch") => {
+                custom("XAmzContentSHA256Mismatch", StatusCode::BAD_REQUEST, why)
+            }
+            why => s3_error!(IncompleteBody, "{why}"),
+        })?;
+        Ok(next.map(|bytes| (bytes, Some(body))))
+    };
+    stream::try_unfold(body, next).fuse().boxed()
+}
+
+/// A range of the bytes of the version that was found. The caller has checked the user's right to them.
+pub fn object_bytes(client: &Client, object: &Object, range: Range<u64>) -> Source {
+    let Some(found) = object.found.clone() else { return stream::empty().boxed() };
+    let client = client.clone();
+    let opened = async move {
+        Ok::<_, tidewater_client::Error>(read_range(client.open_found(found).await?, range))
+    };
+    stream::once(opened).try_flatten().map_err(translate).fuse().boxed()
+}
+
+fn read_range(
+    reader: tidewater_client::Reader,
+    range: Range<u64>,
+) -> impl Stream<Item = tidewater_client::Result<Bytes>> {
+    let (reader, end) = (Arc::new(reader), range.end);
+    let read = move |offset: u64| {
+        let reader = reader.clone();
+        async move {
+            let (len, mut stretches) = (READ_BYTES.min(end - offset) as usize, Vec::new());
+            reader.read_with(offset, len, |stretch| stretches.push(Ok(stretch))).await?;
+            Ok::<_, tidewater_client::Error>(stream::iter(stretches))
+        }
+    };
+    stream::iter(range.step_by(READ_BYTES as usize))
+        .map(read)
+        .buffered(PARALLEL_READS)
+        .try_flatten()
+}

@@ -1,0 +1,177 @@
+//! Multipart uploads that are under way. Each is a directory `/.s3/uploads/UID/ID`, with a manifest and a file for
+//! each part. Only root can enter them, and a request reaches only those under its own uid.
+
+use std::time::{Duration, SystemTime};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use s3s::{S3Result, s3_error};
+use serde::{Deserialize, Serialize};
+use tidewater_client::{Change, Client, DirId, Error, FsError, Listed, Name, Onto, Writer};
+use tidewater_protocol::Entry;
+
+use crate::address::Address;
+use crate::attributes::Attributes;
+use crate::checksum::Algorithm;
+use crate::error::InS3;
+use crate::home::UPLOADS;
+use crate::object::Object;
+
+const MANIFEST: &str = "manifest";
+
+/// How many parts or manifests are read at a time. A guess.
+const PARALLEL_READS: usize = 64;
+
+/// Each gateway looks for abandoned uploads four times in their lifetime, and at least this often.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60 * 60);
+
+/// What was said when an upload was begun.
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    /// The path of the object to be.
+    pub path: String,
+    pub attributes: Attributes,
+    pub algorithm: Option<Algorithm>,
+    /// Whether the object's checksum is of its bytes, and not of its parts' checksums.
+    pub is_full_object: bool,
+    pub begun: SystemTime,
+}
+
+#[derive(Clone)]
+pub struct Uploads {
+    root: Client,
+}
+
+pub struct Upload {
+    pub id: String,
+    pub manifest: Manifest,
+    root: Client,
+    uid: u32,
+    path: String,
+}
+
+impl Uploads {
+    pub fn new(root: Client) -> Uploads {
+        Uploads { root }
+    }
+
+    /// Returns the new upload's id. Ids sort by age, as S3's listing of uploads does.
+    pub async fn begin(&self, uid: u32, manifest: &Manifest) -> S3Result<String> {
+        let id = format!("{:016x}{:016x}", self.root.now().0, rand::random::<u64>());
+        let path = format!("{UPLOADS}/{uid}/{id}");
+        self.root.make_dir_all(&path, 0o700).await.in_s3()?;
+        let manifest = serde_json::to_vec(manifest).map_err(s3s::S3Error::internal_error)?;
+        self.root.put(format!("{path}/{MANIFEST}"), manifest).await.in_s3().map(|_| id)
+    }
+
+    /// The user's upload of that id, which must be to `address`.
+    pub async fn open(&self, uid: u32, id: &str, address: &Address) -> S3Result<Upload> {
+        let upload = self.find(uid, id.into()).await?;
+        upload
+            .filter(|it| it.manifest.path == address.path())
+            .ok_or_else(|| s3_error!(NoSuchUpload))
+    }
+
+    async fn find(&self, uid: u32, id: String) -> S3Result<Option<Upload>> {
+        if Name::new(&id).is_err() {
+            return Ok(None);
+        }
+        let path = format!("{UPLOADS}/{uid}/{id}");
+        let manifest = self.root.get(format!("{path}/{MANIFEST}")).await.if_found()?;
+        let manifest = manifest.and_then(|it| serde_json::from_slice(&it).ok());
+        Ok(manifest.map(|manifest| Upload { id, manifest, root: self.root.clone(), uid, path }))
+    }
+
+    /// All the user's uploads, from the oldest.
+    pub async fn list(&self, uid: u32) -> S3Result<Vec<Upload>> {
+        let listing = self.root.list(format!("{UPLOADS}/{uid}")).await.if_found()?;
+        let names = listing.map(|it| it.entries).unwrap_or_default();
+        let uploads = stream::iter(names).map(|(name, _)| self.find(uid, name.to_string()));
+        let uploads: Vec<_> = uploads.buffered(PARALLEL_READS).try_collect().await?;
+        Ok(uploads.into_iter().flatten().collect())
+    }
+
+    /// Removes, for ever, the uploads that have had no new part for `lifetime`. Every gateway does so, since
+    /// a repeat is harmless.
+    pub async fn collect_garbage(&self, lifetime: Duration) {
+        loop {
+            if let Err(error) = self.remove_idle(lifetime).await {
+                tracing::warn!(%error, "cannot look for abandoned uploads");
+            }
+            tokio::time::sleep((lifetime / 4).min(LONGEST_PAUSE)).await;
+        }
+    }
+
+    async fn remove_idle(&self, lifetime: Duration) -> Result<(), Error> {
+        self.root.sync().await?;
+        for (_, user) in self.root.list(UPLOADS).await?.entries {
+            let Listed::Directory(user) = user else { continue };
+            for (name, upload) in self.root.list(user).await?.entries {
+                let Listed::Directory(upload) = upload else { continue };
+                match self.remove_if_idle(user, name, upload, lifetime).await {
+                    // Its owner or another gateway is at work on it.
+                    Ok(()) | Err(Error::FsError(..)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Both times are the cluster's own, so no wall clock can make an upload seem old.
+    async fn remove_if_idle(
+        &self,
+        user: DirId,
+        name: Name,
+        upload: DirId,
+        lifetime: Duration,
+    ) -> Result<(), Error> {
+        let found = self.root.lookup(upload).await?;
+        if matches!(found.value.entry, Entry::Directory(_))
+            && found.time.since(found.value.since) >= lifetime
+        {
+            self.root.remove_all((user, name)).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Upload {
+    /// Begins a part, which replaces an earlier one of its number when it is saved.
+    pub async fn write_part(&self, number: i32) -> S3Result<Writer> {
+        let writer = self.root.writer(self.part_path(number), Onto::Replace).await.if_found()?;
+        let mut writer = writer.ok_or_else(|| s3_error!(NoSuchUpload))?;
+        // Its space is the user's.
+        writer.set_mode(0o600).set_change(Change { uid: Some(self.uid), ..Change::default() });
+        Ok(writer)
+    }
+
+    /// The numbers of its parts, in order.
+    pub async fn part_numbers(&self) -> S3Result<Vec<i32>> {
+        let listing =
+            self.root.list(&self.path).await.if_found()?.ok_or_else(|| s3_error!(NoSuchUpload))?;
+        Ok(listing.entries.iter().filter_map(|(name, _)| name.to_string().parse().ok()).collect())
+    }
+
+    /// The parts of those numbers, each of which may be missing.
+    pub async fn parts(&self, numbers: Vec<i32>) -> S3Result<Vec<Option<Object>>> {
+        let parts = stream::iter(numbers).map(|number| async move {
+            let found = self.root.lookup(self.part_path(number)).await.if_found()?;
+            Ok(found.and_then(|found| Object::of_file(&self.root, found)))
+        });
+        parts.buffered(PARALLEL_READS).try_collect().await
+    }
+
+    /// The upload ends with its manifest. If the rest cannot be removed now, it goes as an abandoned one does.
+    pub async fn end(self) -> S3Result<()> {
+        match self.root.remove(format!("{}/{MANIFEST}", self.path)).await {
+            Err(error) if error.is(FsError::NotFound) => {}
+            removed => _ = removed.in_s3()?,
+        }
+        tokio::spawn(async move { self.root.remove_all(&self.path).await });
+        Ok(())
+    }
+
+    fn part_path(&self, number: i32) -> String {
+        format!("{}/{number:05}", self.path)
+    }
+}
