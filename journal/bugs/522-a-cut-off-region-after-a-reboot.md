@@ -1,4 +1,4 @@
-# 522: a cut-off region with one metadata node dead and another rebooted answers no read (open)
+# 522: a cut-off region with one metadata node dead and another rebooted answers no read
 
 **Showed.** `cut-off-region-stops-reading-after-a-reboot.py`: in a cut, A dies and B reboots. B and C say "retry".
 
@@ -15,4 +15,10 @@ in the first run. So that is the script's case.
 A fix must therefore keep A and B from answering while C and the storage nodes are away. That would trade this wait, which takes a cut, a death and a reboot, for one that takes less and does not exist today. It would also rest the answer on storage disks,
 which [cannot prove themselves](520-a-suspended-voter-cannot-stand-in.md). A set of five has no such wait after one death and one reboot.
 
-**Test.** The script, which is expected to fail. `storage_nodes_cannot_speak_for_a_dead_metadata_node` is the first run.
+## What ends the wait
+
+With durable marks the first run needs B to be restored whole, mark and all. That stays possible by default, so three nodes still wait, and no answer is wrong. Five nodes do not wait, and nor do three once the operator
+has said `--trust-marks true` ([marks-in-other-regions.md](../marks-in-other-regions.md)).
+
+**Tests.** `beside_a_dead_node_it_reads_if_most_have_not_rebooted_or_marks_are_trusted` has each case, the waits too, and `by_default_an_old_image_beside_a_dead_node_does_not_read_even_if_it_was_made_under_trust` is the
+first run. The script, which expected three nodes to read, now has five, and also requires the wait that remains.

@@ -19,3 +19,7 @@ from new clients, which breaks no promise: the region lags, and the client that 
 another. If most of them fall silent, the first writes wait 1.5 s longer. No format changed.
 
 **Failed attempt.** The first version gave the storage nodes half a second. With disks that take 0.7 s it answered without them, and the file was denied (`also_if_the_storage_nodes_are_slow_or_one_is_down`).
+
+## Replaced
+
+The cost was too high, and [the metadata nodes' own marks](../marks-in-other-regions.md) now do this. The script is unchanged, and the simulator's tests are in `simulated/cut_off_regions.rs`.

@@ -1,4 +1,4 @@
-# 886: a cut-off region that is rolled back shows an older tree if its storage nodes missed the writes (open)
+# 886: a cut-off region that is rolled back shows an older tree if its storage nodes missed the writes
 
 This is what is left of [113](113-region-rolled-back-in-a-cut.md) and [881](881-the-last-second-of-a-region.md).
 
@@ -15,4 +15,10 @@ But then a region with all its metadata nodes running would take no write becaus
 
 The same holds if the storage nodes that were told are rolled back too, or have all been replaced by nodes that were down since.
 
-**Test.** `a_region_without_storage_nodes_notices_a_rollback` and `so_does_one_whose_storage_nodes_were_down_since_the_write`, which are expected to fail.
+## The fix
+
+The proof above assumes that everything a machine has stored goes back with its data disk. Each node now syncs the tide mark on a second device before it counts toward an answer
+([marks-in-other-regions.md](../marks-in-other-regions.md)). In the first run the marks are then ahead of the disks, and the region says "retry". In the second they agree, and it reads.
+The proof still holds for most of a set restored from images of whole machines, with no storage node in reach that knows better.
+
+**Tests.** `a_region_without_storage_nodes_notices_a_rollback` and `so_does_one_whose_storage_nodes_were_down_since_the_write` in `simulated/cut_off_regions.rs`, which were expected to fail until now.

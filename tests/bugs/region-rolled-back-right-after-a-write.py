@@ -2,7 +2,7 @@
 """The west saves a file. At once all its machines lose power in a cut, and its metadata nodes come back with disks from just before.
 
 Owed (P6, P7): "retry later" until the primary is back. With their own disks they must read instead (P5).
-Instead: "no such file", since the storage nodes stored the tide mark only once a second.
+Instead: "no such file", if no mark outside the data disks covers the write by the time that it is answered.
 """
 import contextlib, os, shutil, signal
 from pathlib import Path

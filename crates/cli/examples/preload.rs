@@ -219,6 +219,7 @@ impl Loader<'_> {
                     contents: Contents::Inline { bytes: Bytes::new(), crc: 0 },
                     tail: None,
                     may_share_tail: false,
+                    earlier_branches: Vec::new(),
                     appended: 0,
                     ever_appended: 0,
                     is_overwrite: false,

@@ -478,6 +478,7 @@ impl Writer {
                 xattrs,
                 opened,
                 continues_overwrite,
+                remembers_branch: onto.appends(),
                 contents,
                 epochs,
             };

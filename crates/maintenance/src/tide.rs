@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidewater_protocol::node::Hello;
-use tidewater_protocol::registry::Heartbeat;
 use tidewater_protocol::{RegionId, Time};
-use tidewater_storage::Urgency;
 use tokio::time::sleep;
 
 use crate::keeper::Maintenance;
+
+/// How often the mark is stored, however many writes there are. A guess: it takes a seek from one disk, and
+/// a rollback of whole machines by less than this can go unnoticed.
+const STORE_PERIOD: Duration = Duration::from_secs(5);
 
 /// How often the stored mark is compared with the region's. A guess.
 const REVIEW_PERIOD: Duration = Duration::from_secs(10);
@@ -20,14 +22,13 @@ const REVIEW_PERIOD: Duration = Duration::from_secs(10);
 const FAR_AHEAD: Duration = Duration::from_secs(5);
 
 impl Maintenance {
-    /// The metadata nodes tell of the region's own writes. This covers what it has only read.
+    /// Stores the last mark that this node has heard of. No write waits for that.
     pub(crate) async fn store_tide_mark(self: Arc<Self>) {
         let mut stored = Time::ZERO;
         loop {
-            sleep(Heartbeat::PERIOD).await;
+            sleep(STORE_PERIOD).await;
             let mark = self.client.tide_mark();
-            if mark != stored && self.storage.add_tide_mark(mark, Urgency::Background).await.is_ok()
-            {
+            if mark != stored && self.storage.add_tide_mark(mark).await.is_ok() {
                 stored = mark;
             }
         }

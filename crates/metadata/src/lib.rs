@@ -15,7 +15,8 @@
 //! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
 //!    the `primary`. `present` finds a time for a snapshot.
 //! 5. In the background: `pruning`, which waits for `replication`, the `upkeep` of blocks, the
-//!    `registry` and its `map` and `stored_map`, `dates`, `founding`, `witnesses`, `divergence` and `reconcile`.
+//!    `registry` and its `map` and `stored_map`, `dates`, `founding`, `witnesses`, `divergence`, and `reconcile`
+//!    with its `pass` and `erased`.
 //! 6. For operators: `status`, `data_disk`, `vitals` and `inspect`.
 
 mod ancestry;
@@ -23,6 +24,7 @@ mod data_disk;
 mod dates;
 mod detached;
 mod divergence;
+mod erased;
 mod fetcher;
 mod founding;
 mod hindsight;
@@ -33,6 +35,7 @@ mod machine;
 mod map;
 mod node;
 mod open_files;
+mod pass;
 mod paths;
 mod present;
 mod primary;
@@ -108,7 +111,7 @@ pub struct MetadataServer {
 impl MetadataServer {
     /// Recovers what is on `disks`, and starts to serve.
     pub async fn start(env: &Env, config: Config, disks: Disks) -> Result<Self, StartError> {
-        let Disks { store, high_water, .. } = disks.clone();
+        let (store, stored_mark) = (disks.store.clone(), tide::StoredMark::new(&disks));
         let stored_map = stored_map::load(&*store)?;
         let node = Arc::new(Node::start(env, &config, disks).await?);
 
@@ -168,11 +171,10 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(node.clone().plan_volumes()));
         } else {
             tide::routes(&node, &mut router);
-            tasks.push(env.spawn_owned(node.clone().follow_tide(high_water)));
+            tasks.push(env.spawn_owned(node.clone().follow_tide(stored_mark.clone())));
             tasks.push(env.spawn_owned(node.clone().dispel_doubt()));
             tasks.push(env.spawn_owned(node.clone().hear_witnesses_of_tide()));
-            tasks.push(env.spawn_owned(node.clone().tell_witnesses_of_tide()));
-            tasks.push(env.spawn_owned(node.clone().store_floor(store)));
+            tasks.push(env.spawn_owned(node.clone().sync_tide(stored_mark)));
             tasks.push(env.spawn_owned(node.clone().report_to_primary()));
         }
         let server = serve(env, &config.listen, router);

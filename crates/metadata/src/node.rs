@@ -29,7 +29,7 @@ use crate::paths::KnownPaths;
 use crate::primary::Regions;
 use crate::routing::Leaders;
 use crate::seals::Seals;
-use crate::tide::{Floors, Telling, Tide};
+use crate::tide::{StoredMark, Tide};
 use crate::transactions::Requests;
 use crate::uptime::UnloggedUptime;
 use crate::vitals::ShardCounts;
@@ -61,8 +61,6 @@ pub struct Node {
     pub seals: Seals,
     pub uptime: UnloggedUptime,
     pub tide: watch::Sender<Tide>,
-    pub telling: Telling,
-    pub floors: Floors,
     pub witnesses: Witnesses,
     pub followed_leaps: FollowedLeaps,
     /// Changes when a shard asks this node to reconcile the records.
@@ -94,7 +92,8 @@ impl Node {
         let own =
             own.ok_or_else(|| StartError::Config(format!("the map has no metadata node {id}")))?;
 
-        let (peers, tide) = (Peers::new(env.clone()), Tide::load(id, env.random(), &disks)?);
+        let (peers, tide) =
+            (Peers::new(env.clone()), Tide::load(id, env.random(), &StoredMark::new(&disks))?);
         let followed_leaps = FollowedLeaps::load(&*disks.store)?;
         let witnesses = Witnesses::new(stored_map::load(&*disks.store)?);
         let (founding, fault) = (map.clone(), watch::Sender::new(None));
@@ -117,8 +116,6 @@ impl Node {
             seals: Seals::default(),
             uptime: UnloggedUptime::default(),
             tide: watch::Sender::new(tide),
-            telling: Telling::default(),
-            floors: Floors::default(),
             witnesses,
             followed_leaps,
             wants_pass: watch::Sender::default(),

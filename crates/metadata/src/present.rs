@@ -38,11 +38,7 @@ impl Node {
     }
 
     async fn catch_up(self: Arc<Self>, _: Context, _: CatchUp) -> Result<Time, RpcError> {
-        let time = self.caught_up().await?;
-        if !self.is_primary() {
-            self.until_witnessed(time).await.map_err(|_| RpcError::Behind)?;
-        }
-        Ok(time)
+        self.caught_up().await
     }
 
     /// A time that can be read in this region, and that is after all that has been answered anywhere.

@@ -161,7 +161,16 @@ impl Node {
             true => Ok(None),
             false => files.extents(state, tail, offset),
         };
-        self.read_immutable(tail.id.home(), seen, read).await
+        let (home, page) = (tail.id.home(), self.read_immutable(tail.id.home(), seen, read).await?);
+        // A home that has lost writes gets the keys and the branches of its tails back from a pass.
+        let awaits_pass =
+            || self.read(home, |it, _, _| Ok(it.files().progress().lost_after.is_some()));
+        match page {
+            Err(_) if needs_key && self.shards.contains(home) && awaits_pass()? => {
+                Err(RpcError::Behind)
+            }
+            page => Ok(page),
+        }
     }
 
     async fn get_tail_at(

@@ -41,6 +41,7 @@ impl Node {
 
     async fn vouch(self: Arc<Self>, _: Context, _: Vouch) -> Result<(), RpcError> {
         self.vouch_for_tide();
+        self.note_vouch();
         self.vouch_for_replicas().await;
         Ok(())
     }

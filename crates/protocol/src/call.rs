@@ -138,6 +138,8 @@ methods! {
     227 WantPass: Meta,
     228 Reconcile: Meta,
     229 ListSuspects: Meta,
+    165 GetBookmark: Admin,
+    166 FindPurged: Meta,
 
     // The time, from any metadata node.
     28 ReadClock: Reader | Storage,

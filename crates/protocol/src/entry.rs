@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Added;
 use crate::write::AccessChanges;
-use crate::{Access, Date, DirId, FileId, Inode, RegionId, Tail, Time, VolumeId, Xattrs};
+use crate::{Access, Branch, Date, DirId, FileId, Inode, RegionId, Tail, Time, VolumeId, Xattrs};
 
 /// The largest file that lives in its entry. Listings read past these bytes, so it is small.
 pub const MAX_INLINE_BYTES: usize = 1024;
@@ -17,6 +18,9 @@ pub const MAX_SPANS: usize = 1 << 16;
 
 /// An entry repeats its file's spans if there are at most this many, so that one lookup opens it.
 pub const MAX_REPEATED_SPANS: usize = 4;
+
+/// How many branches an entry remembers, in 25 bytes each. It is as many leaps as a replica remembers.
+pub const MAX_EARLIER_BRANCHES: usize = 64;
 
 /// What a name leads to.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,8 +77,12 @@ pub struct File {
     pub contents: Contents,
     /// What has been appended since.
     pub tail: Option<Tail>,
-    /// Whether writes may have been lost since the last append, so that the next must begin a [`Branch`](crate::Branch).
+    /// Whether writes may have been lost since the last append, so that the next must begin a [`Branch`].
     pub may_share_tail: bool,
+    /// The branches that its tail has left, but for the trunk, oldest first. A home that has lost them all
+    /// needs these to find the way back to what it has. Only the last [`MAX_EARLIER_BRANCHES`] are kept.
+    #[serde(default, with = "Added::<165>")]
+    pub earlier_branches: Vec<Branch>,
     /// How many of its last bytes were saved as appends, by writers that did not care where they went.
     pub appended: u64,
     /// How many bytes have been added at its end, in all its versions.

@@ -60,8 +60,8 @@ pub use access::{Access, User};
 pub use call::{Call, FORWARD, Method};
 pub use date::{Date, DateOffset};
 pub use entry::{
-    Contents, Directory, Entry, File, Kind, Layout, MAX_INLINE_BYTES, MAX_REPEATED_SPANS,
-    MAX_SPANS, MAX_SYMLINK_BYTES, Span, SpanDigest, Special, Stored, Times,
+    Contents, Directory, Entry, File, Kind, Layout, MAX_EARLIER_BRANCHES, MAX_INLINE_BYTES,
+    MAX_REPEATED_SPANS, MAX_SPANS, MAX_SYMLINK_BYTES, Span, SpanDigest, Special, Stored, Times,
 };
 pub use epoch::PrimaryEpoch;
 pub use error::{FsError, RpcError};

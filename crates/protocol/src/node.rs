@@ -246,6 +246,8 @@ pub struct LogSummary {
     pub last: (u64, u64),
     /// The last that it has applied.
     pub applied: (u64, u64),
+    /// The first after its last leap, which tells of lost entries even once the log is cut beyond them.
+    pub leap: (u64, u64),
 }
 
 impl LogSummary {
@@ -258,6 +260,7 @@ impl LogSummary {
     pub fn may_hold(&self, (term, index): (u64, u64)) -> bool {
         match self.terms.iter().rfind(|&&(_, first)| first <= index) {
             Some(&(own_term, _)) => own_term == term && index <= self.last.1,
+            None if index >= self.leap.1 && term < self.leap.0 => false,
             None => self.terms.first().is_some_and(|&(cut_term, _)| term <= cut_term),
         }
     }

@@ -2,17 +2,20 @@
 //!
 //! A file's record stays at its home, wherever its entry is moved. So a home that comes back from a
 //! backup can lack the record of a file that another shard lists, and any shard can list a file that it
-//! had handed on. `tree/shard/reconcile.rs` has the rules.
+//! had handed on. `namespace/shard/reconcile.rs` has the rules.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{DirId, FileId, Layout, Name, ShardId, Time, call};
+use crate::{Branch, DirId, FileId, Layout, Name, ShardId, Tail, Time, call};
 
 /// A file with blocks, and its layout if its entry repeats that.
 pub type ListedFile = (FileId, Option<Layout>);
+
+/// A version of a tail under its id, with the [earlier branches](crate::File::earlier_branches) that its entry knows.
+pub type ListedTail = (FileId, (Tail, Vec<Branch>));
 
 /// The version of an entry that owns a file: its directory, its name, and when it began.
 pub type Owner = (DirId, Name, Time);
@@ -38,6 +41,66 @@ pub enum Step {
     End(Time),
     /// These records and tails of this home had these owners, at the time that the pass reads.
     Count(Time, Vec<(FileId, Option<Owner>)>),
+    /// These versions of tails of this home are listed.
+    KeepTails(Time, Vec<ListedTail>),
+    /// These versions, if they are still live, are of files that were purged in the lost time.
+    Unlist(Time, Vec<Owner>),
+    /// The pass has read this shard so far.
+    Bookmark(Time, Bookmark),
+    /// An operator has vouched for this shard, so it may have come back from a backup. A new pass is needed.
+    Vouched,
+}
+
+/// How far a pass has read one shard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// Random, and the same on all shards of one pass.
+    pub pass: u64,
+    /// The [`Suspects::time`] of the last page.
+    pub seen: Time,
+    /// Where the next page begins, unless all has been read.
+    pub next: Option<Bytes>,
+}
+
+/// Asks a shard's leader how far the last pass has come, unless the shard has leapt since that began.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetBookmark {
+    /// The shard.
+    pub shard: ShardId,
+}
+call!(GetBookmark => (Progress, Option<Bookmark>));
+
+/// Asks a home which of these records and tails it has nothing of. The reply is `None` if the pass is no
+/// longer under way there.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindPurged {
+    /// The home.
+    pub shard: ShardId,
+    /// When the pass began there.
+    pub began: Time,
+    /// The time at which they were listed.
+    pub at: Time,
+    /// The records and tails.
+    pub ids: Vec<FileId>,
+}
+call!(FindPurged => Option<Vec<FileId>>);
+
+/// A live version from before its shard's loss. It may have been removed and purged in the lost time.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OldVersion {
+    /// Where it is.
+    pub owner: Owner,
+    /// Its last whole save, if that has blocks.
+    pub whole: Option<ListedFile>,
+    /// What was appended to that.
+    pub tail: Option<Tail>,
+}
+
+impl OldVersion {
+    /// The ids by which its bytes are purged. There is at least one.
+    pub fn ids(&self) -> impl Iterator<Item = FileId> {
+        self.whole.iter().map(|(id, _)| *id).chain(self.tail.map(|tail| tail.id))
+    }
 }
 
 /// How far a shard is with reconciling.
@@ -75,6 +138,12 @@ pub struct Suspects {
     pub time: Time,
     /// The files whose records may be missing.
     pub files: Vec<ListedFile>,
+    /// The tails whose last extents may be missing.
+    pub tails: Vec<ListedTail>,
+    /// The versions that may have been purged.
+    pub old: Vec<OldVersion>,
+    /// Whether the shard has logged [`Step::Vouched`] since the last pass ended.
+    pub was_vouched_for: bool,
     /// The ids of the records and tails of all the files, each with its owner. That is `None` if it has
     /// been pruned, and the purge has yet to be relayed.
     pub owners: Vec<(FileId, Option<Owner>)>,

@@ -68,7 +68,7 @@ impl Found {
                 (tail.id, tail.key) = (FileId::new(tail.id.home(), Time::ZERO, 0), 0);
                 tail.branch = crate::Branch::default();
             }
-            file.xattrs = Xattrs::default();
+            (file.xattrs, file.earlier_branches) = Default::default();
         }
     }
 }

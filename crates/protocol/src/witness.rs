@@ -45,7 +45,7 @@ impl Testimony {
 pub struct AskWitness;
 call!(AskWitness => Testimony);
 
-/// Has a storage node remember something, on its disks. A metadata node outside the primary takes a tide mark.
+/// Has a storage node remember something, on its disks.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TellWitness(pub Testimony);
 call!(TellWitness => ());

@@ -362,6 +362,10 @@ pub struct NewFile {
     pub opened: Option<Opened>,
     /// Whether it goes on with a version by which the same writer overwrote the file.
     pub continues_overwrite: bool,
+    /// Whether an append adds to the [earlier branches](crate::File::earlier_branches). Every append asks for it. It is
+    /// logged, so that an entry of a release that had none has the same effect on every replica.
+    #[serde(default, with = "crate::codec::Added::<166>")]
+    pub remembers_branch: bool,
     /// What it holds.
     pub contents: NewContents,
     /// The epochs of the sites on which its writer found its blocks. The primary takes them out if the
@@ -447,6 +451,7 @@ impl NewFile {
             xattrs,
             opened,
             continues_overwrite,
+            remembers_branch: false,
             contents,
             epochs,
         }

@@ -34,9 +34,6 @@ impl Storage {
         _: Context,
         TellWitness(news): TellWitness,
     ) -> Result<(), RpcError> {
-        if news.groups.is_empty() {
-            return self.add_tide_mark(news.tide_mark, Urgency::Write).await;
-        }
         self.on_all_disks(move |disk| disk.add_testimony(&news)).await.map(drop)
     }
 
@@ -48,14 +45,14 @@ impl Storage {
     }
 
     /// Stores a tide mark. These come all the time, so each goes to one disk, which is drawn at random.
-    pub async fn add_tide_mark(&self, tide_mark: Time, urgency: Urgency) -> Result<(), RpcError> {
+    pub async fn add_tide_mark(&self, tide_mark: Time) -> Result<(), RpcError> {
         let add =
             move |disk: &Disk| disk.add_testimony(&Testimony { tide_mark, ..Testimony::default() });
         let (mut disks, mut started) = (self.disks(), FuturesUnordered::new());
         let first = self.env.random() as usize % disks.len().max(1);
         disks.rotate_left(first);
         for disk in disks {
-            started.push(self.on_disk(disk, urgency, add));
+            started.push(self.on_disk(disk, Urgency::Background, add));
             if let Ok(Some(Ok(()))) = timeout(TURN_PATIENCE, started.next()).await {
                 return Ok(());
             }

@@ -1,8 +1,22 @@
 //! From the reports of a region's nodes to its mark.
+//!
+//! # Why a reboot in a cut hides no answered write
+//!
+//! A write at time *t* is answered once most of every set have *covered* it: each of those has *t* on its data
+//! disk, and has synced a mark of at least *t*. So any majority of a set has one of them, and a whole set has
+//! most of them. A node that has rebooted reads no earlier than any mark that it hears of, once it has heard
+//!
+//! * most of a set that have not rebooted, or have found the mark again. Their marks cannot be old;
+//! * all of a set. Of those that covered *t*, one that was not restored whole is enough. If a node knows that its
+//!   stored mark is old or missing, its disk is taken at its word, and all of every set must be heard;
+//! * or most of a set, if the operator has said that no machine is ever restored whole.
+//!
+//! journal/marks-in-other-regions.md has the cases, and what defeats them.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::node::{MarkFound, Trust};
 use tidewater_protocol::{NodeId, Time};
 use tokio::time::Instant;
 
@@ -13,16 +27,35 @@ use super::doubt::Doubt;
 pub struct Report {
     /// The lowest safe time among the shards of its set.
     pub safe: Time,
-    /// The mark as it knows it, which is no less than any that it has reported, even before a restart.
+    /// The mark as it knows it, which is no less than any that it has covered, even before a restart.
     pub mark: Time,
-    /// The mark that it knows, and everyone who reads under a lease from it.
+    /// The mark that it has synced, and that everyone knows who reads under a lease from it.
     pub covered: Time,
-    /// The mark that it had stored when it started.
-    pub floor: Time,
+    /// How it found the mark on its second device when it started.
+    pub found: MarkFound,
+    /// The operator's last word on marks that it has heard.
+    pub trust: Trust,
     /// Whether it has no mark, and knows that its disk lacks what it once held.
     pub has_lost: bool,
-    /// While it has no mark, the highest that it has heard of from storage nodes.
+    /// While it is in doubt, the highest mark that it had stored, or has heard of from others that had.
     pub witnessed: Time,
+}
+
+impl Report {
+    /// Whether it has a mark that covers all that it ever covered, unless its whole machine was restored.
+    fn has_current_mark(&self) -> bool {
+        self.mark > Time::ZERO || matches!(self.found, MarkFound::Sound | MarkFound::AheadOfLog)
+    }
+
+    /// Whether that mark or its data disk does.
+    fn can_tell(&self) -> bool {
+        self.has_current_mark() || (self.safe > Time::ZERO && !self.has_lost)
+    }
+
+    /// Whether only its disk can tell.
+    fn has_lost_its_mark(&self) -> bool {
+        self.mark == Time::ZERO && matches!(self.found, MarkFound::Missing | MarkFound::Old)
+    }
 }
 
 #[derive(Debug)]
@@ -36,7 +69,7 @@ pub struct Mark {
 impl Mark {
     /// `remembered` is the last mark of the process before, or zero after a reboot.
     pub fn new(remembered: Time, now: Instant) -> Mark {
-        let (doubt, reports) = (Doubt::new(now), BTreeMap::new());
+        let (doubt, reports) = (Doubt::new(remembered == Time::ZERO, now), BTreeMap::new());
         Mark { doubt, reports, mark: remembered, visible: Time::ZERO }
     }
 
@@ -69,42 +102,68 @@ impl Mark {
         now: Instant,
     ) {
         self.reports.insert(from, report);
-        self.doubt.witnessed = self.doubt.witnessed.max(report.witnessed);
+        self.doubt.handle_witness(report.witnessed);
         let lasting = self.among_most(sets, |report| report.safe);
         self.mark = match self.mark {
             Time::ZERO => self.recover(sets, now).unwrap_or_default(),
             mark => mark.max(report.mark).max(lasting),
         };
-        // A recovered mark can be ahead of most replicas, and then the next recovery finds less.
-        self.visible = self.visible.max(lasting.min(self.among_most(sets, |it| it.covered)));
+        // A witness can be heard late. One replica of each set is enough to serve its mark.
+        let witnessed = self.doubt.witnessed();
+        if Time::ZERO < self.mark && self.mark < witnessed && witnessed <= self.among_any(sets) {
+            self.mark = witnessed;
+        }
+        self.doubt.handle_mark(self.mark);
+        self.visible = self.visible.max(self.among_most(sets, |it| it.covered.min(it.safe)));
     }
 
-    /// Finds the mark again after a reboot, when this node's disk and any other may be old.
+    /// Finds the mark again after a reboot, when this node's disks and any others may be old.
     fn recover(&self, sets: &[Vec<NodeId>], now: Instant) -> Option<Time> {
         let reached = self.among_most(sets, |report| report.safe);
-        // Most of each set knew of every answered write, so one of any majority still does.
-        let most_know = |set| self.among_most(std::slice::from_ref(set), |it| it.mark) > Time::ZERO;
-        // An empty or damaged disk may have been the only one of its set that was not old.
-        let can_tell = |it: &Report| it.mark > Time::ZERO || (it.safe > Time::ZERO && !it.has_lost);
-        let hears_all =
-            |set: &Vec<_>| set.iter().all(|node| self.reports.get(node).is_some_and(can_tell));
+        let most_know = self.in_most_of_a_set(sets, |it| it.mark > Time::ZERO);
+        let found = match most_know || self.doubt.is_dispelled_by(reached) {
+            true => reached,
+            false if reached > Time::ZERO => self.find_on_disks(sets, now)?,
+            false => return None,
+        };
+        Some(self.reports.values().map(|it| it.mark).fold(found, Time::max))
+    }
+
+    /// The mark by what the region has stored. Most of every set must have been heard.
+    fn find_on_disks(&self, sets: &[Vec<NodeId>], now: Instant) -> Option<Time> {
+        let all = |set: &Vec<NodeId>, holds: fn(&Report) -> bool| {
+            set.iter().all(|node| self.reports.get(node).is_some_and(holds))
+        };
+        // An image that was made while marks were trusted still says so, so the newest word counts.
+        let is_trusted = self.reports.values().map(|it| it.trust).max().is_some_and(|it| it.is_on);
+        // A stored mark speaks for the whole region, but a disk only for its own set.
+        let has_heard_enough = (is_trusted
+            && self.in_most_of_a_set(sets, Report::has_current_mark))
+            || sets.iter().any(|set| all(set, |it| it.can_tell() && !it.has_lost_its_mark()))
+            || sets.iter().all(|set| all(set, Report::can_tell));
+        let at_most = self.among_any(sets);
+        if !self.doubt.goes_by_disks(has_heard_enough, now) || self.doubt.opposes(at_most) {
+            return None;
+        }
+        if self.reports.values().any(Report::has_lost_its_mark) {
+            return Some(at_most);
+        }
         // Safe times survive a power cut, and most of each set had reached the mark. Those that
         // are now away or empty may have been among them, so they count as being ahead.
-        let at_most =
+        let reached =
             self.among_most(sets, |it| if it.safe == Time::ZERO { Time::MAX } else { it.safe });
-        // One replica of each set is enough to serve what was witnessed, as it is for a floor.
+        Some(reached.max(self.doubt.witnessed().min(at_most)))
+    }
+
+    fn in_most_of_a_set(&self, sets: &[Vec<NodeId>], holds: impl Fn(&Report) -> bool) -> bool {
+        let holds = |node: &&NodeId| self.reports.get(node).is_some_and(&holds);
+        sets.iter().any(|set| set.iter().filter(holds).count() > set.len() / 2)
+    }
+
+    /// The latest time that one replica of every set can serve.
+    fn among_any(&self, sets: &[Vec<NodeId>]) -> Time {
         let safe = |node| self.reports.get(node).map_or(Time::ZERO, |it| it.safe);
-        let by_any = sets.iter().filter_map(|set| set.iter().map(safe).max()).min()?;
-        let found = if sets.iter().any(most_know) || self.doubt.is_dispelled_by(reached) {
-            reached
-        } else if reached > Time::ZERO
-            && self.doubt.trusts_disks(sets.iter().any(hears_all), at_most.max(by_any), now)
-        {
-            at_most.max(self.doubt.witnessed)
-        } else {
-            return None;
-        };
-        Some(self.reports.values().map(|it| it.mark.max(it.floor)).fold(found, Time::max))
+        sets.iter().filter_map(|set| set.iter().map(safe).max()).min().unwrap_or_default()
     }
 
     /// The latest time that a majority of every set has reached.
@@ -131,10 +190,11 @@ mod tests {
         let sets = [[1, 2, 3], [4, 5, 6]].map(|set| set.map(NodeId).to_vec());
         let mut now = Instant::now();
         let mut known = Mark::new(Time::ZERO, now);
-        known.doubt.has_heard_witnesses = true;
+        known.doubt.has_asked_witnesses = true;
         for &(node, safe, mark) in reports {
             now += Duration::from_millis(gap_ms);
-            let report = Report { safe: Time(safe), mark: Time(mark), ..Report::default() };
+            let (safe, mark, found) = (Time(safe), Time(mark), MarkFound::NoDevice);
+            let report = Report { safe, mark, found, ..Report::default() };
             known.handle_report(NodeId(node), report, &sets, now);
         }
         known.get().0
@@ -181,7 +241,7 @@ mod tests {
     fn a_recovered_mark_is_not_visible_until_most_replicas_have_reached_it() {
         let (sets, now) = ([[1, 2, 3].map(NodeId).to_vec()], Instant::now());
         let mut mark = Mark::new(Time::ZERO, now);
-        mark.doubt.has_heard_witnesses = true;
+        mark.doubt.has_asked_witnesses = true;
         let mut visible_after = |node, safe| {
             let report =
                 Report { safe: Time(safe), mark: Time(20), covered: Time(20), ..Report::default() };
@@ -191,5 +251,52 @@ mod tests {
         visible_after(1, 20);
         assert_eq!(visible_after(2, 10), Time(10));
         assert_eq!(visible_after(2, 20), Time(20));
+    }
+
+    /// A rebooted node's `(safe time, stored mark, how it found that)`, or `None` if it is away.
+    type Rebooted = Option<(u64, u64, MarkFound)>;
+
+    fn after_a_reboot(trust: [Trust; 3], set: [Rebooted; 3]) -> u64 {
+        let (sets, now) = ([[0, 1, 2].map(NodeId).to_vec()], Instant::now());
+        let mut mark = Mark::new(Time::ZERO, now);
+        mark.doubt.has_asked_witnesses = true;
+        for (node, (trust, rebooted)) in trust.into_iter().zip(set).enumerate() {
+            let Some((safe, stored, found)) = rebooted else { continue };
+            let (safe, witnessed) = (Time(safe), Time(stored));
+            let has_lost = found == MarkFound::AheadOfLog;
+            let report = Report { safe, witnessed, found, trust, has_lost, ..Report::default() };
+            mark.handle_report(NodeId(node as u32), report, &sets, now + Duration::from_secs(9));
+        }
+        mark.get().0
+    }
+
+    /// The first two nodes covered a write at 50, and the third lagged at 10. Zero means that no read is served.
+    #[test]
+    fn what_a_cut_off_set_reads_after_a_power_cut() {
+        use MarkFound::{AheadOfLog, Missing, Old, Sound};
+        let (current, lagging) = (Some((50, 50, Sound)), Some((10, 10, Sound)));
+        let (old_disk, old_mark) = (Some((10, 50, AheadOfLog)), Some((50, 10, Old)));
+        let (old_image, no_mark, empty) = (lagging, Some((50, 0, Missing)), Some((0, 0, Missing)));
+        let [off, on, off_again] =
+            [(0, false), (1, true), (2, false)].map(|(version, is_on)| Trust { version, is_on });
+        for (trust, set, expected) in [
+            ([off; 3], [current, current, lagging], 50),
+            ([off; 3], [current, old_image, lagging], 50),
+            ([off; 3], [current, old_disk, lagging], 50),
+            ([off; 3], [old_mark, old_image, lagging], 50),
+            ([off; 3], [no_mark, old_image, lagging], 50),
+            ([off; 3], [old_disk, old_disk, lagging], 0),
+            ([off; 3], [old_disk, old_image, lagging], 0),
+            ([off; 3], [empty, old_image, lagging], 0),
+            ([off; 3], [None, old_image, lagging], 0),
+            ([off; 3], [None, current, lagging], 0),
+            ([on; 3], [None, current, lagging], 50),
+            ([on; 3], [None, old_disk, lagging], 0),
+            ([on; 3], [None, old_mark, lagging], 0),
+            ([on; 3], [None, no_mark, lagging], 0),
+            ([off_again, on, off_again], [None, old_image, lagging], 0),
+        ] {
+            assert_eq!(after_a_reboot(trust, set), expected, "{trust:?} {set:?}");
+        }
     }
 }

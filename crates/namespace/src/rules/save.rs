@@ -10,7 +10,7 @@ use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{AccessChanges, Change, NewContents, NewFile, Onto, Opened};
 use tidewater_protocol::{
     Access, Branch, Contents, Entry, Extent, File, FileId, FsError, Inode, Kind,
-    MAX_REPEATED_SPANS, Place, Special, Stored, Tail, Times, Xattrs,
+    MAX_EARLIER_BRANCHES, MAX_REPEATED_SPANS, Place, Special, Stored, Tail, Times, Xattrs,
 };
 
 use super::{OpContext, OpPlan, put, times_at};
@@ -191,6 +191,7 @@ impl OpContext<'_> {
             times: times_at(self.date),
             tail: None,
             may_share_tail: false,
+            earlier_branches: Vec::new(),
             appended: 0,
             ever_appended: 0,
             moved_size: 0,
@@ -202,7 +203,15 @@ impl OpContext<'_> {
 
     fn rewritten(&self, old: &File, new: &NewFile) -> Result<File, FsError> {
         let (inherited, contents) = (Some(old.inode()), self.contents(new)?);
-        Ok(File { id: new.id, inherited, contents, tail: None, ..self.written(old, new) })
+        let (tail, earlier_branches) = Default::default();
+        Ok(File {
+            id: new.id,
+            inherited,
+            contents,
+            tail,
+            earlier_branches,
+            ..self.written(old, new)
+        })
     }
 
     fn appended(
@@ -254,6 +263,11 @@ impl OpContext<'_> {
                 let empty = Extent::Inline { bytes: Bytes::new(), crc: 0 };
                 effects
                     .push(Effect::Extend(Tail { len: before.branch.start, key, ..before }, empty));
+                if new.remembers_branch {
+                    let branches = &mut file.earlier_branches;
+                    branches.push(before.branch);
+                    branches.drain(..branches.len().saturating_sub(MAX_EARLIER_BRANCHES));
+                }
             }
         }
         effects.push(Effect::Extend(tail, extent));

@@ -187,7 +187,9 @@ impl Shard {
                 REPORTED_LEAP.put(state, &(), &term);
                 Output::Done
             }
-            Command::Reconcile(step) => Output::Progress(self.reconcile(state, *now, step)?),
+            Command::Reconcile(step) => {
+                Output::Progress(self.reconcile(state, *now, offset, step)?)
+            }
             Command::Relayed(_) | Command::Release(_) if self.files.is_reconciling() => {
                 Output::Done
             }

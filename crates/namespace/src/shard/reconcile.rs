@@ -12,49 +12,125 @@
 //! A shard that has lost a move out of it lists a file that another shard owns too. So it also drops no
 //! version from its leap on, and the same pass shows each home the owners of its files: see `files/owners.rs`.
 //! A purge that has yet to be relayed stands for an owner, so it too stays where it is until the pass has ended.
+//!
+//! The pass also gives a home the keys and the branches of its listed tails, and removes the versions that came
+//! back with a backup after their files were purged. Those go to the history, like any that a user removes.
 
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::Found;
-use tidewater_protocol::reconcile::{ListSuspects, ListedFile, Owner, Progress, Step, Suspects};
-use tidewater_protocol::{Contents, Entry, File, FileId, Time};
+use tidewater_protocol::reconcile::{
+    Bookmark, FindPurged, ListSuspects, ListedFile, OldVersion, Owner, Progress, Step, Suspects,
+};
+use tidewater_protocol::{Contents, DateOffset, Entry, File, FileId, Time};
 
 use super::files::{self, owners};
-use super::{Shard, dirs, history};
+use super::{Shard, dirs, history, tails};
 use crate::Inspection;
+use crate::table::{Cell, Table};
+
+/// How far the last pass has read this shard. It stays after the end, for a leader that finds only some
+/// shards ended.
+const BOOKMARK: Cell<Option<Bookmark>> = Table::new(b'L');
+const WAS_VOUCHED_FOR: Cell<bool> = Table::new(b'V');
 
 impl Shard {
     /// Takes note that entries may have been lost after the one that was applied last, at `time`.
     pub fn handle_leap(&mut self, state: &mut dyn State, time: Time) {
         // An intent may have been settled in the lost entries, at an earlier time than theirs.
-        let whole_until = self.safe_time(time);
+        self.need_pass(state, self.safe_time(time));
+        self.last_loss.note(state, time);
+    }
+
+    fn need_pass(&mut self, state: &mut dyn State, whole_until: Time) {
         let lost_after = self.files.progress().lost_after.unwrap_or(whole_until).min(whole_until);
         self.files.set_progress(state, Progress { lost_after: Some(lost_after), began: None });
-        self.last_loss.note(state, time);
+        BOOKMARK.delete(state, &());
     }
 
     pub(super) fn reconcile(
         &mut self,
         state: &mut dyn State,
         now: Time,
+        offset: DateOffset,
         step: Step,
     ) -> Result<Progress, KvError> {
         let progress = self.files.progress();
         match step {
             Step::Begin => {
-                self.files.set_progress(state, Progress { began: Some(now), ..progress })
+                self.files.set_progress(state, Progress { began: Some(now), ..progress });
+                BOOKMARK.delete(state, &());
             }
-            Step::Keep(began, _) | Step::Count(began, _) | Step::End(began)
+            Step::Vouched if WAS_VOUCHED_FOR.load(state)? || self.last_loss.get() == Time::ZERO => {
+            }
+            Step::Vouched => {
+                WAS_VOUCHED_FOR.put(state, &(), &true);
+                self.need_pass(state, self.last_loss.get());
+            }
+            Step::Keep(began, _)
+            | Step::KeepTails(began, _)
+            | Step::Count(began, _)
+            | Step::Unlist(began, _)
+            | Step::Bookmark(began, _)
+            | Step::End(began)
                 if progress.began != Some(began) => {}
             Step::Keep(_, files) => {
                 for file in files {
                     self.files.keep_listed(state, now, file, self.intents.locks())?;
                 }
             }
+            Step::KeepTails(_, listed) => {
+                for (_, (tail, earlier)) in listed {
+                    tails::keep_listed(state, tail, &earlier)?;
+                }
+            }
             Step::Count(began, seen) => owners::count(state, began, seen)?,
-            Step::End(_) => self.files.set_progress(state, Progress::default()),
+            Step::Unlist(_, versions) => {
+                versions.into_iter().try_for_each(|it| self.unlist(state, now, offset, it))?
+            }
+            Step::Bookmark(_, bookmark) => BOOKMARK.put(state, &(), &Some(bookmark)),
+            Step::End(_) => {
+                self.files.set_progress(state, Progress::default());
+                WAS_VOUCHED_FOR.delete(state, &());
+            }
         }
         Ok(self.files.progress())
+    }
+
+    /// A version that a user has changed meanwhile, or is changing, is left to that user.
+    fn unlist(
+        &self,
+        state: &mut dyn State,
+        now: Time,
+        offset: DateOffset,
+        (dir, name, since): Owner,
+    ) -> Result<(), KvError> {
+        let is_live = dirs::entry(state, dir, &name)?.is_some_and(|found| found.since == since);
+        let locks = self.intents.locks();
+        if is_live && locks.on_name(dir, &name).is_none() && locks.on_dir(dir).is_none() {
+            dirs::set(state, now, offset, dir, name, None, history::Ending::Removed)?;
+        }
+        Ok(())
+    }
+
+    /// See [`GetBookmark`](tidewater_protocol::reconcile::GetBookmark).
+    pub fn bookmark(&self, state: &dyn State) -> Result<Option<Bookmark>, KvError> {
+        BOOKMARK.load(state)
+    }
+
+    /// Answers `call` at log time `now`. The safe time must have reached the time that it asks about.
+    pub fn purged(
+        &self,
+        state: &dyn State,
+        now: Time,
+        call: &FindPurged,
+    ) -> Result<Option<Vec<FileId>>, KvError> {
+        assert!(self.safe_time(now) >= call.at, "a record on its way here would pass for purged");
+        let mut purged = Vec::new();
+        for &id in &call.ids {
+            purged.extend((!self.files.knows(state, id)?).then_some(id));
+        }
+        Ok((self.files.progress().began == Some(call.began)).then_some(purged))
     }
 
     /// Answers `call` at log time `now`. The safe time must have reached the time that it asks about.
@@ -82,8 +158,19 @@ impl Shard {
             Row::Unrelayed(id) => Some((*id, None)),
             _ => None,
         }));
-        let files = page.rows.into_iter().filter_map(|row| suspect(row, call)).collect();
-        Ok(Some(Suspects { time: now, files, owners, next: page.next }))
+        let lost_after = self.files.progress().lost_after;
+        let old = page.rows.iter().filter_map(|row| old_version(row, lost_after?)).collect();
+        let suspects = || page.rows.iter().filter_map(|row| suspect(row, call));
+        let tail = |file: &File| file.tail.map(|it| (it.id, (it, file.earlier_branches.clone())));
+        Ok(Some(Suspects {
+            time: now,
+            files: suspects().filter_map(whole).collect(),
+            tails: suspects().filter_map(tail).collect(),
+            old,
+            was_vouched_for: WAS_VOUCHED_FOR.load(state)?,
+            owners,
+            next: page.next,
+        }))
     }
 }
 
@@ -96,11 +183,27 @@ fn owned(row: &Row, at: Time) -> Option<impl Iterator<Item = (FileId, Option<Own
     (*since <= at).then(|| file.records().map(|id| (id, Some((*dir, name.clone(), *since)))))
 }
 
-/// No version of a file is older than its record, so an older version's record cannot have been lost.
-fn suspect(row: Row, call: &ListSuspects) -> Option<ListedFile> {
+/// No version of a file is older than its record or its extents, so an older version's cannot have been lost.
+fn suspect<'a>(row: &'a Row, call: &ListSuspects) -> Option<&'a File> {
     let Row::Entry { found: Found { entry: Entry::File(file), since, .. }, .. } = row else {
         return None;
     };
-    let File { id, contents: Contents::Stored(stored), .. } = file else { return None };
-    (*call.homes.get(&id.home())?..=call.at).contains(&since).then_some((id, stored.layout))
+    (*call.homes.get(&file.id.home())?..=call.at).contains(since).then_some(file)
 }
+
+fn whole(file: &File) -> Option<ListedFile> {
+    let Contents::Stored(stored) = &file.contents else { return None };
+    Some((file.id, stored.layout.clone()))
+}
+
+fn old_version(row: &Row, lost_after: Time) -> Option<OldVersion> {
+    let Row::Entry { dir, name, found, until: Time::MAX } = row else { return None };
+    let Entry::File(file) = &found.entry else { return None };
+    (found.since <= lost_after && file.records().next().is_some()).then(|| OldVersion {
+        owner: (*dir, name.clone(), found.since),
+        whole: whole(file),
+        tail: file.tail,
+    })
+}
+
+pin_tables!(BOOKMARK, WAS_VOUCHED_FOR);

@@ -29,6 +29,10 @@ impl LastLoss {
         LAST_LOSS.put(state, &(), &self.0);
     }
 
+    pub fn get(&self) -> Time {
+        self.0
+    }
+
     /// Marks a version that began at `since`, if it may have been changed in the lost time.
     pub fn mark(&self, file: &mut File, since: Time) {
         file.may_share_tail |= file.tail.is_some() && since <= self.0;

@@ -11,8 +11,10 @@
 //! is the path from the trunk to its last extent. The branches are purged together.
 //!
 //! The append that begins a branch also puts an empty extent at the start of its parent. That keeps the
-//! path whole if this shard has lost all other extents of the parent.
+//! path whole if this shard has lost all other extents of the parent. After a loss, the pass of `reconcile` does
+//! the same for all branches that an entry remembers, and for its key.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::inspect::Row;
@@ -65,6 +67,29 @@ pub fn extend(state: &mut dyn State, time: Time, tail: Tail, extent: Extent) {
     let room = len - branch.start;
     assert!((room.min(1)..=room).contains(&extent.size()), "an extent is a part of its branch");
     EXTENTS.put(state, &(id, branch.id, len), &Appended { extent, key, time, branch });
+}
+
+/// Makes what is here of a listed version readable, by empty extents in place of its last one and of whole
+/// branches that were lost. An extent that is only on its way replaces the empty one.
+pub fn keep_listed(state: &mut dyn State, tail: Tail, earlier: &[Branch]) -> Result<(), KvError> {
+    let empty = || Extent::Inline { bytes: Bytes::new(), crc: 0 };
+    if EXTENTS.get(state, &(tail.id, tail.branch.id, tail.len))?.is_none() {
+        let Tail { id, len, key, branch } = tail;
+        let row = Appended { extent: empty(), key, time: Time::ZERO, branch };
+        EXTENTS.put(state, &(id, branch.id, len), &row);
+    }
+    for &branch in earlier {
+        if after(state, tail.id, branch.id, 0).next().transpose()?.is_none() {
+            extend(state, Time::ZERO, Tail { len: branch.start, branch, ..tail }, empty());
+        }
+    }
+    Ok(())
+}
+
+/// Whether anything is here of `tail` that is not being purged.
+pub fn is_kept(state: &dyn State, tail: FileId) -> Result<bool, KvError> {
+    Ok(EXTENTS.scan(state, &tail, &()).next().transpose()?.is_some()
+        && PURGING.get(state, &(ONE_RUN, tail))?.is_none())
 }
 
 /// The id of the tail of `file`, unless it has none or is purged.

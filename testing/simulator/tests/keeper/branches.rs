@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
 use tidewater_client::{Error, FsError, Onto};
-use tidewater_protocol::{Date, Entry};
-use tidewater_simulator::cluster::Shape;
+use tidewater_protocol::{Date, Entry, MAX_EARLIER_BRANCHES, ShardId};
+use tidewater_simulator::cluster::{Node, Shape};
 use tidewater_simulator::faults::{Fault, Nemesis};
 use tokio::time::sleep;
 
@@ -14,7 +14,7 @@ use crate::appending::append;
 use crate::lost_records::{
     FIRST, SECOND, back_up_at_rest, cut_power, forgetful, prepare, reboot_at_random, two_sets,
 };
-use crate::restored_primary::restore;
+use crate::restored_primary::{rebuild_the_west, restore};
 use crate::shelf::Shelf;
 use crate::{EAST, Outcome, WEST, check, pass_s};
 
@@ -70,16 +70,13 @@ fn the_bytes_before_a_lost_branch_can_be_read() {
     keeps_what_the_backup_had(1);
 }
 
-// Bug 1193 is open.
 #[test]
-#[should_panic(expected = "the backup's bytes are out of reach")]
-fn so_can_those_before_two() {
+fn so_can_those_before_two_and_before_as_many_as_an_entry_remembers() {
     keeps_what_the_backup_had(2);
+    keeps_what_the_backup_had(MAX_EARLIER_BRANCHES);
 }
 
-// Bug 1193 is open.
 #[test]
-#[should_panic(expected = "the backup's bytes are out of reach")]
 fn and_those_before_a_lost_last_append() {
     check(0..1, two_sets(1, 3), async |shelf| {
         begin_log(shelf).await;
@@ -100,9 +97,10 @@ fn and_those_before_a_lost_last_append() {
 #[test]
 fn a_tail_whose_beginning_is_out_of_reach_is_not_restored_as_empty() {
     check(0..1, forgetful(two_sets(1, 3)), async |shelf| {
-        let (client, date) = (shelf.client(EAST), lose_branches(shelf, 2).await);
+        let (client, lost) = (shelf.client(EAST), MAX_EARLIER_BRANCHES + 2);
+        let date = lose_branches(shelf, lost).await;
         let restored = client.restore_as_of(LOG, date).await;
-        assert_eq!(client.open(LOG).await.unwrap().stat().size, 6, "{restored:?}");
+        assert_eq!(client.open(LOG).await.unwrap().stat().size, 4 + lost as u64, "{restored:?}");
         assert!(restored.is_err());
         client.remove(LOG).await.unwrap();
         Ok(())
@@ -139,23 +137,88 @@ fn a_reader_of_lost_appends_does_not_read_on_two_branches_later() {
     });
 }
 
-// Bug 1190 is open.
-#[test]
-#[should_panic(expected = "it is listed and cannot be read")]
-fn a_file_that_was_purged_in_the_lost_time_is_readable_or_not_listed() {
-    check(0..1, forgetful(two_sets(1, 3)), async |shelf| {
+/// A file is written in `/home`, moved to `/away` and removed. Once it is purged, the set of `restored` goes
+/// back to before the removal.
+fn is_not_listed_after_its_purge(regions: usize, restored: &[ShardId], parts: &[usize]) {
+    check(0..1, forgetful(two_sets(regions, 3)), async |shelf| {
         let client = shelf.client(EAST);
         prepare(shelf, FIRST).await;
-        client.put("/home/log", vec![7; 100_000]).await.unwrap();
-        client.rename("/home/log", LOG).await.unwrap();
-        let backup = back_up_at_rest(shelf, shelf.cluster.voters(SECOND.into())).await;
-        client.remove(LOG).await.unwrap();
-        shelf.until("no block is left", || shelf.blocks(EAST).is_empty()).await?;
-        restore(shelf.cluster, backup).await;
-        pass_s(30).await;
-        if client.lookup(LOG).await.is_ok() {
-            client.get(LOG).await.expect("it is listed and cannot be read");
+        for name in ["log", "kept"] {
+            let path = format!("/home/{name}");
+            client.put(path.as_str(), vec![7; parts[0]]).await.unwrap();
+            for &len in &parts[1..] {
+                append(shelf, EAST, &path, &vec![7; len]).await;
+            }
+            client.rename(path.as_str(), format!("/away/{name}").as_str()).await.unwrap();
         }
+        pass_s(10).await;
+        let voters = restored.iter().flat_map(|&shard| shelf.cluster.voters(shard.into()));
+        let backup = back_up_at_rest(shelf, voters.collect()).await;
+        client.remove(LOG).await.unwrap();
+        pass_s(60).await;
+        restore(shelf.cluster, backup).await;
+        if regions > 1 {
+            rebuild_the_west(shelf.cluster).await?;
+        }
+        pass_s(30).await;
+        let found = client.lookup(LOG).await;
+        assert!(found.is_err_and(|it| it.is(FsError::NotFound)), "it is listed and cannot be read");
+        assert!(client.get("/away/kept").await.unwrap() == vec![7; parts.iter().sum()]);
+        Ok(())
+    });
+}
+
+/// A whole file, one too long for its entry to have the layout, and a log that begins in its entry.
+const FILES: [&[usize]; 3] = [&[100_000], &[17 << 20], &[1, 1, 100_000]];
+
+#[test]
+fn a_file_that_was_purged_in_the_lost_time_is_not_listed() {
+    for parts in FILES.into_iter().chain([&[1, 1][..]]) {
+        is_not_listed_after_its_purge(1, &[SECOND], parts);
+    }
+}
+
+#[test]
+fn nor_if_its_record_came_back_with_it() {
+    for parts in FILES {
+        is_not_listed_after_its_purge(1, &[FIRST, SECOND], parts);
+    }
+    is_not_listed_after_its_purge(2, &[FIRST, SECOND], FILES[0]);
+}
+
+/// A disk that does not answer is no proof that its block was erased.
+#[test]
+fn a_file_stays_listed_through_a_restore_while_its_disks_are_away() {
+    check(0..1, forgetful(two_sets(1, 3)), async |shelf| {
+        let client = shelf.client(EAST);
+        prepare(shelf, SECOND).await;
+        client.put("/home/log", vec![7; 100_000]).await.unwrap();
+        let backup = back_up_at_rest(shelf, shelf.cluster.voters(SECOND.into())).await;
+        client.put("/home/lost", "").await.unwrap();
+        cut_power(&shelf.nodes(EAST));
+        restore(shelf.cluster, backup).await;
+        pass_s(60).await;
+        shelf.nodes(EAST).iter().for_each(Node::start);
+        pass_s(30).await;
+        assert!(client.get("/home/log").await.unwrap() == vec![7; 100_000]);
+        Ok(())
+    });
+}
+
+/// Its blocks were lost, not erased. To drop its name would hide that.
+#[test]
+fn and_so_does_one_whose_disks_were_all_lost() {
+    check(0..1, forgetful(two_sets(1, 3)), async |shelf| {
+        let client = shelf.client(EAST);
+        prepare(shelf, SECOND).await;
+        client.put("/home/log", vec![7; 100_000]).await.unwrap();
+        let backup = back_up_at_rest(shelf, shelf.cluster.voters(SECOND.into())).await;
+        client.put("/home/lost", "").await.unwrap();
+        shelf.nodes(EAST).iter().for_each(|node| shelf.destroy(node));
+        shelf.nodes(EAST).iter().for_each(Node::start);
+        restore(shelf.cluster, backup).await;
+        pass_s(120).await;
+        client.remove("/home/log").await.expect("its name was dropped");
         Ok(())
     });
 }

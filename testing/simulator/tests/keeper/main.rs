@@ -15,6 +15,7 @@ mod lending;
 mod lost_records;
 mod narrow_links;
 mod open_files;
+mod passes;
 mod reaping;
 mod replacements;
 mod restored_directories;

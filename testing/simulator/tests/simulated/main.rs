@@ -7,6 +7,7 @@ mod ancestry;
 mod clocks;
 mod cold_reads;
 mod contents;
+mod cut_off_regions;
 mod disks;
 mod failover;
 mod founding;

@@ -115,7 +115,7 @@ fn one_dead_learner_does_not_stop_two_that_restart_without_the_primary() {
     });
 }
 
-/// Two old disks and two whole ones look the same, so only an operator can say which they are.
+/// Without marks, two old disks and two whole ones look the same, so only an operator can say which they are.
 #[test]
 fn a_third_disk_that_is_empty_or_damaged_does_not_speak_for_the_other_two() {
     for (old, harm) in [
@@ -127,6 +127,7 @@ fn a_third_disk_that_is_empty_or_damaged_does_not_speak_for_the_other_two() {
         check(0..4, two_regions(), async |cluster| {
             let nodes = forget(cluster, old, Death::PowerCut).await?;
             harm(&cluster.meta_disks(nodes[2].id), Image::default());
+            nodes.iter().for_each(|it| cluster.meta_disks(it.id).restore_mark(&Image::default()));
             let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
             nodes.iter().for_each(Node::start);
             let west = cluster.caller(WEST).await?;

@@ -271,6 +271,13 @@ impl Files {
         Ok(())
     }
 
+    /// Whether the record or the tail that has this id is here, or stands for one that was lost.
+    pub(super) fn knows(&self, state: &dyn State, id: FileId) -> Result<bool, KvError> {
+        Ok(RECORDS.get(state, &id)?.is_some()
+            || SPARED.get(state, &id)?.is_some()
+            || tails::is_kept(state, id)?)
+    }
+
     /// Purges a file that nothing owns any more, or notes that its home must.
     pub(super) fn let_go(
         &mut self,
