@@ -14,7 +14,7 @@ use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Contents, Entry, File, Kind, Xattrs};
 
 use super::report::{Outcome, Report};
-use super::source::{Attributes, Source};
+use super::source::{Attributes, Source, SourceBytes};
 use super::walk::{Directory, DirectoryCopy, Place, Step};
 use crate::transfer::{ByteBudget, local_io, upload};
 
@@ -308,10 +308,12 @@ impl Importer {
             Some(node) => writer.set_contents(node.clone()),
             None => {
                 writer.set_xattrs(source.attributes.xattrs.clone());
-                upload(SourceBytes(source.clone()), size, &mut writer, self.report.bar()).await?;
-                let source = source.clone();
-                if local_io(move || source.has_changed()).await? {
-                    return Ok(false);
+                let bytes = SourceBytes(source.clone());
+                match upload(bytes, size, &mut writer, self.report.bar()).await {
+                    Err(error) if error.downcast_ref().is_some_and(SourceBytes::has_changed) => {
+                        return Ok(false);
+                    }
+                    uploaded => uploaded?,
                 }
             }
         }
@@ -345,14 +347,6 @@ impl Importer {
             offset += len;
         }
         Ok(offset == source.metadata.len())
-    }
-}
-
-struct SourceBytes(Arc<Source>);
-
-impl io::Read for SourceBytes {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        (&self.0.file).read(buffer)
     }
 }
 

@@ -5,6 +5,7 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rustix::fs::{FileType, Mode, OFlags, openat, readlinkat};
@@ -64,11 +65,30 @@ impl Source {
         let attributes = Attributes::of(&file, &metadata, user)?;
         Ok(Source { file, metadata, node, attributes })
     }
+}
 
-    /// Whether it has been written to, or its attributes set, since it was opened.
-    pub fn has_changed(&self) -> io::Result<bool> {
+/// Reads a source from its start. In place of its end comes an error if it has been written to, or its
+/// attributes set, since it was opened.
+pub struct SourceBytes(pub Arc<Source>);
+
+#[derive(Debug, thiserror::Error)]
+#[error("it changed while it was read")]
+struct Changed;
+
+impl SourceBytes {
+    pub fn has_changed(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Changed>())
+    }
+}
+
+impl io::Read for SourceBytes {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let state = |it: &Metadata| (it.len(), it.mtime_nsec(), it.ctime(), it.ctime_nsec());
-        Ok(state(&self.file.metadata()?) != state(&self.metadata))
+        let Source { file, metadata, .. } = &*self.0;
+        match (&*file).read(buffer)? {
+            0 if state(&file.metadata()?) != state(metadata) => Err(io::Error::other(Changed)),
+            read_bytes => Ok(read_bytes),
+        }
     }
 }
 
@@ -175,4 +195,17 @@ fn supported(names: io::Result<xattr::XAttrs>) -> io::Result<Vec<std::ffi::OsStr
         Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(Vec::new()),
         names => Ok(names?.collect()),
     }
+}
+
+#[test]
+fn a_file_that_changes_while_it_is_read_has_no_end() {
+    use std::io::{Read, Write};
+    use std::os::fd::AsFd;
+    let (dir, user) = (tempfile::tempdir().unwrap(), User { uid: 0, gid: 0, groups: Vec::new() });
+    let mut writer = File::create(dir.path().join("log")).unwrap();
+    writer.write_all(b"first").unwrap();
+    let source = Source::open(File::open(dir.path()).unwrap().as_fd(), "log".as_ref(), true, &user);
+    writer.write_all(b"second").unwrap();
+    let read = SourceBytes(Arc::new(source.unwrap())).read_to_end(&mut Vec::new());
+    assert!(SourceBytes::has_changed(&read.unwrap_err()));
 }
