@@ -1,0 +1,12 @@
+# Plain names
+
+`keeper`, `lab`, `trial`, `watch`, `tree`, and `store` beside `storage` told a newcomer nothing, and neither did types such as `No`, `Canvass` or `Sieve`. Earlier entries of this journal use those; `scripts/rename` has the table.
+
+We renamed by script, in one commit (`96754d1f`), before any other work began: 7 crates and over 60 types. A script can also be run on old code. `c15dc10` and its parent, both put through it, gave a patch of the benchmarks that applied with no conflict.
+
+- **Only code is changed, and code in comments' backticks.** `No` begins many sentences, and strings hold names of directories and metrics. So the script has a small lexer.
+- **A rule has paths.** `Reign`, `Mirror`, `Ticket` and `Fault` each named several types.
+- **Three first tries failed.** `BlockError` was taken in the client. `Ask` and `Vitals` are also the names of calls, which label metrics that users' dashboards rely on, so those two stay.
+- **No byte changed.** The sorted bytes of the samples of wire 7, metadata 13 and disk 5 have the same SHA-256 before and after.
+
+Methods, files and comments keep their old words until their module is rebuilt: `settle`, `seal` and `chore` are ordinary words, which no script can replace.
