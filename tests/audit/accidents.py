@@ -182,6 +182,12 @@ def trespass(n):
             n.start(*n.named(role="meta", region=region))
             done = n.cluster.attempt("--cluster", stolen, "ls", "/", region=region)
             n.record.duty("X7", "revocation-forgotten", done.returncode != 0, region)
+    region, late = n.random.choice(REGIONS[1:]), issue("host")
+    with n.cut(region, only=False):
+        done = n.cluster.attempt("admin", "revoke", late, region=region)
+        n.record.duty("X7", "no-revocation-in-a-cut", done.returncode == 0, done.stderr.decode()[-300:])
+        done = n.cluster.attempt("--cluster", late, "--timeout", "5s", "ls", "/", region=region)
+        n.record.duty("X7", "revoked-credential-served-in-a-cut", done.returncode in (1, 2), f"{region}: {done.returncode}")
     time.sleep(2)
     refused("X1", "expired-credential-served", expired, "ls", "/")
     paths = [path for name in n.nodes for path in (n.data(name), n.cluster.dir / "nodes" / f"{name}.toml")]

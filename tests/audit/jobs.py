@@ -1,55 +1,10 @@
-"""Rounds of jobs that are killed, interrupted, slow, or in each other's way."""
-import os, re, signal, subprocess, sys, threading, time
-from fcntl import LOCK_EX, LOCK_UN
-from pathlib import Path
+"""Rounds of jobs that are interrupted, slow, or in each other's way."""
+import os, subprocess, threading, time
 
 import pieces
 from clients import Command, Process, now
 from rig import BINARY, within
 from rounds import REGIONS, GivenUp, arrived, counter, need, story
-
-WORKER = "import os, sys, pieces; os.write(1, pieces.encode(sys.argv[1])); os.write(2, b'wrote'); os.kill(os.getpid(), int(sys.argv[2]))"
-SHELLS = ['"$@" > "$0"', '"$@" > "$0"; true', '("$@"; true) > "$0"', '{ "$@"; true; } > "$0"', 'exec > "$0"; "$@"; exit 0']
-
-
-def salvaged(writer, path):
-    """What the mount's log says that it has kept of an unsaved file."""
-    pattern, log = rf'path="{re.escape(writer.full(path))}" .* kept=(\S+)', Path(f"{writer.point}.log")
-    if within(60, lambda: re.search(pattern, log.read_text(errors="replace"))):
-        return pieces.decode(Path(re.search(pattern, log.read_text(errors="replace"))[1]).read_bytes())
-
-
-@story
-def killed(r):
-    """A writer dies: alone, under a shell or a parent that goes on, or after an unlock. Only what it wrote under that lock is saved."""
-    witness = r.set_up(files=["f", "lock"])
-    (writer,), piece, how = r.processes(1), r.piece(60_000), r.random.choice(["alone", "shell", "shell", "child", "unlock", "under-lock"])
-    arrived(writer, "lock")
-    with writer.call("replace", "f", pieces=[piece], how=how, end="killed") as call:
-        if how == "shell":
-            call["how"], death = r.random.choice(SHELLS), r.random.choice([signal.SIGKILL, signal.SIGSEGV])
-            command = ["bash", "-c", f"ulimit -c 0; {call['how']}", writer.local("f"), sys.executable, "-SBc", WORKER, piece, str(int(death))]
-            if not subprocess.run(command, cwd=Path(__file__).parent, capture_output=True).stderr.startswith(b"wrote"):
-                call.update(pieces=[], end="maybe")  # the shell's truncation is all that there is
-        elif how == "child":
-            fd = writer.open("f", os.O_WRONLY | os.O_TRUNC)
-            if writer.sys("put_and_die", fd, [piece]):
-                call["parent_told"] = writer.attempt("close", fd)
-        else:
-            lock = writer.open("lock", os.O_RDWR)
-            if how == "under-lock":
-                writer.sys("flock", lock, LOCK_EX)
-            writer.put(writer.open("f", os.O_WRONLY | os.O_TRUNC), [piece])
-            if how == "under-lock":
-                call.update(t0=now(), end="ok")
-                writer.sys("flock", lock, LOCK_UN)
-            elif how == "unlock":
-                writer.attempt("flock", lock, LOCK_EX), writer.attempt("flock", lock, LOCK_UN)
-    writer.leave()
-    witness.read("f")
-    if how == "alone" and call["end"] == "killed":
-        with writer.call("salvage", "f", due=[piece]) as call:
-            call["value"] = salvaged(writer, "f")
 
 
 @story
@@ -124,12 +79,12 @@ def trimmed(r):
 
 @story
 def last_words(r):
-    """A process is killed right after it has written to its standard error, which is not open with O_APPEND."""
+    """A process is killed right after it has written to its standard error, which was redirected without O_APPEND."""
     witness, (writer,) = r.set_up(files=["f"]), r.processes(1)
     arrived(writer, "f")
     fd = writer.open("f", os.O_WRONLY)
-    writer.sys("lseek", fd, 0, os.SEEK_END), writer.sys("dup2", fd, 2)
-    with writer.call("append", "f", pieces=[r.piece(1000)], end="unheard") as call:
+    writer.sys("lseek", fd, 0, os.SEEK_END), writer.sys("dup2", fd, 2), writer.sys("close", fd)
+    with writer.call("append", "f", pieces=[r.piece(1000)], end="unheard", stream=True) as call:
         writer.put(2, call["pieces"])
         writer.leave()
         within(10, lambda: call["pieces"][0] in witness.read("f").get("value", ()))
@@ -271,13 +226,15 @@ def overtaken(r):
 
 @story
 def unseen(r):
-    """As `overtaken`, on a mount that does not look at its callers' system calls."""
+    """As `overtaken`, on a mount that does not look at its callers' system calls. Its no may lag, but not after a `sync`, and changes nothing."""
     mover, client = r.set_up(files=["taken"]), r.process(r.world.unseeing_mount)
     arrived(client, "taken")
-    client.marks.update(overtaken=True, unseen=True)
     pairs = [(lambda: mover.remove("taken"), lambda: client.mkdir("taken")), (lambda: mover.rename("taken", "new"), lambda: client.remove("new"))]
     change, write = r.random.choice(pairs)
-    need(change()), write()
+    need(change())
+    if r.random.random() < 0.5:
+        r.commands(client.region)[0].sync()
+    write()
     r.commands("east")[0].tree()
 
 

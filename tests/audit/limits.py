@@ -1,5 +1,5 @@
 """What a cluster does when it is full or meets another format, and how much a mount sends."""
-import contextlib, hashlib, itertools, os, re, shutil, subprocess, time
+import contextlib, hashlib, itertools, os, re, shutil, subprocess, sys, time
 
 import pieces
 from attacks import dial
@@ -7,6 +7,18 @@ from faults import PATIENCE, fault
 from relay import Relay, tls, wire_version
 from rig import BINARY, Cluster, given, within
 from rounds import REGIONS, Round, need
+
+# A program that would not look at what `close` says. It removes its file, so that nothing waits for room.
+CARELESS = """
+import errno, os, sys
+try:
+    fd = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | int(sys.argv[2]))
+    os.write(fd, bytes(2_000_000))
+    print("ok")
+except OSError as error:
+    print(errno.errorcode[error.errno])
+os.unlink(sys.argv[1])
+"""
 
 
 @fault(1, "M6")
@@ -117,6 +129,10 @@ def fill_a_cluster(record):
                 if (refusals := refusals + 1) == 4:
                     break
         given(refusals == 4, "the cluster does not fill")
+        time.sleep(10)
+        for flags in os.O_TRUNC, os.O_APPEND:
+            done = subprocess.run([sys.executable, "-SBc", CARELESS, f"{mount}/careless", str(flags)], capture_output=True, text=True)
+            record.saw("write-succeeds-in-a-full-cluster", "M11", end=done.stdout.strip(), flags=flags)
         compare()
         goes_on("mv", "/f1", "/moved"), goes_on("rm", "/f2")
         files["/moved"], _ = files.pop("/f1"), files.pop("/f2")

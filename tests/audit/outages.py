@@ -5,10 +5,11 @@ import programs
 from clients import Failed, Process, now
 from faults import PATIENCE, fault
 from finales import survives
-from jobs import MOST_OVERTAKINGS, OVERTAKEN, overtakings, salvaged
+from jobs import MOST_OVERTAKINGS, OVERTAKEN, overtakings
 from relay import Relay
 from rig import within
 from rounds import REGIONS, Round, arrived, need
+from unsaved import salvaged
 
 
 class Cast:
@@ -83,6 +84,56 @@ def kill_saving_mount(n):
     n.healthy()
     n.world.remount(number)
     cast.wait(), cast.act()
+
+
+@fault(2, "M3 M12 E6")
+def write_in_a_cut(n):
+    """Files that were opened before a cut are written in it. A private one's write waits for the end or the timeout, and a stream's bytes come later.
+
+    A killed writer's bytes wait in the spool, and their mount is killed too.
+    """
+    region = n.random.choice(REGIONS[1:])
+    doomed, lasting = [number for number, mount in enumerate(n.world.mounts) if mount.region == region][:2]
+
+    def play(r, how, size):
+        witness, writer = r.set_up(files=["f"]), r.process(n.world.mounts[doomed if how == "killed" else lasting])
+        written = [f"p{next(r.record.numbers)}:{size}" for _ in range(2)]
+        arrived(writer, "f")
+        fd = (writer.redirect if how == "stream" else writer.open)("f", os.O_WRONLY | os.O_TRUNC)
+        if how != "stream":
+            writer.put(fd, written[:1])
+        yield
+        with writer.call("replace", "f", pieces=written[: 1 if how in ("killed", "stream") else 2], how=how, end="killed") as call:
+            if how == "stream":
+                writer.put(fd, written[:1])
+                call.update(end="unheard", stream=True, closed=writer.attempt("close", fd))
+            elif how != "killed":
+                time.sleep(25 * (how == "late"))
+                if writer.change("write", "f", "put", fd, written[1:])["end"] == "ok":
+                    call.update(t0=now(), end="ok")
+                    writer.sys("close", fd)
+            writer.leave()
+        yield
+        if how == "killed":
+            salvaged(r.commands("east")[0], "f", written[:1], writer, since=call["t1"])
+        witness.read("f")
+
+    cast = Cast(n, "killed", play, [(how, size) for how in ("early", "late", "stream", "killed") for size in (100, 100_000)])
+    with n.cut(region):
+        time.sleep(11)
+        cast.begin_act()
+        time.sleep(38)
+        n.world.kill_mount(doomed)
+    n.world.remount(doomed)
+    cast.wait(), cast.act()
+
+
+@fault(2, "G1 G3")
+def kill_gateways(n):
+    for _ in range(6):
+        n.note("kill a gateway")
+        n.world.gateways.restart(n.random.choice(REGIONS), n.random.randrange(2))
+        n.wait(0.5, 2)
 
 
 @fault(2, "P2 D2")
@@ -183,6 +234,7 @@ def stop_a_mount(n):
         need(writer.mkdir(""))
         log = writer.sys("open", f"{mount.point}{name}", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
         writer.put(writer.open("f", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), [draft])
+        salvage = n.world.spawn(lambda: n.record.saw("sigterm-keeps-no-unsaved-bytes", "D3", value=salvaged(r.commands("east")[0], "f", [draft], writer).get("value"), due=[draft]))
         with contextlib.suppress(Failed):
             for number in range(10 * PATIENCE):
                 line = r.piece(200)
@@ -190,7 +242,7 @@ def stop_a_mount(n):
                 lines.append(line)
                 mount.process.terminate() if number == 3 else time.sleep(0.1)
         n.record.duty("D3", "mount-outlives-sigterm", within(PATIENCE, lambda: mount.process.poll() == 0), f"{mount.point.name}: {mount.process.poll()}")
-        n.record.saw("sigterm-keeps-no-unsaved-bytes", "D3", value=salvaged(writer, "f"), due=[draft])
+        salvage.join()
         survives(n, "D3", "sigterm-loses-lines", "east", name, lines)
     mount.process.terminate()
 

@@ -4,12 +4,12 @@ from datetime import datetime, timezone
 
 import pieces
 from clients import Python
+from gateways import INTRUDER, OWNER
 from rounds import arrived, need, story
 
 DATABASE, READY = "pad/db", "pad/db-is-ready"
 ROWS = "select (select n from counter), (select group_concat(id) from (select id from rows order by n))"
 RESERVED_BYTE, SHARED_BYTES = 0x40000001, (510, 0x40000002)  # what SQLite locks to write, and the length and start of what it locks to read
-OWNER, INTRUDER = 1001, 1002
 
 
 def rows(client, path, *before):
@@ -93,8 +93,8 @@ def private(r):
     for command in r.commands("west", "north"):
         need(command.sync())
     owner = r.process(r.mounts[0]).become(OWNER, 0o600)
-    others = [client.become(OWNER) for client in r.commands(None) + r.pythons(None)]
-    intruders = [process.become(INTRUDER, 0o666) for process in r.processes(2)] + [r.commands(None)[0].become(INTRUDER)]
+    others = [client.become(OWNER) for client in r.commands(None) + r.pythons(None)] + [r.s3(key=OWNER)]
+    intruders = [process.become(INTRUDER, 0o666) for process in r.processes(2)] + [r.s3(key=INTRUDER), r.commands(None)[0].become(INTRUDER)]
     for client in others:
         client.marks["secret"] = True
     for client in intruders:
