@@ -50,9 +50,9 @@ def update_in_place(r: Round, client: Process, path: str, old: list[str]) -> Non
 
 @story
 def killed(r: Round) -> None:
-    """The writer of a private file dies: alone, by SIGPIPE, under a parent that goes on, or after an unlock. Only SIGPIPE and a write under that lock save."""
+    """The writer of a private file dies: alone, by SIGPIPE, under a parent that goes on, or after an unlock. That saves nothing, unless it is by SIGPIPE."""
     witness, (writer,), piece = r.set_up(files=["f", "lock"]), r.processes(1), r.piece(60_000)
-    how = r.random.choice(["alone", "alone", "sigpipe", "can-read", "locked", "child", "unlock", "under-lock"])
+    how = r.random.choice(["alone", "alone", "sigpipe", "can-read", "locked", "child", "heir", "unlock", "under-lock"])
     arrived(writer, "lock")
     with writer.call("replace", "f", pieces=[piece], how=how, end="killed") as call:
         lock = writer.open("lock", os.O_RDWR)
@@ -60,13 +60,18 @@ def killed(r: Round) -> None:
             writer.sys("flock", lock, LOCK_EX)
         # An open that can read or is locked is no stream, though a copy is closed or another process writes first.
         opening = writer.redirect if how == "can-read" else writer.open
-        fd = opening("f", os.O_TRUNC | (os.O_RDWR if how in ("can-read", "child") else os.O_WRONLY))
+        fd = opening("f", os.O_TRUNC | (os.O_RDWR if how in ("can-read", "heir") else os.O_WRONLY))
         if how == "locked":
             writer.sys("flock", fd, LOCK_EX)
-        if how not in ("child", "locked"):
+        if how == "child":
+            if writer.sys("put_and_die", fd, [piece], writer.local("f")):
+                call["parent_told"] = writer.attempt("close", fd)
+        elif how not in ("heir", "locked"):
             writer.put(fd, [piece])
-        elif writer.sys("put_and_die", fd, [piece]) and how == "child":
-            call["parent_told"] = writer.attempt("close", fd)
+        elif writer.sys("put_and_die", fd, [piece]) and how == "heir":
+            witness.read("f")  # the death of one that only inherited the file saves nothing, and its opener decides
+            call.update(t0=now(), end="ok")
+            writer.sys("close", fd)
         if how == "under-lock":
             call.update(t0=now(), end="ok")
             writer.sys("flock", lock, LOCK_UN)
