@@ -1,4 +1,4 @@
-//! Visiting the blocks of every span that should be in the region.
+//! Visiting the blocks of every span that should be in the region, and making sure that the others can be read from it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,11 +10,11 @@ use tidewater_client::{Client, Result};
 use tidewater_protocol::block::{BlockId, BlockServiceError, ReadBlock, SpanId};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::volume::{DiskAt, Geometry, GetVolumes, Site, Volume};
-use tidewater_protocol::{FileId, GroupId, RpcError, Span, VolumeId};
+use tidewater_protocol::{FileId, GroupId, RegionId, RpcError, Span, VolumeId};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{sleep, timeout};
 
-use crate::{Damage, Depth, Problem};
+use crate::{Damage, Depth, Problem, Scope};
 
 const SPANS_AT_ONCE: usize = 512;
 
@@ -27,30 +27,31 @@ const BUSY_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Visitor<'a> {
     client: &'a Client,
-    depth: Depth,
+    scope: Scope<'a>,
     turns: Semaphore,
     room: Semaphore,
-    volumes: Mutex<BTreeMap<VolumeId, Volume>>,
+    volumes: Mutex<BTreeMap<(RegionId, VolumeId), Volume>>,
 }
 
-impl Visitor<'_> {
-    pub fn new(client: &Client, depth: Depth) -> Visitor<'_> {
+impl<'a> Visitor<'a> {
+    pub fn new(client: &'a Client, scope: Scope<'a>) -> Visitor<'a> {
         let (turns, room) = (Semaphore::new(SPANS_AT_ONCE), Semaphore::new(BYTES_AT_ONCE));
-        Visitor { client, depth, turns, room, volumes: Mutex::default() }
+        Visitor { client, scope, turns, room, volumes: Mutex::default() }
     }
 
     /// Visits the blocks of the records among `rows`. Returns how many there are, and what is wrong.
     pub async fn visit(&self, rows: Vec<&Row>) -> Result<(u64, Vec<Problem>)> {
         let (mut spans, map) = (Vec::new(), self.client.map());
-        for row in rows.into_iter().filter(|_| self.depth != Depth::Tree) {
-            // A file that is not copied yet is left to the check of a region that has it, if one is left.
-            if let Row::Record { file, layout, is_here, elsewhere } = row
-                && (*is_here || !map.region_ids().any(|region| elsewhere.contains(&region)))
-            {
-                spans.extend(layout.spans.iter().enumerate().map(|(n, &span)| (*file, n, span)));
+        for row in rows.into_iter().filter(|_| self.scope.depth != Depth::Tree) {
+            let Row::Record { file, layout, is_here, elsewhere } = row else { continue };
+            let holders = map.region_ids().filter(|region| !is_here && elsewhere.contains(region));
+            let holders = Vec::from_iter(holders);
+            if !holders.iter().any(|region| self.scope.also_checked.contains(region)) {
+                let numbered = layout.spans.iter().enumerate();
+                spans.extend(numbered.map(|(n, &span)| (*file, n, span, holders.clone())));
             }
         }
-        let visits = stream::iter(spans).map(|(file, n, span)| self.span_of(file, n, span));
+        let visits = stream::iter(spans).map(|(file, n, span, at)| self.span_of(file, n, span, at));
         let mut visits = visits.buffer_unordered(SPANS_AT_ONCE);
         let (mut blocks, mut problems) = (0, Vec::new());
         while let Some((width, found)) = visits.try_next().await? {
@@ -60,40 +61,70 @@ impl Visitor<'_> {
         Ok((blocks, problems))
     }
 
+    /// `holders` are the regions that have the span, if this one has yet to copy it.
     async fn span_of(
         &self,
         file: FileId,
         number: usize,
         span: Span,
+        holders: Vec<RegionId>,
     ) -> Result<(usize, Vec<Problem>)> {
         let _turn = self.turns.acquire().await;
-        let (width, damage) = match self.site(span.volume).await? {
-            Some((geometry, site)) => (
-                geometry.width(),
-                self.span(SpanId::new(file, number, span, geometry), &site).await,
-            ),
-            None => (0, vec![Damage::NoSite]),
+        let (width, damage) = if holders.is_empty() {
+            match self.site(self.client.region(), span.volume).await? {
+                Some((geometry, site)) => (
+                    geometry.width(),
+                    self.span(SpanId::new(file, number, span, geometry), &site).await,
+                ),
+                None => (0, vec![Damage::NoSite]),
+            }
+        } else {
+            let is_readable = self.is_readable(file, number, span, &holders).await?;
+            (0, Vec::from_iter((!is_readable).then_some(Damage::Uncopied)))
         };
         let problem = |damage| Problem::Span { file, span: number, volume: span.volume, damage };
         Ok((width, damage.into_iter().map(problem).collect()))
     }
 
-    async fn site(&self, id: VolumeId) -> Result<Option<(Geometry, Site)>> {
-        let (mut volumes, region) = (self.volumes.lock().await, self.client.region());
-        if !volumes.contains_key(&id) {
+    /// Whether some region has enough blocks of `span`. Any other may have copied it by now, this one too.
+    async fn is_readable(
+        &self,
+        file: FileId,
+        number: usize,
+        span: Span,
+        holders: &[RegionId],
+    ) -> Result<bool> {
+        let others = self.client.map().region_ids().filter(|region| !holders.contains(region));
+        for region in holders.iter().copied().chain(others) {
+            let Some((geometry, site)) = self.site(region, span.volume).await? else { continue };
+            let damage = self.span(SpanId::new(file, number, span, geometry), &site).await;
+            let spare = geometry.width() - geometry.data();
+            if damage.len() <= spare && !damage.contains(&Damage::Inconsistent) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn site(&self, region: RegionId, id: VolumeId) -> Result<Option<(Geometry, Site)>> {
+        let mut volumes = self.volumes.lock().await;
+        if !volumes.contains_key(&(region, id)) {
             let call = GetVolumes { region, around: id };
             let page = self.client.call_replica(GroupId::Registry, &call).await?;
-            volumes.extend(page.into_iter().map(|volume| (volume.id, volume)));
+            volumes.extend(page.into_iter().map(|volume| ((region, volume.id), volume)));
         }
-        Ok(volumes.get(&id).and_then(|it| Some((it.geometry, it.sites.get(&region)?.clone()))))
+        let volume = volumes.get(&(region, id));
+        Ok(volume.and_then(|it| Some((it.geometry, it.sites.get(&region)?.clone()))))
     }
 
     async fn span(&self, span: SpanId, site: &Site) -> Vec<Damage> {
         if !span.is_valid() {
             return vec![Damage::Inconsistent];
         }
-        let _room =
-            self.room.acquire_many(if self.depth == Depth::Contents { span.len } else { 0 }).await;
+        let _room = self
+            .room
+            .acquire_many(if self.scope.depth == Depth::Contents { span.len } else { 0 })
+            .await;
         let reads =
             site.disks.iter().enumerate().map(|(index, &at)| self.block(at, span.block(index)));
         let (mut blocks, mut damage) = (Vec::new(), Vec::new());
@@ -112,7 +143,7 @@ impl Visitor<'_> {
     /// The block, if its contents are wanted.
     async fn block(&self, at: DiskAt, block: BlockId) -> Result<Option<Block>, Damage> {
         let (index, mut pages) = (usize::from(block.index), block.span.pages());
-        if self.depth == Depth::Presence {
+        if self.scope.depth == Depth::Presence {
             pages.start = pages.end - 1;
         }
         let map = self.client.map();
@@ -128,7 +159,7 @@ impl Visitor<'_> {
             }
         };
         match timeout(PATIENCE, read).await {
-            Ok(Ok((Ok(_), _))) if self.depth == Depth::Presence => Ok(None),
+            Ok(Ok((Ok(_), _))) if self.scope.depth == Depth::Presence => Ok(None),
             Ok(Ok((Ok(sums), data))) => {
                 Block::check(block, sums, data).map(Some).map_err(|_| Damage::Damaged(index))
             }

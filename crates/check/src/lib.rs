@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_client::{Client, DirId, FileId, Name, Result};
+use tidewater_protocol::RegionId;
 use tokio::time::sleep;
 
 pub use problem::{Damage, Problem};
@@ -41,6 +42,22 @@ pub enum Depth {
     Contents,
 }
 
+/// What a check looks at.
+#[derive(Debug, Clone, Copy)]
+pub struct Scope<'a> {
+    /// How closely.
+    pub depth: Depth,
+    /// The regions that the caller checks too. A file that is not copied yet is left to one of those if it
+    /// is there. Otherwise it is visited where it is.
+    pub also_checked: &'a [RegionId],
+}
+
+impl From<Depth> for Scope<'_> {
+    fn from(depth: Depth) -> Self {
+        Scope { depth, also_checked: &[] }
+    }
+}
+
 /// What a check saw.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Findings {
@@ -57,14 +74,15 @@ pub struct Findings {
 }
 
 /// Checks the region of `client`.
-pub async fn check(client: &Client, depth: Depth) -> Result<Findings> {
-    let (mut findings, suspects) = pass::run(client, depth, None).await?;
+pub async fn check(client: &Client, scope: impl Into<Scope<'_>>) -> Result<Findings> {
+    let scope = scope.into();
+    let (mut findings, suspects) = pass::run(client, scope, None).await?;
     findings.problems.extend(diverged(client).await?);
     if findings.problems.is_empty() && suspects.is_empty() {
         return Ok(findings);
     }
     sleep(PAUSE_BETWEEN_PASSES).await;
-    let (mut second, _) = pass::run(client, depth, Some(&suspects)).await?;
+    let (mut second, _) = pass::run(client, scope, Some(&suspects)).await?;
     second.problems.extend(diverged(client).await?);
     second.problems.retain(|it| it.follows_suspicion() || it.was_among(&findings.problems));
     second.problems.extend(findings.problems.take(&Problem::TooMany));

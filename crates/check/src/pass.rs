@@ -13,7 +13,7 @@ use crate::blocks::Visitor;
 use crate::rows::{Page, Pages};
 use crate::sieve::{SuspectFilter, Suspects};
 use crate::tree::Tree;
-use crate::{Depth, Findings, Problem};
+use crate::{Findings, Problem, Scope};
 
 pub const GROUPS_AT_ONCE: usize = 16;
 
@@ -39,14 +39,14 @@ struct Seen {
 /// Without `suspects`, sieves every file. With them, looks closely at those alone.
 pub async fn run(
     client: &Client,
-    depth: Depth,
+    scope: Scope<'_>,
     suspects: Option<&Suspects>,
 ) -> Result<(Findings, Suspects)> {
     let instant = node::Instant { seen: client.seen() };
     let time = client.call_replica(GroupId::Coordinator, &instant).await?;
     let (tree, sieve) = (Tree::at(time), SuspectFilter::at(time));
     let seen = Mutex::new(Seen { tree, sieve, blocks: 0, damage: BTreeSet::new() });
-    let pass = Pass { client, time, visitor: Visitor::new(client, depth), suspects, seen };
+    let pass = Pass { client, time, visitor: Visitor::new(client, scope), suspects, seen };
     let groups = client.map().shards.groups().filter(|&group| group != GroupId::Registry);
     let reads = stream::iter(groups).map(|group| pass.read(group));
     reads.buffer_unordered(GROUPS_AT_ONCE).try_collect::<()>().await?;

@@ -44,6 +44,8 @@ pub enum Problem {
 pub enum Damage {
     #[error("the volume has no disks in this region")]
     NoSite,
+    #[error("it has not been copied to this region, and no region in reach has it")]
+    Uncopied,
     #[error("block {0} is missing")]
     Missing(usize),
     #[error("block {0} is damaged")]
@@ -59,7 +61,7 @@ impl Damage {
     fn block(self) -> Option<usize> {
         match self {
             Damage::Missing(index) | Damage::Damaged(index) | Damage::Silent(index) => Some(index),
-            Damage::NoSite | Damage::Inconsistent => None,
+            Damage::NoSite | Damage::Uncopied | Damage::Inconsistent => None,
         }
     }
 }
@@ -108,6 +110,7 @@ impl Problem {
             Problem::TooMany => "too-many",
             Problem::Garbled { .. } => "garbled-file",
             Problem::Span { damage: Damage::NoSite | Damage::Missing(_), .. } => "missing-block",
+            Problem::Span { damage: Damage::Uncopied, .. } => "unreachable-span",
             Problem::Span { damage: Damage::Damaged(_), .. } => "damaged-block",
             Problem::Span { damage: Damage::Silent(_), .. } => "unreachable-block",
             Problem::Span { damage: Damage::Inconsistent, .. } => "inconsistent-span",

@@ -11,7 +11,7 @@ use tidewater_protocol::{FileId, GroupId, RpcError, Time};
 use crate::pass::{self, GROUPS_AT_ONCE};
 use crate::rows::{Page, Pages};
 use crate::sieve::Suspects;
-use crate::{Depth, Problem};
+use crate::{Depth, Problem, Scope};
 
 /// The files that are whole in none of the regions of `clients`, each with its path unless it has
 /// been removed. Without visiting blocks, this goes only by what each region has copied.
@@ -24,7 +24,7 @@ pub async fn whole_in_none(
     let Some(client) = clients.first().filter(|_| !files.is_empty()) else {
         return Ok(BTreeMap::new());
     };
-    let mut paths = pass::run(client, Depth::Tree, Some(&files)).await?.0.paths;
+    let mut paths = pass::run(client, Depth::Tree.into(), Some(&files)).await?.0.paths;
     Ok(files.into_iter().map(|file| (file, paths.remove(&file))).collect())
 }
 
@@ -36,7 +36,9 @@ async fn lacking(client: &Client, depth: Depth) -> Result<Suspects> {
     let uncopied = shards.map(|shard| uncopied(client, shard.into(), time));
     let mut files: Suspects = uncopied.buffer_unordered(GROUPS_AT_ONCE).try_concat().await?;
     if depth != Depth::Tree {
-        let problems = crate::check(client, depth).await?.problems;
+        // What is in other regions only is in the list already.
+        let also_checked = &Vec::from_iter(client.map().region_ids());
+        let problems = crate::check(client, Scope { depth, also_checked }).await?.problems;
         if problems.iter().any(|it| matches!(it, Problem::TooMany | Problem::StrandedIntent { .. }))
         {
             return Err(Error::RetryLater(RpcError::Unreadable));

@@ -3,8 +3,9 @@
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use serde::Serialize;
-use tidewater_check::{Depth, Findings};
+use tidewater_check::{Depth, Findings, Scope};
 use tidewater_client::Client;
+use tidewater_protocol::RegionId;
 
 use crate::exit::Exit;
 use crate::options::Options;
@@ -12,7 +13,7 @@ use crate::output;
 
 /// Check, while the cluster runs, that the tree is whole and that every span has its blocks
 ///
-/// Every region is checked, unless one is named. The exit code is 1 if there are problems.
+/// Every region is checked, unless one is named. What that one has yet to copy must be readable from another. The exit code is 1 if there are problems.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater check --contents")]
 pub struct Check {
@@ -63,9 +64,17 @@ impl Check {
             (_, true) => Depth::Contents,
             _ => Depth::Presence,
         };
+        let regions = &regions;
         let checks = regions.iter().map(|region| async move {
             let client = Client::from_file(file, Some(&region.name), options.timeout).await;
-            let findings = async { tidewater_check::check(&client?, depth).await };
+            let findings = async {
+                let client = client?;
+                let map = client.map();
+                let is_checked =
+                    |id: &RegionId| regions.iter().any(|it| it.name == map.region_name(*id));
+                let also_checked = &Vec::from_iter(map.region_ids().filter(is_checked));
+                tidewater_check::check(&client, Scope { depth, also_checked }).await
+            };
             findings.await.with_context(|| format!("cannot check {}", region.name))
         });
         let mut report = Report::default();

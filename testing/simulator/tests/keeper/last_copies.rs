@@ -375,3 +375,25 @@ fn check_reports_a_rotten_block_whose_disk_missed_its_first_pass() {
         Ok(())
     });
 }
+
+#[test]
+fn a_check_of_one_region_names_what_it_has_not_copied_and_cannot_reach() {
+    check(0..2, shape(2, 3), async |shelf| {
+        let admin = shelf.cluster.caller_as(WEST, Role::Admin).await?.client;
+        shelf.nodes(WEST).iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        shelf.client(EAST).put("/new", contents(2)).await.map_err(violation)?;
+        admin.sync().await.map_err(violation)?;
+        let found = tidewater_check::check(&admin, Depth::Contents).await.map_err(violation)?;
+        assert_eq!(found.problems, [].into(), "it can be read from the east");
+
+        shelf.nodes(EAST).iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        shelf.nodes(WEST).iter().for_each(Node::start);
+        for depth in [Depth::Presence, Depth::Contents] {
+            let found = tidewater_check::check(&admin, depth).await.map_err(violation)?;
+            let kinds = Vec::from_iter(found.problems.iter().map(Problem::kind));
+            assert_eq!(kinds, ["unreachable-span"]);
+            assert_eq!(Vec::from_iter(found.paths.values()), ["/new"]);
+        }
+        Ok(())
+    });
+}
