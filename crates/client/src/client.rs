@@ -18,7 +18,7 @@ use crate::contents::Contents;
 use crate::crowding::Crowding;
 use crate::guard::Guard;
 use crate::mutate::Recorder;
-use crate::pins::Pins;
+use crate::pins::{Hold, Pins};
 use crate::retrace::Hop;
 use crate::retry::Pace;
 use crate::routing::Routing;
@@ -35,6 +35,8 @@ pub struct Client {
     pub(crate) past: Option<Time>,
     /// Whether the caller asked for that time, and not just for one instant.
     pub(crate) is_past_named: bool,
+    /// Keeps that time from being pruned.
+    pub(crate) hold: Option<Arc<Hold>>,
     pub(crate) timeout: Duration,
     pub(crate) tally: Option<Arc<Tally>>,
     /// How its caller has come to the directories that its writes name by id.
@@ -78,7 +80,7 @@ impl Client {
 
     /// A view of the tree as it was at `time`. It cannot write.
     pub fn at(&self, time: Time) -> Client {
-        Client { past: Some(time), is_past_named: true, ..self.clone() }
+        Client { past: Some(time), is_past_named: true, hold: None, ..self.clone() }
     }
 
     /// A view that follows no link among the last `names` names of a path, and says `NotDirectory` instead.
@@ -98,13 +100,16 @@ impl Client {
     }
 
     /// A view of the whole tree at one instant: now, or the time that this view is already at.
+    ///
+    /// While it exists, the instant outlasts the retention period: for up to `region_grace`, unless the cluster
+    /// is short of room. After that, reads of what has changed since end in [`Error::InstantLost`](crate::Error).
     pub async fn snapshot(&self) -> Result<Client> {
-        if self.past.is_some() {
-            return Ok(self.clone());
+        if let Some(time) = self.past {
+            return Ok(self.holding(time));
         }
         let time = self.call_replica(GroupId::Coordinator, &Instant { seen: self.seen() }).await?;
         self.shared.clock.saw(time);
-        Ok(self.staying_at(time))
+        Ok(self.holding(time))
     }
 
     /// A view that stays at `time`, which was that of this view or of one of its answers.

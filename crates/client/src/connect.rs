@@ -109,6 +109,7 @@ impl Client {
             past: None,
             tally: None,
             is_past_named: false,
+            hold: None,
             timeout,
         };
         client.follow_announced_maps();

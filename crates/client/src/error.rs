@@ -23,6 +23,9 @@ pub enum Error {
     /// A read that cannot be served now.
     #[error("cannot read now, retry later: {0}")]
     RetryLater(RpcError),
+    /// A walk at one instant has taken so long that the instant has been pruned. Only a new walk can succeed.
+    #[error("this has taken longer than the retention period, and the tree of its instant is gone")]
+    InstantLost,
     /// The credential is good, but not for this call or this user.
     #[error("the credential does not allow that")]
     Forbidden,
@@ -59,7 +62,7 @@ impl Error {
     /// The exit code of a command that ends with this error.
     pub fn exit_code(&self) -> u8 {
         match self {
-            Error::FsError(..) | Error::Forbidden => 1,
+            Error::FsError(..) | Error::InstantLost | Error::Forbidden => 1,
             Error::Config(_) => 2,
             Error::Refused(_) => 69,
             Error::OutcomeUnknown(_) => 74,
@@ -74,6 +77,7 @@ impl Error {
             Error::Refused(_) => libc::EROFS,
             Error::OutcomeUnknown(_) => libc::ETIMEDOUT,
             Error::RetryLater(_) => libc::EAGAIN,
+            Error::InstantLost => libc::ESTALE,
             Error::Forbidden => libc::EACCES,
             Error::Config(_) => libc::EIO,
         }

@@ -39,7 +39,8 @@ impl Client {
     /// All entries of the directory at `path`.
     pub async fn list(&self, path: impl AsPath) -> Result<Listing> {
         let mut listing = self.list_page(path, None).await?;
-        while let Some(page) = self.next_page(&listing).await? {
+        let held = listing.more.then(|| self.holding(listing.time));
+        while let Some(page) = held.as_ref().unwrap_or(self).next_page(&listing).await? {
             listing.more = page.more && !page.entries.is_empty();
             listing.entries.extend(page.entries);
         }

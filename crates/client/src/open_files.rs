@@ -1,4 +1,5 @@
-//! Naming the open files to a metadata node, which pins them if this client is stopped or cut off.
+//! Naming the open files to a metadata node, which pins them if this client is stopped or cut off. The list
+//! also has the instant of a long walk.
 //!
 //! Nothing is logged for that. The node forgets the list when the connection is closed, as it is when this process ends.
 
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use tidewater_net::Peer;
 use tidewater_protocol::read::NameOpenFiles;
-use tidewater_protocol::{FileId, NodeKind, RpcError};
+use tidewater_protocol::{NodeKind, RpcError};
 use tokio::time::{Instant, sleep};
 
 use crate::Client;
@@ -21,7 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 /// The list that a node has taken.
 struct Named {
-    files: Vec<FileId>,
+    list: NameOpenFiles,
     address: String,
     when: Instant,
 }
@@ -31,33 +32,36 @@ impl Client {
     pub(crate) async fn name_open_files(&self, is_any_named: &AtomicBool) {
         let (mut named, mut holders) = (None::<Named>, Vec::<String>::new());
         let (mut pause, mut failures) = (LOOK_PERIOD, 0);
+        let nothing = NameOpenFiles { client: self.shared.id, files: Vec::new(), instant: None };
         loop {
             sleep(pause).await;
             let files = self.shared.pins.lasting(NameOpenFiles::MAX_FILES);
             pause = LOOK_PERIOD + PAUSE_PER_FILE * files.len() as u32;
+            let instant = self.shared.pins.oldest_instant();
+            let list = NameOpenFiles { client: self.shared.id, files, instant };
             // A node that has restarted has no list, and this client may have missed a map meanwhile.
             let is_good = |it: &Named| {
-                it.files == files
+                it.list == list
                     && it.when.elapsed() < MAP_PERIOD
                     && self.node_at(&it.address).is_connected()
             };
-            if files.is_empty() {
+            if list == nothing {
                 named = None;
             } else if !named.as_ref().is_some_and(is_good) {
                 let address = self.holder_after(named.take().map(|it| it.address), failures);
                 holders.extend(Some(address.clone()).filter(|it| !holders.contains(it)));
                 is_any_named.store(true, Relaxed);
-                if self.send_list(&address, files.clone()).await.is_err() {
+                if self.send_list(&address, &list).await.is_err() {
                     // The first few others are tried without delay.
                     failures += 1;
                     pause = LONGEST_PAUSE.min(pause * (failures as u32).saturating_sub(2));
                     continue;
                 }
-                (named, failures) = (Some(Named { files, address, when: Instant::now() }), 0);
+                (named, failures) = (Some(Named { list, address, when: Instant::now() }), 0);
             }
             for address in std::mem::take(&mut holders) {
                 let holds = named.as_ref().is_some_and(|it| it.address == address)
-                    || self.send_list(&address, Vec::new()).await.is_err()
+                    || self.send_list(&address, &nothing).await.is_err()
                         && self.node_at(&address).is_connected();
                 holders.extend(holds.then_some(address));
             }
@@ -77,10 +81,10 @@ impl Client {
         ready.unwrap_or(nodes[0]).clone()
     }
 
-    async fn send_list(&self, address: &str, files: Vec<FileId>) -> Result<(), RpcError> {
-        let (peer, call) = (self.node_at(address), NameOpenFiles { client: self.shared.id, files });
+    async fn send_list(&self, address: &str, list: &NameOpenFiles) -> Result<(), RpcError> {
+        let peer = self.node_at(address);
         self.count_request();
-        if peer.call_within(PATIENCE, &call).await? > self.map().version {
+        if peer.call_within(PATIENCE, list).await? > self.map().version {
             self.greet_aside(peer, None);
         }
         Ok(())

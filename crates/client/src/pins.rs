@@ -4,6 +4,8 @@
 //! cluster. One that has lasted for a part of that period *pins* its file, and does so again for as long
 //! as it lasts. A pin ages as a removal does, so nothing has to be undone when a file is closed or its
 //! client dies. While the client is stopped or cut off, a node does that for it: see [`crate::open_files`].
+//!
+//! A walk at one instant *holds* that instant by the same list.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -57,7 +59,19 @@ struct State {
 
 /// The pins of one client. A task renews them for as long as there are any.
 #[derive(Default)]
-pub(crate) struct Pins(Mutex<Option<Vec<Weak<Pinned>>>>);
+pub(crate) struct Pins(Mutex<Option<Kept>>);
+
+#[derive(Default)]
+struct Kept {
+    files: Vec<Weak<Pinned>>,
+    instants: Vec<Weak<Hold>>,
+}
+
+/// While this exists, the cluster tries to keep the tree as it was at `instant`.
+pub(crate) struct Hold {
+    instant: Time,
+    pub taken: Instant,
+}
 
 impl Client {
     /// Keeps the contents of `file`, which had a name at the time `seen`, and all that is appended to it.
@@ -65,14 +79,29 @@ impl Client {
         let now = Instant::now();
         let state = State { since: now, age: self.now().since(seen), not_before: Some(now) };
         let pin = Arc::new(Pinned { file, opened: now, state: state.into() });
+        self.keep(|kept| kept.files.push(Arc::downgrade(&pin)));
+        Pin(pin)
+    }
+
+    /// A view that stays at `instant`, and holds it for as long as it or a clone of it exists.
+    pub(crate) fn holding(&self, instant: Time) -> Client {
+        if self.hold.as_ref().is_some_and(|hold| hold.instant == instant) {
+            return self.clone();
+        }
+        let hold = Arc::new(Hold { instant, taken: Instant::now() });
+        self.keep(|kept| kept.instants.push(Arc::downgrade(&hold)));
+        Client { hold: Some(hold), ..self.staying_at(instant) }
+    }
+
+    fn keep(&self, add: impl FnOnce(&mut Kept)) {
         let mut pins = self.shared.pins.0.lock();
         let is_first = pins.is_none();
-        pins.get_or_insert_default().push(Arc::downgrade(&pin));
+        add(pins.get_or_insert_default());
         drop(pins);
         if is_first {
-            self.env().spawn(self.with_timeout(LONGEST_PAUSE).keep_open_files());
+            let client = Client { hold: None, ..self.with_timeout(LONGEST_PAUSE) };
+            self.env().spawn(client.keep_open_files());
         }
-        Pin(pin)
     }
 
     async fn keep_open_files(self) {
@@ -127,8 +156,15 @@ impl Pins {
     /// The files that are open and have been for more than a moment: `at_most` so many, and the oldest first.
     pub fn lasting(&self, at_most: usize) -> Vec<FileId> {
         let (all, now) = (self.0.lock(), Instant::now());
-        let open = all.iter().flatten().filter_map(Weak::upgrade);
+        let open = all.iter().flat_map(|kept| &kept.files).filter_map(Weak::upgrade);
         open.filter(|it| now - it.opened >= LOOK_PERIOD).map(|it| it.file).take(at_most).collect()
+    }
+
+    /// The oldest instant that has been held for more than a moment.
+    pub fn oldest_instant(&self) -> Option<Time> {
+        let all = self.0.lock();
+        let held = all.iter().flat_map(|kept| &kept.instants).filter_map(Weak::upgrade);
+        held.filter(|it| it.taken.elapsed() >= LOOK_PERIOD).map(|it| it.instant).min()
     }
 
     /// The pins that must be sent now, by their files' homes. `None` means that no file is open any more, and ends the task unless it `goes_on`.
@@ -138,7 +174,9 @@ impl Pins {
         goes_on: bool,
     ) -> Option<BTreeMap<ShardId, Vec<Arc<Pinned>>>> {
         let (mut all, mut due, now) = (self.0.lock(), BTreeMap::<_, Vec<_>>::new(), Instant::now());
-        all.as_mut()?.retain(|pin| {
+        let Kept { files, instants } = all.as_mut()?;
+        instants.retain(|hold| hold.strong_count() > 0);
+        files.retain(|pin| {
             let Some(pin) = pin.upgrade() else { return false };
             let mut state = pin.state.lock();
             let is_old = state.age.saturating_add(now - state.since) >= period;
@@ -147,6 +185,7 @@ impl Pins {
             }
             true
         });
-        all.take_if(|pins| pins.is_empty() && !goes_on).is_none().then_some(due)
+        let is_over = files.is_empty() && instants.is_empty() && !goes_on;
+        all.take_if(|_| is_over).is_none().then_some(due)
     }
 }

@@ -30,7 +30,7 @@ impl Client {
     /// read the files, and the cluster must have a second region.
     pub async fn sync_replicated(&self, path: impl AsPath) -> Result<Time> {
         let (began, time) = (Instant::now(), self.sync().await?);
-        let mut waiting = self.staying_at(time).stored_below(path).await?;
+        let mut waiting = self.holding(time).stored_below(path).await?;
         if self.map().region_ids().count() < 2 {
             return Err(Error::FsError(FsError::OneRegion, time));
         }

@@ -279,10 +279,13 @@ impl<'a> Walk<'a> {
             self.client.shared.clock.saw(answer.time);
         }
         match answer.value {
-            // A later instant would do as well, so the caller can try again.
-            Err(FsError::Pruned) if !self.client.is_past_named => {
-                Err(self.for_purpose(Error::RetryLater(RpcError::Behind)))
-            }
+            Err(FsError::Pruned) if !self.client.is_past_named => match &self.client.hold {
+                Some(hold) if hold.taken.elapsed() >= self.client.map().retention => {
+                    Err(Error::InstantLost)
+                }
+                // The instant was old when it was taken, since this region lags. The caller can try again.
+                _ => Err(self.for_purpose(Error::RetryLater(RpcError::Behind))),
+            },
             _ => answered(answer),
         }
     }

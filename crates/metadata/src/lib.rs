@@ -14,7 +14,7 @@
 //!    and `hindsight` closes the past of what has been closed since.
 //! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
 //!    the `primary`. `present` finds a time for a snapshot.
-//! 5. In the background: `pruning`, which waits for `replication`, the `upkeep` of blocks, the
+//! 5. In the background: `pruning`, which waits for `replication` and `holds`, the `upkeep` of blocks, the
 //!    `registry` and its `map` and `stored_map`, `dates`, `founding`, `witnesses`, `divergence`, and `reconcile`
 //!    with its `pass` and `erased`.
 //! 6. For operators: `status`, `data_disk`, `vitals` and `inspect`.
@@ -28,6 +28,7 @@ mod erased;
 mod fetcher;
 mod founding;
 mod hindsight;
+mod holds;
 mod inspect;
 mod layouts;
 mod leaps;
@@ -134,6 +135,7 @@ impl MetadataServer {
             upkeep::routes,
             open_files::routes,
             watches::routes,
+            holds::routes,
             replication::routes,
             registry::routes,
             status::routes,
@@ -150,6 +152,7 @@ impl MetadataServer {
             env.spawn_owned(node.clone().summon_the_silent()),
             env.spawn_owned(node.clone().pin_for_the_quiet()),
             env.spawn_owned(watches::wake_watchers(node.clone())),
+            env.spawn_owned(holds::report(node.clone())),
         ];
         tasks.extend(config.data_dir.map(|it| env.spawn_owned(node.clone().watch_data_disk(it))));
         if node.is_primary() {

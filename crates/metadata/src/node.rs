@@ -22,6 +22,7 @@ use crate::dates::Dates;
 use crate::detached::DetachedSteps;
 use crate::divergence::FollowedLeaps;
 use crate::fetcher::{Admission, Fetcher};
+use crate::holds::Holds;
 use crate::layouts::FoundSpans;
 use crate::machine::{Group, Machine};
 use crate::open_files::OpenFiles;
@@ -55,6 +56,7 @@ pub struct Node {
     pub found_spans: FoundSpans,
     pub open_files: OpenFiles,
     pub watches: Watches,
+    pub holds: Holds,
     pub detached_steps: DetachedSteps,
     pub regions: Regions,
     pub dates: Dates,
@@ -110,6 +112,7 @@ impl Node {
             found_spans: FoundSpans::default(),
             open_files: OpenFiles::default(),
             watches: Watches::default(),
+            holds: Holds::default(),
             detached_steps: DetachedSteps::default(),
             regions: Regions::new(map.regions.len()),
             dates: Dates::default(),

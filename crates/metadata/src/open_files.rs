@@ -13,7 +13,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_net::{Context, Line, Router, Task};
 use tidewater_protocol::read::{NameOpenFiles, Pin};
-use tidewater_protocol::{ClientId, FileId, RpcError, ShardId};
+use tidewater_protocol::{ClientId, FileId, RpcError, ShardId, Time};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -53,8 +53,16 @@ struct Lists {
 
 struct List {
     files: Vec<FileId>,
+    instant: Option<Time>,
     line: Line,
     named: Instant,
+}
+
+impl OpenFiles {
+    /// The oldest instant that a client of this node is reading at.
+    pub fn oldest_instant(&self) -> Option<Time> {
+        self.lists.lock().by_client.values().filter_map(|list| list.instant).min()
+    }
 }
 
 impl List {
@@ -65,7 +73,7 @@ impl List {
 
 impl Lists {
     fn replace(&mut self, key: (Uid, ClientId), list: List) -> Result<(), RpcError> {
-        if list.files.is_empty() {
+        if list.files.is_empty() && list.instant.is_none() {
             self.remove(key);
             return Ok(());
         }
@@ -113,7 +121,7 @@ impl Node {
     async fn take_open_files(
         self: Arc<Self>,
         Context { role, line, .. }: Context,
-        NameOpenFiles { client, mut files }: NameOpenFiles,
+        NameOpenFiles { client, mut files, instant }: NameOpenFiles,
     ) -> Result<u64, RpcError> {
         let is_sound = files.len() <= NameOpenFiles::MAX_FILES
             && files.iter().all(|file| self.shards.contains(file.home()));
@@ -121,7 +129,7 @@ impl Node {
             return Err(RpcError::Malformed("no such shard, or too many open files".into()));
         }
         files.shrink_to_fit();
-        let list = List { files, line, named: Instant::now() };
+        let list = List { files, instant, line, named: Instant::now() };
         self.open_files.lists.lock().replace((role.user().map(|user| user.uid), client), list)?;
         self.open_files.named.notify_one();
         Ok(self.map().version)
@@ -172,6 +180,7 @@ impl Node {
 fn one_user_leaves_room_for_the_lists_of_others() {
     let list = |len| List {
         files: vec![FileId([0; 16]); len],
+        instant: None,
         line: Line::default(),
         named: Instant::now(),
     };

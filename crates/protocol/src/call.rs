@@ -140,6 +140,7 @@ methods! {
     229 ListSuspects: Meta,
     165 GetBookmark: Admin,
     166 FindPurged: Meta,
+    215 HoldHistory: Meta,
 
     // The time, from any metadata node.
     28 ReadClock: Reader | Storage,

@@ -292,6 +292,8 @@ pub struct NameOpenFiles {
     pub client: ClientId,
     /// Their ids, as in a pin.
     pub files: Vec<FileId>,
+    /// The oldest instant that it is reading a tree at. History is not pruned past that, within bounds.
+    pub instant: Option<Time>,
 }
 call!(NameOpenFiles => u64);
 

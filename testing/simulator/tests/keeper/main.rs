@@ -12,6 +12,7 @@ mod healing;
 mod hostile_writers;
 mod last_copies;
 mod lending;
+mod long_walks;
 mod lost_records;
 mod narrow_links;
 mod open_files;

@@ -183,7 +183,9 @@ fn one_users_long_lists_do_not_hold_up_the_pins_of_others() {
             // They sort before any real id.
             let made_up = |n| FileId::new(home.unwrap(), Time::ZERO, list << 16 | n);
             let files = (0..65_000).map(made_up).collect();
-            node.call(&NameOpenFiles { client: ClientId(list), files }).await.unwrap();
+            node.call(&NameOpenFiles { client: ClientId(list), files, instant: None })
+                .await
+                .unwrap();
         }
         let (caller, open) = open_briefly(shelf, WEST).await?;
         caller.machine.set_paused(true);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use futures::future::{join, join_all, try_join, try_join_all};
 use tidewater_client::contents::BlockIo;
-use tidewater_client::{Client, FsError, Onto};
+use tidewater_client::{Client, FsError, Listing, Onto};
 use tidewater_consensus::memory::Image;
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::registry::StoragePolicy;
@@ -324,12 +324,13 @@ fn a_pruned_instant_is_a_definite_no_only_for_a_caller_that_named_it() {
     check(0..1, forgetful(3), async |shelf| {
         let east = shelf.client(EAST);
         east.put("/0/f", "").await.map_err(violation)?;
-        let snapshot = east.snapshot().await.map_err(violation)?;
+        let page = east.list_page("/0", None).await.map_err(violation)?;
         let named = east.at(east.seen());
         east.remove("/0/f").await.map_err(violation)?;
         pass_s(10).await;
         assert!(named.list_tree("/0").await.unwrap_err().is(FsError::Pruned));
-        assert_eq!(snapshot.list_tree("/0").await.unwrap_err().exit_code(), 75);
+        let next = east.next_page(&Listing { more: true, ..page }).await;
+        assert_eq!(next.unwrap_err().exit_code(), 75);
         Ok(())
     });
 }

@@ -1,0 +1,75 @@
+//! Keeping the instant of a long walk, such as `get -r`, from being pruned.
+//!
+//! A client names its instant to one node, with its [open files](crate::open_files). That node tells the primary's
+//! nodes again and again, and they prune no further meanwhile. Nothing is logged, so nothing has to be undone. A hold
+//! keeps all that anybody removes, so it lasts no longer than `region_grace`, and not at all where room is short.
+//! See journal/holding-an-instant.md.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewater_net::Router;
+use tidewater_protocol::volume::{Health, RegionHealth};
+use tidewater_protocol::{GroupId, NodeId, RegionId, Time, call};
+use tokio::time::{Instant, sleep};
+
+use crate::node::Node;
+
+/// Several reports fit before a restarted node's first round of pruning.
+const REPORT_PERIOD: Duration = Duration::from_millis(500);
+
+/// A report counts for this long, in which a client can turn to another node. A guess.
+const REPORT_LIFE: Duration = Duration::from_secs(10);
+
+/// Nothing is held while a region's disks are fuller than this. They refuse files at 95%. A guess.
+const MAX_USED_PERCENT: u64 = 85;
+
+/// Tells a node of the primary the oldest instant that the sender's clients are reading at.
+#[derive(Serialize, Deserialize)]
+struct HoldHistory(Time);
+call!(HoldHistory => ());
+
+/// The last report of each node, and when it came.
+#[derive(Default)]
+pub struct Holds(Mutex<BTreeMap<NodeId, (Time, Instant)>>);
+
+impl Holds {
+    /// The oldest instant that is held.
+    pub fn oldest(&self) -> Option<Time> {
+        let mut reports = self.0.lock();
+        reports.retain(|_, (_, heard)| heard.elapsed() < REPORT_LIFE);
+        reports.values().map(|&(instant, _)| instant).min()
+    }
+}
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    let node = node.clone();
+    router.on_notice(move |context, HoldHistory(instant)| {
+        if let Some(from) = context.role.node() {
+            node.holds.0.lock().insert(from, (instant, Instant::now()));
+        }
+    });
+}
+
+pub async fn report(node: Arc<Node>) {
+    loop {
+        sleep(REPORT_PERIOD).await;
+        if let Some(instant) = node.open_files.oldest_instant()
+            && !is_storage_short(&node).await
+        {
+            for (_, peer) in node.peers_in(RegionId::PRIMARY) {
+                peer.notify(&HoldHistory(instant));
+            }
+        }
+    }
+}
+
+async fn is_storage_short(node: &Node) -> bool {
+    let is_short = |it: &RegionHealth| it.used_bytes > it.capacity_bytes / 100 * MAX_USED_PERCENT;
+    let map = node.map();
+    let health = node.call_any(map.replicas(GroupId::Registry, node.region), &Health).await;
+    health.is_ok_and(|regions| regions.iter().any(is_short))
+}
