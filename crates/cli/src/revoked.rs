@@ -1,6 +1,6 @@
 //! What a node does so that it accepts no revoked credential in its first moments either.
 //!
-//! A running node hears of revocations with each new map. One that starts has no map yet, so before it
+//! A running node hears of revocations with each new map, and as signed records. One that starts has no map yet, so before it
 //! listens it reads those that it has written down, and asks the metadata nodes for any that it missed.
 
 use std::collections::BTreeSet;
@@ -10,11 +10,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_deploy::{NodeConfig, Work};
 use tidewater_net::{Env, Peers, Task};
-use tidewater_protocol::node::ListRevoked;
+use tidewater_protocol::node::{ListRevoked, Revocation};
 use tidewater_protocol::{RpcError, Serial};
 use tidewater_storage::REVOKED_FILE;
 
@@ -30,9 +31,12 @@ pub async fn recall(env: &Env, config: &NodeConfig) -> Result<Vec<Task>> {
         }
     };
     env.revocations().add(&config.founding.revoked);
-    let tasks = files.into_iter().map(|path| {
-        let written = read(&path);
+    let found: Vec<_> = files.into_iter().map(|path| (read(&path), path)).collect();
+    // The records come first, since that of a serial which is known already is not kept.
+    found.iter().for_each(|((_, records), _)| env.revocations().accept(records.clone()));
+    let tasks = found.into_iter().map(|((written, _), path)| {
         env.revocations().add(&written);
+        env.revocations().note_stored(&written);
         env.spawn_owned(keep_writing(env.clone(), path, written))
     });
     let tasks = tasks.collect();
@@ -70,26 +74,43 @@ async fn keep_writing(env: Env, path: PathBuf, mut written: BTreeSet<Serial>) {
     while let Ok(new) =
         known.wait_for(|all| all.len() > written.len()).await.map(|all| &*all - &written)
     {
-        written.extend(&new);
-        let path = path.clone();
+        let (path, lines) =
+            (path.clone(), lines(&new, &env.revocations().records_beyond(&written)));
         let write = move || {
-            if let Err(error) = append(&path, &new) {
+            if let Err(error) = append(&path, &lines) {
                 tracing::warn!(path = %path.display(), %error, "cannot write down a revocation");
             }
         };
         env.blocking(write).await;
+        env.revocations().note_stored(&new);
+        written.extend(new);
     }
 }
 
-/// The file has a serial on each line, so damage to one costs no other.
-fn read(path: &Path) -> BTreeSet<Serial> {
+/// Each line of the file has a serial, or a serial with its signer and signature, so damage to one costs no other.
+fn read(path: &Path) -> (BTreeSet<Serial>, Vec<Revocation>) {
     let bytes = fs::read(path).unwrap_or_default();
-    String::from_utf8_lossy(&bytes).lines().filter_map(|line| line.parse().ok()).collect()
+    let text = String::from_utf8_lossy(&bytes);
+    let record = |line: &str| {
+        let mut words = line.split(' ');
+        let serial = words.next()?.parse().ok()?;
+        let mut decode = || Some(BASE64_STANDARD.decode(words.next()?).ok()?.into());
+        Some(Revocation { serial, signer: decode()?, signature: decode()? })
+    };
+    let serials = text.lines().filter_map(|line| line.parse().ok());
+    (serials.collect(), text.lines().filter_map(record).collect())
 }
 
-fn append(path: &Path, serials: &BTreeSet<Serial>) -> io::Result<()> {
-    // Each begins its own line, in case the last write was torn.
-    let text: String = serials.iter().map(|serial| format!("\n{serial}")).collect();
+/// Each begins its own line, in case the last write was torn.
+fn lines(serials: &BTreeSet<Serial>, records: &[Revocation]) -> String {
+    let records = records.iter().map(|Revocation { serial, signer, signature }| {
+        let [signer, signature] = [signer, signature].map(|it| BASE64_STANDARD.encode(it));
+        format!("\n{serial} {signer} {signature}")
+    });
+    records.chain(serials.iter().map(|serial| format!("\n{serial}"))).collect()
+}
+
+fn append(path: &Path, text: &str) -> io::Result<()> {
     let mut file = File::options().append(true).create(true).open(path)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidewater_client::{Client, Settings};
 use tidewater_net::{Env, Server, Task, Traffic, serve};
 use tidewater_protocol::generation::IsChecked;
-use tidewater_protocol::node::{FindMetadata, ListRevoked};
+use tidewater_protocol::node::FindMetadata;
 use tidewater_protocol::registry::Summons;
 use tidewater_protocol::vitals::{NodeVitals, RoleStats, Vitals};
 use tidewater_protocol::{NodeId, NodeKind, RpcError, User};
@@ -78,7 +78,7 @@ impl StorageNode {
         router.on(&watched, |(env, traffic, storage, started), _, Vitals| async move {
             Ok(vitals(&env, &traffic, &storage, started.get().map(Arc::as_ref)).await)
         });
-        router.on(env.revocations(), async |known, _, ListRevoked| Ok(known.list()));
+        env.revocations().routes(&mut router);
         let addresses = Arc::new(Mutex::new(metadata));
         let (summoned, known) = (started.clone(), addresses.clone());
         router.on_notice(move |_, Summons(map)| match (summoned.get(), map.nodes.get(&id)) {
@@ -93,7 +93,12 @@ impl StorageNode {
 
         let connecting = connect(env.clone(), region.to_owned(), addresses);
         let keeper = env.spawn_owned(async move {
-            let keeper = Maintenance::new(id, connecting.await, storage);
+            let client = connecting.await;
+            let (env, peers, mapped) =
+                (client.env().clone(), client.peers().clone(), client.clone());
+            let gossip = tidewater_net::gossip_revocations(env, peers, id, move || mapped.map());
+            let _gossip = client.env().spawn_owned(gossip);
+            let keeper = Maintenance::new(id, client, storage);
             started.get_or_init(|| keeper).run(new_disks).await;
         });
         Ok(StorageNode { _server: server, _keeper: keeper })

@@ -45,6 +45,7 @@ mod reads;
 mod reconcile;
 mod registry;
 mod replication;
+mod revocations;
 mod routing;
 mod seals;
 mod status;
@@ -119,6 +120,7 @@ impl MetadataServer {
         let mut router = Router::new();
         router.announce(node.news.subscribe());
         node.host.routes(&mut router);
+        env.revocations().routes(&mut router);
         for routes in [
             founding::routes,
             dates::routes,
@@ -153,6 +155,7 @@ impl MetadataServer {
             env.spawn_owned(node.clone().pin_for_the_quiet()),
             env.spawn_owned(watches::wake_watchers(node.clone())),
             env.spawn_owned(holds::report(node.clone())),
+            env.spawn_owned(revocations::spread(node.clone())),
         ];
         tasks.extend(config.data_dir.map(|it| env.spawn_owned(node.clone().watch_data_disk(it))));
         if node.is_primary() {

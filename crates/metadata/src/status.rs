@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 
 use tidewater_net::{Context, Router};
 use tidewater_protocol::node::{
-    Hello, ListRevoked, NodeStatus, ReplicaStatus, SetTrust, Status, TakeNumber, Vouch, Welcome,
+    Hello, NodeStatus, ReplicaStatus, SetTrust, Status, TakeNumber, Vouch, Welcome,
 };
 use tidewater_protocol::{RegionId, RpcError};
 
@@ -20,8 +20,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         })
         .on(node, Node::status)
         .on(node, Node::vouch)
-        .on(node, async |node, _, SetTrust(trust)| node.host.set_trust(trust).await)
-        .on(node.env.revocations(), async |known, _, ListRevoked| Ok(known.list()));
+        .on(node, async |node, _, SetTrust(trust)| node.host.set_trust(trust).await);
 }
 
 impl Node {

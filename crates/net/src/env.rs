@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use tidewater_protocol::{Date, PrimaryEpoch};
 use tokio::sync::oneshot;
 
-use crate::tls::RealPlatform;
+use crate::tls::{Notary, RealPlatform};
 use crate::{ClusterFile, ConfigError, Platform, Revocations};
 
 /// The machine that this code runs on, real or simulated. Cheap to clone.
@@ -30,7 +30,7 @@ impl Env {
     /// # Panics
     /// Outside a tokio runtime. The handle itself can then be used from any thread.
     pub fn real(file: &ClusterFile) -> Result<Env, ConfigError> {
-        let revocations = Arc::<Revocations>::default();
+        let revocations = Arc::new(Revocations::checked_by(Notary::new(file)?));
         Ok(Env {
             platform: Arc::new(RealPlatform::new(file, revocations.clone())?),
             revocations,

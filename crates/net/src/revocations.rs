@@ -1,27 +1,82 @@
 //! The credentials that a process refuses, and the closing of connections that were made with them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tidewater_protocol::Serial;
+use tidewater_protocol::node::{ListRevoked, Revocation, Revoke};
+use tidewater_protocol::{ClusterMap, RpcError, Serial};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Sleep, sleep};
+
+use crate::Router;
+use crate::tls::Notary;
 
 /// All the revocations that a process has heard of. They only ever grow, so news may come in any order.
 #[derive(Default)]
 pub struct Revocations {
     serials: watch::Sender<BTreeSet<Serial>>,
+    /// The signed records of those that came by themselves, and not in a map.
+    records: Mutex<BTreeMap<Serial, Revocation>>,
+    /// Those that the process has written down.
+    stored: watch::Sender<BTreeSet<Serial>>,
+    /// Without one, no record is accepted.
+    notary: Option<Notary>,
     /// Who is at the other end of each connection. Dropping the sender closes it.
     connections: Mutex<Vec<(Serial, oneshot::Sender<()>)>>,
 }
 
 impl Revocations {
+    pub(crate) fn checked_by(notary: Notary) -> Revocations {
+        Revocations { notary: Some(notary), ..Revocations::default() }
+    }
+
+    /// Answers the calls by which a node is told of revocations, and asked for them.
+    pub fn routes(self: &Arc<Self>, router: &mut Router) {
+        router.on(self, async |known, _, ListRevoked| Ok(known.list()));
+        router.on(self, async |known, _, Revoke(records)| {
+            if records.len() > Revoke::MAX_RECORDS {
+                return Err(RpcError::Malformed("too many revocations in one call".into()));
+            }
+            let given = BTreeSet::from_iter(records.iter().map(|record| record.serial));
+            known.accept(records);
+            let refused = &given & &*known.serials.borrow();
+            drop(known.stored.subscribe().wait_for(|stored| stored.is_superset(&refused)).await);
+            Ok(refused)
+        });
+    }
+
+    /// Takes in those of `records` that an admin has signed whose own credential is still good.
+    pub fn accept(&self, records: impl IntoIterator<Item = Revocation>) {
+        let is_known = |serial| self.serials.borrow().contains(&serial);
+        for record in records.into_iter().filter(|record| !is_known(record.serial)) {
+            let signer = self.notary.as_ref().and_then(|notary| notary.signer_of(&record));
+            if signer.is_some_and(|signer| !is_known(signer))
+                && self.serials.borrow().len() < ClusterMap::MAX_REVOKED
+            {
+                let serial = record.serial;
+                self.records.lock().insert(serial, record);
+                self.add(&[serial].into());
+            }
+        }
+    }
+
+    /// The signed records that it has, but for those of the serials in `known`.
+    pub fn records_beyond(&self, known: &BTreeSet<Serial>) -> Vec<Revocation> {
+        self.records.lock().values().filter(|it| !known.contains(&it.serial)).cloned().collect()
+    }
+
+    /// Notes that the process has written these down, as far as it can.
+    pub fn note_stored(&self, serials: &BTreeSet<Serial>) {
+        self.stored.send_modify(|stored| stored.extend(serials));
+    }
+
     /// Refuses these too from now on, as callers and as servers, and closes their connections.
     pub fn add(&self, serials: &BTreeSet<Serial>) {
         if !serials.is_subset(&self.serials.borrow()) {

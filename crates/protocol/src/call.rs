@@ -180,6 +180,7 @@ methods! {
     67 Drain: Admin,
     68 Succeed: Meta | Storage,
     70 ListRevoked: Admin | Storage,
+    217 Revoke: Admin | Storage,
     71 ListGenerations: Admin | Storage,
     73 ProbedHealth: Reader,
     74 ConfirmSite: Meta | Storage,

@@ -110,7 +110,7 @@ impl ClusterMap {
     pub const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 
     /// The most credentials that can be revoked. Every client is sent them all.
-    const MAX_REVOKED: usize = 16_384;
+    pub const MAX_REVOKED: usize = 16_384;
 
     /// The last six digits of a version count the changes.
     pub(crate) const ORDINALS: u64 = 1_000_000;

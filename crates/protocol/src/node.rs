@@ -311,6 +311,28 @@ call!(FoundEmpty => ());
 pub struct ListRevoked;
 call!(ListRevoked => BTreeSet<Serial>);
 
+/// An admin's signed word that a credential is revoked. Any node can pass it on, and none can make one up.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The credential.
+    pub serial: Serial,
+    /// The admin's certificate, in DER.
+    pub signer: bytes::Bytes,
+    /// The admin's signature of the cluster's id and the serial.
+    pub signature: bytes::Bytes,
+}
+
+/// Gives revocations to a node of either kind. It replies once it has stored those that it accepts, with
+/// the serials among them that it refuses from now on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revoke(pub Vec<Revocation>);
+call!(Revoke => BTreeSet<Serial>);
+
+impl Revoke {
+    /// The most in one call. Checking so many signatures takes some 10 ms.
+    pub const MAX_RECORDS: usize = 64;
+}
+
 /// Asks a node of either kind whether it has seen the cluster in use.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AskPast;

@@ -2,18 +2,25 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures::future::join_all;
 use jiff::Timestamp;
 use serde::Serialize;
 use tidewater_deploy::{Deployment, Issued, NodeConfig};
-use tidewater_net::ClusterFile;
-use tidewater_protocol::Serial;
-use tokio::time::{Instant, sleep};
+use tidewater_net::{ClusterFile, Peer};
+use tidewater_protocol::node::{self, Revocation};
+use tidewater_protocol::{Role, RpcError, Serial};
+use tokio::time::{sleep, timeout};
 
 use super::{Cluster, POLL_PERIOD};
 use crate::exit::Exit;
 use crate::output::{self, or_dash};
+
+/// How long a node has to store a revocation, and the registry to put it into the map. Guesses, far above a sync and an election.
+const NODE_PATIENCE: Duration = Duration::from_secs(5);
+const MAP_PATIENCE: Duration = Duration::from_secs(10);
 
 /// List the credentials that were issued from this directory, and all that are revoked
 #[derive(Clone, clap::Args)]
@@ -77,6 +84,8 @@ impl Credential<'_> {
 }
 
 /// Revoke credentials for good, and wait until every node that answers has closed their connections
+///
+/// It needs no primary. In a region that is cut off, run it there too, with --region.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin revoke alice.toml 5f0c93a1d2e4b677")]
 pub struct Revoke {
@@ -92,30 +101,44 @@ impl Revoke {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
         let serials = self.credentials.iter().map(|it| self.serial_of(cluster, it));
         let serials = serials.collect::<Result<BTreeSet<_>>>()?;
-        let mut map = cluster.next_map().await?;
-        if !serials.is_subset(&map.revoked) {
-            map.revoked.extend(&serials);
-            cluster.set_map(map).await?;
+        let (own, client) = (cluster.options.cluster_file()?, &cluster.client);
+        if own.role()? != Role::Admin {
+            return Err(tidewater_client::Error::Forbidden.into());
         }
-        let deadline = Instant::now() + cluster.options.timeout;
-        loop {
-            let mut unaware = cluster.roll_call().await;
-            unaware.retain(|(_, known)| !known.as_ref().is_some_and(|it| serials.is_subset(it)));
-            let names =
-                unaware.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", ");
-            if unaware.is_empty() {
-                return output::lines(["Revoked, on every node."]);
-            } else if unaware.iter().all(|(_, known)| known.is_none()) {
-                return output::lines([format!(
-                    "Revoked. These did not answer, and will hear of it when they are back: {names}."
-                )]);
-            } else if Instant::now() >= deadline {
-                bail!(Exit::retry_later(format!(
-                    "revoked, but these have not heard of it yet: {names}"
-                )));
+        let mut map = (*client.map()).clone();
+        map.revoked.extend(&serials);
+        map.validate().map_err(Exit::no)?;
+        let records = serials.iter().map(|&it| own.revoke(it)).collect::<Result<Vec<_>, _>>()?;
+        let (mut unaware, mut silent) = (Vec::new(), Vec::new());
+        let handed = map.nodes.iter().map(async |(&id, node)| {
+            (node.name.as_str(), hand_over(client.peers().node(id, &node.address), &records).await)
+        });
+        for (name, refused) in join_all(handed).await {
+            match refused {
+                Ok(refused) if refused == serials => {}
+                Ok(_) => unaware.push(name),
+                Err(_) => silent.push(name),
             }
-            sleep(POLL_PERIOD / 2).await;
         }
+        if !unaware.is_empty() || silent.len() == map.nodes.len() {
+            let names = [unaware, silent].concat().join(", ");
+            bail!(Exit::retry_later(format!("these have not taken the revocation: {names}")));
+        }
+        // The registry changes the map by itself. The next command should start from that map, if this region can have it.
+        let is_in_map = async {
+            while !serials.is_subset(&client.map().revoked) {
+                sleep(POLL_PERIOD / 5).await;
+                drop(client.refresh_map().await);
+            }
+        };
+        drop(timeout(MAP_PATIENCE.min(cluster.options.timeout), is_in_map).await);
+        output::lines([match silent.join(", ") {
+            names if names.is_empty() => "Revoked, on every node.".into(),
+            names => format!(
+                "Revoked. These did not answer, and will hear of it when they are back: {names}.\n\
+                 If they are only cut off from here, they serve it until then. Run this again where they can be reached."
+            ),
+        }])
     }
 
     fn serial_of(&self, cluster: &Cluster<'_>, given: &str) -> Result<Serial> {
@@ -157,6 +180,15 @@ impl Revoke {
             _ => Ok(serial),
         }
     }
+}
+
+/// Returns the serials of `records` that the node has stored, and refuses.
+async fn hand_over(node: Peer, records: &[Revocation]) -> Result<BTreeSet<Serial>, RpcError> {
+    let mut refused = BTreeSet::new();
+    for batch in records.chunks(node::Revoke::MAX_RECORDS) {
+        refused.extend(node.call_within(NODE_PATIENCE, &node::Revoke(batch.into())).await?);
+    }
+    Ok(refused)
 }
 
 fn refuse_if_in_use(deployment: &Deployment, serial: Serial) -> Result<()> {

@@ -5,7 +5,7 @@ use std::fs;
 use tidewater_client::{Client, ClusterFile, Error};
 use tidewater_deploy::NodeConfig;
 use tidewater_net::{Env, Peer, Peers, Router, serve};
-use tidewater_protocol::node::{ListRevoked, SetMap};
+use tidewater_protocol::node::{ListRevoked, Revoke, SetMap};
 use tidewater_protocol::{ClusterMap, GroupId, RpcError};
 
 use crate::harness::{Cluster, PATIENCE, eventually};
@@ -136,7 +136,7 @@ fn a_stolen_node_credential_can_neither_call_nor_serve_once_it_is_revoked() {
 }
 
 #[test]
-fn a_stolen_admin_file_is_replaced_and_a_region_that_was_cut_off_hears_of_it_later() {
+fn a_stolen_admin_file_is_replaced_and_a_region_that_is_cut_off_refuses_it_at_once() {
     let cluster = Cluster::up("--regions 2 --meta-nodes 1 --storage-nodes 1 --disks 1 --shards 2");
     let stolen = cluster.dev.cluster_file().unwrap();
     let in_the_west = ["west-meta-1", "west-storage-1"]
@@ -145,13 +145,45 @@ fn a_stolen_admin_file_is_replaced_and_a_region_that_was_cut_off_hears_of_it_lat
     fs::rename(cluster.local("new.toml"), cluster.local("tw/cluster.toml")).unwrap();
 
     cluster.ok("dev cut tw west");
-    let revoke = format!("admin revoke {}", stolen.serial().unwrap());
-    cluster.fails(&format!("{revoke} --timeout 5s"), 75, "have not heard of it yet: west-meta-1");
     assert!(!in_the_west.iter().any(|peer| is_refused(&cluster, peer)));
+    let said = cluster.ok(&format!("admin revoke {}", stolen.serial().unwrap()));
+    assert_eq!(said, "Revoked, on every node.\n");
+    assert!(in_the_west.iter().all(|peer| is_refused(&cluster, peer)));
+}
+
+#[test]
+fn a_revocation_that_one_storage_node_of_a_cut_off_region_has_stored_reaches_every_node() {
+    let cluster = Cluster::up("--regions 2 --meta-nodes 1 --storage-nodes 2 --disks 1 --shards 2");
+    let own = cluster.dev.cluster_file().unwrap();
+    issue(&cluster, "admin", "stolen.toml");
+    let stolen = ClusterFile::load(&cluster.local("stolen.toml")).unwrap();
+    let serial = stolen.serial().unwrap();
+    let refuses =
+        |name| is_refused(&cluster, &peer(&cluster, &stolen, &cluster.node(name).address));
+
+    cluster.ok("dev cut tw west");
+    cluster.kill("west-meta-1");
+    let first = peer(&cluster, &own, &cluster.node("west-storage-1").address);
+    let call = Revoke(vec![own.revoke(serial).unwrap()]);
+    assert_eq!(cluster.block_on(async { first.call(&call).await }), Ok([serial].into()));
+    cluster.kill("west-storage-1");
+    ["west-storage-1", "west-meta-1"].into_iter().for_each(|name| cluster.start(name));
+    eventually("the region refuses it", || refuses("west-meta-1") && refuses("west-storage-2"));
+    assert!(!refuses("east-meta-1"));
 
     cluster.ok("dev heal tw");
-    assert_eq!(cluster.ok(&format!("{revoke} --timeout 2m")), "Revoked, on every node.\n");
-    assert!(in_the_west.iter().all(|peer| is_refused(&cluster, peer)));
+    eventually("it is in the map", || cluster.client("east").map().revoked.contains(&serial));
+    eventually("the primary refuses it", || refuses("east-meta-1") && refuses("east-storage-1"));
+}
+
+#[test]
+fn a_credential_is_revoked_with_the_primary_gone() {
+    let cluster = Cluster::up("--regions 2 --meta-nodes 1 --storage-nodes 1 --disks 1 --shards 2");
+    issue(&cluster, "host", "stolen.toml");
+    ["east-meta-1", "east-storage-1"].into_iter().for_each(|name| cluster.kill(name));
+    let said = cluster.ok("--region west admin revoke stolen.toml --timeout 5s");
+    assert!(said.contains("when they are back: east-meta-1, east-storage-1."), "{said}");
+    cluster.fails("--cluster stolen.toml --region west ls /", 2, "it has been revoked");
 }
 
 #[test]
