@@ -1,13 +1,14 @@
 //! One reading of every row, and of the blocks that they lead to.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewater_client::{Client, Result};
+use tidewater_client::{Client, Error, Result};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::Found;
-use tidewater_protocol::{Entry, Extent, FileId, GroupId, Time, node};
+use tidewater_protocol::{Entry, Extent, FileId, GroupId, RegionId, Time, node};
 
 use crate::blocks::Visitor;
 use crate::rows::{Page, Pages};
@@ -19,6 +20,9 @@ pub const GROUPS_AT_ONCE: usize = 16;
 
 /// No more blocks are visited once so many are wrong. A dead node has one of nearly every file.
 const MAX_DAMAGED_BLOCKS: usize = 100_000;
+
+/// It outlasts an election and a trip to the primary.
+const COORDINATOR_PATIENCE: Duration = Duration::from_secs(3);
 
 struct Pass<'a> {
     client: &'a Client,
@@ -47,10 +51,25 @@ pub async fn run(
     let (tree, sieve) = (Tree::at(time), SuspectFilter::at(time));
     let seen = Mutex::new(Seen { tree, sieve, blocks: 0, damage: BTreeSet::new() });
     let pass = Pass { client, time, visitor: Visitor::new(client, scope), suspects, seen };
-    let groups = client.map().shards.groups().filter(|&group| group != GroupId::Registry);
+    let has_coordinator = will_coordinator_reach(client, time).await;
+    let shards = client.map().shards.all().map(GroupId::from);
+    let groups = shards.chain(has_coordinator.then_some(GroupId::Coordinator));
     let reads = stream::iter(groups).map(|group| pass.read(group));
     reads.buffer_unordered(GROUPS_AT_ONCE).try_collect::<()>().await?;
-    Ok(pass.seen.into_inner().conclude())
+    let (mut findings, suspects) = pass.seen.into_inner().conclude();
+    findings.problems.retain(|it| has_coordinator || !matches!(it, Problem::Disagreement { .. }));
+    Ok((findings, suspects))
+}
+
+/// The tide mark waits for the shards alone. So a region that has lost the primary may have a coordinator that stops just
+/// short of it, and cannot be compared with the shards. That must not keep their files from being checked.
+async fn will_coordinator_reach(client: &Client, time: Time) -> bool {
+    if client.region() == RegionId::PRIMARY {
+        return true;
+    }
+    let hasty = client.with_timeout(client.timeout().min(COORDINATOR_PATIENCE));
+    let page = Pages::of(&hasty, GroupId::Coordinator, time).next().await;
+    !matches!(page, Err(Error::RetryLater(_))) || hasty.sync().await.is_ok()
 }
 
 impl Pass<'_> {
