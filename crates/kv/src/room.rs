@@ -10,8 +10,12 @@ const AMPLE_STORES: u64 = 2;
 /// A recent look at a store's disk.
 #[derive(Debug, Default)]
 pub struct Room {
+    /// The size of the disk.
+    pub size_bytes: u64,
     /// What the disk has left.
     pub free_bytes: u64,
+    /// How much of that the store's journal will take before it is begun anew, however little the store holds.
+    pub promised_bytes: u64,
     /// What the store's tables take.
     pub held_bytes: u64,
     /// The keys and the size of each table, but for the newest few, which each span all keys.
@@ -19,6 +23,9 @@ pub struct Room {
 }
 
 impl Room {
+    /// Up to this size a store is compacted whole, which needs room for a second copy. A guess.
+    pub const SMALL_STORE_BYTES: u64 = 512 << 20;
+
     /// Whether the store could not simply be replaced beside itself.
     pub fn is_short(&self) -> bool {
         self.free_bytes / AMPLE_STORES < self.held_bytes

@@ -76,6 +76,11 @@ pub trait Store: Source {
         Ok(())
     }
 
+    /// Gives back the room of removed keys, as far as there is room to do that in.
+    fn compact(&self) -> Result<(), KvError> {
+        Ok(())
+    }
+
     /// Returns once the room of keys that snapshots have replaced has been given back.
     fn reclaim(&self) -> Result<(), KvError> {
         Ok(())

@@ -29,6 +29,11 @@ impl Node {
 
     pub fn data_disk(&self) -> DataDisk {
         let Some((at, found)) = self.last_look.lock().clone() else { return DataDisk::default() };
-        DataDisk { is_stalled: at.elapsed() > PATIENCE, ..found }
+        DataDisk {
+            is_stalled: at.elapsed() > PATIENCE,
+            is_nearly_full: found.is_nearly_full || self.reserve.is_own_disk_short(),
+            refuses_growth: self.reserve.refuses_growth(),
+            ..found
+        }
     }
 }

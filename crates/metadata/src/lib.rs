@@ -7,7 +7,7 @@
 //! # Reading order
 //!
 //! 1. `node` and `machine`: how a handler reads a replica, and how it logs a command.
-//! 2. `writes`. One that touches several shards goes on to `transactions`, whose batches `steps`
+//! 2. `writes`, unless only the `reserve` is left. One that touches several shards goes on to `transactions`, whose batches `steps`
 //!    takes to the shards, at the pace of a `window`. `routing` finds their leaders.
 //! 3. `reads`, and `paths` for a client that lacks the directory's id. `fetcher` waits for the
 //!    disk, and `detached` for slow scans. `ancestry` checks the directories above one that a user names by its id,
@@ -45,6 +45,7 @@ mod reads;
 mod reconcile;
 mod registry;
 mod replication;
+mod reserve;
 mod revocations;
 mod routing;
 mod seals;
@@ -138,6 +139,7 @@ impl MetadataServer {
             open_files::routes,
             watches::routes,
             holds::routes,
+            reserve::routes,
             replication::routes,
             registry::routes,
             status::routes,
@@ -162,6 +164,7 @@ impl MetadataServer {
             seals::routes(&node, &mut router);
             leaps::routes(&node, &mut router);
             reconcile::routes(&node, &mut router);
+            tasks.push(env.spawn_owned(reserve::keep(node.clone(), store.clone())));
             tasks.push(env.spawn_owned(node.clone().found_if_new()));
             tasks.push(env.spawn_owned(node.clone().hear_witnesses()));
             tasks.push(env.spawn_owned(node.clone().inform_witnesses()));

@@ -28,6 +28,7 @@ use crate::machine::{Group, Machine};
 use crate::open_files::OpenFiles;
 use crate::paths::KnownPaths;
 use crate::primary::Regions;
+use crate::reserve::Reserve;
 use crate::routing::Leaders;
 use crate::seals::Seals;
 use crate::tide::{StoredMark, Tide};
@@ -57,6 +58,7 @@ pub struct Node {
     pub open_files: OpenFiles,
     pub watches: Watches,
     pub holds: Holds,
+    pub reserve: Reserve,
     pub detached_steps: DetachedSteps,
     pub regions: Regions,
     pub dates: Dates,
@@ -113,6 +115,7 @@ impl Node {
             open_files: OpenFiles::default(),
             watches: Watches::default(),
             holds: Holds::default(),
+            reserve: Reserve::default(),
             detached_steps: DetachedSteps::default(),
             regions: Regions::new(map.regions.len()),
             dates: Dates::default(),

@@ -141,6 +141,7 @@ methods! {
     165 GetBookmark: Admin,
     166 FindPurged: Meta,
     215 HoldHistory: Meta,
+    216 ShortOfRoom: Meta,
 
     // The time, from any metadata node.
     28 ReadClock: Reader | Storage,

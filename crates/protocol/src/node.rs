@@ -175,6 +175,8 @@ pub struct DataDisk {
     pub is_stalled: bool,
     /// Whether the node may soon stop for lack of room.
     pub is_nearly_full: bool,
+    /// Whether the node refuses what makes metadata grow, since a replica set of the primary is down to its reserve.
+    pub refuses_growth: bool,
     /// The names of the damaged logs and stores that it keeps.
     pub set_aside: Vec<String>,
 }

@@ -416,6 +416,11 @@ impl Doctor<'_> {
 
     fn metadata_disks(&mut self, region: RegionId) {
         let (status, section) = (self.status, "a-metadata-nodes-disk");
+        if region == RegionId::PRIMARY && status.nodes.values().any(|it| it.disk.refuses_growth) {
+            let what = "The primary's metadata disks are full. New files, versions and directories are refused.";
+            let remedy = "Give them more room, or remove files and shorten `retention`.";
+            self.note(Failing, section, what.to_owned(), remedy);
+        }
         for (id, node) in status.map.nodes_in(region, NodeKind::Meta) {
             let Some(NodeStatus { disk, .. }) = status.nodes.get(&id) else { continue };
             let name = &node.name;

@@ -5,7 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
+use tidewater_client::FsError;
 use tidewater_dev::Signal;
 
 use crate::harness::{Cluster, copy_dir, eventually, noise};
@@ -310,4 +311,49 @@ fn a_full_disk_stops_its_node_with_a_clear_error_and_loses_nothing() {
     cluster.ok("rm /churn");
     fs::remove_file(ballast).unwrap();
     rely_on(&cluster, B, &["before"]);
+}
+
+#[test]
+fn full_disks_refuse_new_files_and_go_on_with_reads_and_removals_until_there_is_room_again() {
+    let cluster = Cluster::small();
+    let mut disks = Vec::new();
+    for name in [A, B, C] {
+        cluster.kill(name);
+        let (data, aside) = (cluster.node(name).data_dir, cluster.local(name));
+        copy_dir(&data, &aside);
+        let Some(disk) = Tmpfs::mount(data) else {
+            return eprintln!("not tested: filling a disk needs leave to mount");
+        };
+        assert!(Command::new("cp").arg("-aT").args([&aside, &disk.0]).status().unwrap().success());
+        disks.push(disk);
+        cluster.start(name);
+    }
+    cluster.settle();
+    let (client, pids) = (cluster.client("east"), || [A, B, C].map(|it| cluster.node(it).pid));
+    let running = pids();
+    cluster.ok("mkdir /dir");
+    let put = async |n: u64| client.put(format!("/dir/{n}"), noise(n, 1000)).await;
+    let mut saved = 0;
+    let mut is_refused = |round: u64| {
+        let outcomes = cluster.block_on(join_all((round * 512..(round + 1) * 512).map(put)));
+        let refusals = Vec::from_iter(outcomes.into_iter().filter_map(Result::err));
+        assert!(refusals.iter().all(|error| error.is(FsError::NoSpace)), "{refusals:?}");
+        saved += 512 - refusals.len();
+        refusals.len() == 512
+    };
+    assert!((0..1000).any(&mut is_refused));
+
+    // Compactions give a little room back by themselves, which must not end the refusals.
+    let ballast = |disk: &Tmpfs| fs::write(disk.0.join("lock.ballast"), vec![1; 8 << 20]).unwrap();
+    disks.iter().for_each(ballast);
+    cluster.fails("mkdir /another", 1, "no space left");
+    let status = String::from_utf8(cluster.run("status").stdout).unwrap();
+    assert!(status.contains("metadata disks are full"), "{status}");
+    assert_eq!(cluster.block_on(client.list("/dir")).unwrap().entries.len(), saved);
+    assert_eq!(cluster.block_on(client.get("/dir/0")).unwrap(), noise(0, 1000));
+
+    cluster.ok("admin set --retention 1s");
+    cluster.ok("rm -r /dir");
+    eventually("there is room again", || cluster.run("mkdir /another").code == Some(0));
+    assert_eq!(pids(), running);
 }

@@ -125,7 +125,7 @@ pub fn look_at(directory: &Path) -> io::Result<DataDisk> {
         && free_bytes < AMPLE_FREE_BYTES.max(bytes_under(&directory.join("store")));
     let set_aside = wards(directory).into_iter().flat_map(|ward| ward.set_aside_so_far());
     let names = set_aside.filter_map(|path| Some(path.file_name()?.to_str()?.to_owned()));
-    Ok(DataDisk { is_stalled: false, is_nearly_full, set_aside: names.collect() })
+    Ok(DataDisk { is_nearly_full, set_aside: names.collect(), ..DataDisk::default() })
 }
 
 /// Files come and go meanwhile, so errors are passed over.

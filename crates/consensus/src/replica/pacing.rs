@@ -119,7 +119,12 @@ mod tests {
     fn offer(pacing: &mut Pacing, shards: &[u16], pulse: u64, spare: u64) -> Vec<u16> {
         let table = |it| (state_prefix(shard(it), 0)..=state_prefix(shard(it), 1), STATE_BYTES);
         let (free_bytes, held_bytes) = (spare * STATE_BYTES, 10 * STATE_BYTES);
-        let room = Room { free_bytes, held_bytes, tables: (0..10).map(table).collect() };
+        let room = Room {
+            free_bytes,
+            held_bytes,
+            tables: (0..10).map(table).collect(),
+            ..Room::default()
+        };
         let begins = |&it: &u16| {
             pacing.note(shard(it), pulse, false);
             let has_begun = pacing.admit(shard(it), pulse, &room);

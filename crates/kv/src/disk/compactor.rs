@@ -15,7 +15,7 @@ use bytes::Bytes;
 use fjall::{AbstractTree, Database, Keyspace, PersistMode};
 use parking_lot::Mutex;
 
-use super::plan::{Aim, FIRST_LEVEL_TABLES, plan};
+use super::plan::{Aim, FIRST_LEVEL_TABLES, MIN_TABLE_BYTES, plan};
 use crate::Room;
 
 /// As many as fjall would have. Each but the first works only with room for this share of the store more,
@@ -40,6 +40,9 @@ const MIN_MEMTABLE_BYTES: u64 = 2 << 20;
 
 /// Bulk writes wait for compactions while the upper levels take this share of the free room. A guess.
 const UPPER_SHARE: u64 = 2;
+
+/// Fewer tombstones than this share of the keys are not worth a compaction of their own. A guess.
+const TOMBSTONE_SHARE: u64 = 200;
 
 /// Under load there is always more to compact, so reclaiming ends after this long at the latest. A guess.
 const RECLAIM_PATIENCE: Duration = Duration::from_secs(600);
@@ -145,6 +148,22 @@ impl Compactor {
             self.wait_while(|| *aim.lock() == stage && Instant::now() < end)?;
         }
         *aim.lock() = Aim::Usual;
+        Ok(())
+    }
+
+    /// The tombstones of a small store fit in a table or two, which span all keys, so that no step of the plan
+    /// can take them down. Such a store is written anew, if enough has been removed to make that worth it.
+    pub fn drop_removed(&self) -> fjall::Result<()> {
+        let (tree, room) = (&self.shared.keys.tree, look(&self.shared.keys)?);
+        if tree.tombstone_count() < tree.approximate_len() as u64 / TOMBSTONE_SHARE {
+            return Ok(());
+        }
+        let needed_bytes = room.held_bytes + 4 * MIN_MEMTABLE_BYTES;
+        if room.held_bytes > Room::SMALL_STORE_BYTES || room.free_bytes < needed_bytes {
+            return self.reclaim();
+        }
+        tree.major_compact(MIN_TABLE_BYTES, self.shared.free_old_versions()?)?;
+        self.wake();
         Ok(())
     }
 
@@ -258,6 +277,8 @@ pub fn look(keys: &Keyspace) -> std::io::Result<Room> {
     Ok(Room {
         // A file system that does not know its size says that it has none.
         free_bytes: if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail * disk.f_frsize },
+        size_bytes: disk.f_blocks * disk.f_frsize,
+        promised_bytes: keys.path().ancestors().nth(2).map_or(0, super::journal::bytes_to_come),
         held_bytes: keys.disk_space(),
         tables: tables.collect(),
     })

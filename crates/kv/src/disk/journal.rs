@@ -13,6 +13,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, OpenOptions};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::Xxh3;
@@ -24,6 +25,9 @@ const HEAD_BYTES: usize = 13;
 const TAIL_BYTES: usize = 13;
 const LAST_BYTES: &[u8] = b"FJL\x03";
 
+/// fjall begins a new journal at its first flush beyond this size, and only then drops the old one.
+const FULL_BYTES: u64 = 64 << 20;
+
 /// No store comes near this number. fjall panics at twice as much.
 const MAX_NUMBER: u64 = 1 << 62;
 
@@ -34,6 +38,12 @@ pub fn journals(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let numbers = names.filter_map(|name| name.to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok());
     let numbers: BTreeSet<_> = numbers.collect();
     Ok(numbers.iter().map(|number| directory.join(format!("{number}.jnl"))).collect())
+}
+
+/// How much more of the disk the newest journal will take. It is a sparse file, and may be replaced meanwhile.
+pub fn bytes_to_come(directory: &Path) -> u64 {
+    let newest = journals(directory).ok().and_then(|mut all| all.pop()?.metadata().ok());
+    FULL_BYTES.saturating_sub(newest.map_or(0, |file| file.blocks() * 512))
 }
 
 /// Checks that the numbers of the batches rise, from that of the journal before, and returns the last.

@@ -224,6 +224,11 @@ impl Store for DiskStore {
         self.compactor.drop_tables(keys).map_err(|error| self.tree.fault(error))
     }
 
+    fn compact(&self) -> Result<(), KvError> {
+        self.settle()?;
+        self.compactor.drop_removed().map_err(|error| self.tree.fault(error))
+    }
+
     fn reclaim(&self) -> Result<(), KvError> {
         self.settle()?;
         self.compactor.reclaim().map_err(|error| self.tree.fault(error))

@@ -23,7 +23,7 @@ use crate::Room;
 const TABLE_SHARE: u64 = 512;
 
 /// The upper bound is fjall's default.
-const MIN_TABLE_BYTES: u64 = 1 << 20;
+pub const MIN_TABLE_BYTES: u64 = 1 << 20;
 const MAX_TABLE_BYTES: u64 = 64 << 20;
 
 /// Tables shrink by no more than this at once, so that a step can read three of the old ones.

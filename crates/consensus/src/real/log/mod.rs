@@ -55,9 +55,15 @@ impl WalConfig {
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 
-/// A ring keeps this many segments for use again, and may have as many however full the disk is. That
+/// A ring keeps this many segments for use again, if the disk has room for them twice. That
 /// is half a minute of the busiest log, and more than all followers need while they keep up.
 const STANDING_SEGMENTS: usize = 32;
+
+/// So many may be in use however full the disk is.
+const MIN_SEGMENTS: usize = 2;
+
+/// The room of so many is left to the store's journal and the node's reserve.
+const SEGMENTS_FOR_STORE: usize = 20;
 
 /// The most segments that are filled with zeros at once.
 const MAX_SPARES: u64 = 8;
@@ -180,14 +186,17 @@ impl FileLog {
 
     /// Has enough free segments for writing at twice the recent pace, and gives back those that
     /// only an outage needed.
-    fn stock_up(&self) -> io::Result<()> {
+    fn stock_up(&self, allowed: usize) -> io::Result<()> {
         let mut state = self.state.lock();
         state.release();
         let recent_bytes = std::mem::take(&mut state.written_bytes);
         let wanted = MAX_SPARES.min((2 * recent_bytes).div_ceil(self.ring.segment_bytes)) as usize;
+        // The segment that takes the ring beyond what is `allowed` is the last that is worth its room.
+        let most = (allowed + 1).saturating_sub(state.used.len());
+        let wanted = wanted.min(most);
         let room = wanted.max(self.standing_segments().saturating_sub(state.used.len()));
         let free = state.free.len();
-        let surplus = state.free.split_off(free.min(room + MAX_SPARES as usize));
+        let surplus = state.free.split_off(free.min(room + MAX_SPARES as usize).min(most));
         drop(state);
         surplus.iter().try_for_each(|segment| fs::remove_file(&segment.path))?;
         for _ in free..wanted {
@@ -205,7 +214,7 @@ impl FileLog {
     fn entries_beyond(&self, allowed: usize) -> Vec<(GroupId, u64)> {
         let state = self.state.lock();
         // Several segments go at once, since every cut costs a write.
-        let kept = allowed - self.standing_segments() / 4;
+        let kept = allowed - self.standing_segments().min(allowed) / 4;
         let last_to_go = state.used.keys().rev().nth(kept).filter(|_| state.used.len() > allowed);
         last_to_go.map(|&sequence| state.index.last_entries_through(sequence)).unwrap_or_default()
     }
@@ -215,9 +224,12 @@ impl FileLog {
     fn allowed_segments(&self, extra_bytes: u64) -> io::Result<usize> {
         let in_segments = |bytes: u64| (bytes / self.ring.segment_bytes) as usize;
         let disk = rustix::fs::statvfs(&self.directory)?;
-        let room = self.state.lock().used.len() + in_segments(disk.f_bavail * disk.f_frsize);
+        let state = self.state.lock();
+        let room = state.used.len() + state.free.len() + in_segments(disk.f_bavail * disk.f_frsize);
         let wanted = self.ring.segments + in_segments(extra_bytes);
-        Ok(wanted.min(room / 2).max(self.standing_segments()))
+        Ok(wanted
+            .min(room.saturating_sub(SEGMENTS_FOR_STORE) / 2)
+            .max(self.ring.segments.min(MIN_SEGMENTS)))
     }
 }
 
@@ -324,7 +336,8 @@ impl Log for FileLog {
     }
 
     fn tidy(&self, extra_bytes: u64) -> Result<Vec<(GroupId, u64)>, KvError> {
-        let allowed = self.stock_up().and_then(|()| self.allowed_segments(extra_bytes));
+        let allowed =
+            self.allowed_segments(extra_bytes).and_then(|it| self.stock_up(it).map(|()| it));
         Ok(self.entries_beyond(allowed.map_err(|error| self.fault(error))?))
     }
 

@@ -1,0 +1,268 @@
+//! Refusing what makes metadata grow before the primary's disks are full.
+//!
+//! A node that cannot write its disk stops, and the voters of a set fill together. So each keeps a *reserve* for consensus,
+//! removals, pruning and compaction. A voter that is down to it tells every metadata node, again and again. Once its set has
+//! no majority with room, growth is refused everywhere: one write can touch any set. One full disk alone refuses nothing,
+//! since the set can spare that voter. See journal/metadata-reserve.md.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use tidewater_kv::{Room, Store};
+use tidewater_net::Router;
+use tidewater_protocol::write::{Mutate, Op, Outcome};
+use tidewater_protocol::{FsError, NodeId, NodeKind, RegionId, RpcError, Time, call};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::node::Node;
+
+const LOOK_PERIOD: Duration = Duration::from_millis(100);
+
+/// A report counts for this long, and a voter that has been silent for as long is not counted on. A guess.
+const REPORT_LIFE: Duration = Duration::from_secs(3);
+
+/// The reserve of a small store: a few segments of the log, a compaction, and the writes of a second. A guess.
+const FLOOR_BYTES: u64 = 64 << 20;
+
+/// A refusal is remembered for ten minutes, in some 50 bytes. On the last of the reserve, one is logged this often.
+const REFUSAL_PERIOD: Duration = Duration::from_millis(10);
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
+
+/// On the last of the reserve, a removal is put off for this long in case earlier ones give room back. A guess.
+const REMOVAL_PATIENCE: Duration = Duration::from_secs(15);
+
+/// The least pause between compactions that are only meant to give room back. A guess.
+const RECLAIM_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Level {
+    #[default]
+    Ample,
+    /// Only the reserve is left.
+    Short,
+    /// A third of it is. Even a removal takes room until it has been pruned.
+    Exhausted,
+}
+
+impl Level {
+    /// A level ends with a quarter more room than it began with, so that it does not flicker.
+    fn after(self, room: &Room) -> Level {
+        let for_store = (room.size_bytes / 10).min(room.held_bytes / 2);
+        let reserve = for_store.max(FLOOR_BYTES.min(room.size_bytes / 8));
+        // A disk that is too small for a whole journal must still take some files.
+        let promised = room.promised_bytes.min(room.size_bytes / 3);
+        let for_compaction = room.held_bytes.min(Room::SMALL_STORE_BYTES);
+        let limit = |level, bytes: u64| if self >= level { bytes + bytes / 4 } else { bytes };
+        match room.free_bytes.saturating_sub(promised + for_compaction) {
+            free if free < limit(Level::Exhausted, reserve / 3) => Level::Exhausted,
+            free if free < limit(Level::Short, reserve) => Level::Short,
+            _ => Level::Ample,
+        }
+    }
+
+    /// The best level that a majority of the voters have.
+    fn of_majority(mut voters: Vec<Level>) -> Level {
+        voters.sort_unstable();
+        voters.get(voters.len() / 2).copied().unwrap_or_default()
+    }
+
+    fn allows(self, op: &Op) -> bool {
+        match op {
+            Op::Lock(_) | Op::Renew(_) | Op::Release(_) | Op::CheckPath { .. } => true,
+            Op::ChangeFileXattr { change, .. } | Op::ChangeDirXattr { change, .. }
+                if change.value.is_some() =>
+            {
+                self == Level::Ample
+            }
+            Op::Remove { .. }
+            | Op::RemoveDir { .. }
+            | Op::Move { .. }
+            | Op::ChangeFile { .. }
+            | Op::ChangeDir { .. }
+            | Op::ChangeFileXattr { .. }
+            | Op::ChangeDirXattr { .. }
+            | Op::ListClaim { .. } => self < Level::Exhausted,
+            _ => self == Level::Ample,
+        }
+    }
+}
+
+/// From a voter that is down to its reserve.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct ShortOfRoom {
+    own: Level,
+    of_set: Level,
+}
+call!(ShortOfRoom => ());
+
+/// What a node knows of the room on the primary's metadata disks.
+#[derive(Default)]
+pub struct Reserve {
+    own: RwLock<Level>,
+    reports: RwLock<BTreeMap<NodeId, (ShortOfRoom, Instant)>>,
+    refusals: Mutex<()>,
+}
+
+/// Whether a request was made to fail for lack of room.
+pub struct Admission {
+    is_refused: bool,
+}
+
+impl Admission {
+    /// Gives the true reason for a refusal.
+    pub fn explain(self, mut outcome: Outcome) -> Outcome {
+        if self.is_refused && outcome.value == Err(FsError::TooLate) {
+            outcome.value = Err(FsError::NoSpace);
+        }
+        outcome
+    }
+}
+
+impl Reserve {
+    fn worst(&self, of: impl Fn(NodeId, ShortOfRoom) -> Option<Level>) -> Level {
+        let reports = self.reports.read();
+        let recent = reports.iter().filter(|(_, (_, heard))| heard.elapsed() < REPORT_LIFE);
+        recent.filter_map(|(&node, &(report, _))| of(node, report)).max().unwrap_or_default()
+    }
+
+    fn level(&self) -> Level {
+        self.worst(|_, report| Some(report.of_set))
+    }
+
+    pub fn refuses_growth(&self) -> bool {
+        self.level() > Level::Ample
+    }
+
+    pub fn is_own_disk_short(&self) -> bool {
+        *self.own.read() > Level::Ample
+    }
+
+    pub fn is_any_disk_short(&self) -> bool {
+        self.worst(|_, report| Some(report.own)) > Level::Ample
+    }
+
+    /// A request may be a repeat of one that was applied, or have a copy on its way, so only its group can say no.
+    /// One that there is no room for is therefore made too late, which the group answers without applying it.
+    pub async fn admit(&self, request: &mut Mutate, now: Time) -> Result<Admission, RpcError> {
+        let level = self.level();
+        let is_refused = !level.allows(&request.op);
+        if is_refused {
+            if Level::Short.allows(&request.op)
+                && now.since(request.id.first_sent) < REMOVAL_PATIENCE
+            {
+                return Err(RpcError::Busy);
+            }
+            request.not_after = Time::ZERO;
+            if level == Level::Exhausted {
+                let turn = timeout(REFUSAL_PATIENCE, self.refusals.lock()).await;
+                let _turn = turn.map_err(|_| RpcError::Busy)?;
+                sleep(REFUSAL_PERIOD).await;
+            }
+        }
+        Ok(Admission { is_refused })
+    }
+
+    fn hear(&self, from: NodeId, report: ShortOfRoom) {
+        self.reports.write().insert(from, (report, Instant::now()));
+    }
+}
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    let node = node.clone();
+    router.on_notice(move |context, report: ShortOfRoom| {
+        context.role.node().into_iter().for_each(|from| node.reserve.hear(from, report));
+    });
+}
+
+/// Runs on each node of the primary.
+pub async fn keep(node: Arc<Node>, store: Arc<dyn Store>) {
+    tokio::join!(report(&node, &*store), reclaim(&node, &store));
+}
+
+async fn report(node: &Node, store: &dyn Store) {
+    while let Some(room) = store.room() {
+        let before = *node.reserve.own.read();
+        let own = before.after(&room);
+        *node.reserve.own.write() = own;
+        if own != before {
+            tracing::warn!(room.free_bytes, level = ?own, "the room on the data disk has changed");
+        }
+        if own.max(before) > Level::Ample {
+            let (report, map) = (ShortOfRoom { own, of_set: level_of_set(node, own) }, node.map());
+            node.reserve.hear(node.id, report);
+            let others =
+                map.nodes.iter().filter(|(id, it)| it.kind == NodeKind::Meta && **id != node.id);
+            others.for_each(|(&id, it)| _ = node.peers.node(id, &it.address).notify(&report));
+        }
+        sleep(LOOK_PERIOD).await;
+    }
+}
+
+/// A silent voter cannot stand in for this one, and so counts as being as short.
+fn level_of_set(node: &Node, own: Level) -> Level {
+    let map = node.map();
+    let set = map.sets(RegionId::PRIMARY).iter().find(|set| set.contains(&node.id));
+    let level = |&id: &NodeId| match node.peer(id) {
+        Ok(peer) if id != node.id && peer.silence() < REPORT_LIFE => {
+            node.reserve.worst(|from, report| (from == id).then_some(report.own))
+        }
+        _ => own,
+    };
+    Level::of_majority(set.into_iter().flatten().map(level).collect())
+}
+
+/// What has been pruned keeps its room until a compaction drops it, and with no new files none would be due.
+async fn reclaim(node: &Node, store: &Arc<dyn Store>) {
+    while store.room().is_some() {
+        let (began, store) = (Instant::now(), store.clone());
+        if node.reserve.refuses_growth()
+            && node.reserve.is_own_disk_short()
+            && let Err(fault) = node.env.blocking(move || store.compact()).await
+        {
+            node.stop(fault);
+        }
+        sleep(RECLAIM_PAUSE.max(2 * began.elapsed())).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Level::{Ample, Exhausted, Short};
+    use super::*;
+
+    #[test]
+    fn the_reserve_grows_with_the_store_and_not_with_what_others_have_filled() {
+        // The level before, then the disk, the store, what is free and what the journal will take, in MiB.
+        for (before, [size, held, free, promised], level) in [
+            (Ample, [1_000_000, 850_000, 101_000, 0], Ample),
+            (Ample, [1_000_000, 850_000, 99_000, 0], Short),
+            (Short, [1_000_000, 850_000, 120_000, 0], Short),
+            (Short, [1_000_000, 850_000, 126_000, 0], Ample),
+            (Short, [1_000_000, 850_000, 33_000, 0], Exhausted),
+            (Exhausted, [1_000_000, 850_000, 43_000, 0], Short),
+            (Ample, [1_000_000, 10, 100, 10], Ample),
+            (Ample, [1_000_000, 10, 100, 60], Short),
+            (Ample, [1_000, 300, 350, 0], Short),
+            (Ample, [96, 0, 70, 64], Ample),
+        ] {
+            let [size_bytes, held_bytes, free_bytes, promised_bytes] =
+                [size, held, free, promised].map(|mib: u64| mib << 20);
+            let room =
+                Room { size_bytes, held_bytes, free_bytes, promised_bytes, tables: Vec::new() };
+            assert_eq!(before.after(&room), level, "{before:?} {size} {held} {free}");
+        }
+    }
+
+    #[test]
+    fn a_set_is_short_once_no_majority_has_room() {
+        assert_eq!(Level::of_majority(vec![Short]), Short);
+        assert_eq!(Level::of_majority(vec![Exhausted, Ample, Ample]), Ample);
+        assert_eq!(Level::of_majority(vec![Exhausted, Ample, Short]), Short);
+        assert_eq!(Level::of_majority(vec![Short, Short, Ample, Ample, Ample]), Ample);
+        assert_eq!(Level::of_majority(vec![Short, Short, Ample, Ample]), Short);
+    }
+}
