@@ -18,6 +18,7 @@ use crate::contents::Contents;
 use crate::crowding::Crowding;
 use crate::guard::Guard;
 use crate::mutate::Recorder;
+use crate::outlook::Posted;
 use crate::pins::{Hold, Pins};
 use crate::retrace::Hop;
 use crate::retry::Pace;
@@ -70,6 +71,7 @@ pub(crate) struct Shared {
     pub abandoned: Abandoned,
     pub contents: Contents,
     pub pins: Pins,
+    pub outlook: Posted,
 }
 
 impl Client {

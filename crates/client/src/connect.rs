@@ -9,7 +9,8 @@ use futures::stream::FuturesUnordered;
 use tidewater_net::{ClusterFile, Env, Peer, Peers};
 use tidewater_protocol::node::{FindMetadata, Hello, Welcome};
 use tidewater_protocol::{
-    ClientId, ClusterMap, GroupId, NodeId, NodeKind, RegionId, Role, RpcError, Time, User, codec,
+    ClientId, ClusterMap, GroupId, Method, NodeId, NodeKind, RegionId, Role, RpcError, Time, User,
+    codec,
 };
 use tokio::time::Instant;
 
@@ -94,6 +95,7 @@ impl Client {
             abandoned: Default::default(),
             paths: Default::default(),
             pins: Default::default(),
+            outlook: Default::default(),
             contents: Contents::new(env.clone(), peers.clone()),
             env,
             peers,
@@ -157,7 +159,11 @@ impl Client {
         let shared = Arc::downgrade(&self.shared);
         self.peers().on_news(move |news| {
             let Some(shared) = shared.upgrade() else { return };
-            match codec::decode_message(news) {
+            if news.method == Method::GetOutlook as u8 {
+                let outlook = codec::decode_message(&news.message);
+                return outlook.into_iter().for_each(|it| shared.outlook.post(it));
+            }
+            match codec::decode_message(&news.message) {
                 Ok(map) => shared.routing.take_map(map),
                 Err(error) => {
                     tracing::error!(%error, "cannot follow the new map; upgrade this program")

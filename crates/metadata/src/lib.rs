@@ -37,6 +37,7 @@ mod map;
 mod node;
 mod open_files;
 mod pass;
+mod outlook;
 mod paths;
 mod present;
 mod primary;
@@ -148,7 +149,9 @@ impl MetadataServer {
         ] {
             routes(&node, &mut router);
         }
+        let outlook = outlook::Lookout::new(&node, &mut router);
         let mut tasks = vec![
+            env.spawn_owned(outlook.run()),
             env.spawn_owned(node.clone().follow_registry(stored_map, config.contacts)),
             env.spawn_owned(node.clone().store_maps(store.clone())),
             env.spawn_owned(node.clone().keep_calendar()),

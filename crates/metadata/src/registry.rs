@@ -101,7 +101,7 @@ fn answer<C: Call>(
 }
 
 impl Node {
-    fn survey<R>(&self, read: impl FnOnce(StorageView) -> R) -> Result<R, RpcError> {
+    pub fn survey<R>(&self, read: impl FnOnce(StorageView) -> R) -> Result<R, RpcError> {
         self.read(TheRegistry, |registry, _, _| Ok(read(registry.survey(&self.census.read()))))
     }
 

@@ -39,7 +39,7 @@ impl Peers {
 
     /// Gives `hear` what the metadata nodes of this pool [announce](crate::Router::announce) from now on. It
     /// runs on a connection's task, so it must not block.
-    pub fn on_news(&self, hear: impl Fn(&[u8]) + Send + Sync + 'static) {
+    pub fn on_news(&self, hear: impl Fn(&Frame) + Send + Sync + 'static) {
         assert!(self.audience.set(Box::new(hear)).is_ok(), "two handlers for news");
     }
 

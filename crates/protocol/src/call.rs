@@ -119,6 +119,7 @@ methods! {
     116 Pin: Reader,
     170 ListUnfinished: Reader,
     192 NameOpenFiles: Reader,
+    218 GetOutlook: Reader,
     176 AwaitChange: Reader,
     202 LastKnownLock: Reader,
 

@@ -308,6 +308,30 @@ call!(Bootstrap => ());
 pub struct FoundEmpty;
 call!(FoundEmpty => ());
 
+/// Asks a metadata node for its [`Outlook`]. The node also posts a rough one to its clients, under this method.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetOutlook;
+call!(GetOutlook => Outlook);
+
+/// What a node knows to stand in the way of saving a file in its region.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outlook {
+    /// No longer file than this would find room.
+    pub room_bytes: u64,
+    /// Whether the node has lost the primary.
+    pub is_cut_off: bool,
+}
+
+impl Outlook {
+    /// Nothing is known to.
+    pub const CLEAR: Outlook = Outlook { room_bytes: u64::MAX, is_cut_off: false };
+
+    /// The same with half the room, so that it stays true for a while.
+    pub fn rough(self) -> Outlook {
+        Outlook { room_bytes: self.room_bytes / 2, ..self }
+    }
+}
+
 /// Asks a node of either kind which credentials it refuses.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListRevoked;

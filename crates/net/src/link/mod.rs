@@ -46,7 +46,7 @@ const MAX_BARREN_CONNECTIONS: u32 = 3;
 pub type Answer = Result<Frame, RpcError>;
 
 /// Who is given the news that servers send, once anybody wants it.
-pub type PushHandler = Arc<OnceLock<Box<dyn Fn(&[u8]) + Send + Sync>>>;
+pub type PushHandler = Arc<OnceLock<Box<dyn Fn(&Frame) + Send + Sync>>>;
 
 /// Who must answer at an address.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -294,7 +294,7 @@ impl End for &Link {
     fn deliver(&mut self, frames: Vec<Frame>) {
         if let Some(hear) = self.audience.get() {
             let news = frames.iter().filter(|frame| frame.kind == FrameKind::Notice);
-            news.filter(|_| self.state.lock().is_meta).for_each(|frame| hear(&frame.message));
+            news.filter(|_| self.state.lock().is_meta).for_each(hear);
         }
         let (mut state, now) = (self.state.lock(), Instant::now());
         state.silent_since = None;

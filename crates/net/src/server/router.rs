@@ -57,6 +57,7 @@ pub struct Router {
     calls: Table<Handling>,
     notices: Table<()>,
     pub(crate) news: Option<watch::Receiver<Bytes>>,
+    pub(crate) poster: Option<(Method, watch::Receiver<Bytes>)>,
     pub(crate) traffic: Arc<Traffic>,
 }
 
@@ -116,6 +117,13 @@ impl Router {
     /// Sends each new value of `news` to every client that is connected at that time. Nodes get none.
     pub fn announce(&mut self, news: watch::Receiver<Bytes>) -> &mut Router {
         self.news = Some(news);
+        self
+    }
+
+    /// Like [`Router::announce`], but a client that connects later is sent the latest value too, unless that is empty.
+    /// The frames have `method`.
+    pub fn post(&mut self, method: Method, poster: watch::Receiver<Bytes>) -> &mut Router {
+        self.poster = Some((method, poster));
         self
     }
 

@@ -59,7 +59,11 @@ pub async fn converse(
     admission: Admission,
 ) {
     let (outbox, role) = (Outbox::default(), Arc::new(connection.role.clone()));
-    let news = router.news.clone().filter(|_| role.node().is_none());
+    let mut news = router.news.clone().filter(|_| role.node().is_none()).map(|it| (0, it));
+    news.iter_mut().for_each(|(_, news)| news.mark_unchanged());
+    let poster = router.poster.clone().filter(|_| role.node().is_none());
+    let mut poster = poster.map(|(method, it)| (method as u8, it));
+    poster.iter_mut().for_each(|(_, poster)| poster.mark_changed());
     let is_used = AtomicBool::new(true);
     let mut session = Session {
         env,
@@ -80,6 +84,7 @@ pub async fn converse(
         biased;
         () = admission.until_dismissed(&is_used) => {}
         () = pass_on(news, &outbox) => {}
+        () = pass_on(poster, &outbox) => {}
         error = exchange(connection, &outbox, &mut session) => {
             tracing::debug!(role = ?session.role, %error, "connection closed");
             session.line.handle_end(&error);
@@ -93,13 +98,15 @@ pub async fn converse(
 }
 
 /// Never returns. A client that does not read what it has been sent misses the news.
-async fn pass_on(news: Option<watch::Receiver<Bytes>>, outbox: &Outbox) {
-    if let Some(mut news) = news {
-        news.mark_unchanged();
+async fn pass_on(news: Option<(u8, watch::Receiver<Bytes>)>, outbox: &Outbox) {
+    if let Some((method, mut news)) = news {
         while news.changed().await.is_ok() {
             let message = news.borrow_and_update().clone();
-            if !is_backed_up(outbox) && Frame::check_size(message.len(), 0).is_ok() {
-                outbox.push(Frame { message, ..Frame::empty(FrameKind::Notice, 0) });
+            if !message.is_empty()
+                && !is_backed_up(outbox)
+                && Frame::check_size(message.len(), 0).is_ok()
+            {
+                outbox.push(Frame { method, message, ..Frame::empty(FrameKind::Notice, 0) });
             }
         }
     }

@@ -1,0 +1,90 @@
+//! Knowing that a save would fail, without asking.
+//!
+//! Nodes post a rough [`Outlook`] to their clients whenever it changes. Good news is believed, so a healthy write costs no
+//! request. Bad news may be old, or true of one node only, so it is checked first.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_protocol::node::{GetOutlook, Outlook};
+use tidewater_protocol::{DirId, FsError, GroupId};
+use tokio::time::Instant;
+
+use crate::{Client, Error, Result};
+
+/// For how long an answer about room stands. Nodes look at the disks twice a second.
+const ANSWER_LIFE: Duration = Duration::from_millis(250);
+
+/// How long a writer waits for that answer before it goes on without. A guess.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The last outlook that any node has posted, and how many there have been.
+pub(crate) struct Posted(Mutex<(Outlook, u64)>);
+
+impl Default for Posted {
+    fn default() -> Posted {
+        Posted(Mutex::new((Outlook::CLEAR, 0)))
+    }
+}
+
+impl Posted {
+    pub fn post(&self, outlook: Outlook) {
+        let mut last = self.0.lock();
+        *last = (outlook, last.1 + 1);
+    }
+
+    /// Corrects the outlook of that `number`, unless a newer one has come.
+    fn correct(&self, number: u64, correct: impl FnOnce(&mut Outlook)) {
+        let mut last = self.0.lock();
+        if last.1 == number {
+            correct(&mut last.0);
+        }
+    }
+}
+
+/// Tells a writer that buffers its bytes whether it could save them now.
+pub struct Forecast {
+    client: Client,
+    /// The room that a node last named, and when. Those who need it at the same time ask once.
+    room: tokio::sync::Mutex<Option<(u64, Instant)>>,
+}
+
+impl Forecast {
+    /// For the writes of `client`.
+    pub fn new(client: &Client) -> Forecast {
+        Forecast { client: client.clone(), room: Default::default() }
+    }
+
+    /// Says [`FsError::NoSpace`] if the region is known to have no room for `len` more bytes.
+    pub async fn require_room(&self, len: u64) -> Result<()> {
+        let posted = &self.client.shared.outlook;
+        let (outlook, number) = *posted.0.lock();
+        if len <= outlook.room_bytes {
+            return Ok(());
+        }
+        let mut room = self.room.lock().await;
+        let room_bytes = match room.filter(|(_, asked)| asked.elapsed() < ANSWER_LIFE) {
+            Some((room_bytes, _)) => room_bytes,
+            None => {
+                let hasty = self.client.with_timeout(PATIENCE.min(self.client.timeout));
+                let answer = hasty.call_replica(GroupId::Registry, &GetOutlook).await;
+                // With no answer nothing is known, until a node posts again.
+                let answer = answer.unwrap_or(Outlook::CLEAR);
+                posted.correct(number, |it| it.room_bytes = answer.rough().room_bytes);
+                room.insert((answer.room_bytes, Instant::now())).0
+            }
+        };
+        if len <= room_bytes { Ok(()) } else { Err(FsError::NoSpace.into()) }
+    }
+
+    /// Gives the refusal that a write in `dir` would get, if the primary is known to be out of reach.
+    pub async fn require_primary(&self, dir: DirId) -> Result<(), Error> {
+        let posted = &self.client.shared.outlook;
+        let (outlook, number) = *posted.0.lock();
+        if outlook.is_cut_off {
+            self.client.require_writes(dir).await?;
+            posted.correct(number, |it| it.is_cut_off = false);
+        }
+        Ok(())
+    }
+}
