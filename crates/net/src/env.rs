@@ -30,7 +30,7 @@ impl Env {
     /// # Panics
     /// Outside a tokio runtime. The handle itself can then be used from any thread.
     pub fn real(file: &ClusterFile) -> Result<Env, ConfigError> {
-        let revocations = Arc::new(Revocations::checked_by(Notary::new(file)?));
+        let revocations = Arc::new(Revocations::checked_by(Notary(file.clone())));
         Ok(Env {
             platform: Arc::new(RealPlatform::new(file, revocations.clone())?),
             revocations,
