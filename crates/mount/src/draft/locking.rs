@@ -161,7 +161,7 @@ impl Draft {
         self.move_to_newest(&mut *self.work.lock().await, false).await
     }
 
-    /// The same for a lock's grant, which also drops what a killed writer has left. That may be half a transaction,
+    /// The same for a lock's grant, which also sets aside what a killed writer has left. That may be half a transaction,
     /// whose journal was never saved or has been rolled back on another mount.
     pub async fn catch_up_for_lock(&self) -> Result<bool> {
         let mut work = self.work.lock().await;
@@ -177,6 +177,10 @@ impl Draft {
             // That version may be its own, or may have come after it.
             let _ = self.settle_first(work).await;
             newest = self.newest().await?;
+        }
+        let can_move = work.unsettled.is_none() && (newest.is_some() || !self.is_listed());
+        if is_abandoned && can_move && self.outline.lock().has_unsaved_bytes() {
+            self.keep_unsaved(&mut work.body, self.size(), Error::WRITER_KILLED).await;
         }
         let mut outline = self.outline.lock();
         let now_at = newest.as_ref().and_then(|it| it.place.clone());

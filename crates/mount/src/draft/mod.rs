@@ -245,7 +245,14 @@ impl Draft {
         if flags & libc::O_TRUNC != 0 {
             self.see_newest().await?;
         }
+        let truncates = flags & libc::O_TRUNC != 0 && self.outline.lock().has_unsaved_bytes();
+        let is_abandoned = truncates && self.writers.lock().have_abandoned_it();
         self.writers.lock().opened_by(thread, flags)?;
+        if truncates
+            && let Some(why) = work.last_failure.or(is_abandoned.then_some(Error::WRITER_KILLED))
+        {
+            self.keep_unsaved(&mut work.body, self.size(), why).await;
+        }
         self.guard_open(&mut work, thread, flags);
         let (mut outline, appends) = (self.outline.lock(), flags & libc::O_APPEND != 0);
         (outline.is_reopened, outline.appends) = (true, outline.appends || appends);

@@ -279,7 +279,8 @@ impl Spool {
     pub async fn keep(&mut self) -> io::Result<PathBuf> {
         // This file is closed at once, so it may take any descriptor.
         let file = self.file_below(u64::MAX).await?;
-        self.link(&file, KEPT_PREFIX)
+        // No mount takes up a file that has two names.
+        self.link(&file, KEPT_PREFIX).inspect(|_| self.unname())
     }
 
     /// Has the bytes outlive this process at least, along with `note`. It replaces the last note atomically, and

@@ -20,6 +20,7 @@ use super::waiting::{Setback, Ticket};
 use super::{Desk, Draft};
 use crate::error::{Error, Result};
 use crate::inodes::Place;
+use crate::procfs::Pid;
 
 /// Rises with each change to [`Note`], or to what it holds.
 const FORMAT: u8 = 1;
@@ -104,6 +105,15 @@ impl Draft {
 }
 
 impl Desk {
+    /// The thread has removed the file at `place`. What it has open there and can never save is of no more use.
+    pub async fn remove_failed(&self, place: &Place, thread: Pid) {
+        for draft in self.failed_at(place, thread) {
+            let _work = draft.work.lock().await;
+            draft.leave_table();
+            draft.outline.lock().place = None;
+        }
+    }
+
     /// Takes up the unfinished versions that other mounts have left in the spool.
     pub async fn take_up_unfinished(self: &Arc<Desk>) {
         let identity = self.identity();
