@@ -269,6 +269,19 @@ impl Writer {
         self.contents = Some(contents);
     }
 
+    /// Has it save the bytes of `files`, one after the other, and none that were written. Stored bytes are shared, and
+    /// last until the last file that has them is purged. Checking the right to read them is up to the caller.
+    ///
+    /// All that have stored bytes must have one home, as those do that were created in one directory. It becomes
+    /// the new file's too, so [`Writer::id`] changes.
+    pub async fn join(&mut self, files: &[Timed<Found>]) -> Result<()> {
+        let (home, contents) =
+            crate::join::contents(&self.client, files).await.map_err(Error::before_write)?;
+        self.id = FileId::new(home.unwrap_or(self.id.home()), self.id.born(), self.key.id_part());
+        self.contents = Some(contents);
+        Ok(())
+    }
+
     /// Sets all the extended attributes, in the same step as the save.
     pub fn set_xattrs(&mut self, xattrs: Xattrs) -> &mut Writer {
         self.xattrs = Some(xattrs);
@@ -326,8 +339,9 @@ impl Writer {
     /// was unknown, that asks what became of the same request. The cluster can tell for
     /// [`HORIZON`](tidewater_protocol::write::HORIZON), and after that never applies it.
     pub async fn save(&mut self) -> Result<Timed<Version>> {
+        let size = self.contents.as_ref().and_then(NewContents::size);
         let made = self.commit().await?;
-        self.version_of(made, self.upload.len())
+        self.version_of(made, size.unwrap_or(self.upload.len()))
     }
 
     /// Like [`Writer::save`], for a caller that keeps a write-ahead log. Each new request is sent only if `record` has

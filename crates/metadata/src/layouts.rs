@@ -22,7 +22,7 @@ use tidewater_protocol::upkeep::FindBlocks;
 use tidewater_protocol::volume::{DiskAt, Epoch, GetVolumes, Site, Volume};
 use tidewater_protocol::write::{NewContents, Op};
 use tidewater_protocol::{
-    FileId, GroupId, HashSet, Layout, MAX_SPANS, RegionId, RpcError, VolumeId,
+    Extent, FileId, GroupId, HashSet, Layout, MAX_SPANS, RegionId, RpcError, VolumeId,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -68,6 +68,11 @@ impl Node {
         let (Op::Save { file, .. } | Op::Claim { file, .. }) = op else { return Ok(()) };
         if let NewContents::Inline { bytes, crc } = &file.contents {
             return require_checksum(crc32c(bytes), *crc);
+        }
+        for extent in file.joined().unwrap_or_default() {
+            if let Extent::Inline { bytes, crc } = extent {
+                require_checksum(crc32c(bytes), *crc)?;
+            }
         }
         let Some(layout) = file.layout().filter(|_| context.role.user().is_some()) else {
             return Ok(());

@@ -1,12 +1,13 @@
 //! Which locks exclude which. The coordinator queues by this, and the shards hold intents by it.
 
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::lease::{Leased, LockRequest};
 use tidewater_protocol::txn::{Lock, Question};
 use tidewater_protocol::write::{Detour, Mutate, Op};
-use tidewater_protocol::{DirId, HashMap, Name, ShardCount, Time};
+use tidewater_protocol::{DirId, Extent, FileId, HashMap, Name, ShardCount, Time};
 
 /// The locks that a request needs whatever it finds. The coordinator adds those for directories.
 pub fn needed_by(Mutate { op, user, detours, .. }: &Mutate, shards: ShardCount) -> Vec<Lock> {
@@ -34,6 +35,16 @@ pub fn needed_by(Mutate { op, user, detours, .. }: &Mutate, shards: ShardCount) 
         Op::Restore { from, .. } => Some(Lock::Removed(from.clone())),
         _ => None,
     };
+    let shared = match op {
+        Op::Save { file, .. } => file.joined().map(|extents| {
+            let records = extents.iter().filter_map(|extent| match extent {
+                Extent::Stored(id, stored) => Some((*id, stored.size)),
+                Extent::Inline { .. } => None,
+            });
+            Lock::Shared(file.id.home(), records.collect())
+        }),
+        _ => None,
+    };
     let lease = op.leased().map(|on| match on {
         Leased::File(inode) | Leased::Share(inode, _) => Lock::Lease(inode),
         Leased::Name(dir, name) => Lock::Name(dir, name),
@@ -47,7 +58,13 @@ pub fn needed_by(Mutate { op, user, detours, .. }: &Mutate, shards: ShardCount) 
         _ => [None, None],
     };
     let questions = question.into_iter().chain(shares.into_iter().flatten());
-    passed.chain(questions.map(Lock::Ask)).chain(names).chain(other).chain(lease).collect()
+    passed
+        .chain(questions.map(Lock::Ask))
+        .chain(names)
+        .chain(other)
+        .chain(shared)
+        .chain(lease)
+        .collect()
 }
 
 /// The times of an intent, or the earliest of those of several.
@@ -77,8 +94,12 @@ pub struct Locks {
     dirs: HashMap<DirId, Held>,
     /// How many share each.
     passed: HashMap<(DirId, Name), usize>,
+    shared: SharedRecords,
     others: HashMap<Lock, Held>,
 }
+
+/// The records under a [`Lock::Shared`], each with how many times it is.
+pub type SharedRecords = Arc<HashMap<FileId, usize>>;
 
 impl Locks {
     pub fn take(&mut self, locks: &[Lock], held: Held) {
@@ -90,6 +111,10 @@ impl Locks {
                 Lock::Directory(dir) | Lock::NewDirectory(dir) => _ = self.dirs.insert(*dir, held),
                 Lock::Passed(dir, name, _) => {
                     *self.passed.entry((*dir, name.clone())).or_default() += 1;
+                }
+                Lock::Shared(_, records) => {
+                    let shared = Arc::make_mut(&mut self.shared);
+                    records.iter().for_each(|(id, _)| *shared.entry(*id).or_default() += 1);
                 }
                 Lock::Ask(_) => {}
                 _ => _ = self.others.insert(lock.clone(), held),
@@ -106,6 +131,13 @@ impl Locks {
                     Entry::Occupied(last) if *last.get() == 1 => _ = last.remove(),
                     shared => _ = shared.and_modify(|count| *count -= 1),
                 },
+                Lock::Shared(_, records) => {
+                    let shared = Arc::make_mut(&mut self.shared);
+                    records
+                        .iter()
+                        .for_each(|(id, _)| _ = shared.entry(*id).and_modify(|count| *count -= 1));
+                    shared.retain(|_, count| *count > 0);
+                }
                 _ => _ = self.others.remove(lock),
             }
         }
@@ -143,6 +175,10 @@ impl Locks {
     /// The intent that holds `lock`, which is on neither a name nor a directory.
     pub fn on(&self, lock: &Lock) -> Option<Held> {
         self.others.get(lock).copied()
+    }
+
+    pub fn shared_records(&self) -> SharedRecords {
+        self.shared.clone()
     }
 
     /// The intent that locks a whole directory.

@@ -88,6 +88,9 @@ pub enum Lock {
     Passed(DirId, Name, Time),
     /// Holds nothing, and asks the shard for a fact.
     Ask(Question),
+    /// Records at that home, with their sizes, which a new file is about to share. None is purged meanwhile.
+    /// It excludes no other lock.
+    Shared(ShardId, Vec<(FileId, u64)>),
 }
 
 /// What only a shard can tell.
@@ -203,4 +206,6 @@ pub enum Effect {
     BreakPaths(DirId),
     /// Adds an unfinished version to a name's history, which owns it.
     KeepUnfinished(DirId, Name, File),
+    /// Gives a file a whole tail, at their home, of extents that share the records of other files.
+    Join(FileId, Tail, Vec<Extent>),
 }

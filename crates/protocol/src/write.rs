@@ -10,8 +10,9 @@ use crate::block::WriteKey;
 use crate::lease::{Lease, Leased, LockRequest};
 use crate::volume::Epoch;
 use crate::{
-    Access, ClientId, DirId, FileId, FsError, GroupId, InodeNumber, Layout, LeaseId, Name, Place,
-    Resolved, ShardCount, Special, Time, Timed, User, Version, VolumeId, XattrChange, Xattrs, call,
+    Access, ClientId, DirId, Extent, FileId, FsError, GroupId, InodeNumber, Layout, LeaseId, Name,
+    Place, Resolved, ShardCount, Special, Time, Timed, User, Version, VolumeId, XattrChange,
+    Xattrs, call,
 };
 
 /// How long after a request was first sent its outcome is kept. An older one is never run.
@@ -423,6 +424,10 @@ pub enum NewContents {
     Stored(Layout),
     Symlink(Bytes),
     Special(Special),
+    /// The bytes of other files, which are shared and not stored again. They become the tail of an empty file.
+    /// Each stored extent names a record at the new file's home, and leaves out its layout. If one has been
+    /// purged the save ends in [`FsError::Fenced`].
+    Joined(Vec<Extent>),
 }
 
 impl NewContents {
@@ -434,6 +439,9 @@ impl NewContents {
         match self {
             NewContents::Inline { bytes, .. } => Some(bytes.len() as u64),
             NewContents::Stored(layout) => Some(layout.size()),
+            NewContents::Joined(extents) => {
+                Some(extents.iter().map(Extent::size).fold(0, u64::saturating_add))
+            }
             NewContents::Symlink(_) | NewContents::Special(_) => None,
         }
     }
@@ -459,7 +467,12 @@ impl NewFile {
 
     /// Whether saving it `onto` that writes a row at its id's home: a record, or an extent.
     pub fn needs_home(&self, onto: Onto) -> bool {
-        self.layout().is_some() || onto.appends()
+        self.layout().is_some() || onto.appends() || self.joined().is_some()
+    }
+
+    /// The extents that it is [joined](NewContents::Joined) from, if it is.
+    pub fn joined(&self) -> Option<&[Extent]> {
+        if let NewContents::Joined(extents) = &self.contents { Some(extents) } else { None }
     }
 
     /// The file's layout, if it has blocks, and so needs a record at its home.

@@ -83,6 +83,9 @@ operations! { |session, request|
     head_object(HeadObjectInput) -> HeadObjectOutput {
         get::head(session, request).await
     }
+    get_object_attributes(GetObjectAttributesInput) -> GetObjectAttributesOutput {
+        get::attributes(session, request.input).await.map(S3Response::new)
+    }
     get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput {
         let address = Address::new(&request.input.bucket, &request.input.key)?;
         Object::open(session, &address).await.map(empty)

@@ -23,9 +23,9 @@ pub async fn create(session: &Session, bucket: &str) -> S3Result<()> {
     match client.make_dir(&path, 0o777 & !session.umask).await {
         Err(error) if error.is(FsError::Exists) => {
             let stat = client.lstat(&path).await.in_s3()?;
-            // Some clients create their bucket before each upload, and give up on any other answer.
+            // As in S3's first region. Some clients create their bucket before each upload.
             match stat.kind == Kind::Directory && stat.access.allows(client.user(), Access::WRITE) {
-                true => Err(s3_error!(BucketAlreadyOwnedByYou)),
+                true => Ok(()),
                 false => Err(s3_error!(BucketAlreadyExists)),
             }
         }

@@ -1,13 +1,17 @@
-//! `GetObject` and `HeadObject`.
+//! `GetObject`, `HeadObject` and `GetObjectAttributes`.
 
 use std::ops::Range;
 
 use hyper::header::{ACCEPT_RANGES, CONTENT_RANGE, CONTENT_TYPE, HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode, Uri};
-use s3s::dto::{GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput};
+use s3s::dto::{
+    GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectInput, GetObjectOutput,
+    HeadObjectInput, HeadObjectOutput,
+};
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use crate::address::Address;
+use crate::checksum::Checksum;
 use crate::error::custom;
 use crate::object::{Conditions, Object};
 use crate::session::Session;
@@ -121,4 +125,20 @@ pub async fn head(
         ..Default::default()
     };
     Ok(S3Response::with_headers(output, headers))
+}
+
+/// It gives all that it has, whichever were asked for.
+pub async fn attributes(
+    session: &Session,
+    input: GetObjectAttributesInput,
+) -> S3Result<GetObjectAttributesOutput> {
+    let object = Object::open(session, &Address::new(&input.bucket, &input.key)?).await?;
+    Ok(GetObjectAttributesOutput {
+        e_tag: object.e_tag(),
+        checksum: object.checksum.as_ref().map(|it| Checksum::fields(Some(it))),
+        object_size: Some(object.size as i64),
+        storage_class: Some(String::from("STANDARD").into()),
+        last_modified: Some(object.modified),
+        ..Default::default()
+    })
 }

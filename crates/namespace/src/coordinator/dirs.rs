@@ -298,6 +298,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             | Effect::KeepUnfinished(..)
             | Effect::BeginTail(..)
             | Effect::Extend(..)
+            | Effect::Join(..)
             | Effect::Lease(..)
             | Effect::DirXattrs(..)
             | Effect::Reclaim(_)

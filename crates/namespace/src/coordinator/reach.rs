@@ -82,7 +82,7 @@ pub fn shard_of_lock(shards: ShardCount, lock: &Lock) -> Option<ShardId> {
         | Lock::Ask(Question::Xattrs(dir) | Question::Directory(dir) | Question::NameOf(dir, _)) => {
             Some(shards.of(*dir))
         }
-        Lock::Ask(Question::HasRoomForLease(shard, _)) => Some(*shard),
+        Lock::Ask(Question::HasRoomForLease(shard, _)) | Lock::Shared(shard, _) => Some(*shard),
         Lock::Removed(removed) | Lock::Ask(Question::IsLastRemoved(removed, _)) => {
             Some(shards.of(removed.dir))
         }
@@ -111,7 +111,9 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::ChangeDir(dir, ..)
         | Effect::RemoveDir(dir, _) => Some(shards.of(*dir)),
         Effect::Reclaim(removed) => Some(shards.of(removed.dir)),
-        Effect::Record(file, _) | Effect::BeginTail(file, ..) => Some(file.home()),
+        Effect::Record(file, _) | Effect::BeginTail(file, ..) | Effect::Join(file, ..) => {
+            Some(file.home())
+        }
         Effect::Extend(tail, _) => Some(tail.id.home()),
         Effect::Lease(on, _) => Some(on.shard(shards)),
         Effect::BreakPaths(_) => None,

@@ -3,6 +3,7 @@
 //! A shard decides by these rules when it has all the facts itself, and the coordinator when it has
 //! gathered them from several. Where several errors apply, the order is that of Linux.
 
+mod join;
 mod leases;
 mod save;
 mod validate;

@@ -40,6 +40,7 @@ impl OpContext<'_> {
             Some(old) if onto.appends() => self.appended(at, old, new, &mut effects)?,
             Some(old) => self.rewritten(old, new)?,
         };
+        let file = self.with_joined(at, file, new, &mut effects);
         let is_another = |it: &Opened| old.is_some_and(|old| old.inode().number() != it.inode);
         let mut file = match new.opened.filter(is_another) {
             Some(opened) => self.changed_in_place_of(opened, at, file, new, onto)?,
@@ -288,6 +289,7 @@ impl OpContext<'_> {
                 size: layout.size(),
                 layout: (layout.spans.len() <= MAX_REPEATED_SPANS).then_some(layout),
             }),
+            NewContents::Joined(_) => Contents::Inline { bytes: Bytes::new(), crc: 0 },
             NewContents::Symlink(target) => Contents::Symlink(target),
             NewContents::Special(Special::CharDevice(_) | Special::BlockDevice(_))
                 if !self.user.is_root() =>

@@ -31,14 +31,18 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
         return Err(FsError::Invalid);
     }
     match op {
+        Op::Save { file, onto, .. }
+            if file.joined().is_some() && (onto.appends() || *onto == Onto::Unfinished) =>
+        {
+            Err(FsError::Invalid)
+        }
         Op::Save { at, file, onto: Onto::Unfinished, lock } => {
             let is_at_home = file.id.home() == map.shards.of(at.dir.id);
             require(file.contents.size().is_some() && is_at_home && lock.is_none())?;
             validate_file(file, map)
         }
         Op::Save { file, onto, lock, .. } => {
-            let is_bytes =
-                matches!(file.contents, NewContents::Inline { .. } | NewContents::Stored(_));
+            let is_bytes = file.contents.size().is_some();
             let is_lock = lock.as_ref().is_none_or(|lock| matches!(lock.on, Leased::File(_)));
             require((is_bytes || onto.is_new_file()) && is_lock)?;
             validate_file(file, map)
@@ -63,6 +67,7 @@ fn validate_file(file: &NewFile, map: &ClusterMap) -> Result<(), FsError> {
         NewContents::Inline { bytes, .. } if bytes.len() > MAX_INLINE_BYTES => {
             Err(FsError::TooLarge)
         }
+        NewContents::Joined(extents) => super::join::validate(file.id, extents),
         NewContents::Symlink(target) if target.is_empty() => Err(FsError::NotFound),
         NewContents::Symlink(target) if target.len() > MAX_SYMLINK_BYTES => {
             Err(FsError::NameTooLong)

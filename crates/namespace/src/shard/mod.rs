@@ -159,7 +159,7 @@ impl Shard {
         offset: DateOffset,
         command: Command,
     ) -> Result<Output, KvError> {
-        self.files.begin_command();
+        self.files.begin_command(self.intents.locks().shared_records());
         Ok(match command {
             Command::Mutate(request) => self.mutate(state, *now, offset, &request, false)?,
             Command::MutateAfterDecisions(request) => {

@@ -17,6 +17,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::Added;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::{Branch, Extent, FileId, FsError, Tail, Time, Timed, codec};
 
@@ -35,6 +36,9 @@ struct Appended {
     time: Time,
     /// Every extent repeats it, so that it outlasts the loss of the first.
     branch: Branch,
+    /// Whether its record is another file's, of which it has a share.
+    #[serde(default, with = "Added::<205>")]
+    is_shared: bool,
 }
 
 /// The tail of each file that has one, and the reverse. A version that a file has replaced knows only
@@ -63,10 +67,19 @@ pub fn begin(state: &mut dyn State, file: FileId, tail: Tail, moved: Option<Exte
 
 /// Adds `extent`, with which `tail` ends.
 pub fn extend(state: &mut dyn State, time: Time, tail: Tail, extent: Extent) {
+    add(state, time, tail, extent, false);
+}
+
+/// Like [`extend`], for an extent that shares a record, and was in every version of its file.
+pub fn extend_shared(state: &mut dyn State, tail: Tail, extent: Extent) {
+    add(state, Time::ZERO, tail, extent, true);
+}
+
+fn add(state: &mut dyn State, time: Time, tail: Tail, extent: Extent, is_shared: bool) {
     let Tail { id, len, key, branch } = tail;
     let room = len - branch.start;
     assert!((room.min(1)..=room).contains(&extent.size()), "an extent is a part of its branch");
-    EXTENTS.put(state, &(id, branch.id, len), &Appended { extent, key, time, branch });
+    EXTENTS.put(state, &(id, branch.id, len), &Appended { extent, key, time, branch, is_shared });
 }
 
 /// Makes what is here of a listed version readable, by empty extents in place of its last one and of whole
@@ -75,7 +88,7 @@ pub fn keep_listed(state: &mut dyn State, tail: Tail, earlier: &[Branch]) -> Res
     let empty = || Extent::Inline { bytes: Bytes::new(), crc: 0 };
     if EXTENTS.get(state, &(tail.id, tail.branch.id, tail.len))?.is_none() {
         let Tail { id, len, key, branch } = tail;
-        let row = Appended { extent: empty(), key, time: Time::ZERO, branch };
+        let row = Appended { extent: empty(), key, time: Time::ZERO, branch, is_shared: false };
         EXTENTS.put(state, &(id, branch.id, len), &row);
     }
     for &branch in earlier {
@@ -220,8 +233,9 @@ pub fn any_purging(state: &dyn State) -> Result<bool, KvError> {
     Ok(PURGING.scan(state, &ONE_RUN, &()).next().transpose()?.is_some())
 }
 
-/// Drops a batch of the extents of purged tails, and returns the ids of those that have records.
-pub fn prune(state: &mut dyn State) -> Result<Vec<FileId>, KvError> {
+/// Drops a batch of the extents of purged tails, and returns the ids of those that have records, each with
+/// whether it only shared that.
+pub fn prune(state: &mut dyn State) -> Result<Vec<(FileId, bool)>, KvError> {
     let (mut stored, mut room) = (Vec::new(), PRUNE_BATCH);
     while room > 0 {
         let next = PURGING.scan(state, &ONE_RUN, &()).next().transpose()?;
@@ -238,7 +252,7 @@ pub fn prune(state: &mut dyn State) -> Result<Vec<FileId>, KvError> {
         for (key, row) in batch {
             EXTENTS.delete(state, &key);
             if let Extent::Stored(id, _) = row.extent {
-                stored.push(id);
+                stored.push((id, row.is_shared));
             }
         }
     }

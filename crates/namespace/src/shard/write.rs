@@ -168,6 +168,9 @@ impl Shard {
                 Lock::Record(file) => {
                     self.files.is_spent(state, *file)?.then_some(Fact::Spent(*file))
                 }
+                Lock::Shared(_, records) => {
+                    self.files.can_share(state, records)?.err().map(Fact::FsError)
+                }
                 Lock::Passed(dir, name, since) => dirs::entry(state, *dir, name)?
                     .is_none_or(|found| found.since != *since)
                     .then_some(Fact::FsError(FsError::StalePath)),
@@ -240,6 +243,7 @@ impl Shard {
                 tails::extend(state, time, tail, extent);
                 Ok(())
             }
+            Effect::Join(file, tail, extents) => self.files.join(state, file, tail, extents),
             Effect::Lease(on, grant) => {
                 self.leases.set(state, on, grant);
                 Ok(())

@@ -3,6 +3,7 @@
 mod bounded;
 mod branches;
 mod history;
+mod joins;
 mod leases;
 mod lost_writes;
 mod reaping;

@@ -1,16 +1,16 @@
-//! `CompleteMultipartUpload`: one save makes the object, and then the upload is ended.
+//! `CompleteMultipartUpload`: one save makes an object that shares the stored bytes of the parts, and then the upload
+//! is ended.
 
-use futures::{StreamExt, stream};
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart, ETag};
 use s3s::{S3Request, S3Result, s3_error};
 
 use crate::address::Address;
 use crate::attributes::Digests;
-use crate::checksum::{Checksum, Verifier, etag_of_parts};
+use crate::checksum::{Checksum, etag_of_parts};
+use crate::error::InS3;
 use crate::object::Object;
 use crate::saving::{Expected, Saving};
 use crate::session::Session;
-use crate::transfer::object_bytes;
 use crate::uploads::{Manifest, Upload};
 
 /// S3's limit for every part but the last. It also keeps a file from being many short extents.
@@ -45,13 +45,8 @@ pub async fn complete(
             let expected =
                 Expected { if_match: input.if_match, if_none_match: input.if_none_match };
             let mut saving = Saving::begin(session, &address, expected, None).await?;
-            let client = session.client.clone();
-            let bytes = stream::iter(parts)
-                .flat_map(move |part| object_bytes(&client, &part, 0..part.size));
-            session
-                .transfers
-                .receive(bytes.fuse().boxed(), Some(size), Verifier::default(), &mut saving.writer)
-                .await?;
+            let files: Vec<_> = parts.into_iter().filter_map(|part| part.found).collect();
+            saving.writer.join(&files).await.in_s3()?;
             let mut digests = Digests::new(saving.version(size), etag, checksum);
             digests.upload = Some(id);
             saving.save(upload.manifest.attributes.with(&digests)?).await?;

@@ -2,7 +2,10 @@
 
 use std::process::Command;
 
-use crate::harness::{Cluster, Ended, PROGRAM, run, search_path};
+use futures::future::try_join_all;
+use tidewater_client::{Id, Onto};
+
+use crate::harness::{Cluster, Ended, PROGRAM, eventually, noise, run, search_path};
 
 const ONE_REGION: &str = "--regions 1 --storage-nodes 3 --shards 8";
 
@@ -39,4 +42,38 @@ fn multipart_uploads() {
 #[test]
 fn regions_and_outages() {
     check("test_faults", "--regions 2 --rtt 10 --storage-nodes 3 --shards 8");
+}
+
+#[test]
+fn a_joined_file_can_be_appended_to_and_joined_again_and_outlives_its_parts() {
+    let cluster = Cluster::up(&format!("{ONE_REGION} --retention 1s"));
+    let (client, pieces) =
+        (cluster.client("east"), [noise(1, 9 << 20), noise(2, 10), noise(3, 5000)]);
+    let join = async |path: &str, parts: &[&str]| {
+        let files = try_join_all(parts.iter().map(|part| client.lookup(part))).await?;
+        let mut writer = client.create(path).await?;
+        writer.join(&files).await?;
+        writer.save().await
+    };
+    let first = cluster.block_on(async {
+        client.make_dir("/parts", 0o755).await?;
+        let first = client.put("/parts/1", pieces[0].clone()).await?.value;
+        client.put("/parts/2", pieces[1].clone()).await?;
+        let version = join("/once", &["/parts/1", "/parts/2"]).await?.value;
+        let mut writer = client.writer("/once", Onto::Extend(version)).await?;
+        writer.write(pieces[2].clone()).await?;
+        writer.close().await?;
+        join("/twice", &["/once", "/parts/2", "/once"]).await.map(|_| first)
+    });
+    let first = first.unwrap();
+    cluster.ok("check --contents");
+    cluster.put("/later", noise(4, 5000));
+    let Id::File(later) = cluster.block_on(client.stat("/later")).unwrap().id else { panic!() };
+    let is_purged = |id| cluster.block_on(client.layout(id, client.seen())).is_err();
+    cluster.ok("rm -r /parts /once /later");
+    eventually("what was removed last is purged", || is_purged(later));
+    assert!(cluster.get("/twice") == [&pieces.concat()[..], &pieces[1], &pieces.concat()].concat());
+    cluster.ok("check --contents");
+    cluster.ok("rm /twice");
+    eventually("the shared bytes are purged", || is_purged(first));
 }

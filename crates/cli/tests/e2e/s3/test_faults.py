@@ -1,3 +1,4 @@
+import io
 import json
 import os
 import random
@@ -17,6 +18,15 @@ class Faults(Case):
             self.assertTrue(second.get_object(**self.at("a"))["Body"].read() == body == self.get("a"))
             with self.refused("PreconditionFailed"):
                 second.put_object(**self.at("a"), Body=b"late", IfMatch=etag)
+
+    def test_an_object_of_parts_is_copied_to_other_regions(self) -> None:
+        body, west = random.randbytes(17 * MIB), Gateway("--region", "west").client(self.key)
+        tidewater("--region", "west", "sync")
+        west.upload_fileobj(io.BytesIO(body), self.bucket, "big")
+        self.assertTrue(self.get("big") == body)
+        tidewater("sync", "--contents")
+        tidewater("--region", "west", "sync", "--contents")
+        tidewater("check", "--contents")
 
     def test_a_region_that_is_cut_off_reads_and_refuses_to_write(self) -> None:
         self.put("a")

@@ -1,10 +1,10 @@
 import hashlib
 import io
-import json
+import os
 import random
 from typing import Any
 
-from support import MIB, Case, Gateway, eventually, new_key, tidewater
+from support import DEV_DIR, MIB, Case, Gateway, eventually, new_key, tidewater
 
 
 class Multipart(Case):
@@ -70,11 +70,26 @@ class Multipart(Case):
         with self.refused("NoSuchUpload"):
             self.part(upload, 1, b"late")
 
-    def test_an_abandoned_upload_is_removed(self) -> None:
-        upload = self.begin("abandoned")
-        self.part(upload, 1, random.randbytes(8 * MIB))
+    def test_completing_stores_no_byte_again_and_an_abandoned_uploads_space_comes_back(self) -> None:
+        def blocks() -> set[str]:
+            return {
+                name for disk in DEV_DIR.glob("data/*/disk-1/blocks") for _, _, names in os.walk(disk) for name in names
+            }
+
+        before, body = blocks(), random.randbytes(8 * MIB)
+        completed, abandoned = self.begin("completed"), self.begin("abandoned")
+        parts = [self.part(completed, number, body) for number in [1, 2]]
+        kept = blocks() - before
+        self.complete(completed, parts)
+        self.assertTrue(kept and blocks() - before == kept)
+
+        self.part(abandoned, 1, body)
         collector = Gateway("--abandon-uploads-after", "2s")
-        eventually("it is gone", lambda: not json.loads(tidewater("ls", "--json", "/.s3/uploads/1000")))
+        eventually("only the completed object has blocks", lambda: blocks() - before <= kept)
         collector.kill()
         with self.refused("NoSuchUpload"):
-            self.s3.list_parts(**upload)
+            self.s3.list_parts(**abandoned)
+        self.assertTrue(blocks() - before == kept and self.get("completed") == body * 2)
+        tidewater("check", "--contents")
+        self.s3.delete_object(**self.at("completed"))
+        eventually("its space comes back too", lambda: blocks() <= before)

@@ -29,6 +29,9 @@ class Objects(Case):
         head = self.s3.head_object(**self.at("d/b"))
         self.assertEqual({name: head[name] for name in given}, given)
         self.assertEqual((head["ETag"], self.get("d/b")), (etag, b"1,2"))
+        self.assertEqual(
+            self.s3.get_object_attributes(**self.at("a"), ObjectAttributes=["ObjectSize"])["ObjectSize"], 3
+        )
         self.s3.copy_object(**self.at("a"), CopySource=self.at("a"), MetadataDirective="REPLACE", Metadata={"n": "1"})
         self.assertEqual(self.s3.head_object(**self.at("a"))["Metadata"], {"n": "1"})
         with self.refused("MetadataTooLarge"):

@@ -7,6 +7,7 @@
 mod chores;
 pub(super) mod owners;
 mod pins;
+mod shares;
 
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ use self::chores::Queue;
 use super::tails;
 use super::youngest::RecentFileIds;
 use crate::Inspection;
-use crate::locks::Locks;
+use crate::locks::{Locks, SharedRecords};
 use crate::table::{Cell, Table, due_keys};
 
 /// How long after its file's birth a fence is kept. Then it joins [`FENCED_UP_TO`].
@@ -89,6 +90,8 @@ pub struct Files {
     queues: Vec<Queue>,
     /// How many spans the command that is being applied has purged.
     spans_purged: usize,
+    /// The records that an intent was about to share when that command began. No command purges after a prepare.
+    being_shared: SharedRecords,
 }
 
 impl Files {
@@ -107,6 +110,7 @@ impl Files {
             progress: PROGRESS.load(state)?,
             queues,
             spans_purged: 0,
+            being_shared: SharedRecords::default(),
         })
     }
 
@@ -294,7 +298,8 @@ impl Files {
         Ok(())
     }
 
-    pub(super) fn begin_command(&mut self) {
+    pub(super) fn begin_command(&mut self, being_shared: SharedRecords) {
+        self.being_shared = being_shared;
         self.spans_purged = 0;
     }
 
@@ -317,7 +322,12 @@ impl Files {
 
     /// Goes on with the purging of tails.
     pub(super) fn prune_tails(&mut self, state: &mut dyn State, now: Time) -> Result<(), KvError> {
-        tails::prune(state)?.into_iter().try_for_each(|extent| self.purge(state, now, extent))
+        for (record, is_shared) in tails::prune(state)? {
+            if !is_shared || shares::give_up(state, record)? {
+                self.purge(state, now, record)?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn relayed(&self, state: &mut dyn State, file: &FileId) {
@@ -397,11 +407,17 @@ impl Files {
 
     /// Purges the record or the tail that has this id.
     fn purge(&mut self, state: &mut dyn State, now: Time, file: FileId) -> Result<(), KvError> {
-        if self.spans_purged >= SPANS_PER_COMMAND || self.is_reconciling() {
+        if self.spans_purged >= SPANS_PER_COMMAND
+            || self.is_reconciling()
+            || self.being_shared.contains_key(&file)
+        {
             DEFERRED.put(state, &(ONE_RUN, file), &());
             return Ok(());
         }
-        if owners::has_had_two(state, file)? || pins::put_off_purge(state, now, file)? {
+        if owners::has_had_two(state, file)?
+            || pins::put_off_purge(state, now, file)?
+            || shares::put_off_purge(state, file)?
+        {
             return Ok(());
         }
         self.counts.last_purge = now;

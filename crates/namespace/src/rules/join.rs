@@ -1,0 +1,53 @@
+//! A file that is joined from the bytes of others.
+//!
+//! Blocks are named by their file's id, so a new file cannot take over another's spans. But an extent of a tail has
+//! an id and a record of its own. So a joined file is an empty one with a tail, whose extents are records that are
+//! there already. Reading, copying and repair know no difference. `shard/files/shares.rs` keeps those records.
+
+use tidewater_protocol::txn::Effect;
+use tidewater_protocol::write::NewFile;
+use tidewater_protocol::{Branch, Extent, File, FileId, FsError, MAX_INLINE_BYTES, Place, Tail};
+
+use super::OpContext;
+
+/// As many as an upload to S3 can have parts. One command writes two rows for each.
+const MAX_EXTENTS: usize = 10_000;
+
+/// It keeps the request far below the limit of a log entry.
+const MAX_ALL_INLINE_BYTES: u64 = 256 << 10;
+
+pub(super) fn validate(file: FileId, extents: &[Extent]) -> Result<(), FsError> {
+    let is_valid = |extent: &Extent| match extent {
+        Extent::Inline { bytes, .. } => (1..=MAX_INLINE_BYTES).contains(&bytes.len()),
+        Extent::Stored(id, stored) => id.home() == file.home() && stored.layout.is_none(),
+    };
+    let inline = extents.iter().filter(|it| matches!(it, Extent::Inline { .. }));
+    if extents.is_empty() || !extents.iter().all(is_valid) {
+        Err(FsError::Invalid)
+    } else if extents.len() > MAX_EXTENTS
+        || inline.map(Extent::size).sum::<u64>() > MAX_ALL_INLINE_BYTES
+    {
+        Err(FsError::TooLarge)
+    } else {
+        Ok(())
+    }
+}
+
+impl OpContext<'_> {
+    /// Gives `file` its tail, if `new` is joined. The home has found each record, with the size that is claimed.
+    pub(super) fn with_joined(
+        &self,
+        at: &Place,
+        file: File,
+        new: &NewFile,
+        effects: &mut Vec<Effect>,
+    ) -> File {
+        let Some(extents) = new.joined() else { return file };
+        // As for an append, only those who may read the file know its id, so nobody else can work out the key.
+        let id = FileId::derived(new.id.home(), self.now, &(new.id, at.dir.id, &at.name));
+        let len = extents.iter().map(Extent::size).sum();
+        let tail = Tail { id, len, key: id.random(), branch: Branch::default() };
+        effects.push(Effect::Join(new.id, tail, extents.to_vec()));
+        File { tail: Some(tail), ..file }
+    }
+}

@@ -1,0 +1,89 @@
+//! Records whose bytes other files share.
+//!
+//! A record has one *owner*, whose purge may be relayed from another shard any number of times. It can also have
+//! *shares*: extents in the tails of joined files. Those are rows of this same shard, so each is counted in the
+//! very step that writes or drops it, and the count is exact even after the shard has gone back to a backup.
+//! A record is purged once its owner has let go and it has no share.
+
+use serde::{Deserialize, Serialize};
+use tidewater_kv::{KvError, State};
+use tidewater_protocol::{Extent, FileId, FsError, MAX_REPEATED_SPANS, MAX_SPANS, Tail};
+
+use super::{Files, tails};
+use crate::table::Table;
+
+/// Only records that have a share have a row.
+const SHARES: Table<FileId, Shares> = Table::new(b'g');
+
+#[derive(Default, Serialize, Deserialize)]
+struct Shares {
+    count: u64,
+    /// Whether the owner has let go.
+    is_purge_due: bool,
+}
+
+impl Files {
+    /// Whether all `records` are here with those sizes. A joined file has no more spans than any other, which
+    /// also bounds this work.
+    pub(crate) fn can_share(
+        &self,
+        state: &dyn State,
+        records: &[(FileId, u64)],
+    ) -> Result<Result<(), FsError>, KvError> {
+        let mut spans = 0;
+        for &(id, size) in records {
+            let Some(layout) = self.layout(state, id)? else { return Ok(Err(FsError::Fenced)) };
+            spans += layout.spans.len();
+            if layout.size() != size {
+                return Ok(Err(FsError::Invalid));
+            } else if spans > MAX_SPANS {
+                return Ok(Err(FsError::TooLarge));
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    /// Writes the whole `tail` of `file`. The intent has kept its records since [`Files::can_share`] found them.
+    pub(crate) fn join(
+        &self,
+        state: &mut dyn State,
+        file: FileId,
+        tail: Tail,
+        extents: Vec<Extent>,
+    ) -> Result<(), KvError> {
+        tails::begin(state, file, tail, None);
+        let mut len = 0;
+        for mut extent in extents {
+            if let Extent::Stored(id, stored) = &mut extent {
+                let layout =
+                    self.layout(state, *id)?.expect("a record that is being shared is not purged");
+                stored.layout = Some(layout).filter(|it| it.spans.len() <= MAX_REPEATED_SPANS);
+                let shares = SHARES.get(state, id)?.unwrap_or_default();
+                SHARES.put(state, id, &Shares { count: shares.count + 1, ..shares });
+            }
+            len += extent.size();
+            tails::extend_shared(state, Tail { len, ..tail }, extent);
+        }
+        assert_eq!(len, tail.len, "a tail is its extents");
+        Ok(())
+    }
+}
+
+/// Returns whether `id` has shares, and will be purged with the last.
+pub fn put_off_purge(state: &mut dyn State, id: FileId) -> Result<bool, KvError> {
+    let Some(shares) = SHARES.get(state, &id)? else { return Ok(false) };
+    SHARES.put(state, &id, &Shares { is_purge_due: true, ..shares });
+    Ok(true)
+}
+
+/// Ends one share of `id`, and returns whether the record is now to be purged.
+pub fn give_up(state: &mut dyn State, id: FileId) -> Result<bool, KvError> {
+    let shares = SHARES.get(state, &id)?.expect("every shared extent is counted");
+    match shares.count - 1 {
+        0 => SHARES.delete(state, &id),
+        count => SHARES.put(state, &id, &Shares { count, ..shares }),
+    }
+    Ok(shares.count == 1 && shares.is_purge_due)
+}
+
+pin_tables!(SHARES);
