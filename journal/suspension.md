@@ -1,5 +1,7 @@
 # One voter dead, and another rebooted
 
+> Suspension was deleted, and storage nodes no longer witness voters: see [the durable mark](durable-mark.md). The files and tests named here are in 06cc586.
+
 The rules are in `crates/consensus/src/replica/suspension.rs`.
 
 ## The problem

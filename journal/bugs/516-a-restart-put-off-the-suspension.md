@@ -1,5 +1,7 @@
 # 516: a restart put off the suspension, so a later reboot stopped the primary
 
+> Suspension was deleted, and storage nodes no longer witness voters: see [the durable mark](../durable-mark.md). The files and tests named here are in 06cc586.
+
 **Showed.** `restart-puts-off-the-suspension-so-a-reboot-stops-the-primary.py`: one voter had been dead for 62 s, and was not suspended in the groups that a restarted node led.
 
 **Cause.** Each process counted the silence from its own start.

@@ -1,4 +1,10 @@
-# 520: a suspended voter cannot stand in for a second one that fails (open)
+# 520: a suspended voter could not stand in for a second one that failed
+
+**Fix.** [Suspension is gone](../durable-mark.md). Of the three promises below, we gave up the second by default.
+
+**Test.** The script, `a_voter_that_was_away_for_long_stands_in_for_another` in `consensus`, and in the simulator `what_a_returning_voter_helps_to_confirm_outlasts_an_old_disk_and_two_storage_failures`.
+
+## What we thought while it was open
 
 **Showed.** `suspended-voter-cannot-stand-in.py`: C is suspended, A dies and C returns. B and C take no write until A is back or an operator vouches.
 
@@ -15,5 +21,3 @@ But with B's disk and those of two storage nodes rolled back, and the third down
 as when a machine that runs both kinds of node is restored.
 
 The flaw cannot be mended. A storage node can no more prove its disk after a reboot than a voter can, and the second run may reboot them all. So their word must be taken unproven, which is sound only while it adds to a proof and does not make one.
-
-**Test.** The script, which is expected to fail. `what_a_suspended_voter_helps_to_confirm_outlasts_an_old_disk_and_two_storage_failures` is the run that the attempt failed.

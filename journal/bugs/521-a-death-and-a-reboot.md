@@ -1,4 +1,11 @@
-# 521: after a death and a reboot within 40 s, a majority waits (open)
+# 521: after a death and a reboot, a majority of three waits
+
+**Ended by five voters or `--trust-marks`, and otherwise a stated limit.** With three voters and default settings the wait remains, now however long the first voter has been dead. The proof below holds for an image of a
+whole machine, and fails for an old data disk beside a [durable mark](../durable-mark.md). Only the operator knows which can happen.
+
+**Test.** The script tries both ways to end the wait. `by_default_a_set_waits_for_a_dead_voter_unless_most_have_not_rebooted` in `consensus` tests the wait.
+
+## What we thought while it was open
 
 **Showed.** `majority-waits-after-a-death-and-a-reboot.py`: A dies and B reboots. B and C wait for A, or for an operator.
 
@@ -14,5 +21,3 @@ a rolling restart would open that window at every step. The 40 s only choose bet
 To have every commit wait for a third voter *or* most witnesses makes the witnesses voters, and five voters are the way to have that.
 
 **A failed attempt.** A survey left out any silent voter once half of the storage nodes had answered and knew of nothing later. In the first run it denied the write.
-
-**Test.** The script, which is expected to fail. `storage_nodes_cannot_speak_for_a_dead_metadata_node` is the first run.

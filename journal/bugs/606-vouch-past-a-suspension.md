@@ -1,4 +1,13 @@
-# 606: `vouch` past a suspension can lose writes (open where there is no witness)
+# 606: `vouch` past a suspension could lose writes
+
+**Cause.** A survey left out a suspended voter. After a `vouch` had counted that voter, a node with an older disk still believed in the suspension.
+
+**Fix.** [Suspension is gone](../durable-mark.md), so a survey asks every voter. The proof below is sound, but its premise was a promise of our own: that after a minute with one node dead the others
+may reboot. We gave that up by default, and keep it with five voters or `--trust-marks`.
+
+**Test.** `old-or-empty-disk-after-a-vouch.py`, `what_vouched_voters_have_confirmed_outlasts_any_disk_of_one` in `consensus`, and `an_old_or_empty_disk_after_a_vouch_loses_nothing` in the simulator.
+
+## What we thought while it was open
 
 **Showed.** C is suspended and A dies. B and C are vouched for, and write. Then C is away, A returns, and B reboots. If B's disk is whole, nothing is lost. If it is from before the `vouch`, A and B served without those writes.
 The same held for two voters that are both rolled back to a suspension, and for all voters of a past membership.
@@ -15,5 +24,3 @@ The same held for two voters that are both rolled back to a suspension, and for 
 hear the same from everyone in reach. They must serve in the second run, since after a minute with one node dead the others may reboot. So they serve in the first. Nothing that the vouched node writes can help, since it is what was rolled back.
 If there are storage nodes that missed the `vouch`, let them lose power with A and B in the second run, and the same follows. `vouch` could refuse while they are down, but a set that has lost them for good could then never serve again: they cannot be taken out of the map without it.
 Such a restart [leaps](111-lost-terms-used-again.md), so by reading a node that returns with the lost writes is diverged and keeps them.
-
-**Test.** `nor_does_an_old_disk` in `consensus`, and in the simulator `nor_in_a_cluster_of_one_replica_set_and_nothing_else` and the three after it, with storage nodes that are down, rolled back or replaced, which are expected to fail.

@@ -1,5 +1,7 @@
 # 880: voters that agreed with each other served without saved files, though other nodes knew better
 
+> Suspension was deleted, and storage nodes no longer witness voters: see [the durable mark](../durable-mark.md). The files and tests named here are in 06cc586.
+
 This is the part of [606](606-vouch-past-a-suspension.md) that can be mended.
 
 **Showed.** In the simulator, and the first also on real processes:

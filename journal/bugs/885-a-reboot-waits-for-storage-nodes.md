@@ -1,4 +1,11 @@
-# 885: after a reboot, metadata nodes can wait for half of their region's storage nodes (open)
+# 885: after a reboot, metadata nodes could wait for half of their region's storage nodes
+
+**Fix.** No metadata node waits for a storage node any more. In the primary they [no longer witness voters](../durable-mark.md), so a reboot beside a dead voter is [521](521-a-death-and-a-reboot.md),
+which five voters or `--trust-marks` end. A cut-off region asks those in reach, and waits for no quorum of them.
+
+**Test.** The script of 521, whose storage nodes are down, and `simulated/reboots.rs` and `cut_off_regions.rs`.
+
+## What we thought while it was open
 
 **Showed.** In the simulator, with two storage nodes of three down:
 
@@ -19,5 +26,3 @@ In general, the storage nodes that suffice for a reboot must include one of any 
 and a single dead storage node would bring [606](606-vouch-past-a-suspension.md) and [886](886-a-rollback-without-witnesses.md) back. Other regions cannot stand in, since they may be cut off from either run.
 
 A region with most of its storage nodes down can seldom serve contents. What is lost is its names and its files of up to 1 KiB, and in the primary also the writes of other regions.
-
-**Test.** `the_others_reboot_beside_a_suspended_voter_while_most_storage_nodes_are_down` and `so_does_a_cut_off_region`, which are expected to fail.

@@ -48,7 +48,7 @@ def wrong_primary_disks(n):
     """All of a set in the primary start with empty or old disks. They must not serve, and the right disks end the wait."""
     victims, old = n.a_set("east"), n.random.random() < 0.5
     if old:
-        n.back_up(*victims)
+        n.back_up(*victims, with_mark=False)
         n.serves()
         n.wait(3, 6)
     n.kill(*victims, reboot=n.random.random() < 0.5)

@@ -143,7 +143,7 @@ def diverged_region(n):
     n.start(*voters)
     done = n.cluster.attempt("stat", "/later-0", "--timeout", "15s")
     n.record.duty("O10", "old-tree-served-before-vouch", done.returncode == 75, f"{done.returncode}: {done.stderr.decode()[-200:]}")
-    n.admin("vouch", *voters)
+    n.admin("vouch", "--accept-loss", *voters)
     survives(n, "O10", "vouch-loses-older-files", "east", "/earlier", earlier)
     n.record.duty("O10", "divergence-not-reported", within(PATIENCE, lambda: b"DIVERGED" in n.cluster.attempt("status").stdout))
     n.cluster.attempt("admin", "set", "--retention", "2s", "--abandon-after", "5s", "--scrub-period", "10s")

@@ -19,7 +19,7 @@ def restore(n, voters):
     for name in voters:
         n.roll_back(name)
     n.start(*voters)
-    n.admin("vouch", *voters)
+    n.admin("vouch", "--accept-loss", *voters)
     saved(n, "/after")
 
 

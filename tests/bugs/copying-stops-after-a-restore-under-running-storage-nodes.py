@@ -25,7 +25,7 @@ with Cluster("--regions", 2, "--storage-nodes", 4, "--shards", 8) as c:
         shutil.rmtree(data / node)
         shutil.move(c.root / node, data / node)
     c.start(*east)
-    given(within(30, lambda: c.attempt("admin", "vouch", *east).returncode == 0), "cannot vouch")
+    given(within(30, lambda: c.attempt("admin", "vouch", "--accept-loss", *east).returncode == 0), "cannot vouch")
     c.kill(*west)
     for node in west:
         shutil.rmtree(data / node)

@@ -28,7 +28,7 @@ with Cluster("--regions", 1, "--meta-nodes", 6, "--replicas", 3, "--storage-node
     c.start(*FIRST_SET)
 
     def serves():
-        c.attempt("admin", "vouch", *FIRST_SET)
+        c.attempt("admin", "vouch", "--accept-loss", *FIRST_SET)
         return c.attempt("admin", "wait-healthy", "--timeout", "10s").returncode == 0
 
     given(within(120, serves), "the set that was vouched for does not serve")

@@ -31,7 +31,7 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 4) as c:
         (c.root / node["name"]).rename(node["data_dir"])
     c.start(*names)
     is_served = lambda: c.attempt("mkdir", "-p", "/served", "--timeout", "2s").returncode == 0
-    given(within(60, lambda: c.attempt("admin", "vouch", *names).returncode == 0 and is_served()), "the cluster does not serve")
+    given(within(60, lambda: c.attempt("admin", "vouch", "--accept-loss", *names).returncode == 0 and is_served()), "the cluster does not serve")
 
     try:
         (mnt / "new").mkdir()

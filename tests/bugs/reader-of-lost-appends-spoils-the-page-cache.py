@@ -10,21 +10,15 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 4) as c:
     names, mnt, other = [node["name"] for node in c.nodes()], c.mount("east"), c.mount("east")
 
     def reboot(meanwhile=lambda node: None):
-        """A reboot takes the marks in /dev/shm with it."""
-        voters = c.nodes()
-        opened = [os.path.realpath(fd) for node in voters for fd in Path(f"/proc/{node['pid']}/fd").iterdir()]
-        c.kill(*names)
-        for mark in {path for path in opened if path.startswith("/dev/shm/tidewater-")}:
-            os.unlink(mark)
-        for node in voters:
+        c.power_off(*names)
+        for node in c.nodes():
             meanwhile(node)
         c.start(*names)
         is_served = lambda: c.attempt("mkdir", "-p", "/served", "--timeout", "2s").returncode == 0
-        given(within(60, lambda: c.attempt("admin", "vouch", *names).returncode == 0 and is_served()), "the cluster does not serve")
+        given(within(60, lambda: c.attempt("admin", "vouch", "--accept-loss", *names).returncode == 0 and is_served()), "the cluster does not serve")
 
     def roll_back(node):
-        shutil.rmtree(node["data_dir"])
-        (c.root / node["name"]).rename(node["data_dir"])
+        c.restore(node["name"])
 
     def append(letter, times=1, logs=("forked", "whole")):
         for name in logs * times:
@@ -36,7 +30,7 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 4) as c:
         return os.pread(fd, 1 << 20, 0)
 
     append(b"0", 2)
-    reboot(lambda node: shutil.copytree(node["data_dir"], c.root / node["name"]))
+    reboot(lambda node: c.back_up(node["name"]))
     whole = os.open(mnt / "whole", os.O_RDONLY)
     given(read(whole) == b"0" * 1800, "the mount does not read")
     append(b"l", 5, ["forked"])

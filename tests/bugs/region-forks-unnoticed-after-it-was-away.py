@@ -11,13 +11,11 @@ from rig import *
 EAST, WEST = ([f"{region}-meta-{n}" for n in (1, 2, 3)] for region in ("east", "west"))
 
 with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 1, "--rtt", 10) as c:
-    cluster, disks = c.json("status")["cluster"], {it["name"]: it["data_dir"] for it in c.nodes(region="east")}
 
     def reboot(between):
-        c.kill(*EAST)
-        for number, (name, disk) in enumerate(disks.items(), 1):
-            os.remove(f"/dev/shm/tidewater-{cluster}-{number}.mark")
-            between(disk, c.root / name)
+        c.power_off(*EAST)
+        for name in EAST:
+            between(name)
         c.start(*EAST)
         is_serving = lambda: c.attempt("put", "--replace", "-", "/first", data=b"x").returncode == 0
         given(within(120, is_serving), "the primary does not serve")
@@ -28,12 +26,12 @@ with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 1, "--rtt", 10) a
     def is_reported():
         return "DIVERGED" in c.attempt("status").stdout.decode()
 
-    reboot(shutil.copytree)
+    reboot(c.back_up)
     for n in range(5):
         c.run("put", "-", f"/lost-{n}", data=b"x")
     given(within(120, syncs), "west does not catch up")
     c.kill(*WEST)
-    reboot(lambda disk, backup: (shutil.rmtree(disk), shutil.copytree(backup, disk)))
+    reboot(c.restore)
     for n in range(20):
         c.run("put", "-", f"/saved-{n}", data=b"x")
     c.start(*WEST)

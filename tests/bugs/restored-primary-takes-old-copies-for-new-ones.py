@@ -35,7 +35,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8, "--repair-grac
     for node in keepers:
         c.signal(node, signal.SIGSTOP)
     c.start(*east)
-    given(within(30, lambda: c.attempt("admin", "vouch", *east).returncode == 0), "cannot vouch")
+    given(within(30, lambda: c.attempt("admin", "vouch", "--accept-loss", *east).returncode == 0), "cannot vouch")
     for n in range(5):
         c.run("put", "-", f"/new{n}", "--timeout", "60s", data=os.urandom(300_000))
     c.start(*west)

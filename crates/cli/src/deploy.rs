@@ -5,11 +5,14 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use tidewater_deploy::{Deployment, Hosts, write_toml};
-use tidewater_protocol::Role;
+use tidewater_protocol::{RegionId, Role};
 
 use crate::exit::Exit;
 use crate::output;
 use crate::times::duration;
+
+/// One of so many can be dead while the others reboot in turn.
+const AMPLE_VOTERS: usize = 5;
 
 const INIT_HELP: &str = r#"Example:
   tidewater init hosts.toml deploy/
@@ -18,7 +21,7 @@ A hosts file lists the regions, the primary first. See docs/deployment.md for th
   [[regions]]
   name = "east"
   nodes = [
-    { name = "m1", address = "10.0.0.1:7100", data_dir = "/var/lib/tidewater" },
+    { name = "m1", address = "10.0.0.1:7100", data_dir = "/srv/tidewater", mark_dir = "/var/lib/tidewater" },
     { name = "s1", address = "10.0.0.2:7200", disks = [{ path = "/mnt/a", size = "8TiB" }] },
   ]"#;
 
@@ -35,7 +38,20 @@ pub struct Init {
 impl Init {
     pub fn run(self) -> Result<()> {
         let deployment = Deployment::at(&self.dir);
-        let map = deployment.found(&Hosts::load(&self.hosts)?, |_| {})?;
+        let hosts = Hosts::load(&self.hosts)?;
+        let map = deployment.found(&hosts, |_| {})?;
+        if map.sets(RegionId::PRIMARY).iter().any(|set| set.len() < AMPLE_VOTERS) {
+            eprintln!(
+                "With fewer than {AMPLE_VOTERS} nodes in a replica set, it waits if one is dead while another reboots."
+            );
+        }
+        let mut nodes = hosts.regions.iter().flat_map(|region| &region.nodes);
+        if let Some(bare) = nodes.find(|it| it.data_dir.is_some() && it.mark_dir.is_none()) {
+            eprintln!(
+                "Without a `mark_dir`, {} cannot tell after a reboot that its disk is old.",
+                bare.name
+            );
+        }
         output::lines([
             format!("Founded cluster {} with {} nodes.", map.cluster, map.nodes.len()),
             format!("Copy {} to each node,", deployment.node_config("NAME").display()),

@@ -51,7 +51,7 @@ pub struct Node {
 impl Node {
     pub fn run(self) -> Result<()> {
         let config = NodeConfig::load(&self.config)?;
-        config.check_devices()?;
+        config.check_devices().with_context(|| self.config.display().to_string())?;
         let work = config.work()?;
         // What a node stores is every user's data, with none of their permissions.
         rustix::process::umask(Mode::RWXG | Mode::RWXO);

@@ -171,8 +171,13 @@ impl ClusterStatus {
         self.replicas(group).map(|replica| (replica.term, replica.leader)).max()?.1
     }
 
+    /// The newest setting of `--trust-marks` that any node has stored.
+    pub fn trust(&self) -> tidewater_protocol::node::Trust {
+        self.nodes.values().map(|node| node.high_water.trust).max().unwrap_or_default()
+    }
+
     /// Whether a node that answers takes no part in some group, while most of its replica set do: it hears
-    /// no leader, or the leader has not heard it for so long that it has suspended it.
+    /// no leader, or the leader has not heard it for seconds.
     pub fn is_out_of_touch(&self, id: NodeId) -> bool {
         let (Some(said), Some(node)) = (self.nodes.get(&id), self.map.nodes.get(&id)) else {
             return false;
@@ -184,7 +189,7 @@ impl ClusterStatus {
             let is_led = |node| replica(node, own.group).is_some_and(|it| it.leader.is_some());
             let is_left_out = match &own.leader {
                 Some(leader) => {
-                    replica(leader, own.group).is_some_and(|it| it.suspended == Some(id))
+                    replica(leader, own.group).is_some_and(|it| it.unheard.contains(&id))
                 }
                 None => true,
             };

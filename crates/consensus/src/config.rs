@@ -1,7 +1,6 @@
 //! What a host is started with.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tidewater_protocol::{GroupId, NodeId};
 
@@ -46,8 +45,6 @@ pub struct Limits {
     pub cache_bytes: u64,
     /// The driver applies this many entries itself, since waking another thread would cost more.
     pub inline_entries: usize,
-    /// A voter that has been out of touch for this long is suspended.
-    pub suspend_after: Duration,
 }
 
 impl Limits {
@@ -73,8 +70,6 @@ impl Default for Limits {
             window_bytes: 8 << 20,
             cache_bytes: 64 << 20,
             inline_entries: 8,
-            // Longer than the restart of a process, and soon enough to be in force within a minute.
-            suspend_after: Duration::from_secs(40),
         }
     }
 }

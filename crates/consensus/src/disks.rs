@@ -110,6 +110,8 @@ pub struct Mark {
     pub write: WalWriteId,
     /// Its serial, which orders the writes of different processes.
     pub serial: u64,
+    /// The highest term that any of its replicas has been in. After a restore they go on beyond it.
+    pub term: u64,
 }
 
 /// Keeps the high-water mark apart from the data disk, twice over. The *volatile* mark is in memory that
@@ -125,8 +127,11 @@ pub trait HighWater: Send + Sync {
     /// The durable mark, unless it is missing or damaged.
     fn synced(&self) -> Option<Mark>;
 
-    /// Replaces both marks, and returns once the durable one would survive a power cut.
-    fn raise(&self, mark: Mark) -> Result<(), KvError>;
+    /// Replaces the volatile mark.
+    fn raise(&self, write: WalWriteId) -> Result<(), KvError>;
+
+    /// Replaces the durable mark, and returns once it would survive a power cut.
+    fn sync(&self, mark: Mark) -> Result<(), KvError>;
 
     /// A time that the server keeps beside the volatile mark, on the same terms.
     fn time(&self) -> Option<Time>;

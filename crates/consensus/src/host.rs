@@ -7,9 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_kv::{KvError, Overlay, State};
 use tidewater_net::{Env, Peers, Router, Task};
-use tidewater_protocol::node::{Marks, Trust};
+use tidewater_protocol::node::{Committed, Marks, Trust};
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::witness::Testimony;
 use tidewater_protocol::{GroupId, NodeId, Role, RpcError, Time};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
@@ -21,7 +20,7 @@ use crate::message::Envelope;
 use crate::node::{Node, Request};
 use crate::reads::{Ask, Reads, confirm_reads};
 use crate::replica::Proposal;
-use crate::{Clock, Config, Disks, Heard, Machine, Placement, Seats, Status};
+use crate::{Clock, Config, Disks, Machine, Placement, Seats, Status};
 
 /// The largest command.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
@@ -220,29 +219,27 @@ impl<M: Machine> Host<M> {
     }
 
     /// What the replicas here know to be committed.
-    pub async fn testimony(&self) -> Result<Testimony, RpcError> {
-        let (reply, testimony) = oneshot::channel();
-        self.tell(Request::Testimony(reply)).await;
-        testimony.await.map_err(|_| RpcError::Unreachable)
+    pub async fn committed(&self) -> Result<Committed, RpcError> {
+        let (reply, committed) = oneshot::channel();
+        self.tell(Request::Committed(reply)).await;
+        committed.await.map_err(|_| RpcError::Unreachable)
     }
 
-    /// Passes on what witnesses have said since this process started, and how many have answered.
-    pub async fn hear_witnesses(&self, said: Testimony, heard: Heard) {
-        self.tell(Request::HearWitnesses(said, heard)).await;
+    /// Passes on the latest entries that the other nodes in reach know to be committed.
+    pub async fn hear_witnesses(&self, said: Committed) {
+        self.tell(Request::HearWitnesses(said)).await;
     }
 
-    /// The suspensions that [`Host::vouch`] could override now.
-    pub async fn overrides(&self) -> Testimony {
-        let (reply, overrides) = oneshot::channel();
-        self.tell(Request::Overrides(reply)).await;
-        overrides.await.unwrap_or_default()
+    /// Whether [`Host::vouch`] would count a replica that is known to lack writes.
+    pub async fn knows_of_loss(&self) -> Result<bool, RpcError> {
+        let (reply, knows) = oneshot::channel();
+        self.tell(Request::KnowsOfLoss(reply)).await;
+        knows.await.map_err(|_| RpcError::Unreachable)
     }
 
     /// The operator's word that this node's disk is not old: its replicas stop waiting for voters
-    /// that are out of reach. If the word is wrong, committed entries may be lost. Of the suspensions it
-    /// overrides only those that the witnesses have been `told` of.
-    pub async fn vouch(&self, told: Testimony) {
-        self.tell(Request::Told(told)).await;
+    /// that are out of reach. If the word is wrong, committed entries may be lost.
+    pub async fn vouch(&self) {
         self.tell(Request::Vouch).await;
     }
 

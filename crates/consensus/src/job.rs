@@ -10,15 +10,14 @@ use tidewater_protocol::{GroupId, NodeId, codec};
 
 use crate::layout::{Applied, Checkpoint, checkpoint_key};
 use crate::message::{Chunk, pair_bytes};
-use crate::{Disks, Entry, LogWrite, Mark};
+use crate::{Disks, Entry, LogWrite, Mark, WalWriteId};
 
 /// How many keys one job removes, so that flushes are not held up behind it.
 const ERASE_KEYS: usize = 4096;
 
 pub enum Job {
-    /// Writes and syncs the log, then raises the high-water mark. It stores a setting of trust between the two,
-    /// so that a sound mark has the setting of its time. Either is left as it is if none is given.
-    WriteLog(LogWrite, Option<Mark>, Option<Trust>),
+    /// Writes and syncs the log, and then the high-water marks.
+    WriteLog(LogWrite, MarkWrite),
     /// Reclaims the log's space, of which it may have so many bytes more than usual.
     TidyLog(u64),
     /// Reads old entries for followers that are behind.
@@ -37,6 +36,14 @@ pub enum Job {
     ReadChunk { group: GroupId, to: NodeId, snapshot: Arc<Snapshot>, from: Bytes, max_bytes: usize },
     /// Writes a piece of a snapshot, without syncing.
     WriteChunk(GroupId, Batch),
+}
+
+/// What is stored after a write of the log, in the order of the fields. So a sound mark has the setting of
+/// its time beside it. Whatever is not given stays as it is.
+pub struct MarkWrite {
+    pub trust: Option<Trust>,
+    pub volatile: Option<WalWriteId>,
+    pub durable: Option<Mark>,
 }
 
 /// The result of a [`Job`]. The variants are in the same order.
@@ -75,10 +82,11 @@ pub struct Snapshot {
 impl Job {
     pub fn run(self, Disks { log, store, high_water }: &Disks) -> Result<Done, KvError> {
         match self {
-            Job::WriteLog(write, mark, trust) => {
+            Job::WriteLog(write, MarkWrite { trust, volatile, durable }) => {
                 log.write(write)?;
                 trust.map_or(Ok(()), |trust| high_water.set_trust(trust))?;
-                mark.map_or(Ok(()), |mark| high_water.raise(mark)).map(|()| Done::LogWritten)
+                volatile.map_or(Ok(()), |write| high_water.raise(write))?;
+                durable.map_or(Ok(()), |mark| high_water.sync(mark)).map(|()| Done::LogWritten)
             }
             Job::TidyLog(extra_bytes) => {
                 Ok(Done::LogTidied { excess: log.tidy(extra_bytes)?, old: log.old_entries() })

@@ -17,7 +17,7 @@ use crate::history::Landmarks;
 use crate::members::Members;
 use crate::message::{MAX_NUMBER, Position};
 use crate::node::StoredSerials;
-use crate::{Mark, Placement, WalWriteId};
+use crate::{Placement, WalWriteId};
 
 /// The host leaves this key in the store, and all that start with it, to the server that uses it.
 pub const SERVER_KEY: &[u8] = &[2];
@@ -52,17 +52,10 @@ pub struct Header {
     pub seals: Vec<(GroupId, Seal)>,
     /// How far this log has come, and those of the other voters (see `node/serials.rs`).
     pub serials: StoredSerials,
-    /// For how long the voters had been out of touch that were.
-    pub silences: Vec<(NodeId, Duration)>,
+    /// Written by format 13, for its suspension of dead voters. It is never read.
+    pub unused_silences: Vec<(NodeId, Duration)>,
     /// The peers that had a diverged replica when they were last heard.
     pub diverged: Vec<NodeId>,
-}
-
-impl Header {
-    /// The high-water mark that a log with this header has reached.
-    pub fn to_mark(&self) -> Mark {
-        Mark { write: self.mark, serial: self.serials.own() }
-    }
 }
 
 /// A group's record in the log.

@@ -15,9 +15,9 @@ pub struct Placement {
     pub voters: BTreeSet<NodeId>,
     /// Those that only follow.
     pub learners: BTreeSet<NodeId>,
-    /// A voter that has long been dead, and is in no quorum until it is back. Only the group's
-    /// leader sets this (see `replica/suspension.rs`).
-    pub suspended: Option<NodeId>,
+    /// Format 13 kept a voter that had long been dead out of quorums. That only narrowed Raft's own
+    /// quorums, so its logs are safe to go on with by Raft's rules alone. This is never read.
+    pub unused_suspended: Option<NodeId>,
 }
 
 /// The placement that is in force, and the entry that made it so.
@@ -53,22 +53,11 @@ impl Placement {
         !self.voters.is_empty()
             && self.voters.is_disjoint(&self.learners)
             && self.part(NodeId(0)) == MemberRole::Outsider
-            && self.suspended.is_none_or(|node| self.voters.contains(&node))
     }
 
     /// Whether most voters pass the test.
     pub(crate) fn has_majority(&self, test: impl Fn(NodeId) -> bool) -> bool {
         self.voters.iter().filter(|&&voter| test(voter)).count() > self.voters.len() / 2
-    }
-
-    /// Whether most voters pass the test, and the suspended one is not needed for that.
-    pub(crate) fn has_quorum(&self, test: impl Fn(NodeId) -> bool) -> bool {
-        self.has_majority(|voter| Some(voter) != self.suspended && test(voter))
-    }
-
-    /// The voters that can be in a quorum.
-    pub(crate) fn active_voters(&self) -> impl Iterator<Item = NodeId> {
-        self.voters.iter().copied().filter(|&voter| Some(voter) != self.suspended)
     }
 
     /// The next placement on the way to `wanted`. It differs in one node, and most of its voters
@@ -90,14 +79,13 @@ impl Placement {
             };
             Some(Placement { version: wanted.version, ..self.with(node, part) })
         });
-        steps.find(|next| next.has_quorum(&ready))
+        steps.find(|next| next.has_majority(&ready))
     }
 
     fn with(&self, node: NodeId, part: MemberRole) -> Placement {
-        let mut next = self.clone();
+        let mut next = Placement { unused_suspended: None, ..self.clone() };
         next.voters.remove(&node);
         next.learners.remove(&node);
-        next.suspended.take_if(|suspended| *suspended == node);
         match part {
             MemberRole::Voter => next.voters.insert(node),
             MemberRole::Learner => next.learners.insert(node),

@@ -103,9 +103,14 @@ impl MemoryDisks {
         self.evict().image.durable = image.durable;
     }
 
+    /// Replaces both directories. Only the volatile mark can then show that they are old.
+    pub fn restore_both(&self, image: Image) {
+        self.evict().image = image;
+    }
+
     /// Boots the machine from an image of all its disks, so that nothing on it shows that they are old.
     pub fn restore_whole(&self, image: Image) {
-        self.evict().image = image;
+        self.restore_both(image);
         self.power_cut();
     }
 
@@ -217,11 +222,15 @@ impl Tenant {
         machine.ok_or_else(|| KvError("the process is gone".into()))
     }
 
-    fn keep(&self, change: impl Fn(&mut Kept)) -> Result<(), KvError> {
-        let mut machine = self.lock_as_tenant()?;
-        if machine.is_mark_broken {
-            return Err(KvError("cannot write in `mark_dir`".into()));
+    fn lock_to_mark(&self) -> Result<MutexGuard<'_, Hardware>, KvError> {
+        match self.lock_as_tenant()? {
+            machine if machine.is_mark_broken => Err(KvError("cannot write in `mark_dir`".into())),
+            machine => Ok(machine),
         }
+    }
+
+    fn keep(&self, change: impl Fn(&mut Kept)) -> Result<(), KvError> {
+        let mut machine = self.lock_to_mark()?;
         change(&mut machine.volatile);
         change(&mut machine.image.durable);
         Ok(())
@@ -356,8 +365,14 @@ impl HighWater for Tenant {
         self.lock().image.durable.mark
     }
 
-    fn raise(&self, mark: Mark) -> Result<(), KvError> {
-        self.keep(|kept| kept.mark = Some(mark))
+    fn raise(&self, write: WalWriteId) -> Result<(), KvError> {
+        self.lock_as_tenant()?.volatile.mark = Some(Mark { write, serial: 0, term: 0 });
+        Ok(())
+    }
+
+    fn sync(&self, mark: Mark) -> Result<(), KvError> {
+        self.lock_to_mark()?.image.durable.mark = Some(mark);
+        Ok(())
     }
 
     fn time(&self) -> Option<Time> {

@@ -9,7 +9,7 @@ use crate::Placement;
 /// What an entry holds. The entry that opens a term holds nothing at all.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Payload {
-    /// Changes the part of one node, or whether it is suspended. It must stay the first variant: [`Payload::changes_members`]
+    /// Changes the part of one node. Format 13 also logged some that change none. It must stay the first variant: [`Payload::changes_members`]
     /// goes by its tag.
     Members(Placement),
     /// Proves the replica of the process that drew `boot`.

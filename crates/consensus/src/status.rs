@@ -43,15 +43,14 @@ pub struct Status {
     pub members: Placement,
     /// Whether it is known to have forgotten nothing that matters.
     pub proven: bool,
-    /// Whether it also holds all that its proof asks of it, and is not suspended. A survey proves an
-    /// empty disk at once.
+    /// Whether it also holds all that its proof asks of it. A survey proves an empty disk at once.
     pub caught_up: bool,
     /// Whether it has committed entries that its group has given up, and so stands still.
     pub diverged: bool,
     /// Whether its node's disk has not finished a write for many seconds.
     pub is_disk_hung: bool,
-    /// The voter that is suspended, as far as it knows.
-    pub suspended: Option<NodeId>,
+    /// The voters that it has been out of touch with for seconds.
+    pub unheard: Vec<NodeId>,
     /// The index of its last applied entry.
     pub applied: u64,
     /// The log time of that entry.

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_consensus::SERVER_KEY;
 use tidewater_kv::{KvError, Store};
-use tidewater_protocol::witness::{AskWitness, Testimony};
+use tidewater_protocol::node::{AskCommitted, Committed};
 use tidewater_protocol::{GroupId, NodeId, RegionId, codec};
 use tokio::time::sleep;
 
@@ -77,11 +77,11 @@ impl Node {
             Vec::from_iter(others.map(|region| map.replicas(group, region)))
         };
         let nodes = BTreeSet::from_iter(leaps.keys().flat_map(|&group| sets(group).concat()));
-        let replies = join_all(nodes.iter().map(|&node| self.call_node(node, &AskWitness))).await;
+        let replies = join_all(nodes.iter().map(|&node| self.call_node(node, &AskCommitted))).await;
         let said = nodes.into_iter().zip(replies).filter_map(|(node, it)| Some((node, it.ok()?)));
-        let said: BTreeMap<NodeId, Testimony> = said.collect();
+        let said: BTreeMap<NodeId, Committed> = said.collect();
         leaps.retain(|&group, &mut leap| {
-            let term = |node: &NodeId| Some(said.get(node)?.groups.get(&group)?.committed.0);
+            let term = |node: &NodeId| Some(said.get(node)?.get(&group)?.0);
             let followers =
                 |set: &[NodeId]| set.iter().filter(|&it| term(it) >= Some(leap)).count();
             sets(group).into_iter().all(|set| followers(set) > set.len() / 2)

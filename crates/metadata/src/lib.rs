@@ -15,7 +15,7 @@
 //! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
 //!    the `primary`. `present` finds a time for a snapshot.
 //! 5. In the background: `pruning`, which waits for `replication` and `holds`, the `upkeep` of blocks, the
-//!    `registry` and its `map` and `stored_map`, `dates`, `founding`, `witnesses`, `divergence`, and `reconcile`
+//!    `registry` and its `map` and `stored_map`, `dates`, `founding`, `vouch`, `divergence`, and `reconcile`
 //!    with its `pass` and `erased`.
 //! 6. For operators: `status`, `data_disk`, `vitals` and `inspect`.
 
@@ -58,9 +58,9 @@ mod transactions;
 mod upkeep;
 mod uptime;
 mod vitals;
+mod vouch;
 mod watches;
 mod window;
-mod witnesses;
 mod writes;
 
 use std::path::PathBuf;
@@ -145,14 +145,14 @@ impl MetadataServer {
             registry::routes,
             status::routes,
             vitals::routes,
-            witnesses::routes,
+            vouch::routes,
         ] {
             routes(&node, &mut router);
         }
         let outlook = outlook::Lookout::new(&node, &mut router);
         let mut tasks = vec![
             env.spawn_owned(outlook.run()),
-            env.spawn_owned(node.clone().follow_registry(stored_map, config.contacts)),
+            env.spawn_owned(node.clone().follow_registry(stored_map.clone(), config.contacts)),
             env.spawn_owned(node.clone().store_maps(store.clone())),
             env.spawn_owned(node.clone().keep_calendar()),
             env.spawn_owned(node.clone().take_census()),
@@ -169,8 +169,7 @@ impl MetadataServer {
             reconcile::routes(&node, &mut router);
             tasks.push(env.spawn_owned(reserve::keep(node.clone(), store.clone())));
             tasks.push(env.spawn_owned(node.clone().found_if_new()));
-            tasks.push(env.spawn_owned(node.clone().hear_witnesses()));
-            tasks.push(env.spawn_owned(node.clone().inform_witnesses()));
+            tasks.push(env.spawn_owned(vouch::KnownCommits::ask(node.clone(), stored_map)));
             tasks.push(env.spawn_owned(node.clone().follow_leaps(store)));
             tasks.push(env.spawn_owned(node.clone().seal()));
             tasks.push(env.spawn_owned(node.clone().ask_for_seals()));

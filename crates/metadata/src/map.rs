@@ -154,7 +154,7 @@ fn placement(map: &ClusterMap, group: GroupId) -> Placement {
         version: map.version,
         voters: voters.iter().copied().collect(),
         learners: learners.copied().collect(),
-        suspended: None,
+        ..Placement::default()
     }
 }
 

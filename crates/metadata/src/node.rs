@@ -35,9 +35,9 @@ use crate::tide::{StoredMark, Tide};
 use crate::transactions::Requests;
 use crate::uptime::UnloggedUptime;
 use crate::vitals::ShardCounts;
+use crate::vouch::KnownCommits;
 use crate::watches::Watches;
-use crate::witnesses::Witnesses;
-use crate::{Config, StartError, map, stored_map};
+use crate::{Config, StartError, map};
 
 /// How far ahead of this node's clock a client's time may be, and still be waited for.
 const MAX_CLOCK_WAIT: Duration = Duration::from_millis(250);
@@ -65,7 +65,7 @@ pub struct Node {
     pub seals: Seals,
     pub uptime: UnloggedUptime,
     pub tide: watch::Sender<Tide>,
-    pub witnesses: Witnesses,
+    pub known_commits: KnownCommits,
     pub followed_leaps: FollowedLeaps,
     /// Changes when a shard asks this node to reconcile the records.
     pub wants_pass: watch::Sender<()>,
@@ -99,7 +99,6 @@ impl Node {
         let (peers, tide) =
             (Peers::new(env.clone()), Tide::load(id, env.random(), &StoredMark::new(&disks))?);
         let followed_leaps = FollowedLeaps::load(&*disks.store)?;
-        let witnesses = Witnesses::new(stored_map::load(&*disks.store)?);
         let (founding, fault) = (map.clone(), watch::Sender::new(None));
         let load = move |group, state: &dyn State| Machine::load(group, &founding, state);
         Ok(Node {
@@ -122,7 +121,7 @@ impl Node {
             seals: Seals::default(),
             uptime: UnloggedUptime::default(),
             tide: watch::Sender::new(tide),
-            witnesses,
+            known_commits: KnownCommits::default(),
             followed_leaps,
             wants_pass: watch::Sender::default(),
             requests: Requests::default(),

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 
 use tidewater_net::{Context, Router};
 use tidewater_protocol::node::{
-    Hello, NodeStatus, ReplicaStatus, SetTrust, Status, TakeNumber, Vouch, Welcome,
+    Hello, NodeStatus, ReplicaStatus, SetTrust, Status, TakeNumber, Welcome,
 };
 use tidewater_protocol::{RegionId, RpcError};
 
@@ -19,7 +19,6 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
             Ok(count.fetch_add(1, Ordering::Relaxed))
         })
         .on(node, Node::status)
-        .on(node, Node::vouch)
         .on(node, async |node, _, SetTrust(trust)| node.host.set_trust(trust).await);
 }
 
@@ -38,15 +37,9 @@ impl Node {
         })
     }
 
-    async fn vouch(self: Arc<Self>, _: Context, _: Vouch) -> Result<(), RpcError> {
-        self.vouch_for_tide();
-        self.note_vouch();
-        self.vouch_for_replicas().await;
-        Ok(())
-    }
-
     async fn status(self: Arc<Self>, _: Context, _: Status) -> Result<NodeStatus, RpcError> {
         let serves_reads = self.is_primary() || self.can_read_at_mark().await;
+        let knows_of_loss = self.host.knows_of_loss().await?;
         let (statuses, mut disk) = (self.host.status().await, self.data_disk());
         disk.is_stalled |= statuses.iter().any(|status| status.is_disk_hung);
         let replicas = statuses.into_iter().filter_map(|status| {
@@ -74,11 +67,11 @@ impl Node {
                 leader: status.seat.leader,
                 term: status.seat.term,
                 voters: status.members.voters.into_iter().collect(),
-                suspended: status.suspended,
+                unheard: status.unheard,
                 proven: status.caught_up,
                 diverged: status.diverged,
                 time: status.time,
-                witnesses_ahead: self.witnesses.ahead_of(status.group, status.log.last),
+                witnesses_ahead: self.known_commits.ahead_of(status.group, status.log.last),
                 log: status.log,
                 pending: pending as u32,
                 oldest_intent,
@@ -97,7 +90,7 @@ impl Node {
             map_version: self.map().version,
             marks,
             serves_reads,
-            lacks_witnesses: self.is_primary() && !self.witnesses.has_quorum(),
+            knows_of_loss,
             replicas,
             disk,
             high_water: self.host.marks(),

@@ -154,6 +154,7 @@ methods! {
     37 AskWitness: Meta,
     38 TellWitness: Meta,
     160 SetTrust: Admin,
+    161 AskCommitted: Meta,
 
     // Background work: 40 to 59.
     40 Chores: Meta | Storage,

@@ -1,6 +1,6 @@
 //! Calls about the cluster as a whole, which any metadata node answers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -93,9 +93,8 @@ pub struct NodeStatus {
     /// Outside the primary, whether it knows the tide mark and all its shards have reached that. A
     /// node of the primary always says yes, since its reads depend on a quorum instead.
     pub serves_reads: bool,
-    /// In the primary, whether it has yet to hear from half of the storage nodes, as
-    /// [witnesses](crate::witness). Until then it relies on no suspension.
-    pub lacks_witnesses: bool,
+    /// Whether it would refuse a [`Vouch`] that accepts no loss.
+    pub knows_of_loss: bool,
     /// Its replicas.
     pub replicas: Vec<ReplicaStatus>,
     /// The disk that they are on.
@@ -212,8 +211,8 @@ pub struct ReplicaStatus {
     pub term: u64,
     /// The voters that it knows of.
     pub voters: Vec<NodeId>,
-    /// The voter that has long been dead, and is in no quorum until it has caught up.
-    pub suspended: Option<NodeId>,
+    /// The voters that it has been out of touch with for seconds.
+    pub unheard: Vec<NodeId>,
     /// Whether it is known to have forgotten nothing, or has got back all that it may have forgotten.
     pub proven: bool,
     /// Whether it knows that it has applied writes which its group has given up.
@@ -222,7 +221,7 @@ pub struct ReplicaStatus {
     pub time: Time,
     /// Which entries it has.
     pub log: LogSummary,
-    /// The [witnesses](crate::witness) that knew of a later entry, when the node started.
+    /// The other metadata nodes that knew of a later entry, when the node started.
     pub witnesses_ahead: Vec<NodeId>,
     /// A shard's intents, or the coordinator's transactions that are decided and not yet settled.
     pub pending: u32,
@@ -293,8 +292,25 @@ pub enum BadMap {
 /// The operator's word that this node's disk is not old, so that it need not hear from voters that are
 /// gone for good. If the word is wrong, saved files may be lost.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Vouch;
-call!(Vouch => ());
+pub struct Vouch {
+    /// Whether the word holds even for a node that knows that it lacks writes, which are then given up.
+    pub accepts_loss: bool,
+}
+call!(Vouch => Result<(), KnownLoss>);
+
+/// Why a node did not take a [`Vouch`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("it knows that its disk lacks writes, which may have been confirmed")]
+pub struct KnownLoss;
+
+/// Asks a metadata node how far its replicas have come. Voters that were all restored from images agree
+/// with each other, and only a node outside their set can tell them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AskCommitted;
+call!(AskCommitted => Committed);
+
+/// For each group, the term and index of an entry that is committed.
+pub type Committed = BTreeMap<GroupId, (u64, u64)>;
 
 /// The operator's word that the cluster is new. The node then helps to bootstrap its groups, once every
 /// other node has said that it holds nothing. It forgets the word when it restarts.

@@ -56,6 +56,9 @@ const ONE_LONG_IN: u64 = 50;
 /// From this seed on, the clients append to, lock and claim the same files: see [`sharing`].
 pub const FIRST_SHARING: u64 = 3_000_000_000;
 
+/// From this seed on, voters lose their data, their marks or both, and half of the clusters trust marks.
+pub const FIRST_ROLLBACK: u64 = 4_000_000_000;
+
 /// From this seed on, only one node is in trouble at a time, and every call must be answered.
 pub const FIRST_SERVICE: u64 = 6_000_000_000;
 
@@ -75,6 +78,9 @@ const SERVED_WITHIN: Duration = Duration::from_secs(10);
 pub fn run(seed: u64, detail: Detail) -> Report {
     if seed >= FIRST_SERVICE {
         return World::run(seed, detail, run_service);
+    }
+    if seed >= FIRST_ROLLBACK {
+        return World::run(seed, detail, run_rollbacks);
     }
     if seed >= FIRST_SHARING {
         return World::run(seed, detail, run_sharing);
@@ -109,6 +115,22 @@ async fn run_sharing(world: World) -> Result<(), Violation> {
     let cluster = Cluster::found(world, plan.shape).await?;
     let nemesis = Nemesis::new(&cluster);
     sharing::during(&cluster, nemesis.rage(&plan.faults, plan.fault_count, STORM)).await?;
+    cluster.verify().await
+}
+
+async fn run_rollbacks(world: World) -> Result<(), Violation> {
+    let mut plan = Plan::draw(&world);
+    let untrusting = [Fault::OldDisk, Fault::OldDiskAtTheWorstTime, Fault::EmptyDisk];
+    plan.faults.retain(|kind| !untrusting.contains(kind));
+    let share = plan.faults.len().max(2);
+    plan.faults.extend((0..share).map(|_| world.pick(&Fault::OF_MARKS)));
+    world.note(format_args!("{} faults of {:?}", plan.fault_count, plan.faults));
+    let cluster = Cluster::found(world, plan.shape.clone()).await?;
+    let nemesis = Nemesis::new(&cluster);
+    if cluster.world.chance(0.5) {
+        nemesis.toggle_trust().await?;
+    }
+    plan.storm(&cluster, &nemesis).await?;
     cluster.verify().await
 }
 
@@ -158,7 +180,7 @@ impl Plan {
     fn draw(world: &World) -> Plan {
         let (mut shape, share) = (Shape::draw(world), world.pick(&[0.1, 0.3, 0.7]));
         let mut kinds = Fault::value_variants().to_vec();
-        kinds.retain(|kind| !Fault::OF_BLOCKS.contains(kind));
+        kinds.retain(|kind| !Fault::OF_BLOCKS.contains(kind) && !Fault::OF_MARKS.contains(kind));
         let mut faults = vec![world.pick(&kinds)];
         faults.extend(kinds.iter().filter(|_| world.chance(share)));
         let load = Load::draw(world);

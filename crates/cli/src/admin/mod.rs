@@ -7,6 +7,7 @@ mod health;
 mod nodes;
 mod regions;
 mod settings;
+mod trust;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

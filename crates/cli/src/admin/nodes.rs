@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use tidewater_client::ClusterStatus;
 use tidewater_deploy::{Disk, Host};
-use tidewater_protocol::{ClusterMap, GroupId, Node, NodeId, NodeKind, RegionId, node};
+use tidewater_protocol::{ClusterMap, GroupId, Node, NodeId, NodeKind, RegionId, RpcError, node};
 use tokio::time::{Instant, sleep};
 
 use super::{Cluster, POLL_PERIOD, deployment, disks, node_named, wait};
@@ -155,14 +155,17 @@ impl Remove {
 /// Swear that a metadata node's disk is not old, so that it votes without hearing from every other voter
 ///
 /// After a power cut of a majority, the voters wait to hear from all of the others. If one is gone for
-/// good, vouch for the rest. If a disk was in truth rolled back, saved files may be lost. A majority that
-/// knows that it has lost writes waits too, and vouching for it gives those writes up.
+/// good, vouch for the rest. If a machine was in truth restored from an image, saved files may be lost. A node
+/// that knows that it has lost writes is refused, unless you accept their loss.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin vouch m1 m2")]
 pub struct Vouch {
     /// The nodes
     #[arg(required = true)]
     nodes: Vec<String>,
+    /// Vouch even for nodes that know that they have lost writes. Files that only others have are given up
+    #[arg(long)]
+    accept_loss: bool,
     /// Instead, let a replica set whose disks are all empty begin with nothing. Any files that it had are
     /// given up, and their blocks will be ERASED
     #[arg(long)]
@@ -171,18 +174,36 @@ pub struct Vouch {
 
 impl Vouch {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
-        let map = cluster.client.map();
+        let (map, mut peers) = (cluster.client.map(), Vec::new());
+        // No word is given unless all will take it.
         for name in &self.nodes {
             let id = node_named(&map, name)?;
             let peer = cluster.client.peers().node(id, &map.nodes[&id].address);
+            let said = peer.call(&node::Status).await.map_err(|it| failed(name, it))?;
+            if said.knows_of_loss && !self.accept_loss && !self.found_empty {
+                bail!(refused(name, node::KnownLoss));
+            }
+            peers.push((name, peer));
+        }
+        for (name, peer) in peers {
             let told = match self.found_empty {
-                true => peer.call(&node::FoundEmpty).await,
-                false => peer.call(&node::Vouch).await,
+                true => peer.call(&node::FoundEmpty).await.map(Ok),
+                false => peer.call(&node::Vouch { accepts_loss: self.accept_loss }).await,
             };
-            told.map_err(|failure| Exit::no(format!("{name}: {failure}")))?;
+            told.map_err(|it| failed(name, it))?.map_err(|loss| refused(name, loss))?;
         }
         Ok(())
     }
+}
+
+fn failed(name: &str, failure: RpcError) -> Exit {
+    Exit::no(format!("{name}: {failure}"))
+}
+
+fn refused(name: &str, loss: node::KnownLoss) -> Exit {
+    Exit::no(format!(
+        "{name}: {loss}. Start the rest of its replica set, or put its right disk back. To give those writes up, add --accept-loss"
+    ))
 }
 
 /// What keeps a node in the cluster, as the operator is told.

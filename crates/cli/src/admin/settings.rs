@@ -9,7 +9,7 @@ use super::Cluster;
 use crate::exit::Exit;
 use crate::times::duration;
 
-/// Change how long things are kept and waited for
+/// Change how long things are kept and waited for, and what is trusted after a reboot
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin set --retention 7d")]
 #[group(required = true, multiple = true)]
@@ -29,6 +29,10 @@ pub struct Set {
     /// How long a region that is away may keep the others from freeing space
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     region_grace: Option<Duration>,
+    /// Your word that no metadata machine is ever restored whole, with its `mark_dir`. Any majority then
+    /// serves after a power cut. If the word is wrong, saved files may be lost
+    #[arg(long, value_name = "true|false", hide_possible_values = true)]
+    trust_marks: Option<bool>,
 }
 
 impl Set {
@@ -49,6 +53,10 @@ impl Set {
         map.care.abandon_after = self.abandon_after.unwrap_or(map.care.abandon_after);
         map.care.scrub_period = self.scrub_period.unwrap_or(map.care.scrub_period);
         map.care.region_grace = self.region_grace.unwrap_or(map.care.region_grace);
-        cluster.set_map(map).await
+        cluster.set_map(map.clone()).await?;
+        match self.trust_marks {
+            Some(is_on) => super::trust::set(cluster, &map, is_on).await,
+            None => Ok(()),
+        }
     }
 }

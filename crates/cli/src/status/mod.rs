@@ -10,6 +10,7 @@ use bytesize::ByteSize;
 use futures::future::join_all;
 use serde::Serialize;
 use tidewater_client::{Client, ClusterStatus};
+use tidewater_protocol::node::MarkFound;
 use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId};
 use tokio::time::{Instant, sleep};
 
@@ -30,7 +31,7 @@ pub struct Status {
     /// Also list every region and metadata node
     #[arg(short, long)]
     verbose: bool,
-    /// Print {"verdict", "troubles", "coordinator", "registry", "shards", "regions", "nodes"}. What is unknown is null
+    /// Print {"verdict", "troubles", "trust_marks", "coordinator", "registry", "shards", "regions", "nodes"}. What is unknown is null
     #[arg(long)]
     json: bool,
 }
@@ -40,6 +41,7 @@ struct Report<'a> {
     verdict: Verdict,
     troubles: Vec<Trouble>,
     cluster: String,
+    trust_marks: bool,
     coordinator: Group<'a>,
     registry: Group<'a>,
     shards: Vec<Group<'a>>,
@@ -80,6 +82,8 @@ struct MetaNode<'a> {
     unproven: usize,
     /// Replicas that have applied writes which the primary has lost.
     diverged: usize,
+    /// Whether it keeps a durable high-water mark.
+    has_mark_dir: Option<bool>,
 }
 
 impl Status {
@@ -144,6 +148,7 @@ impl<'a> Report<'a> {
             verdict: troubles.first().map_or(Verdict::Ok, |worst| worst.verdict),
             troubles,
             cluster: map.cluster.to_string(),
+            trust_marks: status.trust().is_on,
             coordinator: group(None, GroupId::Coordinator),
             registry: group(None, GroupId::Registry),
             shards: map.shards.all().map(|shard| group(Some(shard.0), shard.into())).collect(),
@@ -172,14 +177,17 @@ impl<'a> Report<'a> {
             let gap = if self.troubles.is_empty() { "" } else { "\n" };
             format!("{gap}The oldest scrub was {} ago.", in_words(Duration::from_secs(seconds)))
         });
-        output::lines([verdict].into_iter().chain(troubles).chain(scrub))
+        let trust = "--trust-marks is on: never restore a metadata machine from an image.";
+        let trust = self.trust_marks.then(|| trust.into());
+        output::lines([verdict].into_iter().chain(troubles).chain(scrub).chain(trust))
     }
 
     fn print_tables(&self) -> Result<()> {
         let coordinator = self.coordinator.leader.unwrap_or("nobody");
         output::lines([format!(
-            "\nCluster {}. The coordinator is led by {coordinator}.\n",
-            self.cluster
+            "\nCluster {}. The coordinator is led by {coordinator}. --trust-marks is {}.\n",
+            self.cluster,
+            if self.trust_marks { "on" } else { "off" }
         )])?;
         let head = ["REGION", "LAG", "BACKLOG", "DISKS", "USED", "CAPACITY", "DEGRADED VOLUMES"];
         output::table(head, self.regions.iter().map(Region::row))?;
@@ -233,6 +241,7 @@ impl MetaNode<'_> {
             leading: replicas.iter().filter(|replica| replica.leader == Some(id)).count(),
             unproven: said.map_or(0, |said| said.catching_up(id, &status.map).len()),
             diverged: status.diverged.get(&id).map_or(0, Vec::len),
+            has_mark_dir: said.map(|said| said.high_water.found != MarkFound::NoDevice),
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::Serialize;
 use tidewater_client::ClusterStatus;
-use tidewater_protocol::node::{NodeStatus, ReplicaStatus};
+use tidewater_protocol::node::{MarkFound, NodeStatus, ReplicaStatus};
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId, RegionState};
 
@@ -255,7 +255,6 @@ impl Doctor<'_> {
             let all = present.iter().flat_map(|node| &self.status.nodes[node].replicas);
             all.filter(|replica| groups.contains(&replica.group))
         };
-        let suspended = replicas().filter_map(|it| it.suspended).find(|it| present.contains(it));
         let damaged = present.iter().filter(|it| !self.status.nodes[it].disk.set_aside.is_empty());
         if !self.most_answer(set) {
             format!(
@@ -265,32 +264,47 @@ impl Doctor<'_> {
             "Most of their nodes have set a damaged log or store aside, which may hold the only copy. Erase nothing, and read docs/operations.md#a-metadata-nodes-disk before you vouch.".into()
         } else if replicas().all(|replica| replica.log.is_empty()) {
             "Their nodes' disks are empty. If the cluster has been in use, put the right disks back and restart the nodes. Only if it is new, start every node and run `tidewater admin bootstrap`.".into()
-        } else if suspended.is_some() && present.len() == set.len() / 2 + 1 {
-            format!(
-                "{} was away for long, and cannot count until a majority without it has said so. Start {absent}. If you cannot, read the page, and then run `tidewater admin vouch {}`.",
-                self.names(suspended).concat(),
-                self.names(present).join(" ")
-            )
         } else if 2 * waiting.len() < set.len() && absent.is_empty() || waiting.is_empty() {
             "An election takes a second. If this lasts, look at the network between their nodes, and at their logs.".into()
         } else {
-            let first = match absent.as_str() {
-                "" => {
-                    "If this lasts, they know that they have lost writes: put the right disks back."
-                        .into()
-                }
-                _ => format!("They wait to hear from {absent}: start that."),
-            };
-            let first = first + &self.advice_on_witnesses(&present, replicas().collect());
-            format!(
-                "Their nodes cannot tell that their disks are current. {first} If you cannot, read the page, and then run `tidewater admin vouch {}`.",
-                waiting.join(" ")
-            )
+            self.remedy_for_unproven(set, &absent) + &self.advice_on_witnesses(replicas().collect())
         }
     }
 
-    /// What the witnesses have to do with the wait of these `replicas`, which the `present` nodes hold.
-    fn advice_on_witnesses(&self, present: &[NodeId], replicas: Vec<&ReplicaStatus>) -> String {
+    /// Most of `set` answer, but too few of them can be sure of their disks.
+    fn remedy_for_unproven(&self, set: &[NodeId], absent: &str) -> String {
+        let present = set.iter().copied().filter(|it| self.answers(it));
+        let (lost, intact): (Vec<_>, Vec<_>) =
+            present.partition(|it| self.status.nodes[it].knows_of_loss);
+        let waiting = |nodes: &[NodeId]| {
+            self.names(nodes.iter().copied().filter(|&it| self.is_catching_up(it))).join(" ")
+        };
+        if intact.len() <= set.len() / 2 {
+            let first = match absent {
+                "" => "Put the right disks back.".into(),
+                _ => format!("Start {absent}, which may have them, or put the right disks back."),
+            };
+            return format!(
+                "Writes are known to be missing on {}. {first} If you cannot, read the page, and then give those writes up with `tidewater admin vouch --accept-loss {}`.",
+                self.names(lost.clone()).join(", "),
+                waiting(&[lost, intact].concat())
+            );
+        }
+        if absent.is_empty() {
+            return "After a reboot they must all hear from each other. If this lasts, look at the network between their nodes.".into();
+        }
+        let why = match self.status.trust().is_on {
+            true => "A mark was missing, old or not yet trusted when its node started.",
+            false => "`tidewater admin set --trust-marks true` would spare the next such wait.",
+        };
+        format!(
+            "Their nodes cannot tell that their disks are current. They wait to hear from {absent}: start that. If you cannot, and no machine was restored from an image, run `tidewater admin vouch {}`, and then replace what is gone. {why}",
+            waiting(&intact)
+        )
+    }
+
+    /// Which other nodes know of writes that all of these `replicas` lack.
+    fn advice_on_witnesses(&self, replicas: Vec<&ReplicaStatus>) -> String {
         let is_ahead_of_all = |group, witness: &NodeId| {
             let mut of_group = replicas.iter().filter(|it| it.group == group);
             of_group.all(|it| it.witnesses_ahead.contains(witness))
@@ -298,19 +312,9 @@ impl Doctor<'_> {
         let ahead = replicas.iter().flat_map(|replica| {
             replica.witnesses_ahead.iter().filter(|it| is_ahead_of_all(replica.group, it))
         });
-        let ahead = self.names(BTreeSet::from_iter(ahead.copied()));
-        let misses_suspended =
-            replicas.iter().filter_map(|it| it.suspended).any(|it| !present.contains(&it));
-        if !ahead.is_empty() {
-            format!(" Later writes than any of them has are known to {}.", some_of(&ahead))
-        } else if misses_suspended && present.iter().any(|it| self.status.nodes[it].lacks_witnesses)
-        {
-            let primary = self.name(RegionId::PRIMARY);
-            format!(
-                " Or start half of the storage nodes of {primary}, which they ask in its place."
-            )
-        } else {
-            String::new()
+        match &self.names(BTreeSet::from_iter(ahead.copied()))[..] {
+            [] => String::new(),
+            ahead => format!(" Later writes than any of them has are known to {}.", some_of(ahead)),
         }
     }
 
@@ -422,8 +426,13 @@ impl Doctor<'_> {
             self.note(Failing, section, what.to_owned(), remedy);
         }
         for (id, node) in status.map.nodes_in(region, NodeKind::Meta) {
-            let Some(NodeStatus { disk, .. }) = status.nodes.get(&id) else { continue };
+            let Some(NodeStatus { disk, high_water, .. }) = status.nodes.get(&id) else { continue };
             let name = &node.name;
+            if status.trust().is_on && high_water.found == MarkFound::NoDevice {
+                let what = format!("{name} has no mark to trust, so after a reboot it may wait.");
+                let remedy = "Add `mark_dir` to its configuration, and restart it.";
+                self.note(Degraded, section, what, remedy);
+            }
             if disk.is_stalled {
                 let what = format!("The disk of {name} takes no writes.");
                 let remedy =

@@ -36,9 +36,11 @@ fn a_mistake_in_the_hosts_file_is_named_with_its_key_and_its_fix() {
     for (from, to, key, fix) in [
         ("\"24h\"", "24", "retention", "such as 30s, 10m or 7d, in quotes"),
         ("\"15m\"", "\"0s\"", "repair_grace", "a second at least"),
-        ("# replicas = 5", "replicas = 5", "`replicas`", "list a multiple"),
+        ("# replicas = 5", "replicas = 3", "`replicas`", "list a multiple"),
         ("name = \"east\"", "name = \"east\"\nshards = 8", "`shards`", "Settings come first"),
         ("data_dir = ", "datadir = ", "`datadir`", "`data_dir`"),
+        ("\"/var/lib/tidewater\"", "\"/srv/tidewater/meta/mark\"", "`mark_dir`", "another device"),
+        ("disks = [\n", "mark_dir = \"/a\"\ndisks = [\n", "`mark_dir`", "remove it"),
         ("m2.east.example:7100", "m2.east.example", "`address`", "host:port"),
         ("m2.east.example", "http://m2", "`address`", "host:port"),
         ("m2.east.example", "0.0.0.0", "`address`", "put it in `listen`"),
@@ -66,12 +68,14 @@ fn a_mistake_in_starting_a_node_is_named_with_its_key_and_its_fix() {
     let [meta, storage] = ["east-meta-2", "east-storage-2"].map(|name| {
         let text = fs::read_to_string(dir.path().join(format!("deploy/nodes/{name}.toml")));
         // It is to find nobody, and to ask no name server.
-        let text =
-            text.unwrap().replace("/var/lib/tidewater", "data").replace("/srv/tidewater/a", "disk");
-        let hosts = ["m1.east", "m2.east", "m3.east", "m1.west", "m2.west", "m3.west"];
-        hosts
-            .iter()
-            .fold(text, |text, host| text.replace(&format!("{host}.example:7100"), "127.0.0.1:1"))
+        let text = text
+            .unwrap()
+            .replace("/srv/tidewater/meta", "data")
+            .replace("/srv/tidewater/a", "disk");
+        let text = text.replace("\"/var/lib/tidewater\"", "\"marks\"\nmark_shares_device = true");
+        let hosts =
+            (1..=5).flat_map(|n| ["east", "west"].map(|it| format!("m{n}.{it}.example:7100")));
+        hosts.fold(text, |text, host| text.replace(&host, "127.0.0.1:1"))
     });
     for (file, from, to, code, key, fix) in [
         (&storage, "s2.east.example", "192.0.2.1", 1, "`listen`", "an address of this machine"),
@@ -79,6 +83,8 @@ fn a_mistake_in_starting_a_node_is_named_with_its_key_and_its_fix() {
         (&storage, "name = ", "cache = \"1GiB\"\nname = ", 2, "`cache`", "remove it"),
         (&meta, "\"data\"", "\"deploy\"", 2, "`data_dir`", "an empty directory"),
         (&meta, "\"data\"", "\"mine.toml/data\"", 1, "`data_dir`", "that this user can write"),
+        (&meta, "\"marks\"", "\"mine.toml/marks\"", 1, "`mark_dir`", "that this user can write"),
+        (&meta, "mark_shares_device = true", "", 2, "`mark_dir`", "name a directory on another"),
         (&meta, "[cluster]", "[cluster]\nthreads = 8", 2, "`threads`", "above the first [table]"),
         (&meta, "-----END PRIVATE KEY-----", "", 2, "`credential`", "copy the file again"),
     ] {

@@ -148,41 +148,121 @@ fn a_node_with_an_old_disk_does_not_help_to_forget() {
 
 /// Stops a node as a power cut of its machine would.
 fn reboot(cluster: &Cluster, node: &str) {
-    cluster.kill(node);
-    cluster.dev.forget_high_water(node).unwrap();
+    cluster.ok(&format!("dev power-off tw {node}"));
 }
 
 #[test]
-fn with_one_node_long_dead_the_others_reboot_without_an_operator() {
+fn with_trusted_marks_the_others_reboot_beside_a_dead_node_without_an_operator() {
     let cluster = Cluster::small();
+    assert_eq!(cluster.json("status")["trust_marks"], false);
+    cluster.ok("admin set --trust-marks true");
+    assert!(cluster.ok("status").contains("--trust-marks is on"));
     cluster.kill(C);
     write(&cluster, "before");
-    let client = cluster.client("east");
-    eventually("it is suspended in every group", || {
-        let status = cluster.block_on(client.status()).unwrap();
-        let mut replicas = status.nodes.values().flat_map(|node| &node.replicas);
-        replicas.all(|it| it.suspended.is_some() && it.log.applied == it.log.last)
-    });
     for (round, nodes) in [("one", &[A][..]), ("both", &[A, B])] {
-        nodes.iter().for_each(|node| reboot(&cluster, node));
+        cluster.ok(&format!("dev power-off tw {}", nodes.join(" ")));
         nodes.iter().for_each(|node| cluster.start(node));
         write(&cluster, round);
     }
+    cluster.fails("admin set --trust-marks false --timeout 3s", 75, &format!("trusted by {C}"));
 
-    // It cannot stand in for another that fails first, and `status` says what to do about that.
+    // The dead one then stands in for another.
     cluster.kill(A);
     cluster.start(C);
-    let advice = format!("{C} was away for long");
-    eventually("status says so", || cluster.ok("status").contains(&advice));
-    // A write that a leader takes before it has missed its quorum may rightly end as unknown.
-    eventually("no node leads", || {
-        let status = cluster.block_on(client.status()).unwrap();
-        status.nodes.values().flat_map(|node| &node.replicas).all(|it| it.leader.is_none())
-    });
-    cluster.fails("mkdir /refused --timeout 2s", 69, "");
-    cluster.ok(&format!("admin vouch {B} {C}"));
     write(&cluster, "after");
     check(&cluster, &["before", "one", "both", "after"]);
+    cluster.start(A);
+    cluster.ok("admin set --trust-marks false");
+    assert_eq!(cluster.json("status")["trust_marks"], false);
+}
+
+fn add(cluster: &Cluster, name: &str) {
+    let address = cluster.ok("dev address tw east");
+    cluster.ok(&format!("admin add {name} {} --data-dir ../data/{name}", address.trim()));
+    cluster.start(name);
+}
+
+#[test]
+fn by_default_they_wait_until_they_are_vouched_for_and_the_dead_node_is_then_replaced() {
+    let cluster = Cluster::small();
+    write(&cluster, "before");
+    cluster.ok(&format!("dev power-off tw {A} {B} {C}"));
+    [B, C].into_iter().for_each(|node| cluster.start(node));
+    cluster.fails("ls / --timeout 2s", 75, "retry later");
+    cluster.fails("mkdir /refused --timeout 2s", 69, "");
+    let troubles = cluster.json("status")["troubles"].to_string();
+    assert!(troubles.contains(&format!("admin vouch {B} {C}")), "{troubles}");
+    cluster.ok(&format!("admin vouch {B} {C}"));
+    write(&cluster, "vouched");
+    add(&cluster, "new");
+    cluster.ok(&format!("admin replace {A} new"));
+    cluster.kill(B);
+    write(&cluster, "after");
+    check(&cluster, &["before", "vouched", "after"]);
+}
+
+#[test]
+fn an_old_data_disk_is_known_after_a_reboot_and_vouch_refuses_it_unless_the_loss_is_accepted() {
+    let cluster = Cluster::small();
+    cluster.ok("admin set --trust-marks true");
+    write(&cluster, "before");
+    cluster.kill(C);
+    cluster.kill(B);
+    copy_dir(&cluster.node(B).data_dir, &cluster.local("backup"));
+    cluster.start(B);
+    write(&cluster, "given-up");
+    cluster.ok(&format!("dev power-off tw {A} {B} {C}"));
+    replace_disk(&cluster, B, Some(&cluster.local("backup")));
+    [B, C].into_iter().for_each(|node| cluster.start(node));
+
+    cluster.fails(&format!("admin vouch {C} {B}"), 1, "--accept-loss");
+    cluster.fails("ls / --timeout 3s", 75, "retry later");
+    let troubles = cluster.json("status")["troubles"].to_string();
+    assert!(troubles.contains(&format!("missing on {B}. Start {A}")), "{troubles}");
+    cluster.ok(&format!("admin vouch --accept-loss {B} {C}"));
+    check(&cluster, &["before"]);
+}
+
+#[test]
+fn a_set_grows_to_five_and_one_is_then_dead_while_the_others_reboot_in_turn() {
+    let cluster = Cluster::small();
+    write(&cluster, "before");
+    ["m4", "m5"].into_iter().for_each(|name| add(&cluster, name));
+    cluster.ok(&format!("admin place {A},{B},{C},m4,m5"));
+    assert!(cluster.node("m4").mark_dir.unwrap().is_dir());
+    cluster.kill(A);
+    for node in [B, "m4"] {
+        reboot(&cluster, node);
+        cluster.start(node);
+        write(&cluster, node);
+        eventually("it has caught up", || {
+            let status = cluster.json("status");
+            let mut nodes = status["nodes"].as_array().unwrap().iter();
+            nodes.any(|it| it["name"] == node && it["answers"] == true && it["unproven"] == 0)
+        });
+    }
+    cluster.kill(C);
+    write(&cluster, "after");
+    check(&cluster, &["before", B, "m4", "after"]);
+}
+
+#[test]
+fn a_mark_on_the_device_of_the_data_is_refused_and_a_node_runs_without_one() {
+    let cluster = Cluster::small();
+    write(&cluster, "before");
+    cluster.kill(B);
+    let path = cluster.local(&format!("tw/nodes/{B}.toml"));
+    let remove = |key: &str| {
+        let text = fs::read_to_string(&path).unwrap();
+        let kept = text.lines().filter(|line| !line.starts_with(key));
+        fs::write(&path, Vec::from_iter(kept).join("\n")).unwrap();
+    };
+    remove("mark_shares_device");
+    cluster.fails(&format!("node tw/nodes/{B}.toml"), 2, "same device");
+    remove("mark_dir");
+    cluster.start(B);
+    cluster.fails("admin set --trust-marks true", 1, &format!("no mark to trust on {B}"));
+    rely_on(&cluster, B, &["before"]);
 }
 
 #[test]

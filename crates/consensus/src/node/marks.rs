@@ -18,8 +18,8 @@
 //!
 //! An image that was made under trust still says so once trust has been turned off. But turning it off ends
 //! only when every node has stored the newer setting, every envelope carries the setting, and a voter counts
-//! only once it has heard from a majority. A node that learns before then that trust has ended takes its
-//! verdict back. Only if a whole majority come from such images can none of them tell.
+//! only once it has heard from a majority. A rebooted node that learns before then that trust has ended
+//! takes its verdict back. Only if a whole majority come from such images can none of them tell.
 
 use tidewater_protocol::node::{MarkFound, Marks};
 use tidewater_protocol::planted::{self, Bug};
@@ -49,7 +49,7 @@ pub fn judge(header: Option<&Header>, high_water: &dyn HighWater) -> Verdict {
     // There is one innocent way to miss the volatile mark: the last process never raised it. That process
     // has stored what it made of the same mark.
     let is_missed = |mark| !reaches(mark) && header.is_none_or(|it| it.found_mark != Some(mark));
-    let is_rolled_back = volatile.is_some_and(is_missed); // DURABLE
+    let is_rolled_back = volatile.is_some_and(is_missed) || found == MarkFound::AheadOfLog;
     let is_trusted = trust.is_on || planted::is(Bug::TrustMarkUnasked);
     let is_whole = volatile.is_some_and(reaches) || (is_trusted && found == MarkFound::Sound);
     let marks = Marks { has_rebooted: volatile.is_none(), found, trust };

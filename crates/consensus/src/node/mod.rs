@@ -12,14 +12,13 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tidewater_protocol::node::Trust;
-use tidewater_protocol::witness::{Milestones, Testimony};
+use tidewater_protocol::node::{Committed, Trust};
 use tidewater_protocol::{Date, DateOffset, GroupId, HashMap, NodeId, RpcError, Time};
 use tokio::sync::oneshot;
 
 use crate::links::BEAT_PULSES;
 use crate::message::{Envelope, Message};
-use crate::replica::{Context, Heard, Proposal, Replica};
+use crate::replica::{Context, Proposal, Replica};
 use crate::{Machine, Placement, Status};
 use schedule::Schedule;
 use serials::Serials;
@@ -33,11 +32,9 @@ pub enum Request<M: Machine> {
     Seal(Time),
     Place(GroupId, Placement),
     Status(oneshot::Sender<Vec<Status>>),
-    Testimony(oneshot::Sender<Testimony>),
-    HearWitnesses(Testimony, Heard),
-    Overrides(oneshot::Sender<Testimony>),
-    /// The witnesses have been told of these overrides.
-    Told(Testimony),
+    Committed(oneshot::Sender<Committed>),
+    HearWitnesses(Committed),
+    KnowsOfLoss(oneshot::Sender<bool>),
     Vouch,
     SetTrust(Trust),
     AllowFounding,
@@ -81,22 +78,23 @@ impl<M: Machine> Node<M> {
             Request::Seal(at_least) => self.seal(at_least),
             Request::Place(group, placement) => self.place(group, placement),
             Request::Status(reply) => {
-                let mut all: Vec<_> = self.replicas.values().filter_map(|r| r.status()).collect();
+                let mut all: Vec<_> =
+                    self.replicas.values().filter_map(|r| r.status(&self.cx)).collect();
                 all.iter_mut().for_each(|status| status.is_disk_hung = self.schedule.is_hung());
                 all.sort_by_key(|status| status.group);
                 drop(reply.send(all));
             }
-            Request::Testimony(reply) => drop(reply.send(self.testimony(Replica::milestones))),
-            Request::HearWitnesses(said, heard) => {
-                self.cx.hearing.said.merge(&said);
-                self.cx.hearing.heard = heard.max(self.cx.hearing.heard);
+            Request::Committed(reply) => {
+                let entries =
+                    self.replicas.values().map(|it| Some((it.group, it.committed_entry()?)));
+                drop(reply.send(entries.flatten().collect()));
+            }
+            Request::HearWitnesses(said) => {
+                self.cx.witnessed = Some(said);
                 self.wake_all(Replica::seek_proof);
             }
-            Request::Overrides(reply) => {
-                drop(reply.send(self.testimony(|replica| replica.override_to_tell(&self.cx))));
-            }
-            Request::Told(overrides) => {
-                self.cx.hearing.told.iter_mut().for_each(|told| told.merge(&overrides));
+            Request::KnowsOfLoss(reply) => {
+                _ = reply.send(self.replicas.values().any(|it| it.knows_of_loss(&self.cx)));
             }
             Request::Vouch => self.wake_all(Replica::vouch),
             Request::SetTrust(trust) => self.hear_trust(trust),
@@ -116,6 +114,7 @@ impl<M: Machine> Node<M> {
             return;
         }
         if envelope.echo.is_some_and(|echo| self.serials.handle_echo(echo)) {
+            self.cx.is_known_old = true;
             self.distrust_disk("another voter has heard of writes that this disk lacks");
         }
         self.hear_trust(envelope.trust);
@@ -133,9 +132,6 @@ impl<M: Machine> Node<M> {
             if self.votes_with(node) {
                 self.serials.handle_hearsay(node, serial);
             }
-        }
-        if self.votes_with(from) {
-            self.cx.links.resume_silences(&envelope.silences);
         }
         for (group, message) in envelope.messages {
             if !self.cx.shared.has_place_for(group) || !message.is_well_formed() {
@@ -213,7 +209,6 @@ impl<M: Machine> Node<M> {
             let others = self.voters.iter().filter(|&&node| node != to);
             envelope.hearsay =
                 others.filter_map(|&it| Some((it, self.serials.heard_of(it)?))).collect();
-            envelope.silences = self.cx.links.silences(&self.voters);
         }
         envelope.missed_learners = self.missed_learners;
         Some((to, envelope))
@@ -244,19 +239,18 @@ impl<M: Machine> Node<M> {
         other != self.cx.me && self.voters.contains(&self.cx.me) && self.voters.contains(&other)
     }
 
-    fn testimony(&self, of: impl Fn(&Replica<M>) -> Option<Milestones>) -> Testimony {
-        let groups = self.replicas.iter().filter_map(|(&group, it)| Some((group, of(it)?)));
-        Testimony { groups: groups.collect(), ..Testimony::default() }
+    /// A node that rests on trust may be an image from before that ended.
+    fn hear_trust(&mut self, trust: Trust) {
+        self.notice_voters_met();
+        self.trust = self.trust.max(trust);
+        if !self.trust.is_on && self.cx.rests_on_trust {
+            self.distrust_disk("marks are no longer trusted");
+        }
     }
 
-    /// A voter that has yet to meet most of the others may be an image from before the change.
-    fn hear_trust(&mut self, trust: Trust) {
-        if trust <= self.trust {
-            return;
-        }
-        let has_ended = std::mem::replace(&mut self.trust, trust).is_on && !trust.is_on;
-        if has_ended && self.replicas.values().any(|replica| replica.awaits_voters()) {
-            self.distrust_disk("marks are no longer trusted");
+    fn notice_voters_met(&mut self) {
+        if self.cx.rests_on_trust && !self.replicas.values().any(|it| it.has_untried_proof()) {
+            (self.cx.rests_on_trust, self.schedule.is_header_stale) = (false, true);
         }
     }
 

@@ -35,9 +35,9 @@ impl<M: Machine> Node<M> {
         tracing::info!(log_is_whole = is_whole, has_lost, ?marks, "recovering the replicas");
         let loss = if has_lost { boot } else { old.as_ref().map_or(0, |old| old.loss) };
         let diverged = old.as_ref().map(|old| old.diverged.clone()).unwrap_or_default();
-        let (clock, seals, serials, silences) =
-            old.map(|old| (old.clock, old.seals, old.serials, old.silences)).unwrap_or_default();
-        let marked = disks.high_water.synced().map_or(0, |mark| mark.serial);
+        let (clock, seals, serials) =
+            old.map(|old| (old.clock, old.seals, old.serials)).unwrap_or_default();
+        let (marked, term) = disks.high_water.synced().map_or((0, 0), |it| (it.serial, it.term));
         let mut serials = Serials::new(boot, serials, is_whole, marked);
         shared.marks.send_replace(marks);
         shared.clock.observe(clock);
@@ -51,16 +51,17 @@ impl<M: Machine> Node<M> {
             clock,
             seals,
             serials: serials.take_write(),
-            silences,
+            unused_silences: Vec::new(),
             diverged,
         };
         let mut cx = Context::new(config, &header, disks.store.clone(), shared, load);
-        cx.links.resume_silences(&header.silences);
+        (cx.marked_term, cx.highest_term) = (term, term);
+        cx.rests_on_trust = is_whole && marks.has_rebooted;
         cx.links.resume_diverged(&header.diverged);
         // This also syncs what a killed process wrote last, which is about to be relied on.
         let write = LogWrite { header: codec::encode(&header).into(), groups: Vec::new() };
         let trust = Some(marks.trust).filter(|trust| trust.version > 0);
-        Job::WriteLog(write, cx.is_relied_on.then(|| header.to_mark()), trust).run(disks)?;
+        Job::WriteLog(write, cx.mark_write(&header, trust)).run(disks)?;
         serials.handle_written();
 
         let mut groups = remains_in_store(config, disks)?;

@@ -115,8 +115,11 @@ impl HighWater for MarkFiles {
         self.durable.as_ref()?.mark.read()
     }
 
-    fn raise(&self, mark: Mark) -> Result<(), KvError> {
-        self.volatile.raise(mark.write)?;
+    fn raise(&self, write: WalWriteId) -> Result<(), KvError> {
+        self.volatile.raise(write)
+    }
+
+    fn sync(&self, mark: Mark) -> Result<(), KvError> {
         self.durable.iter().try_for_each(|it| it.mark.write(&mark))
     }
 

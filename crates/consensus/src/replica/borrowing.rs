@@ -68,12 +68,11 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    /// The floor of a voter that is behind it and has no leader. A suspended one must never have the best log.
+    /// The floor of a voter that is behind it and has no leader.
     fn unreached_floor(&self) -> Option<Position> {
         let may_borrow = self.is_voter()
             && self.leader().is_none()
             && self.raft.state != StateRole::Candidate
-            && self.suspended() != Some(self.me())
             && self.download.is_none();
         self.proof
             .map(|proof| proof.floor)

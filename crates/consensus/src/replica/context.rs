@@ -7,19 +7,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_kv::{Cache, Store, Writes};
+use tidewater_protocol::node::{Committed, Trust};
 use tidewater_protocol::{Date, GroupId, HashMap, NodeId, Time};
 use tokio::sync::Semaphore;
 
 use super::download::MAX_DOWNLOADS;
 use super::pacing::Pacing;
-use super::testimony::Hearing;
 use crate::group::Shared;
-use crate::job::{Fetch, Job};
+use crate::job::{Fetch, Job, MarkWrite};
 use crate::layout::Header;
 use crate::links::Links;
 use crate::machine::Loader;
 use crate::message::Message;
-use crate::{Config, Limits, Placement};
+use crate::{Config, Limits, Mark, Placement};
 
 /// A node hands over once another voter has reached more learners for this long. Links mend a little
 /// apart when a learner or a region returns, and that should move no leader. Two seconds are a guess.
@@ -36,9 +36,18 @@ pub struct Context<M> {
     /// then the high-water mark is left as it was found, so a node that was started on the wrong
     /// disk still recognises the right one.
     pub is_relied_on: bool,
+    /// Whether only trust in the durable mark made the log whole, and most voters have yet to have the chance
+    /// to say that trust has ended. The volatile mark waits for that, so the next process knows it too.
+    pub rests_on_trust: bool,
     pub limits: Limits,
     pub may_found: bool,
-    pub hearing: Hearing,
+    /// Whether another voter has heard of writes that this log lacks.
+    pub is_known_old: bool,
+    /// The term in the durable high-water mark that this process found, and the one for the next mark.
+    pub marked_term: u64,
+    pub highest_term: u64,
+    /// What the witnesses know to be committed, once those in reach have answered.
+    pub witnessed: Option<Committed>,
     pub shared: Arc<Shared<M>>,
     pub load: Loader<M>,
     /// Only to be read, by machines and snapshots.
@@ -101,9 +110,13 @@ impl<M> Context<M> {
             lineage: header.lineage,
             loss: header.loss,
             is_relied_on: header.lineage != boot,
+            rests_on_trust: false,
             limits: config.limits,
             may_found: config.may_found,
-            hearing: Hearing::new(config.has_witnesses),
+            is_known_old: false,
+            marked_term: 0,
+            highest_term: 0,
+            witnessed: (!config.has_witnesses).then(Committed::new),
             shared,
             load,
             writes: store.writes(),
@@ -136,6 +149,15 @@ impl<M> Context<M> {
             has_applied: false,
             members_changed: true,
         }
+    }
+
+    /// What follows the write of the log that has `header`.
+    pub fn mark_write(&self, header: &Header, trust: Option<Trust>) -> MarkWrite {
+        let mark =
+            Mark { write: header.mark, serial: header.serials.own(), term: self.highest_term };
+        let durable = self.is_relied_on.then_some(mark);
+        let volatile = (self.is_relied_on && !self.rests_on_trust).then_some(mark.write);
+        MarkWrite { trust, volatile, durable }
     }
 
     /// The results of jobs may overtake each other.

@@ -80,13 +80,7 @@ impl Durability {
 
 impl<M: Machine> Replica<M> {
     /// Sends a message once all that it may promise is on the disk.
-    pub(super) fn send_when_synced(
-        &mut self,
-        cx: &mut Context<M>,
-        to: NodeId,
-        mut message: Message,
-    ) {
-        self.withhold_uncommitted(to, &mut message);
+    pub(super) fn send_when_synced(&mut self, cx: &mut Context<M>, to: NodeId, message: Message) {
         let promises_nothing = match message {
             // A leader writes its entries while its followers do, but never under a term that it
             // could forget and then lead again.
@@ -113,7 +107,8 @@ impl<M: Machine> Replica<M> {
             || (given_commit < self.committed_index() && !self.is_voter())
     }
 
-    pub fn take_write(&mut self, cx: &Context<M>) -> GroupWrite {
+    pub fn take_write(&mut self, cx: &mut Context<M>) -> GroupWrite {
+        cx.highest_term = cx.highest_term.max(self.raft.term);
         let (ballot, commit, last) = (self.ballot(), self.committed_index(), self.tail().last());
         let is_whole = !self.is_unsure();
         let record = Record {

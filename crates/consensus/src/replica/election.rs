@@ -47,9 +47,9 @@ impl<M: Machine> Replica<M> {
     pub(super) fn run_election_timers(&mut self, cx: &mut Context<M>) {
         if self.is_leader() {
             self.timers.hear_leader(self.raft.term);
-            let suspended = self.suspended();
-            let counts = |voter| cx.links.is_in_touch(voter) && Some(voter) != suspended;
-            if !self.members().has_majority(counts) || self.is_stuck(cx) {
+            if !self.members().has_majority(|voter| cx.links.is_in_touch(voter))
+                || self.is_stuck(cx)
+            {
                 self.step_down(cx);
             }
             return;
@@ -92,7 +92,7 @@ impl<M: Machine> Replica<M> {
         }
         // This does nothing unless the entry at `commit` is of that term, and so is the leader's own.
         self.raft.raft_log.maybe_commit(commit, term);
-        (self.needed_after, self.overrides_suspension) = (needed_after, false);
+        self.needed_after = needed_after;
         self.notice_lag(cx, commit);
     }
 
@@ -119,7 +119,6 @@ impl<M: Machine> Replica<M> {
                 }
                 true
             }
-            Message::Vote { granted: true, .. } if self.suspended() == Some(from) => false,
             _ => self.may_stand(),
         };
         if takes_part {
@@ -153,7 +152,6 @@ impl<M: Machine> Replica<M> {
 
     fn may_stand(&self) -> bool {
         self.is_voter()
-            && self.suspended() != Some(self.me())
             && self.may_vote_for(self.tail().last())
             && self.is_log_synced()
             && self.download.is_none()
@@ -169,8 +167,7 @@ impl<M: Machine> Replica<M> {
         let is_willing =
             |voter| if voter == cx.me { cx.willing } else { cx.links.is_willing(voter, 0) };
         let mut order: Vec<_> = self.members().succession(self.group).collect();
-        let suspended = self.suspended();
-        order.retain(|&voter| cx.links.is_in_touch(voter) && Some(voter) != suspended);
+        order.retain(|&voter| cx.links.is_in_touch(voter));
         order.sort_by_key(|&voter| !is_willing(voter));
         let turns = order.iter().take_while(|&&voter| voter != cx.me).count() as u64;
         self.timers.silent_pulses >= SILENCE_PULSES + turns * TURN_PULSES

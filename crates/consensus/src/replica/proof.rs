@@ -3,19 +3,21 @@
 //! Such a replica may have forgotten votes and acknowledgements that others still rely on. So it is
 //! *unproven*: it follows, but does not vote, count toward a commit, or uphold a read. It is proven by
 //!
-//! * the high-water mark, at start, if that shows that the log is whole and no other voter
-//!   knows better (`node/serials.rs`);
+//! * the high-water marks, at start, if they show that the log is whole (`node/marks.rs`) and no other
+//!   voter knows better (`node/serials.rs`);
 //! * an entry with its boot nonce. That was committed without it, so the leader was current after the
 //!   boot, and the log up to there has all that the replica can have acknowledged;
-//! * a *survey* of every other voter, but for one that is suspended. It then sits out the highest term heard, and helps to elect no
+//! * a *survey* of every other voter. It then sits out the highest term heard, and helps to elect no
 //!   log that is behind the best heard. That is the best there ever was only if every majority has
 //!   a voter that has lost nothing, so the survey waits while a majority *know* that they have.
 //!   Founding a group is a survey among empty logs, which takes the server's leave, since voters
-//!   that have all lost their disks look the same. Witnesses can hold a survey up (`testimony.rs`);
+//!   that have all lost their disks look the same;
 //! * or an operator's word, which ends a survey early.
 //!
 //! Unless most voters are sure of their logs, they may all have lost the same entries without knowing
 //! it. So such a survey ends with a leap to terms that those entries cannot have had (`history.rs`).
+//! It also waits until some log has the last entry that a *witness* knows to be committed. Witnesses are the
+//! other metadata nodes in reach, such as another region's learners. Their word can only refuse a proof.
 
 use std::collections::BTreeSet;
 
@@ -23,12 +25,12 @@ use tidewater_protocol::NodeId;
 use tidewater_protocol::codec::decode;
 use tidewater_protocol::planted::{self, Bug};
 
-use super::{Context, Heard, Replica};
+use super::{Context, Replica};
 use crate::Machine;
 use crate::history::LEAP_TERMS;
 use crate::layout::{FOUNDING, Proof};
 use crate::members::Members;
-use crate::message::{Message, Position, Report};
+use crate::message::{MAX_NUMBER, Message, Position, Report};
 use crate::payload::Payload;
 
 /// How often a survey is repeated while its floor stands in the way of an election.
@@ -42,12 +44,13 @@ const _: () = assert!(LEAP_SPREAD_TERMS >= LEAP_TERMS);
 impl<M: Machine> Replica<M> {
     /// Its proof, once that can be relied on: a voter's may rest on a mark that most voters would contradict.
     pub(super) fn counted_proof(&self) -> Option<Proof> {
-        self.proof.filter(|_| !self.awaits_voters())
+        self.proof.filter(|_| self.has_met_most || !self.is_voter())
     }
 
-    /// Whether it is a voter whose process has yet to hear from most voters.
-    pub fn awaits_voters(&self) -> bool {
-        !self.has_met_most && self.is_voter()
+    /// Whether it has a proof that most voters have had no chance to contradict. A learner's counts too,
+    /// since it may have forgotten that it was made a voter.
+    pub fn has_untried_proof(&self) -> bool {
+        self.proof.is_some() && !self.has_met_most
     }
 
     pub(super) fn may_vote_for(&self, last: Position) -> bool {
@@ -97,7 +100,7 @@ impl<M: Machine> Replica<M> {
         }
         // The best log heard may since have been lost, and then no candidate would ever do.
         let is_repeat = is_due && self.leader().is_none();
-        for node in self.surveyed(cx) {
+        for node in self.surveyed() {
             if is_repeat || !self.reports.contains_key(&node) {
                 cx.links.call_on(node, self.group, Message::RecoveryRequest);
             }
@@ -122,8 +125,32 @@ impl<M: Machine> Replica<M> {
         }
     }
 
+    /// Whether [`Replica::vouch`] would prove it, though it is known to lack writes that it or its group has had.
+    pub fn knows_of_loss(&self, cx: &Context<M>) -> bool {
+        let has_lost = self.has_lost || cx.is_known_old || self.lacks_what_was_witnessed(cx);
+        has_lost && self.is_unsure() && !self.has_diverged && self.is_member()
+    }
+
+    /// Its last applied entry, unless that is of a history that was given up.
+    pub fn committed_entry(&self) -> Option<(u64, u64)> {
+        let Position { term, index } = self.state.applied.position;
+        (!self.has_diverged).then_some((term, index))
+    }
+
+    fn witnessed(&self, cx: &Context<M>) -> Position {
+        let entry = cx.witnessed.as_ref().and_then(|all| all.get(&self.group));
+        entry.map_or_else(Position::default, |&(term, index)| Position { term, index })
+    }
+
+    fn lacks_what_was_witnessed(&self, cx: &Context<M>) -> bool {
+        self.best_log() < self.witnessed(cx)
+    }
+
+    fn best_log(&self) -> Position {
+        self.reports.values().map(|it| it.last).fold(self.tail().last(), Ord::max)
+    }
+
     pub fn vouch(&mut self, cx: &mut Context<M>) {
-        self.override_suspension(cx);
         if self.leader().is_none() {
             self.forget_divergence();
         }
@@ -145,10 +172,11 @@ impl<M: Machine> Replica<M> {
     ///
     /// The lost entries may have had leaps of their own. The wall clock, in microseconds, takes this
     /// one beyond those, so that the new history also wins elections against the old. So do the
-    /// witnesses, if the clock has been set back.
+    /// durable mark and the witnesses, if the clock has been set back.
     fn leap(&mut self, cx: &mut Context<M>) {
         let by_wall = tidewater_protocol::PrimaryEpoch::split(self.raft.term).0.term_at(cx.wall);
-        let least = by_wall.max(self.raft.term.max(self.witnessed_term(cx)) + LEAP_SPREAD_TERMS);
+        let known = self.witnessed(cx).term.max(cx.marked_term).min(MAX_NUMBER / 2);
+        let least = by_wall.max(self.raft.term.max(known) + LEAP_SPREAD_TERMS);
         let term = least + cx.jitter(self.group, LEAP_SPREAD_TERMS);
         self.raft.become_follower(term, raft::INVALID_ID);
         self.collect(cx);
@@ -173,7 +201,7 @@ impl<M: Machine> Replica<M> {
             if entry.index <= self.committed_index() {
                 return None;
             }
-            proposed_voters.extend(placement.active_voters());
+            proposed_voters.extend(placement.voters);
         }
         let (term, last, members) =
             (self.raft.term, self.tail().last(), self.state.applied.members.clone());
@@ -191,12 +219,11 @@ impl<M: Machine> Replica<M> {
     }
 
     /// The other nodes that may have been in a quorum.
-    fn surveyed(&self, cx: &Context<M>) -> BTreeSet<NodeId> {
+    fn surveyed(&self) -> BTreeSet<NodeId> {
         let (newest, own) = (self.newest_members(), self.report());
         let current = self.reports.values().chain(&own).filter(|r| r.members.index == newest.index);
         let proposed = current.flat_map(|report| &report.proposed_voters);
-        let excused = self.excused(cx);
-        let voters = newest.placement.voters.iter().filter(|&&voter| Some(voter) != excused);
+        let voters = newest.placement.voters.iter();
         voters.chain(proposed).copied().filter(|&node| node != self.me()).collect()
     }
 
@@ -208,15 +235,15 @@ impl<M: Machine> Replica<M> {
     }
 
     fn conclude_survey(&mut self, cx: &mut Context<M>) {
-        let has_heard_all = self.surveyed(cx).iter().all(|node| self.reports.contains_key(node));
+        let has_heard_all = self.surveyed().iter().all(|node| self.reports.contains_key(node));
         if !self.is_member() || !has_heard_all {
             return;
         }
         // An empty disk counts as lost until its group is founded. So if most have lost nothing and yet
         // there is no past, the power went between the founding and its first entry.
-        let (are_sure, is_behind) = (self.most_are_sure(), self.lacks_what_was_witnessed(cx, None));
-        let is_unopposed = are_sure || (cx.hearing.heard > Heard::Nobody && !is_behind);
-        if (is_unopposed && !self.most_have_lost(cx)) || (cx.may_found && self.finds_no_past()) {
+        let (are_sure, is_behind) = (self.most_are_sure(), self.lacks_what_was_witnessed(cx));
+        let is_unopposed = are_sure || (cx.witnessed.is_some() && !is_behind);
+        if (is_unopposed && !self.most_have_lost()) || (cx.may_found && self.finds_no_past()) {
             let must_leap =
                 self.proof.is_none() && !are_sure && (is_behind || !self.finds_no_past());
             self.accept_reports(cx);
@@ -233,21 +260,16 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Whether an entry may have been committed by voters that have all lost it.
-    fn most_have_lost(&self, cx: &Context<M>) -> bool {
-        let (placement, surveyed) = (&self.newest_members().placement, self.surveyed(cx));
-        let may_be_reinstated =
-            self.reports.values().any(|it| it.proposed_voters.contains(&self.me()));
-        placement.has_majority(|voter| match voter == self.me() {
-            true => self.has_lost && (placement.suspended != Some(voter) || may_be_reinstated),
-            false => {
-                surveyed.contains(&voter) && self.reports.get(&voter).is_some_and(|it| it.has_lost)
-            }
+    fn most_have_lost(&self) -> bool {
+        self.newest_members().placement.has_majority(|voter| match voter == self.me() {
+            true => self.has_lost,
+            false => self.reports.get(&voter).is_some_and(|it| it.has_lost),
         })
     }
 
     /// Whether no log that was heard of has an entry, so that the group looks newly founded.
     fn finds_no_past(&self) -> bool {
-        self.reports.values().map(|it| it.last).fold(self.tail().last(), Ord::max) <= FOUNDING
+        self.best_log() <= FOUNDING
     }
 
     /// Ends a survey. The replica may have voted in any term that was reported, so it votes in none
@@ -266,7 +288,7 @@ impl<M: Machine> Replica<M> {
         }
         // One who is only about to be a voter cannot stand, so its log would be a floor that nobody
         // reaches. It is not needed if the voters are odd: any majority with it has one without it.
-        let (voters, surveyed) = (&self.newest_members().placement.voters, self.surveyed(cx));
+        let (voters, surveyed) = (&self.newest_members().placement.voters, self.surveyed());
         let counts = |node: &&NodeId| voters.contains(node) || voters.len().is_multiple_of(2);
         let logs = surveyed.iter().filter(counts).filter_map(|node| self.reports.get(node));
         self.prove(cx, logs.map(|report| report.last).max().unwrap_or_default());

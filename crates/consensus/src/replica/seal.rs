@@ -81,8 +81,7 @@ impl<M: Machine> Replica<M> {
         term: u64,
         time: Time,
     ) {
-        let counts = term == self.raft.term && self.suspended() != Some(from);
-        let reign = self.reign.as_mut().filter(|_| counts);
+        let reign = self.reign.as_mut().filter(|_| term == self.raft.term);
         if let Some(motion) = reign.and_then(|reign| reign.motion.as_mut())
             && motion.seal.time == time
             && !motion.upheld_by.contains(&from)

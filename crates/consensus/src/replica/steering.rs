@@ -55,8 +55,7 @@ impl<M: Machine> Replica<M> {
         }
         let is_ready = |node| node == cx.me || self.is_ready(cx, node);
         let toward_wanted = || self.members().step_toward(self.wanted(cx), cx.me, is_ready);
-        if may_change && let Some(next) = self.suspension_step(cx, is_ready).or_else(toward_wanted)
-        {
+        if may_change && let Some(next) = toward_wanted() {
             self.raft.pending_conf_index = self.append(&Payload::Members(next));
         } else if is_free && let Some(to) = self.successor(cx) {
             let hand_over = HandOver { to, started_at: cx.pulse, is_sent: false };

@@ -37,7 +37,6 @@ pub const TINY: Limits = Limits {
     window_bytes: 8 << 20,
     cache_bytes: 2048,
     inline_entries: 0,
-    suspend_after: Duration::from_secs(40),
 };
 
 /// Nodes are named by plain numbers here, which keeps the scenarios short.
@@ -134,7 +133,7 @@ pub struct Process {
 pub fn placement(version: u64, voters: &[u32], learners: &[u32]) -> Placement {
     let [voters, learners] =
         [voters, learners].map(|ids| ids.iter().copied().map(NodeId).collect());
-    Placement { version, voters, learners, suspended: None }
+    Placement { version, voters, learners, ..Placement::default() }
 }
 
 impl Cluster {

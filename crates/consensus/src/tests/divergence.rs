@@ -39,7 +39,7 @@ fn go_on_without_the_first(limits: Limits, lines: usize) -> (Cluster, Witness) {
     cluster.fill(LOST_LINES);
     cluster.run(1000);
     (1..=2).for_each(|id| cluster.kill(id));
-    cluster.server(2).disks.restore(Image::default());
+    cluster.server(2).disks.restore_both(Image::default());
     let lost = give_up(&mut cluster);
     vouch(&mut cluster, &[2, 3]);
     cluster.fill(lines);
@@ -71,7 +71,7 @@ fn a_voter_that_returns_after_the_others_were_vouched_for_stands_still() {
         assert!(cluster.read(1).is_err());
         expect_diverged(&mut cluster, 1, &lost);
 
-        cluster.server(1).disks.restore(Image::default());
+        cluster.server(1).disks.restore_both(Image::default());
         cluster.start(1);
         cluster.catch_up(1);
         cluster.wait(|cluster| cluster.status(1).caught_up);
@@ -114,7 +114,7 @@ fn an_operator_can_go_back_to_it_when_the_others_are_lost() {
     start_with(&mut cluster, 1, &lost);
     cluster.wait(|cluster| cluster.status(1).diverged);
     (2..=3).for_each(|id| cluster.kill(id));
-    (2..=3).for_each(|id| cluster.server(id).disks.restore(Image::default()));
+    (2..=3).for_each(|id| cluster.server(id).disks.restore_both(Image::default()));
     cluster.witness = lost;
     vouch(&mut cluster, &[1, 2, 3]);
     cluster.write("new");
@@ -139,7 +139,7 @@ fn with_backups(limits: Limits) -> (Cluster, Vec<Image>) {
 fn reboot_with(cluster: &mut Cluster, images: &[Image]) {
     for (id, image) in (1..).zip(images) {
         cluster.cut_power(id);
-        cluster.server(id).disks.restore(image.clone());
+        cluster.server(id).disks.restore_both(image.clone());
     }
     (1..).zip(images).for_each(|(id, _)| cluster.start(id));
 }
@@ -217,38 +217,4 @@ fn a_lost_history_with_later_terms_is_not_elected() {
     cluster.start(1);
     cluster.expect(1, &["old", "new"]);
     expect_diverged(&mut cluster, 3, &lost);
-}
-
-/// Node 3 is suspended and node 1 dies. Nodes 2 and 3 are vouched for, and write. Then node 3 is away,
-/// node 1 is back, and node 2 reboots, with its disk as it was before the vouch if `is_rolled_back`.
-fn read_after_a_vouch_past_a_suspension(is_rolled_back: bool) -> Option<usize> {
-    let limits = Limits { suspend_after: std::time::Duration::from_secs(1), ..Limits::default() };
-    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 1, limits);
-    cluster.write("old");
-    cluster.kill(3);
-    cluster.run(5000);
-    cluster.kill(1);
-    let before = cluster.server(2).disks.image();
-    vouch(&mut cluster, &[2, 3]);
-    cluster.write("after the vouch");
-    cluster.kill(3);
-    cluster.cut_power(2);
-    if is_rolled_back {
-        cluster.server(2).disks.restore(before);
-    }
-    (1..=2).for_each(|id| cluster.start(id));
-    cluster.run(5000);
-    cluster.read(1).ok().map(|lines| lines.len())
-}
-
-#[test]
-fn a_reboot_after_a_vouch_past_a_suspension_loses_nothing() {
-    assert_ne!(read_after_a_vouch_past_a_suspension(false), Some(1));
-}
-
-// Bug 606 is open.
-#[test]
-#[should_panic(expected = "a write is lost")]
-fn nor_does_an_old_disk() {
-    assert_ne!(read_after_a_vouch_past_a_suspension(true), Some(1), "a write is lost");
 }

@@ -210,7 +210,7 @@ fn impossible_messages_are_dropped() {
             commit: at(far, far),
             landmarks: Vec::new(),
         },
-        Message::Heartbeat { term: far, commit: far, needed_after: far, suspended: None },
+        Message::Heartbeat { term: far, commit: far, needed_after: far },
         Message::Accepted { term, at: at(term, far), unproven_at: None },
         Message::Rejected { term, index: far, hint: at(far, 1 << 40) },
         Message::SnapshotOffer { term, cut: at(0, 0) },

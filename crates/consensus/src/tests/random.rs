@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
+use tidewater_protocol::node::Trust;
 use tidewater_protocol::{GroupId, Time};
 
 use super::cluster::{Cluster, TINY, placement};
@@ -24,14 +25,13 @@ fn no_answer_is_wrong_and_service_returns() {
     }
 }
 
-/// Nearly every outage then suspends a voter, so the faults also strike while that is done and undone.
+/// Either the data or the mark goes back, but never both.
 #[test]
-fn nor_when_voters_are_suspended_at_once() {
+fn nor_when_marks_are_trusted() {
     for seed in seeds("CONSENSUS_SEEDS", 0..60) {
         println!("seed {seed}");
         let mut run = Run::new(seed);
-        run.cluster.limits.suspend_after = Duration::from_millis(50);
-        (1..=NODES).for_each(|id| run.start(id));
+        run.trust_marks();
         run.finish();
     }
 }
@@ -45,8 +45,7 @@ fn nor_when_machines_keep_rebooting() {
         let mut run = Run::new(seed);
         run.inject = Run::inject_reboots;
         if run.cluster.rng.random() {
-            run.cluster.limits.suspend_after = Duration::from_millis(50);
-            (1..=NODES).for_each(|id| run.start(id));
+            run.trust_marks();
         }
         run.finish();
     }
@@ -92,6 +91,7 @@ struct Run {
     /// Earlier contents of each node's disk, and the one node that has yet to recover from such.
     images: BTreeMap<u32, Vec<Image>>,
     harmed: Option<u32>,
+    trusts_marks: bool,
     writes: Vec<(GroupId, String, Written)>,
     /// Each with the least that it may see.
     reads: Vec<(u32, GroupId, usize, Pending<()>)>,
@@ -114,7 +114,26 @@ impl Run {
         let images = (1..=NODES).map(|id| (id, vec![Image::default()])).collect();
         let (writes, reads, refused) = Default::default();
         let (inject, faulty_ms, harmed) = (Run::inject_fault, FAULTY_MS, None);
-        Run { cluster, inject, faulty_ms, wanted, images, harmed, writes, reads, shown, refused }
+        Run {
+            cluster,
+            inject,
+            faulty_ms,
+            wanted,
+            images,
+            harmed,
+            trusts_marks: false,
+            writes,
+            reads,
+            shown,
+            refused,
+        }
+    }
+
+    fn trust_marks(&mut self) {
+        self.trusts_marks = true;
+        (1..=NODES).for_each(|id| {
+            self.cluster.ask(id, Request::SetTrust(Trust { version: 1, is_on: true }))
+        });
     }
 
     /// Returns a summary of what happened.
@@ -286,9 +305,13 @@ impl Run {
         let cluster = &mut self.cluster;
         let image = self.images[&id].choose(&mut cluster.rng).unwrap().clone();
         let disks = cluster.server(id).disks.clone();
+        if !self.trusts_marks {
+            disks.restore_mark(&image);
+        }
         match cluster.rng.random_range(0..4) {
             0 => disks.restore_log(image),
             1 => disks.restore_store(image),
+            2 if self.trusts_marks => disks.restore_mark(&image),
             _ => disks.restore(image),
         }
         if cluster.rng.random() {

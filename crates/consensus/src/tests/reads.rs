@@ -78,7 +78,7 @@ fn an_old_disk_does_not_uphold_a_deposed_leader() {
     cluster.write("new");
 
     cluster.kill(third);
-    cluster.server(forgetful).disks.restore(old);
+    cluster.server(forgetful).disks.restore_both(old);
     cluster.start(forgetful);
     // What is still on the wire would give the new term away.
     cluster.run(10);
@@ -122,7 +122,7 @@ fn a_voter_that_has_forgotten_an_entry_does_not_speak_for_its_log() {
     // A survey proves it, but it gets no entries, and then the leader is lost.
     cluster.filter =
         Some(|message| matches!(message, Message::RecoveryRequest | Message::Report(_)));
-    cluster.server(forgetful).disks.restore(old);
+    cluster.server(forgetful).disks.restore_both(old);
     [forgetful, reader].into_iter().for_each(|id| cluster.start(id));
     cluster.wait(|cluster| cluster.status(forgetful).proven);
     cluster.kill(leader);

@@ -24,7 +24,7 @@ use crate::{
 
 pub const LOG_BYTES: u64 = 256 << 20;
 
-const MARK: Mark = Mark { write: WalWriteId { boot: 7, writes: 9 }, serial: 11 };
+const MARK: Mark = Mark { write: WalWriteId { boot: 7, writes: 9 }, serial: 11, term: 2 };
 
 /// A data directory of a node in a cluster of its own.
 pub struct Site {
@@ -162,7 +162,7 @@ fn damage_to_old_entries_costs_the_log_only_if_the_store_lacks_what_they_did() {
 fn the_high_water_mark_outlives_the_process_and_the_directory() {
     let site = Site::new(NodeId(1));
     assert_eq!(site.open().unwrap().high_water.get(), None);
-    site.open().unwrap().high_water.raise(MARK).unwrap();
+    site.open().unwrap().high_water.raise(MARK.write).unwrap();
     assert_eq!(site.open().unwrap().high_water.time(), None);
     site.open().unwrap().high_water.raise_time(Time(5)).unwrap();
     fs::remove_dir_all(site.path()).unwrap();
@@ -175,7 +175,7 @@ fn the_high_water_mark_outlives_the_process_and_the_directory() {
 fn the_durable_mark_outlives_a_reboot_and_is_missing_if_damaged() {
     let (site, trust) = (Site::new(NodeId(1)), Trust { version: 3, is_on: true });
     let marks = site.open().unwrap().high_water;
-    marks.raise(MARK).and(marks.raise_time(Time(5))).and(marks.set_trust(trust)).unwrap();
+    marks.sync(MARK).and(marks.raise_time(Time(5))).and(marks.set_trust(trust)).unwrap();
     forget_high_water(site.cluster, site.node).unwrap();
     let marks = site.open().unwrap().high_water;
     let kept = || (marks.synced(), marks.synced_time(), marks.trust());
@@ -210,7 +210,7 @@ fn a_high_water_mark_that_another_user_could_have_written_is_not_believed() {
         let site = Site::new(NodeId(1));
         let path = PathBuf::from(format!("/dev/shm/tidewater-{}-1.mark", site.cluster));
         let planted = site.open().unwrap().high_water;
-        planted.raise(MARK).and(planted.raise_time(Time::MAX)).unwrap();
+        planted.raise(MARK.write).and(planted.raise_time(Time::MAX)).unwrap();
         if let Err(error) = expose(&path) {
             eprintln!("not tested: only root can give a file away: {error}");
             continue;

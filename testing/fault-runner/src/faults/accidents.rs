@@ -18,9 +18,10 @@ use tokio::time::sleep;
 
 use super::Nemesis;
 use crate::record::Fault;
+use crate::stage::tool;
 use crate::verdict::Promise;
 
-/// Once a voter has been dead for this long, the reboot of another must need no operator.
+/// How long a voter has been dead when another reboots.
 const LONG_DEAD: Duration = Duration::from_secs(60);
 
 /// One more than P1 lets a span lose.
@@ -36,7 +37,7 @@ pub enum Accident {
     RegionAway,
     /// A storage node stays dead until its disk has been rebuilt on others
     DeadStorageNode,
-    /// One voter is long dead when another reboots, and writes must go on
+    /// One voter is long dead when another reboots, and with trusted marks writes must go on
     DeadVoterAndReboot,
     /// The disks of three storage nodes of a region fill up together
     FullDisks,
@@ -107,6 +108,7 @@ impl<'a> Nemesis<'a> {
         let voters = self.some_of(self.nodes(REGIONS[0], Some(Meta)), 2);
         let (dead, rebooted) = (voters[0], voters[1]);
         let both = async {
+            self.trust_marks(true).await?;
             stage.kill(dead).await?;
             self.outlast(kind, LONG_DEAD).await;
             stage.kill(rebooted).await?;
@@ -120,9 +122,16 @@ impl<'a> Nemesis<'a> {
                 1,
                 written,
             );
-            self.boot(dead).await
+            self.boot(dead).await?;
+            self.trust_marks(false).await
         };
         self.during(kind, &names(&voters), both).await
+    }
+
+    async fn trust_marks(&self, is_on: bool) -> Result<()> {
+        let set = ["admin", "set", "--trust-marks", &is_on.to_string(), "--cluster"];
+        let file = self.stage.dev.deployment().cluster_file();
+        tool(&self.stage.program.to_string_lossy(), &set, &[&file]).await
     }
 
     async fn full_disks(&self) -> Result<()> {

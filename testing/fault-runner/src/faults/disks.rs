@@ -53,20 +53,30 @@ impl<'a> Nemesis<'a> {
 
     pub(super) async fn harm_disk(&self, node: &DevNode, harm: Harm) -> Result<()> {
         let (dir, spare) = (&node.data_dir, self.stage.dir.join("spare-disk"));
+        // A metadata node loses its data, its mark or both.
+        let parts = match &node.mark_dir {
+            Some(mark) => self.pick(&[&[dir][..], &[mark], &[dir, mark], &[dir, mark]]).to_vec(),
+            None => vec![dir],
+        };
+        let copy_of = |part: usize| spare.with_extension(part.to_string());
         let kind = format!("{harm:?} {:?} disk", node.role).to_lowercase();
         let work = async {
             self.stage.kill(node).await?;
             match harm {
-                Harm::Empty => fs::remove_dir_all(dir)?,
-                Harm::Corrupted => self.corrupt(dir)?,
+                Harm::Empty => parts.iter().try_for_each(fs::remove_dir_all)?,
+                Harm::Corrupted => parts.iter().try_for_each(|dir| self.corrupt(dir))?,
                 Harm::Old => {
-                    tool("cp", &["-a"], &[dir, &spare]).await?;
+                    for (part, dir) in parts.iter().enumerate() {
+                        tool("cp", &["-a"], &[dir, &copy_of(part)]).await?;
+                    }
                     self.stage.dev.start(&node.name).await?;
                     self.wait(BRIEF_S).await;
                     self.linger().await?;
                     self.stage.kill(node).await?;
-                    fs::remove_dir_all(dir)?;
-                    fs::rename(&spare, dir)?;
+                    for (part, dir) in parts.iter().enumerate() {
+                        fs::remove_dir_all(dir)?;
+                        fs::rename(copy_of(part), dir)?;
+                    }
                 }
                 Harm::Full => self.run_out_of_room(node, &spare, self.linger()).await?,
             }
@@ -85,6 +95,8 @@ impl<'a> Nemesis<'a> {
             Harm::Full => return,
             Harm::Corrupted => None,
             Harm::Old if is_corrupted => None,
+            // Its mark alone may have been emptied.
+            Harm::Empty if is_corrupted && node.role == NodeKind::Meta => None,
             Harm::Old | Harm::Empty => Some(Instant::now() + margin),
         };
         tainted.insert(node.name.clone(), until);

@@ -15,7 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_consensus::memory::MemoryDisks;
 use tidewater_maintenance::NewDisks;
-use tidewater_protocol::node::SetMap;
+use tidewater_protocol::node::{SetMap, SetTrust, Trust};
 use tidewater_protocol::volume::Health;
 use tidewater_protocol::{ClusterId, ClusterMap, GroupId, NodeId, NodeKind, RegionId};
 use tokio::time::sleep;
@@ -185,6 +185,21 @@ impl Cluster {
         self.world.until(PATIENCE, offer).await?;
         *self.map.lock() = map;
         Ok(())
+    }
+
+    /// Does what `admin set --trust-marks` does, and waits until every metadata node has stored it.
+    pub async fn trust_marks(&self, is_on: bool) -> Result<(), Violation> {
+        self.world.note(format_args!("trust in marks: {is_on}"));
+        let tell_all = async || {
+            let trust = Trust { version: self.survey().await.trust().version + 1, is_on };
+            for node in self.map().nodes.values().filter(|node| node.kind == NodeKind::Meta) {
+                if self.observer.call(&node.address, &SetTrust(trust)).await != Ok(trust) {
+                    return Err(format!("{} has not stored {trust:?}", node.name));
+                }
+            }
+            Ok(())
+        };
+        self.world.until(PATIENCE, tell_all).await
     }
 
     /// Waits until every node has all that any has now.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidewater_net::{Env, Peers};
-use tidewater_protocol::node::{NodeStatus, ReplicaStatus, Status};
+use tidewater_protocol::node::{NodeStatus, ReplicaStatus, Status, Trust};
 use tidewater_protocol::{Call, ClusterMap, GroupId, NodeId, NodeKind, RegionId, Role, RpcError};
 
 use crate::sim::{ABOVE_IT_ALL, World};
@@ -54,6 +54,11 @@ impl Survey {
     /// The leader in the latest term that anyone knows of.
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
         self.replicas(group).max_by_key(|replica| (replica.term, replica.leader))?.leader
+    }
+
+    /// The newest setting of trust in marks that any node has.
+    pub fn trust(&self) -> Trust {
+        self.nodes.values().map(|node| node.high_water.trust).max().unwrap_or_default()
     }
 
     /// The highest version of the map that any node has.

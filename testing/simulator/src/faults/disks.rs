@@ -42,20 +42,34 @@ impl Nemesis<'_> {
         self.swap_disk(claim, image, "old").await
     }
 
-    /// A bare majority commits for a while. Then one of them forgets that, just as the rest of them
-    /// are cut off. Chance alone would hardly ever line this up.
+    /// Brings a voter back with an old disk, when it is one of few that have the latest writes.
     pub(super) async fn old_disk_at_the_worst_time(&self) -> Struck {
+        let Some((claim, others)) = self.claim_voter() else { return Ok(()) };
+        let image = self.cluster.meta_disks(claim.node.id).image();
+        self.at_the_worst_time(&others, self.swap_disk(claim, image, "old")).await
+    }
+
+    /// A voter of the coordinator, and the other voters.
+    pub(super) fn claim_voter(&self) -> Option<(Claim<'_>, Vec<Node>)> {
         let mut voters = self.cluster.voters(GroupId::Coordinator);
         let first = self.world.draw(0..voters.len());
         voters.rotate_left(first);
-        let Some(claim) = self.claim(voters.remove(0)) else { return Ok(()) };
+        Some((self.claim(voters.remove(0))?, voters))
+    }
+
+    /// A bare majority commits for a while. Then one of them comes to `forget` that, just as the rest of them
+    /// are cut off. Chance alone would hardly ever line this up. `voters` are all but that one.
+    pub(super) async fn at_the_worst_time(
+        &self,
+        voters: &[Node],
+        forget: impl Future<Output = Struck>,
+    ) -> Struck {
         let (left_out, holders) = voters.split_at(voters.len() / 2);
         let cut_off = |nodes: &[Node]| {
             let side = Side::of(nodes.iter().map(|node| &node.machine));
             self.world.afflict(Route::around(side), Trouble::Cut)
         };
-        let (image, first_cut) =
-            (self.cluster.meta_disks(claim.node.id).image(), cut_off(left_out));
+        let first_cut = cut_off(left_out);
         self.linger().await;
         let second_cut = cut_off(holders);
         let healing = async {
@@ -64,7 +78,7 @@ impl Nemesis<'_> {
             sleep(self.world.draw_ms(1_000..6_000)).await;
             self.world.mend(second_cut);
         };
-        join(self.swap_disk(claim, image, "old"), healing).await.0
+        join(forget, healing).await.0
     }
 
     /// Brings a node back with nothing.
@@ -73,7 +87,7 @@ impl Nemesis<'_> {
         self.swap_disk(claim, Image::default(), "empty").await
     }
 
-    /// A killed process leaves its high-water mark behind, and a power cut does not.
+    /// The durable mark goes back too. A killed process leaves its volatile mark behind, and a power cut does not.
     async fn swap_disk(&self, claim: Claim<'_>, image: Image, age: &str) -> Struck {
         let machine = &claim.node.machine;
         let Ok(_loss) = self.losses[usize::from(machine.region().0)].try_acquire() else {
@@ -90,7 +104,9 @@ impl Nemesis<'_> {
         ];
         let (part, restore) = self.world.pick(&parts);
         self.world.note(format_args!("{machine} gets an {age} {part}"));
-        restore(&self.cluster.meta_disks(claim.node.id), image);
+        let disks = self.cluster.meta_disks(claim.node.id);
+        disks.restore_mark(&image);
+        restore(&disks, image);
         self.linger().await;
         self.recover(claim).await
     }

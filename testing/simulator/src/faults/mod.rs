@@ -8,6 +8,7 @@ mod blocks;
 mod clocks;
 mod disks;
 mod lone;
+mod marks;
 mod members;
 mod network;
 mod processes;
@@ -23,13 +24,14 @@ use tokio::time::sleep;
 
 pub use self::accidents::{Accident, SHORT_CARE, SHORT_RETENTION};
 pub use self::lone::Lone;
+use self::marks::Part;
 use crate::check::Violation;
 use crate::cluster::{Cluster, Node};
 use crate::sim::{Death, World};
 
 /// A kind of fault.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-#[allow(missing_docs, reason = "each is described at the function of the same name")]
+#[allow(missing_docs, reason = "each is described at the function of about the same name")]
 pub enum Fault {
     Kill,
     PowerCut,
@@ -54,12 +56,26 @@ pub enum Fault {
     FullBlockDisk,
     FailingBlockDisk,
     SwapBlockDisk,
+    RollBackData,
+    RollBackMark,
+    RollBackMachine,
+    ToggleTrust,
+    BlackoutWithOneAway,
 }
 
 impl Fault {
     /// Those that can befall only storage nodes.
     pub const OF_BLOCKS: [Fault; 4] =
         [Fault::RotBlocks, Fault::FullBlockDisk, Fault::FailingBlockDisk, Fault::SwapBlockDisk];
+
+    /// Those that know whether marks are trusted. Other faults of metadata disks assume that they are not.
+    pub const OF_MARKS: [Fault; 5] = [
+        Fault::RollBackData,
+        Fault::RollBackMark,
+        Fault::RollBackMachine,
+        Fault::ToggleTrust,
+        Fault::BlackoutWithOneAway,
+    ];
 }
 
 /// Strikes one cluster with faults.
@@ -74,6 +90,8 @@ pub struct Nemesis<'a> {
     /// Both at once would rightly stop the group until an operator vouches for a disk.
     unproven: RwLock<()>,
     changing_map: Mutex<()>,
+    /// The setting, which stays as it is for whoever holds this.
+    trusts_marks: RwLock<bool>,
 }
 
 /// A node that no other fault stops or starts for as long as this is held.
@@ -103,6 +121,7 @@ impl<'a> Nemesis<'a> {
             losses: map.region_ids().map(minority).collect(),
             unproven: RwLock::default(),
             changing_map: Mutex::default(),
+            trusts_marks: RwLock::default(),
         }
     }
 
@@ -141,6 +160,11 @@ impl<'a> Nemesis<'a> {
             Fault::FullBlockDisk => self.full_block_disk().await,
             Fault::FailingBlockDisk => self.failing_block_disk().await,
             Fault::SwapBlockDisk => self.swap_block_disk().await,
+            Fault::RollBackData => return self.roll_back(Part::Data).await,
+            Fault::RollBackMark => return self.roll_back(Part::Mark).await,
+            Fault::RollBackMachine => return self.roll_back(Part::Machine).await,
+            Fault::ToggleTrust => return self.toggle_trust().await,
+            Fault::BlackoutWithOneAway => return self.blackout_with_one_away().await,
         }
         Ok(())
     }

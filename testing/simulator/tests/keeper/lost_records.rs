@@ -88,7 +88,7 @@ pub fn cut_power(nodes: &[Node]) {
 fn roll_back(shelf: &Shelf, backup: Backup) {
     for (node, image) in backup {
         node.machine.stop(Death::PowerCut);
-        shelf.cluster.meta_disks(node.id).restore(image);
+        shelf.cluster.meta_disks(node.id).restore_both(image);
     }
 }
 

@@ -237,13 +237,18 @@ fn a_set_that_has_lost_all_its_disks_serves_nothing_and_erases_nothing() {
             every_node(cluster).iter().for_each(|node| node.machine.stop(Death::PowerCut));
             let disks = set.iter().map(|node| cluster.meta_disks(node.id));
             let backups: Vec<_> = disks.map(|disks| (disks.image(), disks)).collect();
-            backups.iter().for_each(|(_, disks)| disks.restore(Default::default()));
+            backups.iter().for_each(|(_, disks)| disks.restore_both(Default::default()));
 
             // Neither the silence of the witnesses nor the usual vouching lets the set begin again.
             set.iter().for_each(Node::start);
             sleep(care.abandon_after).await;
             for node in &set {
-                cluster.observer.call(&map.nodes[&node.id].address, &Vouch).await.unwrap();
+                cluster
+                    .observer
+                    .call(&map.nodes[&node.id].address, &Vouch { accepts_loss: true })
+                    .await
+                    .unwrap()
+                    .unwrap();
             }
             let is_witness = |node: &&Node| set.iter().all(|it| it.id != node.id);
             every_node(cluster).iter().filter(is_witness).for_each(Node::start);
@@ -253,7 +258,7 @@ fn a_set_that_has_lost_all_its_disks_serves_nothing_and_erases_nothing() {
             assert_eq!(blocks(cluster, EAST), stored);
 
             set.iter().for_each(|node| node.machine.stop(Death::PowerCut));
-            backups.into_iter().for_each(|(image, disks)| disks.restore(image));
+            backups.into_iter().for_each(|(image, disks)| disks.restore_both(image));
             set.iter().for_each(Node::start);
             caller.must("get /1").await.map(drop)
         });
@@ -266,7 +271,7 @@ fn a_set_that_has_lost_all_its_disks_begins_again_on_the_operators_word() {
         let map = cluster.map();
         let set = cluster.voters(GroupId::Coordinator);
         set.iter().for_each(|node| node.machine.stop(Death::PowerCut));
-        set.iter().for_each(|node| cluster.meta_disks(node.id).restore(Default::default()));
+        set.iter().for_each(|node| cluster.meta_disks(node.id).restore_both(Default::default()));
         set.iter().for_each(Node::start);
         sleep(Duration::from_secs(5)).await;
         assert_eq!(cluster.survey().await.leader(GroupId::Coordinator), None);

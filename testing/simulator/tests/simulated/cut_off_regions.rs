@@ -42,7 +42,12 @@ fn reboot_from(cluster: &Cluster, nodes: &[Node], images: impl IntoIterator<Item
 
 async fn vouch(cluster: &Cluster, nodes: &[Node]) {
     for node in nodes {
-        cluster.observer.call(node.machine.name(), &Vouch).await.unwrap();
+        cluster
+            .observer
+            .call(node.machine.name(), &Vouch { accepts_loss: true })
+            .await
+            .unwrap()
+            .unwrap();
     }
 }
 

@@ -64,7 +64,7 @@ fn old_disk_while_the_other_holders_are_away(voters: usize, death: Death) {
         caller.must("put /x 1").await?;
         forgetful.machine.stop(death);
         stop(away, Death::PowerCut);
-        disks.restore(old);
+        disks.restore_both(old);
         forgetful.start();
         cluster.world.mend(cut);
 
@@ -103,7 +103,7 @@ fn emptying_each_voter_once_the_last_is_up_loses_nothing() {
         }
         for node in cluster.voters(GroupId::Coordinator) {
             node.machine.stop(Death::PowerCut);
-            cluster.meta_disks(node.id).restore(Default::default());
+            cluster.meta_disks(node.id).restore_both(Default::default());
             tokio::time::sleep(Duration::from_secs(1)).await;
             node.start();
             let is_up = async || {

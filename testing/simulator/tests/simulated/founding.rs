@@ -49,7 +49,7 @@ fn a_set_that_has_lost_shards_to_another_recognises_its_disks_after_a_start_with
             first.iter().for_each(|node| node.machine.stop(Death::Kill));
             for (node, image) in first.iter().zip(&mut images) {
                 let disks = cluster.meta_disks(node.id);
-                disks.restore(std::mem::replace(image, disks.image()));
+                disks.restore_both(std::mem::replace(image, disks.image()));
             }
             first.iter().for_each(|node| node.start());
             sleep(Duration::from_secs(5)).await;

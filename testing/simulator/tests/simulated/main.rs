@@ -28,6 +28,7 @@ mod paths;
 mod patience;
 mod pauses;
 mod races;
+mod reboots;
 mod regions;
 mod regressions;
 mod repeats;
@@ -35,9 +36,7 @@ mod seeds;
 mod spreading;
 mod status;
 mod subtrees;
-mod suspension;
 mod versions;
-mod witnesses;
 
 use std::ops::{ControlFlow, Range};
 

@@ -31,7 +31,7 @@ async fn forget(cluster: &Cluster, old: usize, death: Death) -> Result<Vec<Node>
     let images: Vec<_> = disks.map(|disks| (disks.image(), disks)).collect();
     west.must("put /later 2").await?;
     nodes.iter().for_each(|node| node.machine.stop(death));
-    images.into_iter().for_each(|(image, disks)| disks.restore(image));
+    images.into_iter().for_each(|(image, disks)| disks.restore_both(image));
     Ok(nodes)
 }
 
@@ -40,21 +40,26 @@ fn roll_back(cluster: &Cluster, images: Vec<Image>) {
     let voters = cluster.nodes(EAST, NodeKind::Meta);
     for (node, image) in voters.iter().zip(images) {
         node.machine.stop(Death::Kill);
-        cluster.meta_disks(node.id).restore(image);
+        cluster.meta_disks(node.id).restore_both(image);
     }
     voters.iter().for_each(Node::start);
 }
 
 async fn vouch(cluster: &Cluster, nodes: &[Node]) {
     for node in nodes {
-        cluster.observer.call(&cluster.map().nodes[&node.id].address, &Vouch).await.unwrap();
+        cluster
+            .observer
+            .call(&cluster.map().nodes[&node.id].address, &Vouch { accepts_loss: true })
+            .await
+            .unwrap()
+            .unwrap();
     }
 }
 
 async fn rebuild_the_west(cluster: &Cluster) -> Result<(), Violation> {
     let learners = cluster.nodes(WEST, NodeKind::Meta);
     learners.iter().for_each(|node| node.machine.stop(Death::PowerCut));
-    learners.iter().for_each(|node| cluster.meta_disks(node.id).restore(Image::default()));
+    learners.iter().for_each(|node| cluster.meta_disks(node.id).restore_both(Image::default()));
     learners.iter().for_each(Node::start);
     cluster.until_caught_up().await
 }

@@ -90,12 +90,17 @@ async fn restore(world: World) -> Result<(), Violation> {
     let seen = old.seen();
     for (node, image) in nodes.iter().zip(images) {
         node.machine.stop(Death::PowerCut);
-        cluster.meta_disks(node.id).restore(image);
+        cluster.meta_disks(node.id).restore_both(image);
     }
     nodes.iter().for_each(Node::start);
     sleep(A_WHILE).await;
     for node in &nodes {
-        cluster.observer.call(&map.nodes[&node.id].address, &Vouch).await.unwrap();
+        cluster
+            .observer
+            .call(&map.nodes[&node.id].address, &Vouch { accepts_loss: true })
+            .await
+            .unwrap()
+            .unwrap();
     }
     // The old client is idle until the cluster's time has passed all that it saw.
     sleep(2 * A_WHILE).await;

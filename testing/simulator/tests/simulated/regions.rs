@@ -248,7 +248,7 @@ fn one_learner_that_remembers_keeps_two_with_old_disks_from_showing_an_old_tree(
         let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
         sleep(Duration::from_millis(300)).await;
         nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
-        old.into_iter().for_each(|(node, image)| cluster.meta_disks(node).restore(image));
+        old.into_iter().for_each(|(node, image)| cluster.meta_disks(node).restore_both(image));
         nodes.iter().for_each(Node::start);
         cluster.caller(WEST).await?.must("get /later").await?;
         cluster.world.mend(cut);

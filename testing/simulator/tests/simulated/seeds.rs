@@ -5,8 +5,8 @@ use std::process::Command;
 
 use tidewater_protocol::planted::{Bug, plant};
 use tidewater_simulator::seed::{
-    FIRST_LONG, FIRST_RESETTING, FIRST_SERVICE, FIRST_SHARING, FIRST_SLOW_DISK, FIRST_WITH_STORAGE,
-    FIRST_WITHOUT_CLIENTS, repeat_command, run,
+    FIRST_LONG, FIRST_RESETTING, FIRST_ROLLBACK, FIRST_SERVICE, FIRST_SHARING, FIRST_SLOW_DISK,
+    FIRST_WITH_STORAGE, FIRST_WITHOUT_CLIENTS, repeat_command, run,
 };
 use tidewater_simulator::sim::Detail;
 use tidewater_simulator::sweep::{cores, sweep};
@@ -19,6 +19,9 @@ const STORAGE_SEEDS: u64 = 100;
 
 /// The seeds in which clients share files.
 const SHARING_SEEDS: Range<u64> = FIRST_SHARING..FIRST_SHARING + 200;
+
+/// The seeds that roll back data, marks and whole machines.
+const ROLLBACK_SEEDS: Range<u64> = FIRST_ROLLBACK..FIRST_ROLLBACK + 200;
 
 /// How many long seeds pass, besides those among the first.
 const LONG_SEEDS: u64 = 30;
@@ -69,6 +72,9 @@ tests! {
     those_with_storage_pass: all_pass(FIRST_WITH_STORAGE..FIRST_WITH_STORAGE + STORAGE_SEEDS),
     those_that_share_files_pass: all_pass(SHARING_SEEDS),
     catches_save_with_lost_lock: assert!(first_failure(SHARING_SEEDS, Some(Bug::SaveWithLostLock)).is_some_and(|it| it.contains("is lost"))),
+    those_that_roll_back_data_and_marks_pass: all_pass(ROLLBACK_SEEDS),
+    catches_trust_mark_unasked: assert!(first_failure(ROLLBACK_SEEDS, Some(Bug::TrustMarkUnasked)).is_some()),
+    catches_trust_old_log: assert!(first_failure(ROLLBACK_SEEDS, Some(Bug::TrustOldLog)).is_some()),
     every_call_is_served_while_one_node_is_in_trouble: all_pass(FIRST_SERVICE..FIRST_SERVICE + SERVICE_SEEDS),
     and_while_one_node_has_lost_its_clients: all_pass(FIRST_WITHOUT_CLIENTS..FIRST_WITHOUT_CLIENTS + SERVICE_SEEDS / 4),
     and_while_one_node_resets_its_connections: all_pass(FIRST_RESETTING..FIRST_RESETTING + SERVICE_SEEDS / 4),

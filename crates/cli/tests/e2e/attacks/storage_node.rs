@@ -40,7 +40,7 @@ fn a_storage_node_touches_neither_the_tree_nor_another_regions_blocks() {
                 meta.call(&remove).await.err(),
                 meta.call(&Wave(Vec::new())).await.err(),
                 meta.call(&SetMap((*admin.map()).clone())).await.err(),
-                meta.call(&Vouch).await.err(),
+                meta.call(&Vouch { accepts_loss: true }).await.err(),
                 meta.call(&upkeep(Task::Purge(vec![file]))).await.err(),
                 meta.call(&upkeep(Task::Done(region, finished))).await.err(),
                 meta.call(&upkeep(Task::Suspect(region, file.born()))).await.err(),

@@ -18,7 +18,7 @@ use crate::faults::{Nemesis, Struck};
 use crate::history::Op;
 use crate::sim::{Death, Harm, Route, Side, Trouble};
 
-/// Once a voter has been dead for this long, the reboot of another must need no operator.
+/// How long a voter has been dead when others reboot.
 const LONG_DEAD: Duration = Duration::from_secs(60);
 
 /// Kept as three copies.
@@ -133,9 +133,11 @@ impl Nemesis<'_> {
         remover.insist(Op::Remove { path: doomed.path }).await.map(drop)
     }
 
-    /// One voter is long dead when another of its set loses power. The set must serve with no operator.
+    /// One voter is long dead when others of its set lose power. With trusted marks, the set must serve with
+    /// no operator.
     pub(super) async fn dead_voter_and_reboot(&self, outage: &Outage) -> Struck {
         let (_members, _unproven) = (self.changing_map.lock().await, self.unproven.write().await);
+        self.cluster.trust_marks(true).await?;
         let mut voters = self.cluster.voters(GroupId::Coordinator);
         let dead = self.claim_all([voters.swap_remove(self.world.draw(0..voters.len()))]).remove(0);
         dead.node.machine.stop(self.any_death());
@@ -148,7 +150,8 @@ impl Nemesis<'_> {
         }
         let writer = self.cluster.caller(RegionId::PRIMARY).await?;
         writer.script(&["mkdir /rebooted", "rmdir /rebooted"]).await?;
-        self.recover(dead).await
+        self.recover(dead).await?;
+        self.cluster.trust_marks(false).await
     }
 
     /// Fills every disk of one kind in a region. Storage nodes must still free space. Metadata nodes

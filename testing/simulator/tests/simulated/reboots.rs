@@ -1,0 +1,420 @@
+//! Voters that reboot while another is away, or that come back from images.
+
+use std::time::Duration;
+
+use tidewater_consensus::memory::{Image, MemoryDisks};
+use tidewater_protocol::node::{KnownLoss, NodeStatus, Status, Vouch};
+use tidewater_protocol::{GroupId, NodeKind, ShardId, User};
+use tidewater_simulator::check::Violation;
+use tidewater_simulator::cluster::{Cluster, Node, PATIENCE, Shape, add_node};
+use tidewater_simulator::faults::{Fault, Nemesis};
+use tidewater_simulator::history::Outcome;
+use tidewater_simulator::seed::Load;
+use tidewater_simulator::sim::{Death, Route, Side, Trouble};
+use tidewater_simulator::workload::Mix;
+use tokio::time::sleep;
+
+use crate::{EAST, WEST, check};
+
+/// Long enough for a survey and an election.
+const A_WHILE: Duration = Duration::from_secs(8);
+
+type Restore = fn(&MemoryDisks, Image);
+
+fn shape(regions: usize, storage_nodes: usize) -> Shape {
+    Shape { regions, storage_nodes, shards: 2, ..Shape::default() }
+}
+
+/// Either something that can tell an old set: its marks, or another region although the marks go back too.
+fn with_witnesses() -> [(Shape, Restore); 2] {
+    [(shape(1, 3), MemoryDisks::restore), (shape(2, 0), MemoryDisks::restore_both)]
+}
+
+fn voters(cluster: &Cluster) -> [Node; 3] {
+    cluster.voters(GroupId::Coordinator).try_into().ok().expect("there are three")
+}
+
+fn image(cluster: &Cluster, node: &Node) -> Image {
+    cluster.meta_disks(node.id).image()
+}
+
+fn reboot_by(
+    restore: Restore,
+    cluster: &Cluster,
+    nodes: &[Node],
+    images: impl IntoIterator<Item = Image>,
+) {
+    nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+    nodes.iter().zip(images).for_each(|(node, it)| restore(&cluster.meta_disks(node.id), it));
+    nodes.iter().for_each(Node::start);
+}
+
+/// The images are of whole machines.
+fn reboot_with(cluster: &Cluster, nodes: &[Node], images: impl IntoIterator<Item = Image>) {
+    reboot_by(MemoryDisks::restore_both, cluster, nodes, images);
+}
+
+async fn tell(cluster: &Cluster, node: &Node, accepts_loss: bool) -> Result<(), KnownLoss> {
+    cluster.observer.call(node.machine.name(), &Vouch { accepts_loss }).await.unwrap()
+}
+
+/// Each node refuses a plain word, and then takes one that accepts the loss.
+async fn accept_loss(cluster: &Cluster, nodes: &[Node]) {
+    for node in nodes {
+        assert_eq!(tell(cluster, node, false).await, Err(KnownLoss));
+    }
+    for node in nodes {
+        tell(cluster, node, true).await.unwrap();
+    }
+}
+
+async fn status(cluster: &Cluster, node: &Node) -> NodeStatus {
+    cluster.observer.call(node.machine.name(), &Status).await.unwrap()
+}
+
+/// No node of `nodes` takes itself for a leader.
+async fn expect_no_leader(cluster: &Cluster, nodes: &[Node]) -> Result<(), Violation> {
+    sleep(A_WHILE).await;
+    for node in nodes {
+        if status(cluster, node).await.replicas.iter().any(|it| it.leader == Some(node.id)) {
+            return Err(Violation(format!("{} leads without a saved file", node.machine)));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn with_trusted_marks_writes_go_on_within_five_seconds_of_a_power_cut_with_one_voter_down() {
+    for (voters, storage_starts) in [(3, true), (3, false), (5, true)] {
+        check(0..4, Shape { voters, ..shape(2, 3) }, async |cluster| {
+            cluster.trust_marks(true).await?;
+            let east = cluster.caller(EAST).await?;
+            east.must("put /x 1").await?;
+            let all = Vec::from_iter(cluster.map().nodes.into_keys().map(|id| cluster.node(id)));
+            all.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+            sleep(A_WHILE).await;
+            let storage = cluster.nodes(EAST, NodeKind::Storage);
+            let (up, down): (Vec<_>, Vec<_>) = all.iter().partition(|node| {
+                node.id != all[0].id
+                    && (storage_starts || storage.iter().all(|it| it.id != node.id))
+            });
+            up.into_iter().for_each(Node::start);
+            let began = cluster.world.now();
+            east.script(&["mkdir /a", "mv /x /a/x"]).await?;
+            assert!(cluster.world.now() - began < Duration::from_secs(5));
+            cluster.caller(WEST).await?.script(&["mkdir /b", "get /a/x"]).await?;
+            down.into_iter().for_each(Node::start);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn by_default_that_waits_until_the_others_are_vouched_for_and_the_dead_one_can_then_be_replaced() {
+    check(0..4, shape(2, 3), async |cluster| {
+        let ([a, b, c], mut map) = (voters(cluster), cluster.map());
+        let east = cluster.caller(EAST).await?;
+        east.must("put /x 1").await?;
+        a.machine.stop(Death::PowerCut);
+        let others = [b, c];
+        reboot_with(cluster, &others, []);
+        expect_no_leader(cluster, &others).await?;
+        let read = east.call_as(User::ROOT, "get /x".into(), A_WHILE).await;
+        assert_eq!(read.outcome, Outcome::RetryLater);
+        for node in &others {
+            tell(cluster, node, false).await.unwrap();
+        }
+        map.regions[0].sets[0][0] = add_node(&mut map, EAST, NodeKind::Meta);
+        map.nodes.remove(&a.id);
+        cluster.set_map(map).await?;
+        cluster.until_caught_up().await?;
+        others[0].machine.stop(Death::Kill);
+        east.script(&["get /x", "mkdir /a"]).await?;
+        others[0].start();
+        Ok(())
+    });
+}
+
+#[test]
+fn of_five_voters_one_is_dead_and_the_others_reboot_in_turn_without_an_operator() {
+    check(0..4, Shape { voters: 5, ..shape(2, 0) }, async |cluster| {
+        let (east, west) = (cluster.caller(EAST).await?, cluster.caller(WEST).await?);
+        let mut voters = cluster.voters(GroupId::Coordinator);
+        let (dead, mut old) = (voters.remove(0), Some(image(cluster, &voters[0])));
+        dead.machine.stop(Death::PowerCut);
+        east.script(&["mkdir /a", "put /x 1"]).await?;
+        west.client.sync().await.map_err(Violation::of)?;
+        for node in voters {
+            reboot_with(cluster, std::slice::from_ref(&node), old.take());
+            west.script(&["get /x", "mv /x /a/x", "mv /a/x /x"]).await?;
+            let now = cluster.survey().await;
+            cluster.until(|survey| survey.has_caught_up(node.id, &now)).await?;
+        }
+        dead.start();
+        Ok(())
+    });
+}
+
+/// C is away for long and A dies. B and C are vouched for, and save a file. Then C is away, A is back, and B has
+/// lost the file. No storage node has heard anything.
+#[test]
+fn an_old_or_empty_disk_after_a_vouch_loses_nothing() {
+    let restores: [Restore; 2] = [MemoryDisks::restore, MemoryDisks::restore_both];
+    for (restore, is_emptied) in restores.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for shape in [shape(1, 0), shape(1, 3), shape(2, 0)] {
+            check(0..2, shape, async |cluster| {
+                let ([a, b, c], storage) =
+                    (voters(cluster), cluster.nodes(EAST, NodeKind::Storage));
+                c.machine.stop(Death::PowerCut);
+                sleep(Duration::from_secs(60)).await;
+                storage.iter().chain([&a]).for_each(|node| node.machine.stop(Death::Kill));
+                c.start();
+                sleep(A_WHILE).await;
+                let before = if is_emptied { Image::default() } else { image(cluster, &b) };
+                for node in [&b, &c] {
+                    tell(cluster, node, false).await.unwrap();
+                }
+                cluster.caller(EAST).await?.must("put /x 1").await?;
+
+                c.machine.stop(Death::Kill);
+                let others = [b, a];
+                reboot_by(restore, cluster, &others[..1], [before]);
+                storage.iter().chain(&others[1..]).for_each(Node::start);
+                expect_no_leader(cluster, &others).await?;
+                c.start();
+                cluster.caller(EAST).await?.must("get /x").await.map(drop)
+            });
+        }
+    }
+}
+
+/// No operator is involved, so P1 holds with one old
+/// metadata disk and two failed storage nodes. A write that is confirmed must therefore stay.
+#[test]
+fn what_a_returning_voter_helps_to_confirm_outlasts_an_old_disk_and_two_storage_failures() {
+    check(0..2, shape(1, 3), async |cluster| {
+        let ([a, b, c], storage) = (voters(cluster), cluster.nodes(EAST, NodeKind::Storage));
+        let east = cluster.caller(EAST).await?;
+        c.machine.stop(Death::Kill);
+        sleep(A_WHILE).await;
+        let disks = || storage[..2].iter().flat_map(|node| cluster.storage_disks(node.id));
+        let (old, backups) = (image(cluster, &b), Vec::from_iter(disks().map(|it| it.copy())));
+        a.machine.stop(Death::Kill);
+        c.start();
+        east.must("mkdir /x").await?;
+
+        storage.iter().chain([&c]).for_each(|node| node.machine.stop(Death::PowerCut));
+        disks().zip(backups).for_each(|(disk, backup)| disk.restore(&backup));
+        storage[..2].iter().for_each(Node::start);
+        reboot_with(cluster, &[b, a], [old]);
+        let read = east.call_as(User::ROOT, "stat /x".into(), 2 * A_WHILE).await;
+        assert_eq!(read.outcome, Outcome::RetryLater);
+        [&c, &storage[2]].into_iter().for_each(Node::start);
+        east.must("stat /x").await.map(drop)
+    });
+}
+
+#[test]
+fn two_voters_that_are_restored_from_images_wait_for_the_third() {
+    for (shape, third_runs) in [(shape(1, 3), false), (shape(2, 0), false), (shape(1, 0), true)] {
+        check(0..4, shape, async |cluster| {
+            let [a, b, c] = voters(cluster);
+            c.machine.stop(Death::Kill);
+            sleep(A_WHILE).await;
+            let images = [image(cluster, &a), image(cluster, &b)];
+            c.start();
+            sleep(A_WHILE).await;
+            cluster.caller(EAST).await?.must("put /x 1").await?;
+            cluster.until_caught_up().await?;
+            if !third_runs {
+                c.machine.stop(Death::Kill);
+            }
+            let others = [a, b];
+            reboot_with(cluster, &others, images);
+            if !third_runs {
+                expect_no_leader(cluster, &others).await?;
+                c.start();
+            }
+            cluster.caller(EAST).await?.must("get /x").await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn the_voters_of_a_past_membership_form_no_second_group() {
+    for (shape, restore) in with_witnesses() {
+        check(0..4, shape, async |cluster| {
+            let (old, mut map) = (voters(cluster), cluster.map());
+            let images = old.each_ref().map(|node| image(cluster, node));
+            let new = old.iter().map(|_| add_node(&mut map, EAST, NodeKind::Meta)).collect();
+            old.iter().for_each(|node| drop(map.nodes.remove(&node.id)));
+            map.regions[0].sets = vec![new];
+            cluster.set_map(map).await?;
+            cluster.until_caught_up().await?;
+            cluster.caller(EAST).await?.must("put /x 1").await?;
+            sleep(A_WHILE).await;
+
+            let new = Side::of(voters(cluster).iter().map(|node| &node.machine));
+            let cut = cluster.world.afflict(Route::around(new), Trouble::Cut);
+            reboot_by(restore, cluster, &old, images);
+            expect_no_leader(cluster, &old).await?;
+            cluster.world.mend(cut);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_set_that_is_rolled_back_and_rebooted_waits_if_another_region_has_more() {
+    check(0..4, shape(2, 0), async |cluster| {
+        let nodes = voters(cluster);
+        let old = nodes.each_ref().map(|node| image(cluster, node));
+        // This is kept out of the history, in which nothing is ever given up.
+        cluster.caller(WEST).await?.client.put("/x", "x").await.unwrap();
+        reboot_with(cluster, &nodes, old);
+        sleep(A_WHILE).await;
+        let east = cluster.caller(EAST).await?;
+        let read = east.call_as(User::ROOT, "get /x".into(), A_WHILE).await;
+        assert_eq!(read.outcome, Outcome::RetryLater);
+        accept_loss(cluster, &nodes).await;
+        let learners = cluster.nodes(WEST, NodeKind::Meta);
+        reboot_with(cluster, &learners, learners.iter().map(|_| Image::default()));
+        Ok(())
+    });
+}
+
+/// A node starts with the map that it was given at first, which has none of these witnesses. The second
+/// set has no replica of the registry to get a newer one from.
+#[test]
+fn learners_that_were_added_later_are_asked_too() {
+    check(0..4, Shape { sets: 2, ..shape(2, 0) }, async |cluster| {
+        let (nodes, mut map) = (cluster.voters(ShardId(1).into()), cluster.map());
+        let first = map.sets(WEST).concat();
+        let added = [(); 3].map(|()| add_node(&mut map, WEST, NodeKind::Meta));
+        first.iter().for_each(|node| drop(map.nodes.remove(node)));
+        map.regions[1].sets = vec![added.into()];
+        cluster.set_map(map).await?;
+        sleep(A_WHILE).await;
+        first.iter().for_each(|&node| cluster.node(node).machine.stop(Death::Kill));
+        let old = Vec::from_iter(nodes.iter().map(|node| image(cluster, node)));
+        reboot_with(cluster, &nodes, []);
+        sleep(A_WHILE).await;
+        voters(cluster).iter().for_each(|node| node.machine.stop(Death::Kill));
+        reboot_with(cluster, &nodes, old);
+        expect_no_leader(cluster, &nodes).await?;
+        for replica in status(cluster, &nodes[0]).await.replicas {
+            assert_eq!(replica.witnesses_ahead, added);
+        }
+        voters(cluster).iter().for_each(Node::start);
+        accept_loss(cluster, &nodes).await;
+        reboot_with(
+            cluster,
+            &cluster.nodes(WEST, NodeKind::Meta),
+            [(); 3].map(|()| Image::default()),
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn a_power_cut_of_all_voters_needs_no_witness() {
+    check(0..4, shape(2, 3), async |cluster| {
+        let east = cluster.caller(EAST).await?;
+        east.must("mkdir /a").await?;
+        let (storage, west) = (cluster.nodes(EAST, NodeKind::Storage), Side::Region(WEST));
+        let cut = cluster.world.afflict(Route::around(west), Trouble::Cut);
+        storage.iter().for_each(|node| node.machine.stop(Death::Kill));
+        reboot_with(cluster, &voters(cluster), []);
+        east.must("mkdir /a/b").await?;
+        storage.iter().for_each(Node::start);
+        cluster.world.mend(cut);
+        Ok(())
+    });
+}
+
+/// Otherwise the shards would go on refusing the coordinator, and the disks the registry.
+#[test]
+fn a_set_that_is_restored_passes_the_lost_terms_though_its_clocks_were_set_back() {
+    for (shape, restore) in with_witnesses() {
+        check(0..2, shape, async |cluster| {
+            let nodes = voters(cluster);
+            let backups = nodes.each_ref().map(|node| image(cluster, node));
+            let term = async || {
+                cluster.leader(GroupId::Registry).await?;
+                sleep(A_WHILE).await;
+                Ok(cluster.survey().await.replicas(GroupId::Registry).next().unwrap().term)
+            };
+            reboot_with(cluster, &nodes, []);
+            let lost = term().await?;
+            nodes.iter().for_each(|node| node.machine.set_clock_error(-3600 * 1_000_000_000));
+            reboot_by(restore, cluster, &nodes, backups);
+            sleep(A_WHILE).await;
+            // They have testified. If they ran on, they would also tell the next leader of their terms.
+            let learners = cluster.nodes(WEST, NodeKind::Meta);
+            learners.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+            accept_loss(cluster, &nodes).await;
+            assert!(term().await? > lost);
+            reboot_with(cluster, &learners, learners.iter().map(|_| Image::default()));
+            Ok(())
+        });
+    }
+}
+
+/// An operator vouches whenever a read has waited for long. No disk is rolled back, so that is true.
+#[test]
+fn every_promise_holds_with_an_operator_who_vouches_readily() {
+    use Fault::*;
+    let faults = [Kill, PowerCut, Blackout, Pause, Isolate, DestroyNode];
+    check(0..40, Shape::default(), async |cluster| {
+        let probe = cluster.caller(EAST).await?.client.with_timeout(Duration::from_secs(2));
+        let operator = async {
+            loop {
+                sleep(Duration::from_secs(1)).await;
+                if probe.sync().await.is_err() {
+                    for (_, node) in cluster.map().nodes_in(EAST, NodeKind::Meta) {
+                        _ = cluster
+                            .observer
+                            .call(&node.address, &Vouch { accepts_loss: false })
+                            .await;
+                    }
+                }
+            }
+        };
+        let load = Load { mix: Mix::default(), clients: 4, think_ms: 100, timeout: PATIENCE };
+        let nemesis = Nemesis::new(cluster);
+        tokio::select! {
+            biased;
+            result = load.during(cluster, nemesis.rage(&faults, 12, Duration::from_secs(10))) => result,
+            never = operator => never,
+        }
+    });
+}
+
+/// Two of a set confirm a write while they reach neither the third nor any storage node (P6). That write
+/// must not be denied when one of the two comes back with an old disk.
+#[test]
+fn storage_nodes_cannot_speak_for_a_dead_metadata_node() {
+    for (regions, region) in [(1, EAST), (2, WEST)] {
+        let shape = shape(regions, 3);
+        check(0..4, shape, async |cluster| {
+            let (nodes, storage) =
+                (cluster.nodes(region, NodeKind::Meta), cluster.nodes(region, NodeKind::Storage));
+            let writer = cluster.caller(region).await?;
+            let old = image(cluster, &nodes[1]);
+            let absent = || storage.iter().chain([&nodes[2]]);
+            absent().for_each(|node| node.machine.stop(Death::Kill));
+            writer.must("mkdir /saved").await?;
+
+            let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+            nodes[..2].iter().for_each(|node| node.machine.stop(Death::PowerCut));
+            absent().for_each(Node::start);
+            reboot_with(cluster, &nodes[1..2], [old]);
+            let reader = cluster.caller(region).await?;
+            let read = reader.call_as(User::ROOT, "stat /saved".into(), A_WHILE).await;
+            assert_eq!(read.outcome, Outcome::RetryLater, "a saved file is denied");
+            nodes[0].start();
+            cluster.world.mend(cut);
+            reader.must("stat /saved").await.map(drop)
+        });
+    }
+}
