@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use tidewater_protocol::node::{SetTrust, Trust};
 use tidewater_protocol::reconcile::{Bookmark, GetBookmark, Progress};
 use tidewater_protocol::{GroupId, NodeKind};
 use tidewater_simulator::cluster::{Cluster, Node};
@@ -11,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::lost_records::{FIRST, cut_power, prepare, two_sets};
 use crate::shelf::Shelf;
-use crate::{EAST, check};
+use crate::{EAST, check, pass_s};
 
 /// So many files of 1 KiB fill a page, at most.
 const FILES_PER_PAGE: u32 = 256;
@@ -57,6 +58,31 @@ async fn fill_and_reboot(shelf: &Shelf<'_>) {
     nodes.iter().for_each(|it| it.machine.set_disk_latency(DISK_LATENCY_MS..=DISK_LATENCY_MS));
     cut_power(&nodes);
     nodes.iter().for_each(Node::start);
+}
+
+#[test]
+fn it_runs_only_if_most_of_a_set_have_rebooted_and_their_marks_are_not_trusted() {
+    for (death, count, is_on, runs) in [
+        (Death::Kill, 3, false, false),
+        (Death::PowerCut, 1, false, false),
+        (Death::PowerCut, 3, true, false),
+        (Death::PowerCut, 3, false, true),
+    ] {
+        check(0..2, two_sets(1, 3), async |shelf| {
+            let (cluster, voters) = (shelf.cluster, shelf.cluster.voters(FIRST.into()));
+            for node in &voters {
+                let call = SetTrust(Trust { version: 1, is_on });
+                cluster.observer.call(node.machine.name(), &call).await.unwrap();
+            }
+            pass_s(2).await;
+            voters[..count].iter().for_each(|node| node.machine.stop(death));
+            voters.iter().for_each(Node::start);
+            pass_s(20).await;
+            let (progress, bookmark) = state(cluster).await;
+            assert_eq!((progress, bookmark.is_some()), (Progress::default(), runs));
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -257,21 +257,37 @@ fn it_reads_after_a_reboot_while_its_storage_nodes_are_down_or_silent() {
 }
 
 #[test]
-fn a_write_waits_for_the_marks_of_most_of_a_set_and_not_for_the_rest() {
+fn a_write_is_answered_only_once_most_of_every_set_have_synced_a_mark_that_covers_it() {
+    check(0..8, Shape { learner_sets: 2, ..shape(2, 0) }, async |cluster| {
+        let (west, nodes) = (cluster.caller(WEST).await?, cluster.nodes(WEST, NodeKind::Meta));
+        nodes.iter().for_each(|node| node.machine.set_disk_latency(100..=300));
+        let write = west.call("mkdir /saved").await;
+        nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        let Outcome::Answered(time, Ok(_)) = write.outcome else { panic!("{write}") };
+        let covers =
+            |id: &&_| cluster.meta_disks(**id).open().high_water.synced_time() >= Some(time);
+        for set in cluster.map().sets(WEST) {
+            assert!(set.iter().filter(covers).count() > set.len() / 2, "it did not wait");
+        }
+        nodes.iter().for_each(|node| node.machine.set_disk_latency(Machine::DISK_LATENCY_MS));
+        nodes.iter().for_each(Node::start);
+        Ok(())
+    });
+}
+
+#[test]
+fn it_does_not_wait_for_a_node_with_slow_disks() {
     check(0..4, shape(2, 0), async |cluster| {
         let (west, nodes) = (cluster.caller(WEST).await?, cluster.nodes(WEST, NodeKind::Meta));
         let mkdir = async |path: &str| {
-            let write = west.call_as(User::ROOT, format!("mkdir {path}").into(), 4 * A_WHILE).await;
+            let write = west.call(format!("mkdir {path}").as_str()).await;
             assert!(write.is_applied(), "{write}");
             write.ended - write.began
         };
         let usual = mkdir("/usual").await;
         nodes[0].machine.set_disk_latency(2000..=2000);
         assert!(mkdir("/one").await < usual + Duration::from_millis(200));
-        // It takes a sync of the log, and then one of the mark.
-        nodes[1].machine.set_disk_latency(2000..=2000);
-        assert!(mkdir("/two").await >= Duration::from_secs(4));
-        nodes.iter().for_each(|node| node.machine.set_disk_latency(Machine::DISK_LATENCY_MS));
+        nodes[0].machine.set_disk_latency(Machine::DISK_LATENCY_MS);
         Ok(())
     });
 }
