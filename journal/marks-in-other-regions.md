@@ -34,6 +34,28 @@ so one that boots late ends the reads then. A node without a `mark_dir` syncs th
 `no_mix_of_old_disks_old_marks_and_old_machines_hides_a_write` writes while a minority lags, and cuts the region off and its power at once. Each node then returns intact, never, with old or no data, with an old mark or none,
 empty, or as an old image. It has no storage nodes, and runs one and two sets of three and one of five, with and without trust. `what_a_cut_off_set_reads_after_a_power_cut` in `tide/mark.rs` is the table of cases.
 
+Over 2,100 runs no write was denied. With the nodes that had returned, 692 read and 1,408 said "retry". To see whether the attack bites, we broke five rules in turn. It caught four within the 180 runs that CI makes:
+trust without the operator's word, ignoring stored marks, one set's disks speaking for the region, and ignoring a lost mark. It missed the most basic, an answer that does not wait for the sync, and so did every other test:
+the mark of a moment earlier is nearly always ahead of an old disk anyway. `a_write_is_answered_only_once_most_of_every_set_have_synced_a_mark_that_covers_it` now looks at the marks themselves.
+
+## Figures
+
+40 runs of `tidewater mkdir` in turn from the west of a dev cluster on tmpfs, with a round trip of 60 ms. Syncs were counted by `strace`, less the idle rate. Before is the release build of `06cc586`, and after is an
+optimised development build. The machine's load was 100 to 250 on 32 cores, so the times are rough, and they include the command's start.
+
+| | Before | After |
+|---|---|---|
+| syncs of 4 storage nodes for each `mkdir` | 7.6 | 0.3 and 0.0 |
+| of 12 storage nodes | 22.3 | 0.0 |
+| syncs a second of an idle storage node | 2.9 | 0.9 to 1.5 |
+| syncs of 3 metadata nodes for each `mkdir` | 84 and 78 | 194 and 154 |
+| median ms, 12 storage nodes, three runs in turns | 157, 177, 141 | 158, 167, 142 |
+| the same with 4, and 20 ms added to each of their syncs | 212, 165, 168 | 124, 122, 116 |
+| slowest tenth of those | 258, 220, 198 | 134, 146, 133 |
+
+So nothing is gained in time where a sync is free. The metadata nodes pay: their syncs have doubled. About 68 of those for each `mkdir` are of the tide mark, and the log's durable mark adds others. They are not per write. The mark keeps
+moving for a while after one, and a node has one such sync under way at a time: about 100 a second here while writes went on, and 8 when idle. To sync only when an answer waits would save most of that at low rates, and add a round of gossip. We did not try it.
+
 ## Options, and wrong guesses
 
 - *Sync the mark, and only then tell anyone of it.* That is two syncs in a row with several sets, since most nodes hear the mark from a hub. And a node with a slow device would hold every write for the 500 ms of a lease.
