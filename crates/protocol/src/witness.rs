@@ -1,8 +1,7 @@
-//! What nodes outside a replica set remember of it.
+//! What a storage node remembers of its region's tide mark.
 //!
-//! Voters that all come back with old disks agree with each other, and cannot tell. Only a *witness*
-//! can: a storage node, or a metadata node that they would not otherwise ask. A witness has no vote and
-//! no log. Its word can only make a node wait that would have gone on.
+//! Metadata machines that are all restored from images agree with each other, and cannot tell. A storage node
+//! can, as a *witness*. Its word can only make a node wait that would have gone on.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +12,7 @@ use crate::{GroupId, Time, call};
 /// What is known to have happened. Every field only rises, until the primary is restored from a backup.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Testimony {
-    /// How far each group has come.
+    /// How far each group had come. Only disks that format 13 wrote have this, and nothing goes by it.
     pub groups: BTreeMap<GroupId, Milestones>,
     /// A tide mark that the witness's region has had.
     pub tide_mark: Time,
@@ -40,12 +39,7 @@ impl Testimony {
     }
 }
 
-/// Asks a node of either kind what it can testify to.
+/// Asks a storage node what it can testify to.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AskWitness;
 call!(AskWitness => Testimony);
-
-/// Has a storage node remember something, on its disks.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TellWitness(pub Testimony);
-call!(TellWitness => ());
