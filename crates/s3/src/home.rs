@@ -26,6 +26,12 @@ pub async fn prepare(client: &Client) -> Result<()> {
             let change =
                 Change { mode: Some(mode), uid: Some(0), gid: Some(0), ..Change::default() };
             client.change(path, change).await?;
+            // Whoever owned a directory in it could swap the parts of another user's upload.
+            if path == UPLOADS && stat.access.uid != 0 {
+                for (name, _) in client.list(path).await?.entries {
+                    client.remove_all([path.as_bytes(), b"/", name.as_bytes()].concat()).await?;
+                }
+            }
         }
     }
     Ok(())

@@ -14,7 +14,19 @@ def credential(role: str) -> tuple[str, object]:
     return "--cluster", file
 
 
+def setUpModule() -> None:
+    """A user gets there before any gateway."""
+    first = credential("user:2000:2000")
+    new_key(*first)
+    tidewater(*first, "mkdir", "/.s3/uploads/planted")
+
+
 class Keys(Case):
+    def test_root_takes_over_what_a_user_made_first(self) -> None:
+        for path in ["/.s3", "/.s3/keys", "/.s3/uploads"]:
+            self.assertEqual(json.loads(tidewater("stat", "--json", path))["uid"], 0)
+        tidewater("stat", "/.s3/uploads/planted", code=1)
+
     def test_a_key_has_its_users_rights_and_no_more(self) -> None:
         self.put("open")
         self.put("closed/file")
