@@ -3,7 +3,7 @@ import os, time
 from datetime import datetime, timezone
 
 import pieces
-from clients import Python
+from clients import Python, now
 from gateways import INTRUDER, OWNER
 from rounds import arrived, need, story
 
@@ -49,6 +49,7 @@ def sqlite(r):
 
     def step(client):
         path, id = client.local(DATABASE), next(r.record.numbers)
+        client.marks.setdefault("connected", now())
         how = r.random.choices(["commit", "look", "rollback", "kill"], [12, 4, 1, 1])[0]
         if how == "look":
             call = look(client)
@@ -59,6 +60,7 @@ def sqlite(r):
                 client.leave() if how == "kill" else client.sys("sql", path, how)
         if call["end"] != "ok" or r.random.random() < 0.3:
             client.attempt("hang_up", path)
+            del client.marks["connected"]
         return None if call["end"] in ("killed", "SQLITE_BUSY") else call
 
     r.together(clients, step, 6, 1.5)
@@ -131,13 +133,13 @@ def private(r):
         """As `cp -p` does. The old bytes were never in a file that others could read."""
         owner.sys("fchmod", fd, 0o644)
         pry("f")
-        dates.append(datetime.now(timezone.utc).isoformat())
+        dates.append((now(), datetime.now(timezone.utc).isoformat()))
         time.sleep(0.2)
 
     write("f", os.O_TRUNC, publish, secret=False)
     pry("f")
-    for date in dates:
-        intruders[-1].read("f", "--at", date)
+    for at, date in dates:
+        intruders[-1].read("f", "--at", date, at=at)
 
 
 @story
