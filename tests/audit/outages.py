@@ -272,7 +272,7 @@ def cut_and_roll_back(n):
         local.read("f", "--timeout", "8s")
 
 
-@fault(2, "M7 Y2")
+@fault(2, "M7 Y2", shape="short-retention")
 def stop_readers(n):
     """Two mounts and Python are stopped for several retention periods with files open, which are meanwhile replaced or removed."""
     mounts, readers = n.random.sample(n.world.mounts, 2), []

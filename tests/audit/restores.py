@@ -39,7 +39,7 @@ def restored_set(world):
         n.cluster.run("admin", "set", "--abandon-after", "5s", "--scrub-period", "5s")
         time.sleep(30)
         all(survives(n, "P3", "listed-file-erased-after-a-restore", "east", path, files[path], patience=30) for path in listed)
-    world.record.add("fault", name="restored-set", t0=t0, t1=now())
+    world.record.add("fault", name="restored-set", t0=t0, t1=now(), bears_on=["O15"])
 
 
 def restored_logs(world):

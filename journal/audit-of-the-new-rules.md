@@ -1,0 +1,39 @@
+# The audit, after the rules for saves and for reboots changed
+
+## The problem
+
+The audit passed only with tags that were ignored, and its judge held rules that have been withdrawn. It knew nothing of unfinished versions, durable marks, S3 or `import`.
+It was changed by somebody who wrote none of the product's code, from the documents, and read that code only to explain a violation.
+
+## Each withdrawn check, and what took its place
+
+| It held | It holds |
+|---|---|
+| A program that is killed under `> f` saves nothing, in five forms of shell. | It saves exactly what it wrote, in the same five, at once if there is no fault, and by the final audit if there is one. A private writer that is killed saves nothing, and SIGPIPE is an exit. |
+| A parent gets `ECANCELED` after its child was killed in an inherited file. | It does if the child opened the file too. An inherited file that only writes is a stream, and is saved at the death. One that can read is not, until its opener closes it. |
+| Standard error is saved at a kill. | It is, if it was redirected. |
+| A killed writer's bytes are in the spool. | They are an unfinished version, for their writer and root only. The final audit reads it again in all three regions. |
+| A log's close that says `EROFS` saves nothing. | That too, but a stream's save never says `EROFS`, and lines whose close timed out must arrive. |
+| A truncating save keeps no later append, and never gives `ESTALE`. | It keeps each later append, and gives `ESTALE` if and only if another wrote at an offset since its open. |
+| A lock on a directory excludes between mounts. | It excludes within one. |
+| A mount that cannot see a call never answers it from its region's past. | It may, but not after a `sync`, and nothing changes. |
+| After a grant, a read may give `ESTALE`. | It may not. A descriptor that only reads may be refused the lock. |
+| A set serves after reboots once its dead voter is suspended. Two faults that it could not survive ran only on request. | It does with `--trust-marks`, and those two run in every five seeds. Five voters serve by default while they reboot in turn. |
+
+## Choices
+
+- **A rollback must be one that matters.** An old disk beside two good ones proves little, since the others outvote it. So `power.py` first kills a minority, saves files on the bare majority that is left, cuts the power,
+  and starts the rolled-back voter with only those that missed the files. That is a majority with no copy. It runs for the data, the mark and both.
+- **A whole machine is never restored while marks are trusted**, since the documents promise nothing then. The promised case runs instead: an image made while they were trusted, and restored after that was turned off.
+- **The S3 client is 30 lines of our own, not boto3.** It repeats nothing by itself, can cut a body short, and costs no process. The end-to-end tests cover real clients.
+- **Two limits still count as violations**, K8 and K21. The design changes neither promise, so the judge does not excuse them.
+
+## Where the judge was wrong
+
+| It said | Why that was wrong |
+|---|---|
+| A child that is killed in an inherited `O_RDWR` file spoils it. | The child did not open the file, so it is not private to it, and an open that can read is no stream. The opener's close saves. |
+| `If-Match` on a missing key must give 404. | S3 says 404 and HTTP 412. Both are true, and the documents choose neither. |
+| A directory that is being imported is closed, or has its source's mode. | A filled one may also be writable by its owner. That gives nobody else anything. |
+| `SQLITE_READONLY` four seconds after a fault had no cause. | The connection was opened in the fault. SQLite opens to read if it cannot open to write, and keeps that descriptor. The error is now judged by when the connection was made, and any other as before. |
+| A read with `--at` had expired early. | The round did not record the time that it asked for. That was 25 s old, with a retention of 6 s. |
