@@ -39,6 +39,9 @@ A version is the whole file, so the saved bytes that a draft began with are copi
 **A leak that the first sketch had.** Root's mount reads a file for a user who may only write it, in order to update it in place. The spool then holds bytes that this user must not see,
 so that version belongs to root. The same goes for a write-only file that several users have open.
 
+**A wrong first try at "a removed file leaves none".** For a draft whose save had already failed, a removal by any relative of its writer took the draft's name away. That dropped refused bytes when the
+file removed was another's, and let a later rename through that the mount's model refuses (seed 2000003). Now the draft keeps its name, and is discarded only if its own file was removed.
+
 ## Not built
 
 A draft that is still open when the mount gets `kill -9` leaves nothing, unless it is a log with a note. That would take a note for every spooled draft, renewed at each rename, truncation and save.

@@ -74,6 +74,8 @@ pub struct Outline {
     pub doubt: Option<Vec<Place>>,
     /// Whether its name has been seen to hold another file, or none.
     pub is_displaced: bool,
+    /// Whether this mount has removed its file after its save had failed for good.
+    pub is_discarded: bool,
     pub origin: Origin,
     /// What its name was last seen to hold.
     pub seen: Option<Version>,
@@ -174,6 +176,7 @@ impl Outline {
             opened: opened(&stat),
             access_as_of: Some(stat.as_of),
             is_write_only: false,
+            is_discarded: false,
             key: caller.client().new_key(),
         }
     }

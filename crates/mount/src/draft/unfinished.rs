@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_client::{Client, DirId, FsError, Name, Onto, Opened, Time, User, Version, WriteKey};
 use tidewater_protocol::unfinished::has_room_for;
 use tidewater_protocol::volume::Health;
-use tidewater_protocol::{Access, ClusterId, GroupId, MAX_INLINE_BYTES, codec};
+use tidewater_protocol::{Access, ClusterId, Entry, GroupId, MAX_INLINE_BYTES, codec};
 
 use super::body::{Base, Body, PIECE_BYTES, may_read};
 use super::spool::Spool;
@@ -20,7 +20,6 @@ use super::waiting::{Setback, Ticket};
 use super::{Desk, Draft};
 use crate::error::{Error, Result};
 use crate::inodes::Place;
-use crate::procfs::Pid;
 
 /// Rises with each change to [`Note`], or to what it holds.
 const FORMAT: u8 = 1;
@@ -81,7 +80,7 @@ impl Draft {
 
     fn note_unfinished(&self, body: &Body, size: u64, path: String) -> Option<Note> {
         let (outline, client) = (self.outline.lock(), &self.desk.client);
-        let Place { dir, name } = outline.place.clone()?;
+        let Place { dir, name } = outline.place.clone().filter(|_| !outline.is_discarded)?;
         let len = size.checked_sub(body.kept).filter(|&len| len > 0)?;
         // A user who may only write the file must not get to read what others have put there.
         let (writer, access) = (outline.client.user(), outline.stat.access);
@@ -105,12 +104,16 @@ impl Draft {
 }
 
 impl Desk {
-    /// The thread has removed the file at `place`. What it has open there and can never save is of no more use.
-    pub async fn remove_failed(&self, place: &Place, thread: Pid) {
-        for draft in self.failed_at(place, thread) {
-            let _work = draft.work.lock().await;
-            draft.leave_table();
-            draft.outline.lock().place = None;
+    /// This mount has removed the file at `place`, at `time`. Drafts of that file whose save had failed leave nothing.
+    pub async fn discard_failed(&self, place: &Place, time: Time) {
+        let failed = self.failed.lock().at(place);
+        if !failed.is_empty()
+            && let Ok(removed) = self.client.at(time.previous()).lookup(place).await
+            && let Entry::File(file) = &removed.value.entry
+        {
+            for mut outline in failed.iter().map(|draft| draft.outline.lock()) {
+                outline.is_discarded |= outline.is_of(file);
+            }
         }
     }
 
