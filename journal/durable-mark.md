@@ -61,12 +61,31 @@ The cost is a wait: a cluster that is upgraded with a dead voter no longer gets 
 
 ## What it costs
 
-A second `fdatasync`, of 64 bytes, after each write of the log.
+A second `fdatasync`, of 64 bytes, after each write of the log. Log and mark were on one virtual disk with ext4, which other work shared: the load was 135 to 215 on 32 cores. So these are rough.
+Clusters had three voters and 16 shards, with and without `mark_dir`, and ran `bench op create` for 3 s in turn, on the optimised debug build.
+
+| | Without the mark | With it |
+|---|---|---|
+| the syncs alone, median of 300, three runs | 0.24, 0.12, 0.15 ms | 0.28, 0.26, 0.53 ms |
+| the same, at a busier time | 0.75, 0.63, 0.56 ms | 1.5, 1.8, 1.8 ms |
+| one create at a time, median, four runs | 2.1, 2.2, 2.2, 2.1 ms | 3.9, 3.3, 3.6, 3.1 ms |
+| the same, at a busier time | 5.6, 5.9, 10.2, 9.7 ms | 17.1, 12.3, 13.9, 10.3 ms |
+| 512 in flight, creates a second | 2,771, 3,605, 2,923, 4,892 | 4,126, 3,905, 4,601, 5,152 |
+
+So a lone write takes about 60% longer, which no overlap can win back: the two syncs of one write must follow each other. Under load no cost showed, since batches grow. Overlapping the mark of one batch with the
+log of the next would need two writes in flight in each replica, and was not built. Measure on a quiet machine with two devices before you build it.
+
+With trusted marks, we cut the power of a dev cluster of three regions and 256 shards three times, and left one voter down. From the others' start, `mkdir` in the primary ended after 2.4, 2.4 and 1.4 s, and a `put` of 300 kB
+after 2.5, 1.1 and 1.0 s. The slowest write from another region ended after 4.8 s.
 
 ## How it was attacked
 
 Seeds from 4,000,000,000 roll back or empty the data, the mark or both of one voter, just as the other holders of the latest writes are cut off. They also turn trust on and off, and cut the power of all voters with one staying down.
 Two planted bugs must be caught by them: trusting a mark unasked, and trusting a log that misses its mark.
+The 200 seeds of the test suite catch both. They pass otherwise, and so did 600 fresh ones, from 4,000,770,000. None of them changed the design: the mistakes above came from scenarios and from real processes.
+
+One older seed failed once, while the tide mark still rested on storage nodes. In 6,000,000,031, with one node that had lost its route to another region, a read in the second region said "retry" for 10 s. It passes since the tide
+mark was rebuilt, as did 120 fresh seeds of its kind. But any change of timing changes a seed, and we did not find the cause.
 
 ## Tests that were replaced
 
