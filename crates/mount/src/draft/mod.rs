@@ -6,11 +6,12 @@
 //! `outline` is what is known of it and `body` its bytes, of which `spool` keeps those that are local.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
 //! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream.
-//! `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved.
+//! `foresight` fails the writes that could not be saved. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved.
 
 mod attributes;
 mod body;
 mod following;
+mod foresight;
 mod locking;
 mod long_write;
 mod merge;
@@ -36,6 +37,7 @@ use std::time::Instant;
 pub use body::Base;
 use body::Body;
 use bytes::Bytes;
+use foresight::RefusedWrite;
 use long_write::LongWrites;
 pub use names::{Frozen, Taken};
 pub use outline::{Origin, Outline};
@@ -79,6 +81,7 @@ struct Work {
     unsettled: Option<Unsettled>,
     undo: Option<Undo>,
     guards: Guards,
+    refused_write: Option<RefusedWrite>,
     /// Why the last save failed, if it did.
     last_failure: Option<Error>,
     /// When that save ended.
@@ -166,6 +169,7 @@ impl Draft {
             guards: Guards::default(),
             last_failure,
             tried_at: None,
+            refused_write: None,
             failure,
             is_outdated,
         };
@@ -258,6 +262,7 @@ impl Draft {
         (outline.is_reopened, outline.appends) = (true, outline.appends || appends);
         if flags & libc::O_TRUNC != 0 {
             outline.emptied(caller);
+            work.refused_write = None;
             work.is_outdated = false;
             work.body.reset(None);
             work.upload.restart(0);
@@ -292,13 +297,14 @@ impl Draft {
         }
     }
 
-    /// Writes at `offset`, or at the end if there is none.
-    pub async fn write(
+    /// One attempt at a [`Draft::write`].
+    async fn write_now(
         &self,
         caller: &Caller,
         handle: Handle,
         offset: Option<u64>,
         bytes: Bytes,
+        may_wait: bool,
     ) -> Result<()> {
         let (thread, len) = (caller.thread, bytes.len() as u64);
         let long = match offset {
@@ -312,6 +318,7 @@ impl Draft {
         let admitted = self.writers.lock().written_by(thread, handle);
         let is_log = || self.writers.lock().is_log();
         let offset = offset.map_or(size, |it| self.outline.lock().locate(it, len, is_log));
+        self.foresee(&mut work, offset, len, may_wait).await?;
         let written = async {
             require_seen(thread).and(admitted)?;
             if offset < work.body.kept {

@@ -219,6 +219,7 @@ impl Draft {
         self.note_ahead(work).await;
         self.settle(work).await?;
         work.require_sound()?;
+        work.refused_write.map_or(Ok(()), |write| Err(write.error))?;
         let mut carrying = Carrying::default();
         loop {
             let Some((onto, from)) = self.outline.lock().plan() else { return Ok(()) };

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_client::{Client, DirId, FsError, Inode, Located, Name, Time, Version};
+use tidewater_client::{Client, DirId, Forecast, FsError, Inode, Located, Name, Time, Version};
 use tidewater_protocol::{Entry, File};
 use tokio::runtime::Handle as Runtime;
 
@@ -49,6 +49,7 @@ pub struct Desk {
     pub stats: Arc<Counters>,
     pub(super) runtime: Runtime,
     pub(super) turns: Turns,
+    pub(super) forecast: Forecast,
 }
 
 /// What a name held when a save failed to replace or complete that.
@@ -85,6 +86,7 @@ impl Desk {
     pub fn new(client: Client, room: Room, locks: Locks, processes: Arc<dyn Processes>) -> Desk {
         let (changes, stats) = (Arc::new(Changes::new()), Arc::new(Counters::default()));
         Desk {
+            forecast: Forecast::new(&client),
             client,
             drafts: Mutex::default(),
             failed: Mutex::default(),

@@ -63,6 +63,11 @@ impl Upload {
         (self.in_order, self.stream) = (Some((size, size)), None);
     }
 
+    /// How far the draft has been sent, if it is being sent as it grows.
+    pub fn sent(&self) -> Option<u64> {
+        self.stream.as_ref().map(|stream| stream.sent)
+    }
+
     /// Notes that the bytes from `offset` on may have changed.
     pub fn touch(&mut self, offset: u64) {
         if self.stream.take_if(|stream| offset < stream.sent).is_some() {

@@ -157,16 +157,92 @@ fn a_write_caught_by_a_cut_does_not_hold_up_its_directory() {
 }
 
 #[test]
-fn a_file_that_does_not_fit_fails_at_close() {
+fn a_file_that_does_not_fit_fails_at_a_write_and_at_close() {
     Machine::up(&format!("{ONE_REGION} --disk-size 32MiB"), &["a"]).python(
         r#"
         write("a/f", b"old")
         fd = create("a/f")
-        for _ in range(300):
-            os.write(fd, bytes(1 << 20))
+        with raises(errno.ENOSPC):
+            for _ in range(300):
+                os.write(fd, bytes(1 << 20))
         with raises(errno.ENOSPC):
             os.close(fd)
         assert read("a/f") == b"old"
+        "#,
+    );
+}
+
+#[test]
+fn in_a_full_cluster_a_first_write_fails_and_the_same_descriptors_work_once_there_is_room() {
+    let options =
+        "--regions 1 --storage-nodes 3 --disks 1 --shards 4 --disk-size 16MiB --retention 1s";
+    Machine::up(options, &["a"]).python(
+        r#"
+        def fits(size):
+            put = [os.environ["TIDEWATER"], "put", "-", f"/fill/{time.monotonic_ns()}"]
+            return subprocess.run(put, input=bytes(size), stderr=subprocess.DEVNULL).returncode == 0
+
+        def is_written(fd, contents):
+            try:
+                return os.write(fd, contents) > 0
+            except OSError as error:
+                assert error.errno == errno.ENOSPC, error
+                return False
+
+        def is_full():
+            # A removal makes sure that the probe itself takes no room.
+            fd = create("a/probe")
+            is_refused = not fits(5000) and not is_written(fd, bytes(5000))
+            os.unlink("a/probe"), os.close(fd)
+            return is_refused
+
+        os.mkdir("a/fill"), write("a/old", b"old"), write("a/log", b"first")
+        for size in 2 << 20, 100_000:
+            while fits(size):
+                pass
+        eventually(is_full)
+        private, log, old = create("a/new"), os.open("a/log", os.O_WRONLY | os.O_APPEND), create("a/old")
+        assert not any(is_written(fd, noise(1, 5000)) for fd in (private, log, old))
+        assert not is_written(old, b"an end that would fit")
+        with raises(errno.ENOSPC):
+            os.close(old)
+        write("a/tiny", b"it stays with its name")
+
+        tidewater("rm", "-r", "/fill")
+        os.mkdir("a/fill"), eventually(lambda: fits(1 << 20))
+        eventually(lambda: is_written(private, noise(1, 5000)))
+        os.close(private), os.write(log, noise(2, 5000)), os.close(log)
+        assert read("a/new") == noise(1, 5000) and read("a/log") == b"first" + noise(2, 5000)
+        assert read("a/old") == b"old"
+        "#,
+    );
+}
+
+#[test]
+fn in_a_known_cut_a_private_files_writes_wait_and_a_streams_go_on() {
+    let mounts = ["a --region west --timeout 120s", "b --region west --timeout 3s"];
+    Machine::up("--regions 2 --storage-nodes 0 --shards 8", &mounts).python(
+        r#"
+        def is_refused():
+            return subprocess.run([os.environ["TIDEWATER"], "--region", "west", "mkdir", f"/{time.monotonic_ns()}"]).returncode == 69
+
+        write("a/old", b"old")
+        patient, hasty, log = create("a/patient"), create("b/old"), os.open("a/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        for fd in patient, hasty, log:
+            os.write(fd, b"before ")
+        tidewater("dev", "cut", "tw", "west"), eventually(is_refused), time.sleep(2)
+        with ThreadPoolExecutor() as pool:
+            waiting, began = pool.submit(os.write, patient, b"during"), time.monotonic()
+            with raises(errno.EROFS):
+                os.write(hasty, b"during")
+            assert time.monotonic() - began >= 3
+            os.write(log, b"during")
+            assert not waiting.done()
+            tidewater("dev", "heal", "tw"), waiting.result()
+        os.close(patient), os.close(log)
+        with raises(errno.EROFS):
+            os.close(hasty)
+        assert read("a/patient") == read("a/log") == b"before during" and read("a/old") == b"old"
         "#,
     );
 }

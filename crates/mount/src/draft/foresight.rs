@@ -1,0 +1,102 @@
+//! Failing a write whose bytes are known not to be savable. DuckDB, C++ streams and shells ignore the error of a close.
+//!
+//! The client's [`Forecast`](tidewater_client::Forecast) knows without asking, for as long as all is well.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{sleep, timeout};
+
+use super::{Draft, Work};
+use crate::caller::Caller;
+use crate::error::{Error, Result};
+use crate::fs::Handle;
+use crate::procfs::Pid;
+
+/// How often a write that waits looks for the primary, and for a signal to its caller. A guess.
+const LOOK_PERIOD: Duration = Duration::from_millis(250);
+
+/// The last write to a private file, if it was refused. The file lacks that piece, and is not saved until a write has succeeded.
+#[derive(Clone, Copy)]
+pub struct RefusedWrite {
+    pub error: Error,
+    /// The room that it needed. Later writes need as much, or a short one would pass for the trouble's end.
+    room_bytes: u64,
+}
+
+/// Has [`Draft::write`] wait for the primary. No caller is told this.
+const CUT_OFF: Error = Error(libc::ENETDOWN);
+
+impl Draft {
+    /// Writes at `offset`, or at the end if there is none. A private file first waits for the end of a known cut. It holds
+    /// no lock meanwhile, since every child of its writer flushes the file.
+    pub async fn write(
+        &self,
+        caller: &Caller,
+        handle: Handle,
+        offset: Option<u64>,
+        bytes: Bytes,
+    ) -> Result<()> {
+        match self.write_now(caller, handle, offset, bytes.clone(), true).await {
+            Err(CUT_OFF) => {
+                drop(timeout(self.desk.client.timeout(), self.until_joined(caller.thread)).await);
+                self.write_now(caller, handle, offset, bytes, false).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Returns once the primary is in reach, or nobody waits for that any more.
+    async fn until_joined(&self, thread: Pid) {
+        let desk = &self.desk;
+        while let Some(place) = self.place()
+            && !desk.outages.is_cut_off()
+            && !desk.processes.is_doomed(thread)
+            && desk.forecast.require_primary(place.dir).await.is_err()
+        {
+            sleep(LOOK_PERIOD).await;
+        }
+    }
+
+    /// Comes before each write of `len` bytes at `offset`. An error means that nothing is written.
+    pub(super) async fn foresee(
+        &self,
+        work: &mut Work,
+        offset: u64,
+        len: u64,
+        may_wait: bool,
+    ) -> Result<()> {
+        // A file without a name is never saved.
+        let Some(place) = self.place() else { return Ok(()) };
+        let (is_stream, earlier) = (self.writers.lock().rules.has_streamed(), work.refused_write);
+        let room_bytes =
+            self.bytes_to_store(work, offset, len).max(earlier.map_or(0, |it| it.room_bytes));
+        let forecast = &self.desk.forecast;
+        let outcome = match is_stream || forecast.require_primary(place.dir).await.is_ok() {
+            true => forecast.require_room(room_bytes).await.map_err(Error::from),
+            // A file that has waited in vain does not wait again.
+            false if may_wait && earlier.is_none_or(|it| it.error != Error(libc::EROFS)) => {
+                return Err(CUT_OFF);
+            }
+            false => Err(Error(libc::EROFS)),
+        };
+        work.refused_write =
+            outcome.err().filter(|_| !is_stream).map(|error| RefusedWrite { error, room_bytes });
+        // A log may lack lines, as on a full local disk. Other output must not pass for whole, whatever comes later.
+        outcome.map_err(
+            |error| if is_stream && !self.is_log() { self.fail(work, error) } else { error },
+        )
+    }
+
+    /// How much the next save has yet to send, once that write is made.
+    fn bytes_to_store(&self, work: &Work, offset: u64, len: u64) -> u64 {
+        let outline = self.outline.lock();
+        let kept = outline.plan().map_or(outline.saved_len, |(_, from)| from);
+        let stored = work.upload.sent().unwrap_or(kept);
+        outline.stat.size.max(offset.saturating_add(len)).saturating_sub(if offset < stored {
+            0
+        } else {
+            stored
+        })
+    }
+}
