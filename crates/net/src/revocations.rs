@@ -54,10 +54,9 @@ impl Revocations {
 
     /// Takes in those of `records` that an admin has signed whose own credential is still good.
     pub fn accept(&self, records: impl IntoIterator<Item = Revocation>) {
-        let is_known = |serial| self.serials.borrow().contains(&serial);
-        for record in records.into_iter().filter(|record| !is_known(record.serial)) {
+        for record in records.into_iter().filter(|record| !self.contains(record.serial)) {
             let signer = self.notary.as_ref().and_then(|notary| notary.signer_of(&record));
-            if signer.is_some_and(|signer| !is_known(signer))
+            if signer.is_some_and(|signer| !self.contains(signer))
                 && self.serials.borrow().len() < ClusterMap::MAX_REVOKED
             {
                 let serial = record.serial;
@@ -91,6 +90,10 @@ impl Revocations {
         self.serials.borrow().clone()
     }
 
+    pub(crate) fn contains(&self, serial: Serial) -> bool {
+        self.serials.borrow().contains(&serial)
+    }
+
     /// Follows the list as it grows.
     pub fn subscribe(&self) -> watch::Receiver<BTreeSet<Serial>> {
         self.serials.subscribe()
@@ -99,7 +102,7 @@ impl Revocations {
     /// Ties `stream` to the credential at its other end, or gives it back if that is revoked.
     pub(crate) fn admit<S>(&self, serial: Serial, stream: S) -> Result<Revocable<S>, S> {
         let mut connections = self.connections.lock();
-        if self.serials.borrow().contains(&serial) {
+        if self.contains(serial) {
             return Err(stream);
         }
         if connections.len() == connections.capacity() {

@@ -129,6 +129,10 @@ impl Identity {
 
     /// The server's side of the handshake.
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<(Stream, Role)> {
+        // No other node talks to this one any more, so it would lead new clients by a map that lacks its own revocation.
+        if self.revocations.contains(self.serial) {
+            return Err(io::Error::other("this node's own credential has been revoked"));
+        }
         let mut stream = self.acceptor.accept(Socket::new(tcp)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let (role, serial) = self.other_end(stream.get_ref().1)?;
