@@ -130,6 +130,15 @@ impl Revoke {
                 sleep(POLL_PERIOD / 5).await;
                 drop(client.refresh_map().await);
             }
+            // Clients learn from the map, whichever node they ask.
+            let version = client.map().version;
+            while client
+                .status()
+                .await
+                .is_ok_and(|all| all.nodes.values().any(|it| it.map_version < version))
+            {
+                sleep(POLL_PERIOD / 5).await;
+            }
         };
         drop(timeout(MAP_PATIENCE.min(cluster.options.timeout), is_in_map).await);
         output::lines([match silent.join(", ") {
