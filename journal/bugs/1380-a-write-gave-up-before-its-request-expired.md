@@ -9,3 +9,5 @@
 **Test.** `a_write_that_has_timed_out_does_not_undo_that_of_another_client`, unchanged. It had passed by the luck of its seed.
 
 **Cost.** Such a write takes its whole timeout.
+
+The same shift of schedules once made `every_listed_name_can_be_used_and_removed` fail: after one replica set was restored alone, `rm -r` of a directory said "directory not empty". A later shift hid it again. It was not diagnosed.
