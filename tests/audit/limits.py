@@ -1,5 +1,5 @@
 """What a cluster does when it is full or meets another format, and how much a mount sends."""
-import contextlib, hashlib, itertools, os, re, shutil, subprocess, sys, time
+import contextlib, hashlib, itertools, json, os, re, shutil, subprocess, sys, time
 
 import pieces
 from attacks import dial
@@ -147,3 +147,37 @@ def fill_a_cluster(record):
         goes_on("rm", *files), goes_on("admin", "set", "--retention", "1s")
         has_room = within(PATIENCE, lambda: save("/again", "again:2000000", False).returncode == 0 or time.sleep(1))
         record.saw("full-cluster-stays-full", "O8", value=has_room, due=True)
+
+
+def fill_metadata_disks(record):
+    """Something else slowly fills the metadata disks of a small cluster. New files are refused before any node stops, and all else goes on."""
+    with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4) as c, contextlib.ExitStack() as stack:
+        voters, files = c.nodes(role="meta"), {}
+        for node in voters:
+            c.kill(node["name"])
+            data, aside = node["data_dir"], shutil.move(node["data_dir"], c.root / node["name"])
+            os.mkdir(data), subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m,mode=700", "tmpfs", data], check=True)
+            stack.callback(subprocess.run, ["umount", "-l", data])
+            subprocess.run(["cp", "-aT", aside, data], check=True)
+            c.start(node["name"])
+            c.run("admin", "wait-healthy", "--timeout", f"{PATIENCE}s")
+        for number in range(100):
+            done = c.attempt("put", "-", f"/f{number}", data=pieces.encode(f"p{number}:500"))
+            if done.returncode:
+                break
+            files[f"/f{number}"] = [f"p{number}:500"]
+            for node in voters if number > 3 else ():
+                with contextlib.suppress(OSError), open(f"{node['data_dir']}/ballast", "ab") as ballast:
+                    ballast.write(bytes(8 << 20))
+            time.sleep(0.5)
+        record.saw("full-cluster-says-something-else", "O14", code=done.returncode, said=done.stderr.decode()[-300:])
+        for words in ["mv", "/f0", "/moved"], ["rm", "/f1"]:
+            done = c.attempt(*words)
+            record.saw("full-cluster-stops", "O14", value=done.returncode, due=0, words=words, said=done.stderr.decode()[-300:])
+        files["/moved"], _ = files.pop("/f0"), files.pop("/f1")
+        found = {entry["path"]: pieces.decode(c.attempt("cat", entry["path"]).stdout) for entry in json.loads(c.attempt("ls", "--json", "/").stdout or "[]")}
+        record.saw("full-cluster-has-other-files", "O14", value=sorted(path for path in found.keys() | files.keys() if found.get(path) != files.get(path)), due=[])
+        record.saw("full-disk-ends-a-node", "O14", value=[node["name"] for node in c.nodes() if not node["pid"]], due=[])
+        for node in voters:
+            os.unlink(f"{node['data_dir']}/ballast")
+        record.saw("full-cluster-stays-full", "O14", value=within(PATIENCE, lambda: c.attempt("mkdir", "/again").returncode == 0), due=True)

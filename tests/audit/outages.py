@@ -112,6 +112,8 @@ def write_in_a_cut(n):
                 if writer.change("write", "f", "put", fd, written[1:])["end"] == "ok":
                     call.update(t0=now(), end="ok")
                     writer.sys("close", fd)
+                else:
+                    call["end"] = "ok" if writer.attempt("close", fd) == "ok" else "killed"
             writer.leave()
         yield
         if how == "killed":
