@@ -3,7 +3,7 @@
 
 use s3s::dto::ETagCondition;
 use s3s::{S3Result, s3_error};
-use tidewater_client::{FsError, Onto, Version, Writer, Xattrs, bits_for_copy};
+use tidewater_client::{FsError, Kind, Onto, Version, Writer, Xattrs, bits_for_copy};
 
 use crate::address::Address;
 use crate::directories;
@@ -66,6 +66,8 @@ impl<'a> Saving<'a> {
             writer => writer.in_s3()?,
         };
         writer.set_path(address.path()).in_s3()?.set_mode(0o666 & at_most & !session.umask);
+        // With `If-Match` too, a put replaces the file whole, so a mount's truncating save may replace it in turn.
+        writer.set_continues_overwrite(true);
         Ok(Saving { session, address, writer })
     }
 
@@ -80,8 +82,7 @@ impl<'a> Saving<'a> {
         let follows = matches!(self.writer.onto(), Onto::Follow(_));
         for _ in 0..MAX_TRIES {
             let Err(error) = self.writer.save().await else { return Ok(()) };
-            if error.is(FsError::Exists) && Object::find(&session.client, address).await?.is_none()
-            {
+            if error.is(FsError::Exists) && is_taken_by_non_file(session, address).await? {
                 return Err(conflict("The key is the name of something that is not an object."));
             } else if error.is(FsError::Exists) || error.is(FsError::Outdated) {
                 return Err(s3_error!(PreconditionFailed));
@@ -107,4 +108,10 @@ async fn matching_version(
         return Err(session.missing(address).await);
     };
     object.version().filter(|_| object.matches(wanted)).ok_or_else(|| s3_error!(PreconditionFailed))
+}
+
+/// Whether the key is taken by something other than a regular file. What a save met there may have gone since.
+async fn is_taken_by_non_file(session: &Session, address: &Address) -> S3Result<bool> {
+    let there = session.client.lstat(address.path()).await.if_found()?;
+    Ok(there.is_some_and(|it| it.kind != Kind::File))
 }

@@ -5,6 +5,7 @@
 //!   whatever its signer can read.
 //! * A header that is not UTF-8 would be left out of what is signed.
 //! * The old version 2 signature in a header never expires. In a URL it does, and boto3 makes those by default.
+//! * A date with a byte below `0` overflows a subtraction, which ends a build that checks for that.
 //! * A form that is posted would be read into memory, whoever sent it.
 
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
@@ -37,6 +38,14 @@ pub fn screen(method: &Method, query: &str, headers: &HeaderMap) -> S3Result<()>
         query.iter().filter(|pair| pair.0 == name).map(|pair| &*pair.1).collect()
     };
     let in_headers: Vec<_> = headers.get_all(AUTHORIZATION).iter().collect();
+    let texts =
+        |name| headers.get_all(name).iter().filter_map(|it| str::from_utf8(it.as_bytes()).ok());
+    let scopes = texts("authorization").chain(values("X-Amz-Credential"));
+    let days = scopes.filter_map(|scope| scope.split('/').nth(1));
+    let mut dates = days.chain(texts("x-amz-date")).chain(values("X-Amz-Date"));
+    if values("Signature").is_empty() && dates.any(|date| date.bytes().any(|byte| byte < b'0')) {
+        return Err(s3_error!(InvalidRequest, "A date is malformed."));
+    }
     let signed = match (&in_headers[..], values("X-Amz-Signature").len(), values("Signature").len())
     {
         ([], 0, 0) => return Err(s3_error!(AccessDenied, "The request is not signed.")),
@@ -77,7 +86,7 @@ fn only(values: Vec<&str>) -> Option<&str> {
 
 #[test]
 fn a_request_passes_only_with_one_signature_that_covers_it() {
-    let passes = |query, headers: &[(&str, &str)]| {
+    let passes = |query: &str, headers: &[(&str, &str)]| {
         let headers = headers.iter().map(|(k, v)| (k.parse().unwrap(), v.parse().unwrap()));
         screen(&Method::POST, query, &headers.collect()).is_ok()
     };
@@ -91,6 +100,8 @@ fn a_request_passes_only_with_one_signature_that_covers_it() {
     assert!(passes("Signature=1&uploads", &[host]));
     assert!(!passes("Signature=1&uploads&uploads", &[host]));
     assert!(!passes("", &[host]));
+    assert!(!passes(&format!("{url}&X-Amz-Credential=A/2027-101/r"), &[host]));
+    assert!(!passes(&format!("{url}&X-Amz-Date=2027-101T000000Z"), &[host]));
     assert!(!passes(url, &[host, copy]));
     assert!(!passes(url, &[host, copy, covering]));
     assert!(!passes(url, &[host, ("content-type", "Multipart/Form-Data; boundary=x")]));

@@ -3,12 +3,13 @@ import hashlib
 import itertools
 import random
 import socket
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from urllib.parse import urlsplit
 
 from botocore.exceptions import ClientError
-from support import MIB, SCRATCH, Case, Gateway, tidewater
+from support import MIB, PROGRAM, SCRATCH, Case, Gateway, eventually, tidewater
 
 
 class Objects(Case):
@@ -84,6 +85,34 @@ class Objects(Case):
                 self.assertEqual([body for body in outcomes if body], [self.get(key)])
         with self.refused("NoSuchKey"):
             self.put("absent", IfMatch='"0"')
+
+    def test_an_exclusive_put_that_races_a_delete_meets_no_conflict(self) -> None:
+        def churn(_: int) -> None:
+            for _ in range(60):
+                try:
+                    self.put("a", IfNoneMatch="*")
+                except ClientError as error:
+                    self.assertEqual(error.response["Error"]["Code"], "PreconditionFailed")
+                self.s3.delete_object(**self.at("a"))
+
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(churn, range(8)))
+        self.put("dir/file")
+        with self.refused("KeyConflict"):
+            self.put("dir", IfNoneMatch="*")
+
+    def test_a_mount_may_overwrite_a_conditional_put(self) -> None:
+        etag, mount = self.put("a")["ETag"], SCRATCH / "mount"
+        mount.mkdir()
+        tidewater("chmod", "666", f"/{self.bucket}/a")
+        process = subprocess.Popen([PROGRAM, "mount", mount])
+        self.addCleanup(process.wait)
+        self.addCleanup(process.terminate)
+        eventually("it is mounted", (mount / self.bucket).exists)
+        with (mount / self.bucket / "a").open("wb", buffering=0) as file:
+            file.write(b"mount")
+            self.put("a", b"gateway", IfMatch=etag)
+        self.assertEqual(self.get("a"), b"mount")
 
     def test_a_key_that_collides_or_is_no_path_is_refused(self) -> None:
         self.put("dir/file")
