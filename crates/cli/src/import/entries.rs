@@ -114,8 +114,11 @@ impl Importer {
         if !copy.is_new {
             // If the original has been closed since, what is new in it must not show meanwhile.
             let found = self.client.stat(copy.id).await.map_err(Error::before_write)?.access;
-            let filled = attributes.access.mode | WHILE_FILLED;
-            if found != attributes.access && found.is_owned_by(self.client.user()) {
+            let filled = attributes.access.mode & found.mode | WHILE_FILLED;
+            if found != attributes.access
+                && found.mode != WHILE_FILLED
+                && found.is_owned_by(self.client.user())
+            {
                 self.client
                     .change(copy.id, Change { mode: Some(filled), ..attributes.change() })
                     .await?;
