@@ -70,7 +70,11 @@ fn an_error_names_the_bad_key() {
         ("east-meta-2", "east-meta-1", "`name`: `east-meta-1` twice"),
         ("east-meta-2", "../up", "`name`"),
         ("m2.east.example:7100", "m2.east.example", "`address`"),
-        (", data_dir = \"/var/lib/tidewater\"", "", "east-meta-1 needs either this or `disks`"),
+        (
+            ", data_dir = \"/srv/tidewater/meta\", mark_dir = \"/var/lib/tidewater\"",
+            "",
+            "east-meta-1 needs either this or `disks`",
+        ),
     ] {
         let error = found(&example().replacen(from, to, 1)).unwrap_err();
         assert!(error.contains(expected), "{error}");
