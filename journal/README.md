@@ -10,6 +10,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 ## Where we began
 
 - [starting-design](starting-design.md): what we took on trust, from a written design, TernFS and reported figures
+- [names](names.md): plain names for the crates and types, which earlier entries do not use
 
 ## Metadata
 
@@ -22,7 +23,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [the-log-on-disk](the-log-on-disk.md): raft-engine against a ring of our own files, and real disks
 - [failover](failover.md): what a call waits for when a leader dies under load
 - [old-disks](old-disks.md): how a voter that may have forgotten something is proven before it counts
-- [suspension](suspension.md): leaving one long-dead voter out of quorums, why that is safe, and what it costs
+- [suspension](suspension.md): leaving one long-dead voter out of quorums, why that was safe, and what it cost. It has been removed
 - [bootstrap](bootstrap.md): why a new cluster takes a command, and whose high-water mark is believed
 - [catching-up](catching-up.md): seven reasons why a region stayed behind under load, and how long a log is kept
 - [damaged-disks](damaged-disks.md): turning a damaged log or store into an old or empty one
@@ -39,6 +40,12 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [pinned-formats](pinned-formats.md): samples of every byte that is sent, logged or stored, and why none is written by hand
 - [tide-mark](tide-mark.md): the time at which other regions read, recomputed and leased
 - [gossip](gossip.md): the tide mark in a region of many nodes, without messages between all pairs
+- [durable-mark](durable-mark.md): a high-water mark on a second device in place of suspension, with the argument
+- [marks-in-other-regions](marks-in-other-regions.md): keeping a cut-off region's tide mark through a reboot, without a sync on every storage node
+- [pacing-the-pass](pacing-the-pass.md): when the pass over the whole tree runs, and how it resumes
+- [metadata-reserve](metadata-reserve.md): refusing growth before the metadata disks are full
+- [added-fields](added-fields.md): opening an earlier release's data without rewriting it
+- [unfinished-versions](unfinished-versions.md): keeping what a mount could not save
 
 ## Contents
 
@@ -56,6 +63,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [healing](healing.md): repair, scrub and reaping, and how they yield to users
 - [returning-disks](returning-disks.md): disks that come back older than they were, or in other machines
 - [last-copies](last-copies.md): disks that return after they were given up, lost spans, and a `status` that tells the truth
+- [shared-bytes](shared-bytes.md): a file made of other files' stored bytes, for multipart uploads
 
 ## Clients and the network
 
@@ -77,6 +85,12 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [mount-speed](mount-speed.md): a mount beside CephFS, what helped, and what the kernel allows
 - [mount-inodes](mount-inodes.md): inodes, when files are replaced and the kernel may cache no name
 - [python](python.md): forks, a `with` block that raises, and reads that copy once
+- [private-files-and-streams](private-files-and-streams.md): when a mount saves, by two rules in place of guesses
+- [failing-at-write](failing-at-write.md): telling a writer of a full cluster or a cut before its close
+- [holding-an-instant](holding-an-instant.md): a walk that outlasts the retention period
+- [growing-the-wire](growing-the-wire.md): additions that an older peer ignores or refuses, and the primary's epoch
+- [s3-gateway](s3-gateway.md): a stateless gateway, its keys, and why it is on an older `s3s`
+- [import](import.md): resuming with no state, and what becomes of an ACL
 
 ## Testing and measuring
 
@@ -96,6 +110,8 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [benchmark](benchmark.md): load that does the same work each time, and checks every answer
 - [baseline](baseline.md): the first version's figures, their noise, and where its time goes
 - [cost-of-safety](cost-of-safety.md): what the safety fixes took from the hot paths, and where it went
+- [earlier-audits](earlier-audits.md): audits and long runs up to `06cc586`
+- [audit-of-the-new-rules](audit-of-the-new-rules.md): the audit after the rules for saves and reboots changed
 
 ## The shelved work
 
