@@ -42,7 +42,7 @@ The prototype corrupted SQLite (`synchronous=OFF`, a second connection closed, t
 - The model found that a read saves a log's unsaved bytes even if they came through a private open. That is as documented, and the model had only hidden it behind "a log may be saved at any time".
 - At a load of 230 on 32 cores, two of the model's 48 seeds disagreed, and neither did again alone. In seed 9 an `ftruncate` of a removed log gave `ESTALE`: since the fix of 845 a log takes in others' lines unasked, and the model
   did so only at a read. It now does before each change. In seed 35 a rename whose source another had moved onto its target gave `ENOENT`, where the model demanded `ESTALE`. That errno comes from a guess in `sightings.rs`, and
-  `ENOENT` is true, so the model now allows both. Why the guess missed is not known.
+  `ENOENT` is true, so the model now allows both. [The review](review-of-changed-tests.md) found why the guess missed.
 - SQLite with `locking_mode=exclusive`, WAL and `synchronous=OFF` never syncs or unlocks. A kill leaves the database whole but without those commits, as it did before. The corpus syncs once there.
 
 ## Tests that were replaced
