@@ -7,6 +7,7 @@
 mod descriptor;
 mod exec;
 mod lineage;
+mod readers;
 mod real;
 mod system_call;
 mod writing_call;

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use tidewater_protocol::Access;
-use tokio::sync::{Semaphore, oneshot};
 
+use super::readers::ReaderPool;
 use super::{Action, Pid, WritingCall};
 
 /// No page is smaller, and no path is longer.
@@ -27,13 +27,12 @@ const MAX_LOOKS: usize = 8;
 const SLEEP_PAUSE: Duration = Duration::from_millis(1);
 const MAX_SLEEP_PAUSES: usize = 5000;
 
-/// A caller can make its memory wait for ever, so each list of buffers is read by a thread of its own. This is how many
-/// of those there may be, and how long one is waited for. Guesses.
-static MEMORY_READERS: Semaphore = Semaphore::const_new(256);
+/// How many threads may read lists of buffers, and how long one is waited for. Guesses.
+static MEMORY_READERS: ReaderPool = ReaderPool::new(256);
 const MEMORY_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The same for paths, whose directory the kernel may have locked meanwhile.
-static PATH_READERS: Semaphore = Semaphore::const_new(256);
+static PATH_READERS: ReaderPool = ReaderPool::new(256);
 const PATH_PATIENCE: Duration = Duration::from_millis(250);
 
 /// The flag of `pwritev2` that makes a write go to its offset in spite of `O_APPEND`.
@@ -131,7 +130,7 @@ impl Window {
     /// Like [`Window::call`], but it gives up on memory that is slow.
     pub async fn call_in_time(&self) -> Option<SystemCall> {
         let (thread, registers) = (self.thread, self.registers()?);
-        read_aside(&PATH_READERS, PATH_PATIENCE, move || SystemCall::read(thread, registers)).await
+        PATH_READERS.read(PATH_PATIENCE, move || SystemCall::read(thread, registers)).await
     }
 
     /// The call that has these `registers`, if it writes by a path. Like [`Window::call`], this can block.
@@ -151,7 +150,7 @@ impl Window {
         patience: Duration,
         registers: String,
     ) -> Option<WritingCall> {
-        read_aside(&PATH_READERS, patience, move || self.writing_call(&registers)).await
+        PATH_READERS.read(patience, move || self.writing_call(&registers)).await
     }
 
     /// The registers of a thread that may be in a call which writes by a path. This reads none of its memory.
@@ -183,7 +182,7 @@ impl Window {
             libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
                 let thread = self.thread;
                 let read = move || total_len(thread, base, count);
-                Some((read_aside(&MEMORY_READERS, MEMORY_PATIENCE, read).await?, count == 1))
+                Some((MEMORY_READERS.read(MEMORY_PATIENCE, read).await?, count == 1))
             }
             _ => None,
         }
@@ -261,17 +260,6 @@ fn flags_at(thread: Pid, address: usize) -> Option<i32> {
     let remote = RemoteIoVec { base: address, len: flags.len() };
     process_vm_readv(thread, &mut [IoSliceMut::new(&mut flags)], &[remote]).ok()?;
     Some(u64::from_ne_bytes(flags) as i32)
-}
-
-/// Reads a caller's memory on a thread that nothing else needs.
-async fn read_aside<T: Send + 'static>(
-    readers: &'static Semaphore,
-    patience: Duration,
-    read: impl FnOnce() -> Option<T> + Send + 'static,
-) -> Option<T> {
-    let (turn, (tell, told)) = (readers.try_acquire().ok()?, oneshot::channel());
-    std::thread::Builder::new().spawn(move || drop((tell.send(read()), turn))).ok()?;
-    tokio::time::timeout(patience, told).await.ok()?.ok()?
 }
 
 /// Touches only the pages that the kernel has just read the same text from.

@@ -441,3 +441,23 @@ fn another_users_write_clears_set_id_bits_that_roots_draft_has_not_seen() {
         "#,
     );
 }
+
+#[test]
+fn a_users_calls_start_no_thread_each() {
+    if !is_root() {
+        return;
+    }
+    let machine = Machine::new();
+    let mount = machine.mounts[0].process.id();
+    let script = r#"
+        os.makedirs("a/1/2/3/4/5"), write("a/1/2/3/4/5/f", b"x")
+        eve = Process()
+        eve("os.setuid(1003)")
+        threads = lambda: set(os.listdir(f"/proc/{mount}/task"))
+        before, seen = threads(), set()
+        work = lambda: eve("[os.stat('a/1/2/3/4/5/f') for _ in range(300)]")
+        during(work, lambda: seen.update(threads()))
+        assert len(seen - before) < 10, f"{len(seen - before)} new threads were seen"
+        "#;
+    machine.python(&format!("\n        mount = {mount}{script}"));
+}
