@@ -25,7 +25,7 @@ impl ReaderPool {
         patience: Duration,
         read: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Option<T> {
-        let (turn, (tell, mut told)) = (self.turns.try_acquire().ok()?, oneshot::channel());
+        let (turn, (tell, told)) = (self.turns.try_acquire().ok()?, oneshot::channel());
         let idle = self.idle.lock().pop();
         let thread = idle.or_else(start_thread)?;
         let same_thread = thread.clone();
@@ -37,16 +37,6 @@ impl ReaderPool {
             let _ = tell.send(found);
         };
         thread.send(Box::new(job)).ok()?;
-        static SPIN: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var("TW_SPIN").map_or(0, |it| it.parse().unwrap())
-        });
-        let end = std::time::Instant::now() + Duration::from_micros(*SPIN);
-        while std::time::Instant::now() < end {
-            std::thread::yield_now();
-            if let Ok(found) = told.try_recv() {
-                return found;
-            }
-        }
         tokio::time::timeout(patience, told).await.ok()?.ok()?
     }
 }
