@@ -83,6 +83,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [stalled-reads](stalled-reads.md): why a mount waits, rather than say `EAGAIN` from a read
 - [mount-paths](mount-paths.md): one request for each system call, and why leases lost
 - [mount-speed](mount-speed.md): a mount beside CephFS, what helped, and what the kernel allows
+- [mount-memory-readers](mount-memory-readers.md): why users were far slower than root, and the pool of threads that reads their paths
 - [mount-inodes](mount-inodes.md): inodes, when files are replaced and the kernel may cache no name
 - [python](python.md): forks, a `with` block that raises, and reads that copy once
 - [private-files-and-streams](private-files-and-streams.md): when a mount saves, by two rules in place of guesses
