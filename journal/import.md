@@ -32,3 +32,16 @@ An NFSv4 server shows an ACL for every file, so treating each as unknown would h
 ## Hard links
 
 They become separate files, and are listed. Sharing the bytes needs a `link` in the cluster.
+
+## A trial as users
+
+Somebody who had not written it imported as root and as a user: links, pipes, devices, unreadable files and directories, 300 levels, `.` and `src/` as the source, and a link, a file and an existing directory as the target.
+Three parts filled read-only directories together from another region. A cut gave 74 and then 69, and the run after it verified all 4,000 files. No bytes were lost or wrong.
+
+| Found | Now |
+|---|---|
+| [A full cluster left unfilled directories open](bugs/1374-an-import-that-stops-opens-unfilled-directories.md) | they stay closed |
+| `src/f: no such file or directory`, when it was the target that was missing | the cluster's refusals say so |
+| A target that could not be made was blamed on the source, and the whole source was still walked | the run ends at once, and names the target |
+| A user's copy of another's file of mode 044 was closed to that user, so `--verify` failed | the new owner may read it |
+| Holes, and a time after 2262, were lost without a word | they are listed |

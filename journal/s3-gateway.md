@@ -92,3 +92,15 @@ A page of 1,000 keys took 45 to 67 ms. The gateway's memory peaked at 870 MB.
 
 One put misses the goal of 80%. The likely bound is MD5, which cannot be spread over cores, and already has a thread to itself; we did not profile it. Clients send large files in parts by default.
 Why small puts are at half is not known. Each also reads its key's file, but so does each get.
+
+## A trial as users
+
+Somebody who had not written it used boto3 and rclone on two regions, with three users' own keys.
+
+These held: 25 odd keys (spaces, `+`, `%`, both forms of an accent, 255 bytes, 100 levels) through put, get, copy, presigned URLs, both listings in pages of two, and batch deletes. Empty objects and an empty upload.
+A 21 MiB object in parts, read from the other region after its parts and the retention period were gone, and after `check --contents`. A stranger could not get, copy, list, overwrite or delete what the modes deny, reach it by a link,
+add to another's upload, read or revoke another's key, or restore a revoked one.
+
+These did not: [copies in parts, and conditional ones, were public](bugs/1372-a-copy-of-a-private-object-is-public.md), and [a carriage return was listed as a line feed](bugs/1373-a-listing-names-another-key.md).
+The manual also said that a copy is open to no more users than its source. But a copy of mode 640 gets the copier's group, as with `cp`, so we changed the sentence.
+Left as they are: a delete of a symbolic link's name removes the link, though it is no object, and anybody can see from `history` when a key was made.

@@ -105,6 +105,9 @@ pub struct Digests {
     pub checksum: Option<Checksum>,
     /// The multipart upload that made it.
     pub upload: Option<String>,
+    /// For a part of an upload, the mode of the file that it was copied from.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source_mode: Option<u16>,
 }
 
 impl Digests {
@@ -112,7 +115,8 @@ impl Digests {
     pub fn unknown(version: Version) -> Digests {
         let identity = [&version.id.0[..], &version.size.to_be_bytes()].concat();
         let version = hex(&Md5::checksum(&identity));
-        Digests { etag: format!("{version}-1"), version, checksum: None, upload: None }
+        let etag = format!("{version}-1");
+        Digests { etag, version, checksum: None, upload: None, source_mode: None }
     }
 
     pub fn new(version: Version, etag: String, checksum: Option<Checksum>) -> Digests {

@@ -87,6 +87,11 @@ impl Object {
         Attributes::of_file(self.file().map_or(&Xattrs::default(), |file| &file.xattrs))
     }
 
+    /// For a part of an upload, the mode of the file that it was copied from.
+    pub fn source_mode(&self) -> Option<u16> {
+        self.file().and_then(|file| Digests::of_file(file.version(), &file.xattrs).source_mode)
+    }
+
     pub fn e_tag(&self) -> Option<ETag> {
         Some(ETag::Strong(self.etag.clone()))
     }

@@ -3,7 +3,7 @@
 
 use s3s::dto::ETagCondition;
 use s3s::{S3Result, s3_error};
-use tidewater_client::{FsError, Kind, Onto, Version, Writer, Xattrs, bits_for_copy};
+use tidewater_client::{Change, FsError, Kind, Onto, Version, Writer, Xattrs, bits_for_copy};
 
 use crate::address::Address;
 use crate::directories;
@@ -40,11 +40,14 @@ impl<'a> Saving<'a> {
             return Err(conflict("A key that ends in a slash is a directory, and holds no bytes."));
         }
         let at_most = source_mode.map_or(0o7777, bits_for_copy);
+        let mut narrowed = None;
         let onto = match (expected.if_match, expected.if_none_match) {
             (None, None) => Onto::Supersede { at_most },
             (None, Some(ETagCondition::Any)) => Onto::Nothing,
             (Some(wanted), None) => {
-                Onto::Follow(matching_version(session, address, &wanted).await?)
+                let (version, mode) = matching_version(session, address, &wanted).await?;
+                narrowed = Some(mode & at_most).filter(|it| *it != mode);
+                Onto::Follow(version)
             }
             _ => {
                 return Err(unsupported(
@@ -68,6 +71,7 @@ impl<'a> Saving<'a> {
         writer.set_path(address.path()).in_s3()?.set_mode(0o666 & at_most & !session.umask);
         // With `If-Match` too, a put replaces the file whole, so a mount's truncating save may replace it in turn.
         writer.set_continues_overwrite(true);
+        writer.set_change(Change { mode: narrowed, ..Change::default() });
         Ok(Saving { session, address, writer })
     }
 
@@ -98,16 +102,18 @@ impl<'a> Saving<'a> {
 }
 
 /// The shard knows no ETags. It is told the version that has the wanted one, and saves only on top of that.
+/// Its mode comes with it.
 async fn matching_version(
     session: &Session,
     address: &Address,
     wanted: &ETagCondition,
-) -> S3Result<Version> {
+) -> S3Result<(Version, u16)> {
     session.catch_up().await?;
     let Some(object) = Object::find(&session.client, address).await? else {
         return Err(session.missing(address).await);
     };
-    object.version().filter(|_| object.matches(wanted)).ok_or_else(|| s3_error!(PreconditionFailed))
+    let version = object.version().filter(|_| object.matches(wanted));
+    Ok((version.ok_or_else(|| s3_error!(PreconditionFailed))?, object.access.mode))
 }
 
 /// Whether the key is taken by something other than a regular file. What a save met there may have gone since.

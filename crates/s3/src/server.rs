@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use hyper::body::{Body as _, Incoming};
-use hyper::header::{CONNECTION, CONTENT_LENGTH, HeaderValue};
+use hyper::header::{CONNECTION, CONTENT_LENGTH, ETAG, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response};
@@ -146,11 +146,22 @@ async fn answer(service: S3Service, mut request: Request<Incoming>) -> Response<
         Err(refusal) => refusal.to_http_response().ok(),
     };
     let mut response = response.unwrap_or_else(failure);
+    escape_carriage_returns(&mut response);
     // The rest of the body may not have been read, and then the connection is of no more use.
     if has_body && !response.status().is_success() {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     response
+}
+
+/// `s3s` leaves them bare in XML, where a parser reads them as line feeds, so a listing would name another key.
+/// The only other bodies are objects', which come with an ETag.
+fn escape_carriage_returns(response: &mut Response<Body>) {
+    let xml = response.body().bytes().filter(|_| !response.headers().contains_key(ETAG));
+    if let Some(xml) = xml.filter(|xml| xml.contains(&b'\r')) {
+        *response.body_mut() = String::from_utf8_lossy(&xml).replace('\r', "&#13;").into();
+        response.headers_mut().remove(CONTENT_LENGTH);
+    }
 }
 
 fn failure() -> Response<Body> {

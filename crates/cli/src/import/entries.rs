@@ -53,7 +53,12 @@ impl Importer {
             Step::Failed(shown, error) => self.judge(&shown, Err::<(), _>(error.into())).map(drop),
             Step::Leave(directory) => self.release(directory).await,
             Step::Enter { place, directory, reports } => {
-                let copy = self.judge(&directory.shown, self.enter(&place, &directory).await);
+                let entered = self.enter(&place, &directory).await;
+                let copy = match entered {
+                    // Nothing can be imported without the top.
+                    Err(error) if place.is_none() => Err(self.stop(&self.top, error)),
+                    entered => self.judge(&directory.shown, entered),
+                };
                 _ = directory.copy.set(copy.as_ref().ok().copied().flatten().flatten());
                 if let (Some(attributes), true) = (directory.attributes.get(), reports) {
                     self.report.count(
@@ -84,15 +89,19 @@ impl Importer {
             Ok(value) => return Ok(Some(value)),
             Err(error) => error,
         };
-        match error.downcast_ref::<Error>() {
-            Some(Error::FsError(no, _)) if *no != FsError::NoSpace => {}
-            None => {}
-            Some(_) => {
-                self.has_stopped.store(true, Relaxed);
-                return Err(error.context(shown.display().to_string()));
+        let error = match error.downcast_ref::<Error>() {
+            Some(Error::FsError(no, _)) if *no != FsError::NoSpace => {
+                error.context("its copy in the cluster")
             }
-        }
+            None => error,
+            Some(_) => return Err(self.stop(shown, error)),
+        };
         self.report.fail(shown, &error).map(|()| None)
+    }
+
+    fn stop(&self, shown: &Path, error: anyhow::Error) -> anyhow::Error {
+        self.has_stopped.store(true, Relaxed);
+        error.context(shown.display().to_string())
     }
 
     /// Finds or makes the copy of a directory, unless the one above it has none.
@@ -162,6 +171,10 @@ impl Importer {
         let (Some(Some(copy)), Some(attributes)) = (copy.into_inner(), attributes.get()) else {
             return Ok(());
         };
+        if self.has_stopped() {
+            // Some of its entries may have been passed over, so it stays closed.
+            return Ok(());
+        }
         match self.finish_directory(copy, attributes).await {
             Err(error) if error.downcast_ref().is_some_and(is_forbidden) => {
                 let what = "its attributes: the directory in the cluster is another user's";

@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rustix::fs::{FileType, Mode, OFlags, openat, readlinkat};
+use rustix::fs::{FileType, Mode, OFlags, SeekFrom, openat, readlinkat, seek};
 use tidewater_client::{Change, SetTime};
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Access, MAX_XATTR_BYTES, Special, Times, User, XattrChange, Xattrs};
@@ -118,6 +118,12 @@ impl Attributes {
         if !metadata.is_dir() && metadata.nlink() > 1 {
             it.not_kept.push("its hard links: each name is a file of its own".into());
         }
+        if it.times.mtime_ns.div_euclid(1_000_000_000) != metadata.mtime() {
+            it.not_kept.push("its time of modification: only the years 1678 to 2261 fit".into());
+        }
+        if metadata.is_file() && has_holes(file, metadata)? {
+            it.not_kept.push("its holes: they are zeros, which take space".into());
+        }
         if !user.is_root() {
             it.give_to(user, metadata);
         }
@@ -156,9 +162,9 @@ impl Attributes {
         let Access { mode, uid, gid } = &mut self.access;
         if *uid != user.uid {
             self.not_kept.push(format!("its owner {uid}: that takes root's rights"));
-            // The new owner must be able to enter a directory, as it could the original.
-            let searches = if metadata.is_dir() { 0o500 } else { 0 };
-            (*uid, *mode) = (user.uid, *mode & !SET_UID | searches);
+            // The new owner must be able to read the copy, as it could the original.
+            let reads = if metadata.is_dir() { 0o500 } else { 0o400 };
+            (*uid, *mode) = (user.uid, *mode & !SET_UID | reads);
         }
         if !user.is_in(*gid) {
             self.not_kept.push(format!("its group {gid}: that takes a member, or root's rights"));
@@ -187,6 +193,16 @@ impl Attributes {
         let differs = |it: &XattrChange| it.value != found.get(&it.name);
         removed.chain(self.xattrs.names()).map(change).filter(differs).collect()
     }
+}
+
+/// Few blocks may also mean that the file system compresses. The file is left at its start.
+fn has_holes(file: &File, metadata: &Metadata) -> io::Result<bool> {
+    if metadata.blocks().saturating_mul(512) >= metadata.len() {
+        return Ok(false);
+    }
+    let Ok(first_hole) = seek(file, SeekFrom::Hole(0)) else { return Ok(false) };
+    seek(file, SeekFrom::Start(0))?;
+    Ok(first_hole < metadata.len())
 }
 
 /// A file system without extended attributes has none to keep.

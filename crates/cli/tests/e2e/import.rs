@@ -198,3 +198,50 @@ fn what_cannot_be_kept_is_listed_and_gives_nobody_a_right() {
     cluster.fails("import missing /tree", 1, "missing: No such file");
     cluster.fails("import tree /tree --part 4/3", 2, "I/N");
 }
+
+#[test]
+fn a_refusal_names_the_cluster_and_holes_are_listed() {
+    let cluster = Cluster::up(ONE_REGION);
+    let top = cluster.local("tree");
+    fs::create_dir(&top).unwrap();
+    fs::write(top.join("sparse"), noise(1, 10_000)).unwrap();
+    File::options().write(true).open(top.join("sparse")).unwrap().set_len(1 << 20).unwrap();
+    chmod(top.join("sparse"), 0o644);
+    cluster.put("/file", "");
+    let stops = |line: &str, words: &str| {
+        let ended = cluster.run(line);
+        assert!(ended.code == Some(1) && ended.stderr.contains(words), "{}", ended.stderr);
+    };
+    stops("import tree /file", "/file: not a directory");
+    assert!(cluster.ok("import tree /tree").contains("not kept: tree/sparse: its holes"));
+    assert_same(&cluster, &top, "/tree");
+
+    cluster.ok("issue tw user:4001:4002 alice");
+    cluster.ok("chmod 755 /tree");
+    stops("import tree /tree/own --cluster alice", "/tree/own: permission denied");
+    let listed =
+        String::from_utf8(cluster.run("import tree /tree --cluster alice").stdout).unwrap();
+    assert!(listed.contains("tree/sparse: its copy in the cluster: permission denied"), "{listed}");
+
+    // Only root can read a file that is closed to its owner.
+    if rustix::process::getuid().is_root() {
+        chmod(top.join("sparse"), 0o044);
+        cluster.ok("import tree /own --verify --cluster alice");
+    }
+}
+
+#[test]
+fn a_full_cluster_leaves_unfilled_directories_closed() {
+    let cluster = Cluster::up(&format!("{ONE_REGION} --disk-size 64MiB"));
+    let (top, bytes) = (cluster.local("tree"), noise(1, 2 << 20));
+    fs::create_dir(&top).unwrap();
+    chmod(&top, 0o755);
+    fs::write(top.join("0"), bytes).unwrap();
+    for file in 1..160 {
+        fs::hard_link(top.join("0"), top.join(file.to_string())).unwrap();
+    }
+    let ended = cluster.run("import tree /tree");
+    assert!(ended.code == Some(1) && ended.stderr.contains("no space left"), "{}", ended.stderr);
+    let found = cluster.block_on(cluster.client("east").stat("/tree")).unwrap();
+    assert_eq!(found.access.mode, 0o700);
+}

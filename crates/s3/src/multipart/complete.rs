@@ -44,7 +44,9 @@ pub async fn complete(
             let etag = etag_of_parts(parts.iter().map(|part| &*part.etag));
             let expected =
                 Expected { if_match: input.if_match, if_none_match: input.if_none_match };
-            let mut saving = Saving::begin(session, &address, expected, None).await?;
+            // Clients copy a large object in parts.
+            let source_mode = parts.iter().filter_map(Object::source_mode).reduce(|a, b| a & b);
+            let mut saving = Saving::begin(session, &address, expected, source_mode).await?;
             let files: Vec<_> = parts.into_iter().filter_map(|part| part.found).collect();
             saving.writer.join(&files).await.in_s3()?;
             let mut digests = Digests::new(saving.version(size), etag, checksum);

@@ -103,7 +103,7 @@ pub async fn upload_part(
     let verifier = Verifier::new(&headers, trailing_headers, upload.manifest.algorithm)?;
     let (body, len) = (request_body(input.body), input.content_length.map(|len| len as u64));
     let Digests { etag, checksum, .. } =
-        save_part(session, &upload, input.part_number, body, len, verifier).await?;
+        save_part(session, &upload, input.part_number, body, len, verifier, None).await?;
     let output = UploadPartOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() };
     Ok(S3Response::with_headers(output, checksum.map(|it| it.headers()).unwrap_or_default()))
 }
@@ -129,7 +129,9 @@ pub async fn copy_part(
     let (len, verifier) =
         (Some(range.end - range.start), Verifier::computing(upload.manifest.algorithm));
     let bytes = object_bytes(&session.client, &source, range);
-    let digests = save_part(session, &upload, input.part_number, bytes, len, verifier).await?;
+    let mode = Some(source.access.mode);
+    let digests =
+        save_part(session, &upload, input.part_number, bytes, len, verifier, mode).await?;
     let sums = Checksum::fields(digests.checksum.as_ref());
     let result = CopyPartResult {
         e_tag: Some(ETag::Strong(digests.etag)),
@@ -150,6 +152,7 @@ async fn save_part(
     bytes: Source,
     len: Option<u64>,
     verifier: Verifier,
+    source_mode: Option<u16>,
 ) -> S3Result<Digests> {
     if !PART_NUMBERS.contains(&number) {
         return Err(s3_error!(InvalidArgument, "Parts are numbered from 1 to 10,000."));
@@ -157,7 +160,9 @@ async fn save_part(
     let mut writer = upload.write_part(number).await?;
     let (size, verifier) = session.transfers.receive(bytes, len, verifier, &mut writer).await?;
     let (etag, checksum) = verifier.finish()?;
-    let digests = Digests::new(Version::first(writer.id(), size), etag, checksum);
+    let version = Version::first(writer.id(), size);
+    let mut digests = Digests::new(version, etag, checksum);
+    digests.source_mode = source_mode;
     writer.set_xattrs(Attributes::default().with(&digests)?);
     writer.close().await.if_found()?.map(|_| digests).ok_or_else(|| s3_error!(NoSuchUpload))
 }

@@ -2,6 +2,7 @@ import json
 import subprocess
 import time
 
+from boto3.s3.transfer import TransferConfig
 from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
@@ -57,6 +58,23 @@ class Keys(Case):
         for key in ["secret", "copy"]:
             with self.refused("AccessDenied"):
                 stranger.get_object(**self.at(key))
+
+    def test_a_copy_of_a_private_object_is_private_however_it_is_made(self) -> None:
+        self.put("secret", b"secret")
+        tidewater("chmod", "600", f"/{self.bucket}/secret")
+        source, in_parts = self.at("secret"), TransferConfig(multipart_threshold=1)
+        self.put("old")
+        for key in ["new", "old"]:
+            self.s3.copy(source, self.bucket, key, Config=in_parts)
+        self.s3.copy_object(**self.at("matched"), CopySource=source, IfMatch=self.put("matched")["ETag"])
+        stranger = self.gateway.client(new_key("--user", "1002"))
+        for key in ["new", "old", "matched"]:
+            self.assertEqual(self.get(key), b"secret")
+            with self.subTest(key), self.refused("AccessDenied"):
+                stranger.get_object(**self.at(key))
+        self.put("open")
+        self.s3.copy(self.at("open"), self.bucket, "shared", Config=in_parts)
+        self.assertEqual(stranger.get_object(**self.at("shared"))["Body"].read(), b"x")
 
     def test_a_read_only_key_changes_nothing(self) -> None:
         self.put("a")

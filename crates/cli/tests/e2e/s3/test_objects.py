@@ -9,6 +9,7 @@ from datetime import timedelta
 from urllib.parse import urlsplit
 
 from botocore.exceptions import ClientError
+from botocore.handlers import set_list_objects_encoding_type_url
 from support import MIB, PROGRAM, SCRATCH, Case, Gateway, eventually, tidewater
 
 
@@ -113,6 +114,14 @@ class Objects(Case):
             file.write(b"mount")
             self.put("a", b"gateway", IfMatch=etag)
         self.assertEqual(self.get("a"), b"mount")
+
+    def test_a_carriage_return_is_listed_as_itself_without_url_encoding(self) -> None:
+        self.put("Icon\r", b"a\r\n")
+        self.assertEqual(self.get("Icon\r"), b"a\r\n")
+        s3 = self.gateway.client(self.key)
+        s3.meta.events.unregister("before-parameter-build.s3.ListObjectsV2", set_list_objects_encoding_type_url)
+        listing = s3.list_objects_v2(Bucket=self.bucket)
+        self.assertEqual((listing.get("EncodingType"), listing["Contents"][0]["Key"]), (None, "Icon\r"))
 
     def test_a_key_that_collides_or_is_no_path_is_refused(self) -> None:
         self.put("dir/file")
