@@ -18,6 +18,7 @@ It was changed by somebody who wrote none of the product's code, from the docume
 | A lock on a directory excludes between mounts. | It excludes within one. |
 | A mount that cannot see a call never answers it from its region's past. | It may, but not after a `sync`, and nothing changes. |
 | After a grant, a read may give `ESTALE`. | It may not. A descriptor that only reads may be refused the lock. |
+| `restore DIR` brings back what an interrupted `rm -r` took, however long before. | It does if that was the command, or a mount's of under 30 s before. Otherwise it must name each thing that it leaves out, and leave out nothing that the last run took. |
 | A set serves after reboots once its dead voter is suspended. Two faults that it could not survive ran only on request. | It does with `--trust-marks`, and those two run in every five seeds. Five voters serve by default while they reboot in turn. |
 
 ## Choices

@@ -131,7 +131,7 @@ def occupied(r):
 
 @story
 def resumed(r):
-    """`rm -r` is killed halfway, and later run again, as a command or on a mount. `restore` brings back what both runs took."""
+    """`rm -r` is killed halfway, and later run again, as a command or on a mount. `restore` brings back what both runs took, or names what a mount's took long before."""
     directories = ["d" + "/d" * depth for depth in range(5)]
     files = [f"{directory}/{name}" for directory in directories for name in "az"]
     witness = r.set_up(directories, files)
@@ -144,19 +144,24 @@ def resumed(r):
         words = r.random.choice([[BINARY, "rm", "-r", command.full("d")], ["rm", "-r", r.process(mount).local("d")]])
         return subprocess.Popen(words, env=r.cluster.env(mount.region), stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
-    with looker.call("sweep", "d", end="killed"):
+    with looker.call("sweep", "d", end="killed") as call:
         first = start_removal(next(mount for mount in r.mounts if mount.region != "east"))
+        call["how"] = "mount" if first.args[0] == "rm" else "command"
         try:
             while first.poll() is None and all(witness.attempt("describe", witness.local(path)) == "ok" for path in (files[0], files[-1])):
                 time.sleep(0.01)
         finally:
             first.kill(), first.wait()
     time.sleep(r.random.choice([1, 35]))
+    need(looker.tree())
     with looker.call("sweep", "d") as call:
         call["end"] = "ok" if start_removal(r.mounts[-1]).wait() == 0 else "maybe"
     if witness.stat("d")["end"] != "ENOENT":
         raise GivenUp
-    need(restorer.sync()), need(restorer.restore("d"))
+    need(restorer.sync())
+    with restorer.call("restore", "d") as call:
+        call["named"] = [word.removeprefix(restorer.full("") + "/") for word in restorer.run("restore", restorer.full("d")).decode().partition("\n")[2].split()]
+    need(call)
     looker.tree()
 
 
