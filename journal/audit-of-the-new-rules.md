@@ -38,3 +38,35 @@ It was changed by somebody who wrote none of the product's code, from the docume
 | A directory that is being imported is closed, or has its source's mode. | A filled one may also be writable by its owner. That gives nobody else anything. |
 | `SQLITE_READONLY` four seconds after a fault had no cause. | The connection was opened in the fault. SQLite opens to read if it cannot open to write, and keeps that descriptor. The error is now judged by when the connection was made, and any other as before. |
 | A read with `--at` had expired early. | The round did not record the time that it asked for. That was 25 s old, with a retention of 6 s. |
+| `restore DIR` missed a file, twice. | That was the withdrawn rule. Both had 35 s between two runs of `rm -r`. The records do not say whether the first was a mount's, so all four pairs were tried by hand: only a mount's earlier run is left out, and `restore` names it. |
+
+## What it found in the product
+
+None of these needs a fault, and none loses data. Short trial runs found them, with seeds 10, 12 and 20.
+
+| Promise | Finding | Mended by |
+|---|---|---|
+| G2 | A put with `If-None-Match` that races a delete is told 400 `KeyConflict`, of a name that only ever held a file. | "Mend two wrong answers around conditional S3 puts" |
+| M5 | A put with `If-Match` makes a mount's truncating save fail with `ESTALE`. | the same |
+| I1 | An import that is resumed opens a directory before it is filled. | "Keep a directory closed when a resumed import enters it" |
+
+The check of M12 failed on a build from before writes waited in a cut, as it should.
+
+## The first five seeds, which did not end
+
+Seeds 570000 to 570004 ran side by side with nothing ignored, on a debug build of `d87713fd` with the change that fails writes early, and so before those three were mended. Disks were on tmpfs.
+Builds and tests beside them took the load on 32 cores to about 770, and a stray `du` walked their mounts for ten minutes. A fault then took up to six minutes. **They were stopped after 20 minutes, with no final audit and no finale, and all exited with 3.**
+Their records were judged as they stood, with the fault that was under way added.
+
+| Seed | Shape | Calls | Faults begun | Violations |
+|---|---|---|---|---|
+| 570000 | plain | 28,153 | 10 | G2 twice, M5, and the two of `restore DIR` above |
+| 570001 | two sets, small logs | 16,701 | 6 | G2, `writes-fail-without-one-voters-route`, `race-read` |
+| 570002 | short retention | 24,301 | 13 | G2 three times, M5, `garbled`, `gateway-hangs-up-with-no-fault` |
+| 570003 | two sets, short retention, small logs | 17,590 | 8 | G2, M5, I1 |
+| 570004 | five voters | 21,915 | 11 | G2 twice |
+
+- `race-read`, `garbled` and the gateway's are all from the last 1.5 s, after the signal to stop. A write that was under way then is in no record, which would explain the first two: the "garbled" file is four intact pieces. That is not proof.
+- `writes-fail-without-one-voters-route` wants 15 successes in a row within two minutes, and had made eight calls, all of which succeeded. At 15 s a call that is probably the load. The limit stays.
+
+After a power cut of everything with marks trusted, and one machine down in each region, all three regions had saved and read a file 3.1 s after the last `dev start` returned, at a load of 240. At 770 it took 24 s.
