@@ -233,15 +233,29 @@ fn a_refusal_names_the_cluster_and_holes_are_listed() {
 #[test]
 fn a_full_cluster_leaves_unfilled_directories_closed() {
     let cluster = Cluster::up(&format!("{ONE_REGION} --disk-size 64MiB"));
-    let (top, bytes) = (cluster.local("tree"), noise(1, 2 << 20));
-    fs::create_dir(&top).unwrap();
-    chmod(&top, 0o755);
-    fs::write(top.join("0"), bytes).unwrap();
-    for file in 1..160 {
-        fs::hard_link(top.join("0"), top.join(file.to_string())).unwrap();
+    fs::write(cluster.local("large"), noise(1, 2 << 20)).unwrap();
+    for dir in (0..160).map(|number| cluster.local(&format!("tree/{number}"))) {
+        fs::create_dir_all(&dir).unwrap();
+        chmod(&dir, 0o755);
+        fs::hard_link(cluster.local("large"), dir.join("large")).unwrap();
+        for small in 0..5 {
+            fs::write(dir.join(small.to_string()), "x").unwrap();
+        }
     }
-    let ended = cluster.run("import tree /tree");
-    assert!(ended.code == Some(1) && ended.stderr.contains("no space left"), "{}", ended.stderr);
-    let found = cluster.block_on(cluster.client("east").stat("/tree")).unwrap();
-    assert_eq!(found.access.mode, 0o700);
+    // The first run fills the disks. In the second, small files are saved after their large neighbour has failed.
+    let client = cluster.client("east");
+    for top in ["/first", "/second"] {
+        let ended = cluster.run(&format!("import tree {top}"));
+        assert!(
+            ended.code == Some(1) && ended.stderr.contains("no space left"),
+            "{}",
+            ended.stderr
+        );
+        for (name, _) in cluster.block_on(client.list(top)).unwrap().entries {
+            let dir = format!("{top}/{name}");
+            let mode = cluster.block_on(client.stat(&dir)).unwrap().access.mode;
+            let files = cluster.block_on(client.list(&dir)).unwrap().entries.len();
+            assert!(mode == 0o700 || files == 6, "{dir} has mode {mode:o} and {files} files");
+        }
+    }
 }
