@@ -50,6 +50,10 @@ None of these needs a fault, and none loses data. Short trial runs found them, w
 | M5 | A put with `If-Match` makes a mount's truncating save fail with `ESTALE`. | the same |
 | I1 | An import that is resumed opens a directory before it is filled. | "Keep a directory closed when a resumed import enters it" |
 
+One more was found last, and was open when this was written. **In a full cluster a small file passes `write`, and fails only at `close`** (M11), which a careless program never hears.
+With eight disks of 16 MiB and 3.05 MB available, files of 1, 2 and 3 MB did so. From 4 MB on `write` failed, and 300 KB were saved. The room that mounts are told is a sum over the disks, but a span needs room on each of its own.
+The check writes 2 MB, ten seconds after four such files were refused, and stays as it is.
+
 The check of M12 failed on a build from before writes waited in a cut, as it should.
 
 ## The first five seeds, which did not end
