@@ -17,6 +17,6 @@
 - *Wrong guess: the store takes what it holds.* fjall's journal grows to 64 MB before it is begun anew, and nothing outside the library can hasten that.
 - *The log* kept 256 MiB of segments however full the disk was. Now it shrinks to two.
 - *Wrong guess: the compaction that follows a snapshot gives room back.* A tombstone is a twentieth of the row that it hides, so those of a small store fit in one table that spans every key, and no step of bounded size can take that down. The library lets nobody choose a step's tables. So a store of up to 512 MiB is compacted whole.
-- *A removal takes room* until it is pruned, so on the last third of the reserve it waits, and is then refused.
+- *A removal takes room* until it is pruned, so on the last third of the reserve it waits, and is then refused. That alone was a deadlock: see [1400](bugs/1400-removals-waited-for-room-that-only-removals-give.md).
 
 **Not measured.** A store above 512 MiB uses the stepwise compaction, which leaves tombstones of up to a sixteenth of the free room where they are. So it gives room back only after a large removal. The simulator's disks have no size, so only real processes test this.

@@ -35,6 +35,16 @@ const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
 /// On the last of the reserve, a removal is put off for this long in case earlier ones give room back. A guess.
 const REMOVAL_PATIENCE: Duration = Duration::from_secs(15);
 
+/// With a retention of up to this, room is on its way, so a removal is put off for twice as long instead. A guess.
+const SHORT_RETENTION: Duration = Duration::from_secs(60);
+
+/// An [`Allowance`] begins once no room has come back for this long, which is a round of pruning and a compaction.
+const ALLOWANCE_AFTER: Duration = Duration::from_secs(5);
+
+/// It has one removal for so many free bytes, some thirty times what one takes. It is bounded, since other voters may have less.
+const FREE_BYTES_PER_REMOVAL: u64 = 16 << 10;
+const MAX_ALLOWANCE: u64 = 16_384;
+
 /// The least pause between compactions that are only meant to give room back. A guess.
 const RECLAIM_PAUSE: Duration = Duration::from_secs(2);
 
@@ -91,6 +101,33 @@ impl Level {
     }
 }
 
+/// The removals that a node lets through on the last of the reserve. A burst of writes or another's file can get a disk
+/// there before anything has been removed, and then no room would ever come back.
+#[derive(Default)]
+struct Allowance {
+    exhausted_since: Option<Instant>,
+    /// The size of the store at the last grant. There is another once it has shrunk, so a long retention gets only one.
+    granted_at_bytes: Option<u64>,
+    removals: u64,
+}
+
+impl Allowance {
+    fn update(&mut self, level: Level, room: &Room, now: Instant) {
+        if level < Level::Exhausted {
+            *self = Allowance::default();
+        } else if now - *self.exhausted_since.get_or_insert(now) >= ALLOWANCE_AFTER
+            && self.granted_at_bytes.is_none_or(|bytes| room.held_bytes < bytes)
+        {
+            self.granted_at_bytes = Some(room.held_bytes);
+            self.removals = MAX_ALLOWANCE.min(room.free_bytes / FREE_BYTES_PER_REMOVAL);
+        }
+    }
+
+    fn take(&mut self) -> bool {
+        self.removals.checked_sub(1).inspect(|&left| self.removals = left).is_some()
+    }
+}
+
 /// From a voter that is down to its reserve.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct ShortOfRoom {
@@ -104,6 +141,7 @@ call!(ShortOfRoom => ());
 pub struct Reserve {
     own: RwLock<Level>,
     reports: RwLock<BTreeMap<NodeId, (ShortOfRoom, Instant)>>,
+    allowance: RwLock<Allowance>,
     refusals: Mutex<()>,
 }
 
@@ -147,13 +185,20 @@ impl Reserve {
 
     /// A request may be a repeat of one that was applied, or have a copy on its way, so only its group can say no.
     /// One that there is no room for is therefore made too late, which the group answers without applying it.
-    pub async fn admit(&self, request: &mut Mutate, now: Time) -> Result<Admission, RpcError> {
+    pub async fn admit(
+        &self,
+        request: &mut Mutate,
+        now: Time,
+        retention: impl FnOnce() -> Duration,
+    ) -> Result<Admission, RpcError> {
         let level = self.level();
-        let is_refused = !level.allows(&request.op);
+        let is_removal = matches!(request.op, Op::Remove { .. } | Op::RemoveDir { .. });
+        let is_allowed = level.allows(&request.op) || (is_removal && self.allowance.write().take());
+        let is_refused = !is_allowed;
         if is_refused {
-            if Level::Short.allows(&request.op)
-                && now.since(request.id.first_sent) < REMOVAL_PATIENCE
-            {
+            let is_room_coming = is_removal && retention() <= SHORT_RETENTION;
+            let patience = if is_room_coming { 2 * SHORT_RETENTION } else { REMOVAL_PATIENCE };
+            if Level::Short.allows(&request.op) && now.since(request.id.first_sent) < patience {
                 return Err(RpcError::Busy);
             }
             request.not_after = Time::ZERO;
@@ -198,6 +243,8 @@ async fn report(node: &Node, store: &dyn Store) {
                 map.nodes.iter().filter(|(id, it)| it.kind == NodeKind::Meta && **id != node.id);
             others.for_each(|(&id, it)| _ = node.peers.node(id, &it.address).notify(&report));
         }
+        let level = node.reserve.level();
+        node.reserve.allowance.write().update(level, &room, Instant::now());
         sleep(LOOK_PERIOD).await;
     }
 }
@@ -254,6 +301,25 @@ mod tests {
             let room =
                 Room { size_bytes, held_bytes, free_bytes, promised_bytes, tables: Vec::new() };
             assert_eq!(before.after(&room), level, "{before:?} {size} {held} {free}");
+        }
+    }
+
+    #[test]
+    fn the_last_of_the_reserve_lets_removals_through_once_and_again_when_the_store_has_shrunk() {
+        let (mut allowance, start) = (Allowance::default(), Instant::now());
+        // The second, the level, the store and what is free in MiB, and how many removals go through.
+        for (second, level, held, free, removals) in [
+            (0, Exhausted, 70, 128, 0),
+            (5, Exhausted, 70, 128, 8192),
+            (60, Exhausted, 72, 124, 0),
+            (61, Exhausted, 69, 1000, 16_384),
+            (62, Short, 60, 140, 0),
+            (63, Exhausted, 70, 1, 0),
+            (68, Exhausted, 70, 1, 64),
+        ] {
+            let room = Room { held_bytes: held << 20, free_bytes: free << 20, ..Room::default() };
+            allowance.update(level, &room, start + Duration::from_secs(second));
+            assert_eq!((0..).take_while(|_| allowance.take()).count(), removals, "at {second} s");
         }
     }
 

@@ -393,22 +393,28 @@ fn a_full_disk_stops_its_node_with_a_clear_error_and_loses_nothing() {
     rely_on(&cluster, B, &["before"]);
 }
 
-#[test]
-fn full_disks_refuse_new_files_and_go_on_with_reads_and_removals_until_there_is_room_again() {
-    let cluster = Cluster::small();
+/// Moves each voter's data to a small disk. Returns nothing where mounting is not allowed.
+fn move_to_small_disks(cluster: &Cluster) -> Option<Vec<Tmpfs>> {
     let mut disks = Vec::new();
     for name in [A, B, C] {
         cluster.kill(name);
         let (data, aside) = (cluster.node(name).data_dir, cluster.local(name));
         copy_dir(&data, &aside);
-        let Some(disk) = Tmpfs::mount(data) else {
-            return eprintln!("not tested: filling a disk needs leave to mount");
-        };
+        let disk = Tmpfs::mount(data)?;
         assert!(Command::new("cp").arg("-aT").args([&aside, &disk.0]).status().unwrap().success());
         disks.push(disk);
         cluster.start(name);
     }
     cluster.settle();
+    Some(disks)
+}
+
+#[test]
+fn full_disks_refuse_new_files_and_go_on_with_reads_and_removals_until_there_is_room_again() {
+    let cluster = Cluster::small();
+    let Some(disks) = move_to_small_disks(&cluster) else {
+        return eprintln!("not tested: filling a disk needs leave to mount");
+    };
     let (client, pids) = (cluster.client("east"), || [A, B, C].map(|it| cluster.node(it).pid));
     let running = pids();
     cluster.ok("mkdir /dir");
@@ -436,4 +442,26 @@ fn full_disks_refuse_new_files_and_go_on_with_reads_and_removals_until_there_is_
     cluster.ok("rm -r /dir");
     eventually("there is room again", || cluster.run("mkdir /another").code == Some(0));
     assert_eq!(pids(), running);
+}
+
+#[test]
+fn removals_go_on_when_the_disks_were_filled_past_the_reserve_before_the_first() {
+    let cluster = Cluster::small();
+    let Some(disks) = move_to_small_disks(&cluster) else {
+        return eprintln!("not tested: filling a disk needs leave to mount");
+    };
+    let client = cluster.client("east");
+    cluster.ok("mkdir /dir");
+    let puts = (0..100).map(async |n| client.put(format!("/dir/{n}"), noise(n, 1000)).await);
+    cluster.block_on(try_join_all(puts)).unwrap();
+
+    // This leaves the journal's room, and less than a third of the reserve.
+    for disk in &disks {
+        fs::write(disk.0.join("lock.ballast"), vec![1; 184 << 20]).unwrap();
+    }
+    eventually("growth is refused", || {
+        String::from_utf8(cluster.run("status").stdout).unwrap().contains("metadata disks are full")
+    });
+    cluster.ok("rm -r /dir");
+    cluster.fails("mkdir /another", 1, "no space left");
 }
