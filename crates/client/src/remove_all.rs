@@ -31,6 +31,9 @@ struct Subdirectory {
 struct Emptying<'a> {
     top: &'a Walk<'a>,
     has_removed: AtomicBool,
+    /// Whether a directory is listed inside itself. Only some names on that way are second names, which can go while
+    /// they have entries. So the others are passed over, and the removal of the top tells whether anything is left.
+    has_met_cycle: AtomicBool,
     first_listed: &'a FirstListed,
 }
 
@@ -76,7 +79,8 @@ impl Walk<'_> {
             _ => return Ok(*begun),
         };
         let id = dir.id;
-        let emptying = Emptying { top: self, has_removed: AtomicBool::new(false), first_listed };
+        let (has_removed, has_met_cycle) = Default::default();
+        let emptying = Emptying { top: self, has_removed, has_met_cycle, first_listed };
         let emptied = emptying.empty(dir).await;
         if emptying.has_removed.into_inner() {
             *begun = Some(id);
@@ -131,6 +135,7 @@ impl Emptying<'_> {
                 match listed {
                     // They can also leave a directory with a second name inside itself.
                     Listed::Directory(id) if dir.via.contains(&id) => {
+                        self.has_met_cycle.store(true, Relaxed);
                         files.push(Op::RemoveDir { at: entry, emptied_after: None })
                     }
                     Listed::Directory(id) => {
@@ -155,7 +160,8 @@ impl Emptying<'_> {
     async fn remove(&self, op: Op) -> Result<()> {
         let removed = self.top.for_next_step().mutate(op).await;
         self.has_removed.fetch_or(removed.is_ok(), Relaxed);
-        if removed.is_no(FsError::NotFound) { Ok(()) } else { removed.map(drop) }
+        let is_passed_over = removed.is_no(FsError::NotEmpty) && self.has_met_cycle.load(Relaxed);
+        if is_passed_over || removed.is_no(FsError::NotFound) { Ok(()) } else { removed.map(drop) }
     }
 }
 

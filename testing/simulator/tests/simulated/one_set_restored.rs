@@ -158,3 +158,9 @@ fn every_listed_name_can_be_used_and_removed() {
         ControlFlow::<()>::Continue(())
     });
 }
+
+/// With this seed `rm -r` meets a cycle, and a name that is not empty. A change of schedules can take that away.
+#[test]
+fn a_tree_with_a_cycle_is_removed() {
+    World::run(351, Detail::from_environment(), restore).assert_passed();
+}
