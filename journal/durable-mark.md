@@ -1,6 +1,6 @@
 # A durable high-water mark, and no suspension
 
-The rules are in `crates/consensus/src/node/marks.rs`. This replaces [suspension](suspension.md) and the storage nodes' part in [witnessing voters](bugs/880-witnesses-of-a-replica-set.md).
+The rules are in `crates/consensus/src/node/marks.rs`. This replaces [suspension](suspension.md) and the storage nodes' quorum in [witnessing voters](bugs/880-witnesses-of-a-replica-set.md).
 
 ## The problem
 
@@ -48,13 +48,13 @@ The cost is a wait: a cluster that is upgraded with a dead voter no longer gets 
 - **The volatile mark stays.** We first meant to put the kernel's boot id into the durable one. But the file in memory also catches data and mark that are rolled back together without a reboot, and it is all that a node without `mark_dir` has.
 - **The setting is not in the cluster map.** A node starts from its founding map, and its stored map is on the data disk, which is the thing in doubt. It is a last-writer-wins value beside the mark, where "off" wins a tie.
 - **One slot, written in place.** With two slots in turn, damage to the newer would yield an older mark. One sector is written whole, and if not, the checksum makes the mark missing, which is safe.
-- **Other metadata nodes still witness.** It is the only thing that notices a whole set restored from images, and it costs one call at a start.
+- **Other nodes still witness.** It is the only thing that notices a whole set restored from images, and it costs one call at a start.
 - **Batches do not overlap.** The next write of the log waits for the mark. See the cost below.
 
 ## What we got wrong
 
 - We deleted the storage nodes' testimony believing that the mark covered all of its uses. The scenario of a restored set whose clocks were set back failed: storage nodes had also remembered the *terms*, which a leap must pass. The mark now has the highest term.
-  Still not covered: all voters restored whole, with their clocks set back and no other region.
+  Nor did it cover all voters restored whole with no other region, so the testimony is back, with no quorum ([1390](bugs/1390-a-set-restored-whole-served-its-old-tree.md)).
 - The call that asked witnesses had a second user, which frees abandoned blocks once every region has followed a leap. Two scenarios failed until it used the new call.
 - At first *any* voter that heard of the end of trust just after its start took its proof back, rebooted or not. On real processes, a node that had merely missed the change then stopped a set with one voter dead.
 - Every test that staged "an old disk and a reboot" became easier, and still passed, since the node now knew. They now roll the mark back too.
@@ -96,7 +96,7 @@ mark was rebuilt, as did 120 fresh seeds of its kind. But any change of timing c
 | `divergence.rs`: two tests of a `vouch` past a suspension, one expected to fail | `what_vouched_voters_have_confirmed_outlasts_any_disk_of_one` |
 | `random.rs`: faults with suspension after 50 ms | the same seeds with trusted marks |
 | simulator, `suspension.rs` | `reboots.rs`, and the seeds from 4,000,000,000 |
-| simulator, `witnesses.rs`, the voters' half | `reboots.rs`. Where storage nodes were the witnesses, the marks are. A lying storage node has no test, since none is asked |
+| simulator, `witnesses.rs`, the voters' half | `reboots.rs`, with the marks as one more witness |
 | the accident "a dead voter and a reboot", in the simulator, the fault runner and the audit | the same with `--trust-marks` |
 | `metadata_faults`: `with_one_node_long_dead_the_others_reboot_without_an_operator` | `with_trusted_marks_the_others_reboot_beside_a_dead_node_without_an_operator` |
 | the scripts of 516 and 880 | those of 521 and 606 |

@@ -7,8 +7,8 @@ The diffs were read. Of `close/tests.rs`, `model.py` and the deleted scripts and
 
 | Change | Verdict |
 |---|---|
-| Scenarios with storage nodes as the only witnesses restored the data alone, where they had restored whole machines. Two more were deleted | **Weakened, and it hid a wrong answer**: [1390](bugs/1390-a-set-restored-whole-served-its-old-tree.md), which is open |
-| `a_region_reads_after_a_cut_and_a_power_cut_in_the_midst_of_writes` took any outcome of its second write | Weakened, with no record. The old form passes on today's schedule, but a cut may rightly leave that outcome unknown. The model still judges it. Left |
+| Scenarios with storage nodes as the only witnesses restored the data alone, where they had restored whole machines. Two more were deleted | **Weakened, and it hid a wrong answer**: [1390](bugs/1390-a-set-restored-whole-served-its-old-tree.md). All are back |
+| `a_region_reads_after_a_cut_and_a_power_cut_in_the_midst_of_writes` took any outcome of its second write | Weakened, with no record. The old form passes on today's schedule, but a cut may rightly leave that outcome unknown. The model judges it, and that client must now succeed in a write afterwards |
 | Other tests of old disks roll the mark back too, or pass `--accept-loss` | As strict |
 | Tests of suspension | The rule is withdrawn. Those of five voters, of trusted marks and of the default's wait are as strict |
 | Killed redirections, SIGPIPE, `io_uring`, appends in an outage | Each asserts the exact outcome of the new rule |

@@ -1,6 +1,6 @@
 # 880: voters that agreed with each other served without saved files, though other nodes knew better
 
-> Suspension was deleted, and storage nodes no longer witness voters: see [the durable mark](../durable-mark.md). The files and tests named here are in 06cc586.
+> Suspension was deleted, and no quorum of witnesses is waited for: see [the durable mark](../durable-mark.md). The files and tests named here are in 06cc586.
 
 This is the part of [606](606-vouch-past-a-suspension.md) that can be mended.
 

@@ -1,6 +1,6 @@
 # 885: after a reboot, metadata nodes could wait for half of their region's storage nodes
 
-**Fix.** No metadata node waits for a storage node any more. In the primary they [no longer witness voters](../durable-mark.md), so a reboot beside a dead voter is [521](521-a-death-and-a-reboot.md),
+**Fix.** No metadata node waits for a storage node any more. In the primary [no quorum of them is needed](../durable-mark.md), so a reboot beside a dead voter is [521](521-a-death-and-a-reboot.md),
 which five voters or `--trust-marks` end. A cut-off region asks those in reach, and waits for no quorum of them.
 
 **Test.** The script of 521, whose storage nodes are down, and `simulated/reboots.rs` and `cut_off_regions.rs`.

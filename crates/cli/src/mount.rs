@@ -18,8 +18,8 @@ const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 
 /// Mount the cluster at a directory, until SIGTERM or umount
 ///
-/// A close saves what was written, as the next version of the file. A killed writer saves nothing more. Root's mount serves
-/// every user of the machine. Anyone else needs fusermount3.
+/// A close saves what was written, as the next version of the file. A killed writer's own files keep their last version.
+/// Root's mount serves every user of the machine. Anyone else needs fusermount3.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Example:

@@ -170,6 +170,7 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(reserve::keep(node.clone(), store.clone())));
             tasks.push(env.spawn_owned(node.clone().found_if_new()));
             tasks.push(env.spawn_owned(vouch::KnownCommits::ask(node.clone(), stored_map)));
+            tasks.push(env.spawn_owned(vouch::inform_storage_nodes(node.clone())));
             tasks.push(env.spawn_owned(node.clone().follow_leaps(store)));
             tasks.push(env.spawn_owned(node.clone().seal()));
             tasks.push(env.spawn_owned(node.clone().ask_for_seals()));

@@ -152,6 +152,7 @@ methods! {
     31 Ask: Meta,
     32 Bootstrap: Admin,
     37 AskWitness: Meta,
+    38 TellWitness: Meta,
     160 SetTrust: Admin,
     161 AskCommitted: Meta,
 

@@ -221,7 +221,7 @@ pub struct ReplicaStatus {
     pub time: Time,
     /// Which entries it has.
     pub log: LogSummary,
-    /// The other metadata nodes that knew of a later entry, when the node started.
+    /// The other nodes that knew of a later entry, when the node started.
     pub witnesses_ahead: Vec<NodeId>,
     /// A shard's intents, or the coordinator's transactions that are decided and not yet settled.
     pub pending: u32,

@@ -1,7 +1,7 @@
-//! What a storage node remembers of its region's tide mark.
+//! What nodes outside a replica set remember of it.
 //!
-//! Metadata machines that are all restored from images agree with each other, and cannot tell. A storage node
-//! can, as a *witness*. Its word can only make a node wait that would have gone on.
+//! Voters that all come back with old disks agree with each other, and cannot tell. A storage node
+//! can, as a *witness*. It has no vote and no log. Its word can only make a node wait that would have gone on.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use crate::{GroupId, Time, call};
 /// What is known to have happened. Every field only rises, until the primary is restored from a backup.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Testimony {
-    /// How far each group had come. Only disks that format 13 wrote have this, and nothing goes by it.
+    /// How far each group has come.
     pub groups: BTreeMap<GroupId, Milestones>,
     /// A tide mark that the witness's region has had.
     pub tide_mark: Time,
@@ -23,7 +23,7 @@ pub struct Testimony {
 pub struct Milestones {
     /// This one was committed.
     pub committed: (u64, u64),
-    /// An operator has had the voter counted that was suspended here, or earlier.
+    /// Only disks that format 13 wrote have this, and nothing goes by it.
     pub overridden: (u64, u64),
 }
 
@@ -43,3 +43,8 @@ impl Testimony {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AskWitness;
 call!(AskWitness => Testimony);
+
+/// Has a storage node remember something, on its disks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TellWitness(pub Testimony);
+call!(TellWitness => ());

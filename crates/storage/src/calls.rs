@@ -52,6 +52,7 @@ impl Storage {
             .on(self, Storage::erase)
             .on(self, Storage::past)
             .on(self, Storage::ask_witness)
+            .on(self, Storage::tell_witness)
             .on_notice(move |_, report| for_leftovers.note_leftover(report))
             .on_notice(move |_, ReportDamage { disk, block }| for_damage.suspects.add(disk, block));
         router

@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use tidewater_blocks::Disk;
 use tidewater_net::Context;
 use tidewater_protocol::block::BlockServiceError;
-use tidewater_protocol::witness::{AskWitness, Testimony};
+use tidewater_protocol::witness::{AskWitness, TellWitness, Testimony};
 use tidewater_protocol::{RpcError, Time};
 use tokio::time::{sleep, timeout};
 
@@ -27,6 +27,14 @@ impl Storage {
         _: AskWitness,
     ) -> Result<Testimony, RpcError> {
         self.testimony().await
+    }
+
+    pub(crate) async fn tell_witness(
+        self: Arc<Self>,
+        _: Context,
+        TellWitness(news): TellWitness,
+    ) -> Result<(), RpcError> {
+        self.on_all_disks(move |disk| disk.add_testimony(&news)).await.map(drop)
     }
 
     /// All that the disks can testify to.

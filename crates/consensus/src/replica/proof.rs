@@ -17,7 +17,7 @@
 //! Unless most voters are sure of their logs, they may all have lost the same entries without knowing
 //! it. So such a survey ends with a leap to terms that those entries cannot have had (`history.rs`).
 //! It also waits until some log has the last entry that a *witness* knows to be committed. Witnesses are the
-//! other metadata nodes in reach, such as another region's learners. Their word can only refuse a proof.
+//! other nodes in reach, such as learners and storage nodes. Their word can only refuse a proof.
 
 use std::collections::BTreeSet;
 

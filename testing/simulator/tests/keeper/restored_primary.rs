@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_consensus::memory::{Image, MemoryDisks};
+use tidewater_consensus::memory::Image;
 use tidewater_protocol::node::{BadMap, Hello, SetMap, Vouch};
 use tidewater_protocol::{ClusterMap, GroupId, NodeKind, Serial, ShardId};
 use tidewater_simulator::cluster::{Cluster, Node, Shape};
@@ -19,14 +19,10 @@ pub fn back_up(cluster: &Cluster, nodes: Vec<Node>) -> Backup {
 }
 
 pub async fn restore(cluster: &Cluster, backup: Backup) {
-    restore_by(MemoryDisks::restore_both, cluster, backup).await;
-}
-
-async fn restore_by(put_back: fn(&MemoryDisks, Image), cluster: &Cluster, backup: Backup) {
     let nodes: Vec<_> = backup.iter().map(|(node, _)| node.clone()).collect();
     for (node, image) in backup {
         node.machine.stop(Death::PowerCut);
-        put_back(&cluster.meta_disks(node.id), image);
+        cluster.meta_disks(node.id).restore_both(image);
     }
     nodes.iter().for_each(Node::start);
     vouch(cluster, &nodes).await;
@@ -137,7 +133,7 @@ fn a_longer_retention_after_a_restore_outlasts_a_lost_map() {
 }
 
 /// The lost map has the same number of changes as the new one, and the second restore loses the first one's change.
-/// The wall clocks are set back in between, so only the high-water marks order the two.
+/// The wall clocks are set back in between, so only the witnesses order the two.
 #[test]
 fn every_node_goes_by_the_change_after_the_last_restore() {
     check(0..8, shape(2, 3), async |shelf| {
@@ -148,7 +144,7 @@ fn every_node_goes_by_the_change_after_the_last_restore() {
             if hours > 48 {
                 let error_ns = if hours == 49 { 3_600_000_000_000 } else { 0 };
                 backup.iter().for_each(|(node, _)| node.machine.set_clock_error(error_ns));
-                restore_by(MemoryDisks::restore, cluster, backup.clone()).await;
+                restore(cluster, backup.clone()).await;
             }
             let (admin, retention) = (cluster.operator().await?, Duration::from_hours(hours));
             let offer = async |retention| {

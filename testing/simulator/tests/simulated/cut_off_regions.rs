@@ -492,7 +492,8 @@ fn a_region_reads_after_a_cut_and_a_power_cut_in_the_midst_of_writes() {
                 Ok(())
             };
             // The power may go before its answer, so the model judges whatever came of it.
-            futures::future::join(crash, other.call("mkdir /other")).await.0
+            futures::future::join(crash, other.call("mkdir /other")).await.0?;
+            other.insist("mkdir /afterwards").await.map(drop)
         });
     }
 }

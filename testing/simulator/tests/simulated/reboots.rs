@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use tidewater_consensus::memory::{Image, MemoryDisks};
+use tidewater_net::Peers;
 use tidewater_protocol::node::{KnownLoss, NodeStatus, Status, Vouch};
-use tidewater_protocol::{GroupId, NodeKind, ShardId, User};
+use tidewater_protocol::witness::{Milestones, TellWitness, Testimony};
+use tidewater_protocol::{GroupId, NodeId, NodeKind, Role, ShardId, User};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Node, PATIENCE, Shape, add_node};
 use tidewater_simulator::faults::{Fault, Nemesis};
@@ -25,9 +27,13 @@ fn shape(regions: usize, storage_nodes: usize) -> Shape {
     Shape { regions, storage_nodes, shards: 2, ..Shape::default() }
 }
 
-/// Either something that can tell an old set: its marks, or another region although the marks go back too.
-fn with_witnesses() -> [(Shape, Restore); 2] {
-    [(shape(1, 3), MemoryDisks::restore), (shape(2, 0), MemoryDisks::restore_both)]
+/// Either something that can tell an old set: its marks, or although those go back too, a storage node or another region.
+fn with_witnesses() -> [(Shape, Restore); 3] {
+    [
+        (shape(1, 0), MemoryDisks::restore),
+        (shape(1, 3), MemoryDisks::restore_both),
+        (shape(2, 0), MemoryDisks::restore_both),
+    ]
 }
 
 fn voters(cluster: &Cluster) -> [Node; 3] {
@@ -313,6 +319,68 @@ fn learners_that_were_added_later_are_asked_too() {
             [(); 3].map(|()| Image::default()),
         );
         Ok(())
+    });
+}
+
+#[test]
+fn and_so_are_storage_nodes() {
+    check(0..4, Shape { sets: 2, ..shape(1, 0) }, async |cluster| {
+        let (nodes, mut map) = (cluster.voters(ShardId(1).into()), cluster.map());
+        let added = [(); 3].map(|()| add_node(&mut map, EAST, NodeKind::Storage));
+        cluster.set_map(map).await?;
+        sleep(A_WHILE).await;
+        let old = Vec::from_iter(nodes.iter().map(|node| image(cluster, node)));
+        reboot_with(cluster, &nodes, []);
+        sleep(A_WHILE).await;
+        voters(cluster).iter().for_each(|node| node.machine.stop(Death::Kill));
+        reboot_with(cluster, &nodes, old);
+        expect_no_leader(cluster, &nodes).await?;
+        for replica in status(cluster, &nodes[0]).await.replicas {
+            assert_eq!(replica.witnesses_ahead, added);
+        }
+        voters(cluster).iter().for_each(Node::start);
+        accept_loss(cluster, &nodes).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_set_of_the_only_region_that_is_restored_whole_waits_if_a_storage_node_knows_better() {
+    check(0..4, shape(1, 3), async |cluster| {
+        let nodes = voters(cluster);
+        let old = nodes.each_ref().map(|node| image(cluster, node));
+        // This is kept out of the history, in which nothing is ever given up.
+        cluster.caller(EAST).await?.client.put("/x", "x").await.unwrap();
+        sleep(Duration::from_secs(310)).await;
+        let away = &cluster.nodes(EAST, NodeKind::Storage)[1..];
+        away.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        reboot_with(cluster, &nodes, old);
+        sleep(A_WHILE).await;
+        let east = cluster.caller(EAST).await?;
+        let read = east.call_as(User::ROOT, "get /x".into(), A_WHILE).await;
+        assert_eq!(read.outcome, Outcome::RetryLater);
+        away.iter().for_each(Node::start);
+        accept_loss(cluster, &nodes).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_storage_node_of_another_region_cannot_hold_up_the_primary() {
+    check(0..2, shape(2, 3), async |cluster| {
+        let lie = Milestones { committed: (u64::MAX, 0), ..Milestones::default() };
+        let lie =
+            Testimony { groups: [(GroupId::Coordinator, lie)].into(), ..Testimony::default() };
+        let liar = &cluster.nodes(WEST, NodeKind::Storage)[0];
+        let env = cluster.world.add_machine("teller", WEST).boot(Role::Meta(NodeId(99)), drop);
+        let told = env.spawn_owned({
+            let (peer, lie) = (Peers::new(env.clone()).at(liar.machine.name()), TellWitness(lie));
+            async move { peer.call(&lie).await.unwrap() }
+        });
+        sleep(A_WHILE).await;
+        drop(told);
+        reboot_with(cluster, &voters(cluster), []);
+        cluster.caller(EAST).await?.must("mkdir /a").await.map(drop)
     });
 }
 
