@@ -59,6 +59,9 @@ pub const FIRST_SHARING: u64 = 3_000_000_000;
 /// From this seed on, voters lose their data, their marks or both, and half of the clusters trust marks.
 pub const FIRST_ROLLBACK: u64 = 4_000_000_000;
 
+/// From this seed on, the only fault is that a voter's whole machine is restored from an image, with no other region to tell.
+pub const FIRST_IMAGE: u64 = 5_000_000_000;
+
 /// From this seed on, only one node is in trouble at a time, and every call must be answered.
 pub const FIRST_SERVICE: u64 = 6_000_000_000;
 
@@ -124,6 +127,9 @@ async fn run_rollbacks(world: World) -> Result<(), Violation> {
     plan.faults.retain(|kind| !untrusting.contains(kind));
     let share = plan.faults.len().max(2);
     plan.faults.extend((0..share).map(|_| world.pick(&Fault::OF_MARKS)));
+    if world.seed() >= FIRST_IMAGE {
+        (plan.faults, plan.fault_count, plan.shape.regions) = (vec![Fault::RollBackMachine], 12, 1);
+    }
     world.note(format_args!("{} faults of {:?}", plan.fault_count, plan.faults));
     let cluster = Cluster::found(world, plan.shape.clone()).await?;
     let nemesis = Nemesis::new(&cluster);
