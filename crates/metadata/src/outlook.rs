@@ -97,7 +97,7 @@ impl Lookout {
             (true, true) => 0,
             (true, false) => SMALL_FILE_BYTES,
             _ if health.ready && health.disks > 0 && health.endangered_volumes == 0 => {
-                health.available_bytes
+                storage.longest_file_bytes(region).unwrap_or(u64::MAX).min(health.available_bytes)
             }
             _ => u64::MAX,
         };

@@ -23,6 +23,14 @@ pub const MAX_SPAN_BYTES: usize = 64_000_000;
 /// many machines fail before it is stored.
 pub const MAX_BLOCK_BYTES: usize = 40 << 20;
 
+/// The length of each block of a full span. It takes a spinning disk several times as long to move
+/// as to seek to, and is short enough that a failure or a hedge wastes little.
+pub const FULL_BLOCK_BYTES: usize = 4 << 20;
+
+/// A span is kept as copies if its blocks would be shorter than this. Then no read of this length
+/// meets more than two disks, and small files cost three writes and one read whatever the code.
+pub const MIN_CODED_BLOCK_BYTES: usize = 64 << 10;
+
 /// One span of one file, as coded in one volume. It says all that is needed to read, check and
 /// rebuild the span, so repair needs nothing but the listings of disks, even for an unsaved file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -9,16 +9,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_protocol::block::BlockServiceError;
+use tidewater_protocol::block::MIN_CODED_BLOCK_BYTES;
 use tidewater_protocol::volume::{DiskAt, Geometry, OpenVolumes, Opening, Site, Volume};
 use tidewater_protocol::{DiskId, FsError, GroupId, NodeId, VolumeId};
 use tokio::time::Instant;
 
 use super::{BlockError, Unwritten};
 use crate::{Client, Result};
-
-/// A span is kept as copies if its blocks would be shorter than this. Then no read of this length
-/// meets more than two disks, and small files cost three writes and one read whatever the code.
-const MIN_CODED_BLOCK_BYTES: usize = 64 << 10;
 
 /// For how long a sample is used.
 const SAMPLE_LIFE: Duration = Duration::from_secs(30);

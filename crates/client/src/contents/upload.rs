@@ -8,6 +8,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 use futures::FutureExt;
 use tidewater_blocks::crc32c_extend;
 use tidewater_net::Task;
+use tidewater_protocol::block::FULL_BLOCK_BYTES;
 use tidewater_protocol::block::{MAX_BLOCK_BYTES, WriteKey};
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::write::NewContents;
@@ -18,10 +19,6 @@ use super::append;
 use super::confirming::Whereabouts;
 use super::placing::Placed;
 use crate::{Client, Error, Result};
-
-/// The length of each block of a full span. It takes a spinning disk several times as long to move
-/// as to seek to, and is short enough that a failure or a hedge wastes little.
-const FULL_BLOCK_BYTES: usize = 4 << 20;
 
 // A span cannot be cut again, since later ones have their numbers. So any volume must be able to take it.
 const _: () = assert!(Geometry::Wide.data() * FULL_BLOCK_BYTES <= MAX_BLOCK_BYTES);

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidewater_protocol::block::{FULL_BLOCK_BYTES, MIN_CODED_BLOCK_BYTES};
 use tidewater_protocol::generation::{Generation, Generations, ListGenerations};
 use tidewater_protocol::losses::{Doubts, Losses};
 use tidewater_protocol::registry::{Changes, DiskReport, DiskStatus, Heartbeat, VolumeChanges};
@@ -94,6 +95,34 @@ impl StorageView<'_> {
             copies,
             coded,
         }
+    }
+
+    /// The longest file that a writer can store, if no volume of the region has room for a full span. A span takes a
+    /// block on each disk of its volume, so the fullest of those decides, whatever room the others have.
+    pub fn longest_file_bytes(&self, region: RegionId) -> Option<u64> {
+        let (mut coded_bytes, mut copies_bytes, mut has_code) = (0, 0, false);
+        for geometry in Geometry::ALL {
+            let volumes =
+                Some(self.catalog.volumes_of(geometry)).filter(|it| it.len() <= MAX_SCANNED)?;
+            for site in volumes.iter().filter_map(|&id| self.catalog.site(id, region)) {
+                let disks = site.disks.iter().filter_map(|at| self.catalog.disk(at.disk));
+                let block_bytes = disks.map(|disk| self.report(disk).room_bytes).min()?;
+                if block_bytes >= FULL_BLOCK_BYTES as u64 && geometry != Geometry::Copies {
+                    return None;
+                } else if geometry == Geometry::Copies {
+                    copies_bytes = copies_bytes.max(block_bytes);
+                } else {
+                    coded_bytes = coded_bytes.max(block_bytes * geometry.data() as u64);
+                    has_code |= site.successors.is_empty()
+                        && site.disks.iter().all(|&at| self.is_in_service(at));
+                }
+            }
+        }
+        // Writers then keep only short files as copies.
+        if has_code && !self.is_half_empty(region) {
+            copies_bytes = copies_bytes.min((self.code().data() * MIN_CODED_BLOCK_BYTES) as u64);
+        }
+        (copies_bytes < FULL_BLOCK_BYTES as u64).then_some(coded_bytes.max(copies_bytes))
     }
 
     /// Whether a region can spare the room for copies of long spans, as when the only disk that is full is in
