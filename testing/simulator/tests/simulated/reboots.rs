@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_consensus::memory::{Image, MemoryDisks};
 use tidewater_net::Peers;
 use tidewater_protocol::node::{KnownLoss, NodeStatus, Status, Vouch};
-use tidewater_protocol::planted::{Bug, plant};
+use tidewater_protocol::planted::Bug;
 use tidewater_protocol::witness::{Milestones, TellWitness, Testimony};
 use tidewater_protocol::{GroupId, NodeId, NodeKind, Role, ShardId, User};
 use tidewater_simulator::check::Violation;
@@ -17,7 +17,7 @@ use tidewater_simulator::sim::{Death, Route, Side, Trouble};
 use tidewater_simulator::workload::Mix;
 use tokio::time::sleep;
 
-use crate::{EAST, WEST, check};
+use crate::{EAST, WEST, check, check_and_catch};
 
 /// Long enough for a survey and an election.
 const A_WHILE: Duration = Duration::from_secs(8);
@@ -222,32 +222,22 @@ fn what_a_returning_voter_helps_to_confirm_outlasts_an_old_disk_and_two_storage_
 }
 
 /// One holder of a write is dead, the other is restored from an image, and the third voter never had the write.
-async fn image_beside_a_dead_and_a_lagging_voter(world: World) -> Result<(), Violation> {
-    let cluster = &Cluster::found(world, shape(1, 0)).await?;
-    let [dead, restored, lagging] = voters(cluster);
-    lagging.machine.stop(Death::Kill);
-    sleep(A_WHILE).await;
-    let old = image(cluster, &restored);
-    cluster.caller(EAST).await?.must("put /x 1").await?;
-    dead.machine.stop(Death::Kill);
-    reboot_with(cluster, std::slice::from_ref(&restored), [old]);
-    lagging.start();
-    expect_no_leader(cluster, &[restored, lagging]).await?;
-    dead.start();
-    cluster.caller(EAST).await?.must("get /x").await.map(drop)
-}
-
 #[test]
-fn a_mark_that_is_trusted_unasked_loses_a_write_and_by_default_none_is_lost() {
-    for seed in 0..4 {
-        let run = |bug| {
-            plant(bug);
-            World::run(seed, Detail::Calls, image_beside_a_dead_and_a_lagging_voter)
-        };
-        let caught = run(Some(Bug::TrustMarkUnasked)).result.unwrap_err().to_string();
-        assert!(caught.contains("leads without a saved file"), "{caught}");
-        run(None).assert_passed();
-    }
+fn a_voter_that_is_restored_from_an_image_does_not_stand_in_for_a_dead_one() {
+    let planted = (Bug::TrustMarkUnasked, "leads without a saved file");
+    check_and_catch(planted, 0..4, shape(1, 0), async |cluster| {
+        let [dead, restored, lagging] = voters(cluster);
+        lagging.machine.stop(Death::Kill);
+        sleep(A_WHILE).await;
+        let old = image(cluster, &restored);
+        cluster.caller(EAST).await?.must("put /x 1").await?;
+        dead.machine.stop(Death::Kill);
+        reboot_with(cluster, std::slice::from_ref(&restored), [old]);
+        lagging.start();
+        expect_no_leader(cluster, &[restored, lagging]).await?;
+        dead.start();
+        cluster.caller(EAST).await?.must("get /x").await.map(drop)
+    });
 }
 
 #[test]
