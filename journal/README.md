@@ -5,7 +5,7 @@ the code as it was then, and most come from a busy machine.
 
 [bugs/](bugs) has a page for each bug that was fixed or tried since `d27304e`: how it showed, its cause, its fix, its test and what that cost.
 
-Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. It failed its tests and was never reviewed, so the next commit shelved it, and only its bug fixes were brought back.
+Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. It failed its tests and was never reviewed, so the next commit shelved it, and its bug fixes and benchmarks were brought back. Its entries are [at the end](#the-shelved-work).
 
 ## Where we began
 
@@ -96,3 +96,26 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [benchmark](benchmark.md): load that does the same work each time, and checks every answer
 - [baseline](baseline.md): the first version's figures, their noise, and where its time goes
 - [cost-of-safety](cost-of-safety.md): what the safety fixes took from the hot paths, and where it went
+
+## The shelved work
+
+Each entry of `c15dc10` begins with its verdict.
+
+- [datagrams](shelved/datagrams.md): small reads by datagram. To be ported with changes, and kept only if it wins
+- [directory-ids](shelved/directory-ids.md): a directory's id: which shard it names, and when it is forgotten. Spreading is to be ported
+- [disk-cache](shelved/disk-cache.md): a cache on the compute node's disk. To be ported
+- [flash-and-racks](shelved/flash-and-racks.md): flash and racks. Racks are to be ported with changes
+- [full-size](shelved/full-size.md): storing 500 million files. The benchmark is ported, as `scripts/bench-size`
+- [group-commit](shelved/group-commit.md): what writes cost a crowd's metadata nodes. To be ported with changes, a piece at a time under the simulator
+- [large-registry](shelved/large-registry.md): a registry of 78,000 disks. To be ported with changes
+- [mount-bytes](shelved/mount-bytes.md): bytes through a mount. The read-ahead is to be rebuilt
+- [mount-cache](shelved/mount-cache.md): a mount that keeps names for a while. To be rebuilt
+- [pending-saves](shelved/pending-saves.md): saves that outlive their descriptors. Dropped
+- [quorum-reads](shelved/quorum-reads.md): a read in one round trip. Dropped
+- [read-replicas](shelved/read-replicas.md): read replicas. Dropped
+- [receipts](shelved/receipts.md): telling a lost file from one that was never written. Dropped
+- [shedding](shelved/shedding.md): shedding, and a client with three mechanisms. The server's half is to be ported with changes
+- [slow-disks](shelved/slow-disks.md): spinning disks. To be ported with changes
+- [snapshots](shelved/snapshots.md): snapshots. To be ported with changes, several of them blocking
+- [mount-speed](shelved/mount-speed.md): speeding up the mount without a cache. Dropped
+- [other-fixes](shelved/other-fixes.md): fixes that came with the shelved work. Dropped

@@ -3,6 +3,10 @@
 //! Each has a runtime of its own, and a client with its connections lives on one of them. So a call
 //! never crosses threads, and what a run measures is the cluster.
 
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_client::{Client, ClusterFile, Env, Settings};
@@ -14,11 +18,21 @@ use crate::{Error, Plan};
 /// How many clients connect at once.
 const PARALLEL_CONNECTS: usize = 64;
 
+/// How long a call before the load goes on trying, at least. Tens of thousands of clients that prepare at
+/// once are a load too, and one failure would end the run.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// A thread with this many clients looks at its sockets once a tick, as its timers do. On loopback a server
+/// would otherwise pay for waking it with each reply, which it never does for a client on another machine.
+/// The waits that a run reports include the tick.
+const CROWD: usize = 500;
+const TICK: Duration = Duration::from_millis(1);
+
 /// Dropping it ends the threads, and all that runs on them.
 pub(crate) struct Crew {
     threads: Vec<Thread>,
     /// One for each region that has clients, in the cluster file's order.
-    settings: Vec<Settings>,
+    settings: Vec<Arc<Settings>>,
 }
 
 struct Thread {
@@ -27,12 +41,19 @@ struct Thread {
     _stop: oneshot::Sender<()>,
 }
 
-/// A client, and the thread that it lives on.
+/// A client, and where it lives.
 #[derive(Clone)]
 pub(crate) struct Hand {
     pub client: Client,
-    pub region: String,
+    pub home: Home,
+}
+
+/// A thread and a region.
+#[derive(Clone)]
+pub(crate) struct Home {
     pub thread: usize,
+    pub settings: Arc<Settings>,
+    env: Env,
     runtime: Handle,
 }
 
@@ -47,33 +68,46 @@ impl Crew {
         let threads =
             plan.threads.map_or_else(std::thread::available_parallelism, Ok)?.get().min(clients);
         Ok(Crew {
-            settings: settings.collect::<Result<_, _>>()?,
-            threads: (0..threads).map(|_| Thread::start(cluster)).collect::<Result<_, _>>()?,
+            settings: settings.map(|settings| settings.map(Arc::new)).collect::<Result<_, _>>()?,
+            threads: (0..threads)
+                .map(|_| Thread::start(cluster, clients / threads))
+                .collect::<Result<_, _>>()?,
         })
     }
 
     /// Connects a client for each of `numbers`, which decides its region.
     pub async fn hire(&self, numbers: impl Iterator<Item = u64>) -> Result<Vec<Hand>, Error> {
         let places = numbers.zip((0..self.threads.len()).cycle());
-        let hands: Vec<_> = places.map(|(number, thread)| self.connect(number, thread)).collect();
+        // The first is not patient, so that a cluster which is down is reported in the usual time.
+        let patiences = std::iter::once(Duration::ZERO).chain(std::iter::repeat(PATIENCE));
+        let hands: Vec<_> = places.zip(patiences).map(|(at, it)| self.connect(at, it)).collect();
         stream::iter(hands).buffered(PARALLEL_CONNECTS).try_collect().await
     }
 
-    async fn connect(&self, number: u64, thread: usize) -> Result<Hand, Error> {
+    async fn connect(
+        &self,
+        (number, thread): (u64, usize),
+        patience: Duration,
+    ) -> Result<Hand, Error> {
         let Thread { runtime, env, .. } = &self.threads[thread];
         let settings = self.settings[number as usize % self.settings.len()].clone();
-        let region = settings.region.clone();
-        let client = joined(runtime.spawn(Client::connect(env.clone(), settings))).await?;
-        Ok(Hand { client, region, thread, runtime: runtime.clone() })
+        let home = Home { thread, settings, env: env.clone(), runtime: runtime.clone() };
+        let timeout = home.settings.timeout;
+        let client = home.spawn(home.clone().connect(timeout.max(patience))).await?;
+        Ok(Hand { client: client.with_timeout(timeout.max(PATIENCE)), home })
     }
 }
 
 impl Thread {
-    fn start(cluster: &ClusterFile) -> Result<Thread, Error> {
+    fn start(cluster: &ClusterFile, clients: usize) -> Result<Thread, Error> {
         let (_stop, stopped) = oneshot::channel();
         let (sender, started) = std::sync::mpsc::channel();
         std::thread::Builder::new().name("bench".into()).spawn(move || {
-            match Builder::new_current_thread().enable_all().build() {
+            let mut builder = Builder::new_current_thread();
+            if clients >= CROWD {
+                builder.on_thread_park(sleep_until_tick);
+            }
+            match builder.enable_all().build() {
                 Ok(runtime) => {
                     drop(sender.send(Ok(runtime.handle().clone())));
                     runtime.block_on(stopped).ok();
@@ -88,8 +122,19 @@ impl Thread {
     }
 }
 
-impl Hand {
-    /// Starts `work` on this hand's thread.
+fn sleep_until_tick() {
+    thread_local!(static WOKE: Cell<Instant> = Cell::new(Instant::now()));
+    std::thread::sleep(TICK.saturating_sub(WOKE.get().elapsed()));
+    WOKE.set(Instant::now());
+}
+
+impl Home {
+    /// A new client. It must be called on this thread.
+    pub async fn connect(self, timeout: Duration) -> tidewater_client::Result<Client> {
+        Client::connect(self.env, Settings { timeout, ..Settings::clone(&self.settings) }).await
+    }
+
+    /// Starts `work` on this thread.
     pub fn spawn<T, F>(&self, work: F) -> impl Future<Output = T> + use<T, F>
     where
         T: Send + 'static,
@@ -112,10 +157,10 @@ where
     E: Send + 'static,
 {
     let workers = in_flight.min(items.size_hint().1.unwrap_or(usize::MAX));
-    let items = std::sync::Arc::new(parking_lot::Mutex::new(items));
+    let items = Arc::new(parking_lot::Mutex::new(items));
     let workers = hands.iter().cycle().take(workers).map(|hand| {
         let (items, work, client) = (items.clone(), work.clone(), hand.client.clone());
-        hand.spawn(async move {
+        hand.home.spawn(async move {
             let next = || items.lock().next();
             while let Some(item) = next() {
                 work(client.clone(), item).await?;

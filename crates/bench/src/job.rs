@@ -29,10 +29,10 @@ const MIN_STOCK: usize = 4;
 const STOCK_IN_FLIGHT: usize = 16_384;
 
 /// If directories are moved, one stat in so many is of a file in one of them.
-const STATS_PER_ROAMING: u32 = 100;
+pub(crate) const STATS_PER_ROAMING: u32 = 100;
 
 /// And one stat of a missing file in so many is by the path that such a file has just lost.
-const MISSES_PER_ROAMING: u32 = 10;
+pub(crate) const MISSES_PER_ROAMING: u32 = 10;
 
 /// One client, and what it does.
 pub(crate) struct Job {
@@ -67,7 +67,7 @@ pub(crate) async fn prepare(
         let (hand, job, stock) = (hand.clone(), job.clone(), stock_of(plan));
         async move {
             let client = hand.client.clone();
-            hand.spawn(async move { client.connect_ahead().await }).await?;
+            hand.home.spawn(async move { client.connect_ahead().await }).await?;
             let make = move |_, pool| job.clone().stock(pool);
             share_out(&[hand], in_flight, stock.into_iter(), make).await
         }
@@ -79,7 +79,8 @@ pub(crate) async fn prepare(
 
 /// Lets every client see all that has been made, in whichever region it is.
 async fn sync(hands: &[Hand]) -> client::Result<()> {
-    let one_in_each: BTreeMap<_, _> = hands.iter().map(|hand| (&hand.region, hand)).collect();
+    let one_in_each: BTreeMap<_, _> =
+        hands.iter().map(|hand| (hand.client.region(), hand)).collect();
     try_join_all(one_in_each.values().map(|hand| hand.client.sync())).await.map(drop)
 }
 
@@ -99,6 +100,14 @@ fn stock_of(plan: &Plan) -> Vec<Pool> {
 }
 
 impl Job {
+    /// The same job without its client, and so without that one's connections. It goes on with another.
+    pub fn suspend(&self) -> impl FnOnce(Client) -> Job + use<> {
+        let (world, index, key) = (self.world.clone(), self.index, self.key);
+        let [calls, serials, published] = [&self.calls, &self.serials, &self.published]
+            .map(|count| AtomicU64::new(count.load(Ordering::Relaxed)));
+        move |client| Job { world, client, index, key, calls, serials, published }
+    }
+
     /// Makes the job's next call, and says which operation that was.
     ///
     /// A job that has nothing left to move or remove makes something instead. That is rare, and

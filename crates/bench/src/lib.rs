@@ -1,4 +1,4 @@
-//! Load for a cluster, through the public client alone, with every answer checked.
+//! Load for a cluster, through the public client or through system calls (`posix/`), with every answer checked.
 //!
 //! A run has four phases. It *sets up* a tree that never changes again, and which any machine can
 //! derive from the seed. It *prepares* its jobs, one to a client, each with a few files of its own.
@@ -10,7 +10,9 @@
 //! `docs/benchmarks.md` says what each figure means. That meaning must not change, since versions
 //! are compared by it.
 
+mod arrivals;
 mod audit;
+mod blueprint;
 mod changes;
 mod crew;
 mod fault;
@@ -20,6 +22,7 @@ mod meter;
 mod micro;
 mod pattern;
 mod plan;
+mod posix;
 mod progress;
 mod reads;
 mod report;
@@ -27,14 +30,19 @@ mod roaming;
 mod run;
 mod set_up;
 mod shape;
+mod start;
 mod tree;
 mod workload;
 mod world;
 
+pub use arrivals::Flood;
+pub use blueprint::Blueprint;
 pub use fault::Error;
 pub use micro::Micro;
 pub use plan::{Part, Plan, Stage};
+pub use posix::{Mounts, Program, run_on_mounts};
 pub use progress::{Phase, Progress, Snapshot};
 pub use report::{OpReport, Report, Second};
 pub use run::run;
+pub use start::Start;
 pub use workload::Workload;

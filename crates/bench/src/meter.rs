@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_client::Error;
 use tokio::time::Instant;
 
 use crate::Second;
-use crate::fault::{Checked, Fault};
+use crate::fault::{Checked, Fault, REFUSED};
 use crate::workload::Op;
 
 /// The most wrong answers and errors that are described, each.
@@ -69,6 +68,10 @@ impl Meter {
         Meter { window, tally: Mutex::new(tally) }
     }
 
+    pub fn window(&self) -> &Range<Instant> {
+        &self.window
+    }
+
     pub fn tally(&self) -> MutexGuard<'_, Tally> {
         self.tally.lock()
     }
@@ -88,6 +91,8 @@ impl Meter {
     /// Enters a call that was `due` then and has `ended`. Faults count even in the warm-up.
     pub fn record(&self, op: Op, due: Instant, ended: Instant, checked: Checked) {
         let (mut tally, wait, is_right) = (self.tally(), ended - due, checked.is_ok());
+        let is_refused =
+            checked.as_ref().is_err_and(|fault| fault.kind_of_error() == Some(REFUSED));
         match checked {
             Ok(()) => tally.all_ops += 1,
             Err(fault) => tally.fault(op.name(), fault),
@@ -103,11 +108,14 @@ impl Meter {
         }
         tally.longest_wait = tally.longest_wait.max(wait);
         let second = ((ended - self.window.start).as_secs() as usize).min(tally.timeline.len() - 1);
-        tally.timeline[second].add(&Second {
-            ops: if is_right { in_window } else { 0 },
-            errors: u64::from(!is_right),
-            longest_wait_ms: wait.as_micros() as f64 / 1e3,
-        });
+        let second = &mut tally.timeline[second];
+        if is_right {
+            second.ops += in_window;
+            second.count_wait(wait);
+        }
+        second.errors += u64::from(!is_right);
+        second.refused += u64::from(is_refused);
+        second.longest_wait_ms = second.longest_wait_ms.max(wait.as_micros() as f64 / 1e3);
     }
 
     /// Enters calls of an open loop that were never made, since the cluster had fallen so far behind.
@@ -120,31 +128,19 @@ impl Meter {
 
 impl Tally {
     pub fn fault(&mut self, during: &str, fault: Fault) {
-        let (examples, example) = match fault {
-            Fault::Wrong(problem) => {
-                self.wrong_answers += 1;
-                (&mut self.wrong_examples, problem)
-            }
-            Fault::Failed(error) => {
-                *self.errors.entry(kind_of(&error)).or_default() += 1;
-                (&mut self.error_examples, error.to_string())
-            }
+        let (count, examples) = match fault.kind_of_error() {
+            Some(kind) => (self.errors.entry(kind).or_default(), &mut self.error_examples),
+            None => (&mut self.wrong_answers, &mut self.wrong_examples),
         };
-        keep_example(examples, format!("{during}: {example}"));
+        *count += 1;
+        if examples.len() < MAX_EXAMPLES {
+            keep_example(examples, format!("{during}: {fault}"));
+        }
     }
 }
 
 pub(crate) fn keep_example(examples: &mut Vec<String>, example: String) {
     if examples.len() < MAX_EXAMPLES && !examples.contains(&example) {
         examples.push(example);
-    }
-}
-
-fn kind_of(error: &Error) -> &'static str {
-    match error {
-        Error::Refused(_) => "refused",
-        Error::OutcomeUnknown(_) => "outcome_unknown",
-        Error::RetryLater(_) => "retry_later",
-        _ => "other",
     }
 }

@@ -70,7 +70,7 @@ impl Micro {
                 file_bytes: LogNormal::constant(bytes),
                 largest_file_bytes: None,
             },
-            traffic: Traffic { zipf: 0.0, shared_directories },
+            traffic: Traffic { zipf: 0.0, shared_directories, hot_file: 0.0 },
             mix: [(op, 100.0)].into(),
             jobs: JobSpec { directories, stock_per_s },
             label: NAMES.iter().find(|(micro, _)| *micro == self).map(|&(_, name)| name),

@@ -31,7 +31,7 @@ pub(crate) struct Mark {
 
 impl Mark {
     /// Some time between 1970 and 2006.
-    fn mtime_ns(self) -> i64 {
+    pub fn mtime_ns(self) -> i64 {
         (self.key >> 4) as i64
     }
 
@@ -75,7 +75,7 @@ impl Pattern {
         writer.close().await
     }
 
-    fn bytes(&self, mark: Mark, range: Range<u64>) -> Bytes {
+    pub fn bytes(&self, mark: Mark, range: Range<u64>) -> Bytes {
         self.pieces(mark, range).collect::<Vec<_>>().concat().into()
     }
 

@@ -3,9 +3,9 @@
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::str::FromStr;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use crate::{Error, Workload};
+use crate::{Error, Flood, Start, Workload};
 
 /// Divisible among one to four regions.
 const CLIENTS: usize = 24;
@@ -39,6 +39,8 @@ pub struct Plan {
     pub in_flight: Option<usize>,
     /// Calls a second, whether or not earlier ones have ended. Without it, each follows the last.
     pub rate: Option<f64>,
+    /// A stretch with a higher rate.
+    pub flood: Option<Flood>,
     /// The clients' region. Without one, they are spread over all.
     pub region: Option<String>,
     /// How long each call goes on trying.
@@ -49,17 +51,22 @@ pub struct Plan {
     pub part: Part,
     /// What to do, if not everything.
     pub only: Option<Stage>,
-    /// When to begin the load, if not as soon as possible.
-    pub start_at: Option<SystemTime>,
+    /// When the load begins.
+    pub start: Start,
+    /// Whether each client connects only then, within one second, and so begins with nothing cached.
+    pub cold_start: bool,
 }
 
-/// The halves of a run. One that has several parts needs all set up before any is loaded.
+/// The stages of a run. One that has several parts needs all set up before any is loaded.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
     /// Makes the tree.
     SetUp,
     /// Runs on a tree that was made with the same workload, seed and top. That can be repeated.
     Load,
+    /// Saves only the files that have contents, in a tree that was made from its
+    /// [`Blueprint`](crate::Blueprint).
+    Contents,
 }
 
 /// One of several processes that make a run together. Written `1/3`, `2/3` and `3/3`.
@@ -106,12 +113,14 @@ impl Plan {
             duration: Duration::from_secs(30),
             in_flight: None,
             rate: None,
+            flood: None,
             region: None,
             timeout: Duration::from_secs(30),
             threads: None,
             part: Part::WHOLE,
             only: None,
-            start_at: None,
+            start: Start::AtOnce,
+            cold_start: false,
         }
     }
 
@@ -120,6 +129,16 @@ impl Plan {
             () if self.duration.is_zero() => "the duration must be above zero",
             () if self.rate.is_some_and(|rate| !rate.is_normal() || rate < 0.0) => {
                 "the rate must be above zero"
+            }
+            () if self.rate.is_none() && (self.flood.is_some() || self.cold_start) => {
+                "a flood or a cold start needs a rate"
+            }
+            () if self.flood.as_ref().is_some_and(|flood| {
+                !(flood.factor.is_normal() && flood.factor > 0.0)
+                    || flood.during.end > self.duration
+            }) =>
+            {
+                "a flood needs a factor above zero, and must end within the duration"
             }
             () if (self.clients as u64) < self.part.count => "each part needs a client",
             () if self.in_flight == Some(0) => "at least one call must be in flight",

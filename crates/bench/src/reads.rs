@@ -13,9 +13,9 @@ use crate::tree::Tree;
 use crate::workload::Op;
 
 /// The most entries that one `list` returns.
-const LIST_LIMIT: u64 = 1000;
+pub(crate) const LIST_LIMIT: u64 = 1000;
 
-const RANGE_BYTES: u64 = 64 << 10;
+pub(crate) const RANGE_BYTES: u64 = 64 << 10;
 
 /// One read in so many is of a file that some job has published and moved to a shared directory.
 const READS_PER_NEW_FILE: u32 = 10;
@@ -125,7 +125,7 @@ impl Job {
         let offset = dice.random_range(..=mark.size - len);
         let bytes = reader.read_at(offset, len as usize).await.map_err(|e| Fault::of(e, path))?;
         if bytes.len() as u64 != len || !pattern.matches(mark, offset, &bytes) {
-            return Err(wrong_bytes(path, offset));
+            return Err(Fault::wrong_bytes(path, offset));
         }
         meter.read(len);
         Ok(())
@@ -142,14 +142,10 @@ pub(crate) async fn read_whole(
     let mut offset = 0;
     while let Some(bytes) = reader.read().await.map_err(|error| Fault::of(error, path))? {
         if !pattern.matches(mark, offset, &bytes) {
-            return Err(wrong_bytes(path, offset));
+            return Err(Fault::wrong_bytes(path, offset));
         }
         count(bytes.len() as u64);
         offset += bytes.len() as u64;
     }
-    if offset == mark.size { Ok(()) } else { Err(wrong_bytes(path, offset)) }
-}
-
-fn wrong_bytes(path: &str, offset: u64) -> Fault {
-    Fault::Wrong(format!("{path}: wrong or missing bytes in the read at offset {offset}"))
+    if offset == mark.size { Ok(()) } else { Err(Fault::wrong_bytes(path, offset)) }
 }

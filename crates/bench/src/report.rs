@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hdrhistogram::serialization::{Deserializer, Serializer, V2DeflateSerializer};
@@ -56,14 +57,27 @@ pub struct Second {
     pub ops: u64,
     /// How many were not.
     pub errors: u64,
+    /// How many of those were writes that were refused.
+    #[serde(default)]
+    pub refused: u64,
     /// The longest that any had waited.
     pub longest_wait_ms: f64,
+    /// The right answers by their wait: under 1 ms, under 2, under 4 and so on. The last has the rest.
+    #[serde(default)]
+    pub waits: [u32; 16],
 }
 
 impl Second {
+    pub(crate) fn count_wait(&mut self, wait: Duration) {
+        let bits = (u128::BITS - wait.as_millis().leading_zeros()) as usize;
+        self.waits[bits.min(self.waits.len() - 1)] += 1;
+    }
+
     pub(crate) fn add(&mut self, other: &Second) {
         self.ops += other.ops;
         self.errors += other.errors;
+        self.refused += other.refused;
+        self.waits.iter_mut().zip(other.waits).for_each(|(sum, count)| *sum += count);
         self.longest_wait_ms = self.longest_wait_ms.max(other.longest_wait_ms);
     }
 }
@@ -185,10 +199,12 @@ impl fmt::Display for Report {
         let Report { ops_per_s, clients, requests_per_op, read_mb_per_s, write_mb_per_s, .. } =
             self;
         writeln!(f)?;
-        writeln!(
-            f,
-            "{ops_per_s:.0} operations/s by {clients} clients, {requests_per_op:.2} requests each"
-        )?;
+        write!(f, "{ops_per_s:.0} operations/s by {clients} clients")?;
+        // A mount does not tell its callers.
+        if self.requests > 0 {
+            write!(f, ", {requests_per_op:.2} requests each")?;
+        }
+        writeln!(f)?;
         writeln!(f, "{read_mb_per_s:.1} MB/s read, {write_mb_per_s:.1} MB/s written")?;
         let Report { wrong_answers, errors, longest_wait_ms, seed, .. } = self;
         write!(
@@ -205,8 +221,6 @@ impl fmt::Display for Report {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::time::Instant;
 
     use super::*;

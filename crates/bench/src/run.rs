@@ -1,20 +1,19 @@
 //! A run from start to finish, and the two kinds of loop that make its calls.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use futures::future::{Either, join_all};
-use rand::rngs::SmallRng;
-use rand::{RngExt, SeedableRng};
-use rand_distr::Exp1;
-use tidewater_client::ClusterFile;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+use tidewater_client::{Client, ClusterFile};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use crate::arrivals::Arrivals;
 use crate::audit::audit;
-use crate::crew::{Crew, Hand};
+use crate::crew::{Crew, Home};
 use crate::fault::Fault;
 use crate::job::{Job, prepare};
 use crate::meter::{Meter, Tally};
@@ -24,10 +23,13 @@ use crate::tree::Tree;
 use crate::{Error, Phase, Plan, Progress, Report, Stage};
 
 /// A closed loop rests after a call that failed, or calls that are refused at once would spin.
-const REST_AFTER_ERROR: Duration = Duration::from_millis(20);
+pub(crate) const REST_AFTER_ERROR: Duration = Duration::from_millis(20);
 
 /// An open loop that is behind at the end gets this long to send the calls that were due.
-const GRACE: Duration = Duration::from_secs(5);
+pub(crate) const GRACE: Duration = Duration::from_secs(5);
+
+/// In a cold start, all clients connect within this time.
+const COLD_START_SPREAD: Duration = Duration::from_secs(1);
 
 /// Carries out `plan`. The load runs on threads of its own, which end if this future is dropped.
 pub async fn run(cluster: &ClusterFile, plan: &Plan, progress: &Progress) -> Result<Report, Error> {
@@ -37,77 +39,101 @@ pub async fn run(cluster: &ClusterFile, plan: &Plan, progress: &Progress) -> Res
     if plan.only != Some(Stage::Load) {
         set_up(&crew, plan, (&tree, &pattern), progress).await?;
     }
-    if plan.only == Some(Stage::SetUp) {
+    if plan.only == Some(Stage::SetUp) || plan.only == Some(Stage::Contents) {
         return Ok(Report::empty(plan));
     }
     progress.begin(Phase::Preparing, 0);
     let hands = crew.hire(plan.part.of(plan.clients as u64)).await?;
     let jobs = prepare(plan, &hands, (tree, pattern)).await?;
-    let mut shares = load(plan, &hands, &jobs, progress).await?;
+    let (world, auditor) = (jobs[0].world.clone(), hands[0].clone());
+    let homes = hands.into_iter().map(|hand| hand.home);
+    let mut shares = load(plan, homes.zip(jobs).collect(), progress).await?;
 
     progress.begin(Phase::Auditing, 0);
     let mut tally = Tally::default();
-    for fault in audit(&jobs[0].world, &jobs[0].client).await {
+    for fault in audit(&world, &auditor.client.with_timeout(plan.timeout)).await {
         tally.fault("audit", fault);
     }
     let audited = tally.errors.is_empty();
-    shares.push(Report { audited, ..Report::of(plan, &hands[0].region, &tally) });
+    shares.push(Report { audited, ..Report::of(plan, &auditor.home.settings.region, &tally) });
     Report::merge(&shares)
 }
 
 /// Has the jobs make their calls, and returns the shares of the report.
 async fn load(
     plan: &Plan,
-    hands: &[Hand],
-    jobs: &[Arc<Job>],
+    jobs: Vec<(Home, Arc<Job>)>,
     progress: &Progress,
 ) -> Result<Vec<Report>, Error> {
-    let to_spare = until_start(plan)?;
+    let to_spare = plan.start.time_left().await?;
     tracing::info!(?to_spare, "the jobs are ready");
     let begin = Instant::now() + to_spare;
     let window = begin + plan.warm_up()..begin + plan.warm_up() + plan.duration;
-    let (mut meters, mut loops) = (BTreeMap::new(), Vec::new());
-    for ((hand, job), number) in hands.iter().zip(jobs).zip(plan.part.of(plan.clients as u64)) {
-        let meter = meters.entry((&hand.region, hand.thread));
-        let meter: &Arc<Meter> = meter.or_insert_with(|| Arc::new(Meter::new(window.clone())));
-        let caller = Caller { job: job.clone(), meter: meter.clone(), time: begin..window.end };
-        let in_flight = plan.in_flight_of(number);
-        match plan.rate.map(|rate| rate / plan.clients as f64) {
-            Some(rate) => loops.push(Either::Left(hand.spawn(caller.open_loop(rate, in_flight)))),
-            None => loops.extend(
-                (0..in_flight).map(|_| Either::Right(hand.spawn(caller.clone().closed_loop()))),
-            ),
+    let (count, clients) = (jobs.len(), Arc::new(Mutex::new(Vec::new())));
+    let (mut meters, mut loops) = (BTreeMap::new(), Vec::<BoxFuture<()>>::new());
+    for ((home, job), number) in jobs.into_iter().zip(plan.part.of(plan.clients as u64)) {
+        let client = job.client.with_timeout(plan.timeout);
+        let job = Arc::new(job.suspend()(client));
+        let meter = meters.entry((home.settings.region.clone(), home.thread));
+        let meter = Arc::clone(meter.or_insert_with(|| Arc::new(Meter::new(window.clone()))));
+        let (in_flight, key) = (plan.in_flight_of(number), job.key);
+        let Some(rate) = plan.rate.map(|rate| rate / plan.clients as f64) else {
+            clients.lock().push(job.client.clone());
+            let caller = Caller { job, meter };
+            let closed_loop = |_| home.spawn(caller.clone().closed_loop(begin)).boxed();
+            loops.extend((0..in_flight).map(closed_loop));
+            continue;
+        };
+        let arrivals = |begin| Arrivals::new(key, rate, plan.flood.as_ref(), (begin, &window));
+        if plan.cold_start {
+            let begin = begin + COLD_START_SPREAD.mul_f64(key as f64 / u64::MAX as f64);
+            let (resume, arrivals, clients) = (job.suspend(), arrivals(begin), clients.clone());
+            let connected = connect_at(begin, home.clone(), meter.clone());
+            let open_loop = home.spawn(async move {
+                let Some(client) = connected.await else { return };
+                clients.lock().push(client.clone());
+                let caller = Caller { job: Arc::new(resume(client)), meter };
+                caller.open_loop(arrivals, in_flight).await;
+            });
+            loops.push(open_loop.boxed());
+        } else {
+            clients.lock().push(job.client.clone());
+            let caller = Caller { job, meter };
+            loops.push(home.spawn(caller.open_loop(arrivals(begin), in_flight)).boxed());
         }
     }
     meters.values().for_each(|meter| progress.watch(meter.clone()));
 
-    let requests = || jobs.iter().map(|job| job.client.requests()).sum::<u64>();
+    let requests = || clients.lock().iter().map(Client::requests).sum::<u64>();
     sleep_until(begin).await;
     progress.begin(Phase::WarmingUp, 0);
     sleep_until(window.start).await;
     progress.begin(Phase::Measuring, 0);
     let before = requests();
     sleep_until(window.end).await;
-    let totals =
-        Report { requests: requests() - before, clients: jobs.len(), ..Report::empty(plan) };
+    let totals = Report { requests: requests() - before, clients: count, ..Report::empty(plan) };
     join_all(loops).await;
     let shares = meters.iter().map(|((region, _), meter)| Report::of(plan, region, &meter.tally()));
     Ok(shares.chain([totals]).collect())
 }
 
-fn until_start(plan: &Plan) -> Result<Duration, Error> {
-    let Some(start) = plan.start_at else { return Ok(Duration::ZERO) };
-    start.duration_since(SystemTime::now()).map_err(|late| {
-        Error::Usage(format!("the jobs were ready {:.1?} after the start time", late.duration()))
-    })
+/// Connects a new client, as often as it takes. Each failure counts as an error.
+async fn connect_at(due: Instant, home: Home, meter: Arc<Meter>) -> Option<Client> {
+    sleep_until(due).await;
+    while Instant::now() < meter.window().end {
+        match home.clone().connect(home.settings.timeout).await {
+            Ok(client) => return Some(client),
+            Err(error) => meter.tally().fault("connect", Fault::Failed(error)),
+        }
+        sleep(REST_AFTER_ERROR).await;
+    }
+    None
 }
 
 #[derive(Clone)]
 struct Caller {
     job: Arc<Job>,
     meter: Arc<Meter>,
-    /// When calls may be due.
-    time: Range<Instant>,
 }
 
 impl Caller {
@@ -120,10 +146,10 @@ impl Caller {
     }
 
     /// Each call is due when the last has ended.
-    async fn closed_loop(self) {
-        sleep_until(self.time.start).await;
+    async fn closed_loop(self, begin: Instant) {
+        sleep_until(begin).await;
         let mut due = Instant::now();
-        while due < self.time.end {
+        while due < self.meter.window().end {
             due = match self.call(due).await {
                 Some(ended) => ended,
                 None => {
@@ -134,23 +160,17 @@ impl Caller {
         }
     }
 
-    /// Calls fall due at random, `rate` a second. One that has to wait for its turn is timed from then.
-    async fn open_loop(self, rate: f64, in_flight: usize) {
+    /// A call that has to wait for its turn is timed from when it was due.
+    async fn open_loop(self, mut arrivals: Arrivals, in_flight: usize) {
         let turns = Arc::new(Semaphore::new(in_flight));
-        let mut dice = SmallRng::seed_from_u64(self.job.key);
-        let (caller, Range { start: mut due, end }) = (Arc::new(self.clone()), self.time);
-        loop {
-            let gap_s = dice.sample::<f64, _>(Exp1) / rate;
-            if gap_s >= (end - due).as_secs_f64() {
-                break;
-            }
-            due += Duration::from_secs_f64(gap_s);
+        let (caller, end) = (Arc::new(self.clone()), self.meter.window().end);
+        while let Some(due) = arrivals.next() {
             if due > Instant::now() {
                 sleep_until(due).await;
             }
             let turn = timeout_at(end + GRACE, turns.clone().acquire_owned()).await;
             let Ok(Ok(turn)) = turn else {
-                self.meter.never_sent(((end - due).as_secs_f64() * rate).ceil() as u64, due);
+                self.meter.never_sent(1 + arrivals.count() as u64, due);
                 break;
             };
             let caller = caller.clone();

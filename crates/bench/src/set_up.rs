@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use parking_lot::Mutex;
-use tidewater_client::{self as client, Client, DirId};
+use tidewater_client::{self as client, AsPath, Client, DirId};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::crew::{Crew, Hand, share_out};
 use crate::pattern::Pattern;
 use crate::tree::Tree;
-use crate::{Error, Phase, Plan, Progress};
+use crate::{Error, Part, Phase, Plan, Progress, Stage};
 
 pub(crate) const DIRECTORY_MODE: u16 = 0o755;
 
@@ -61,22 +61,10 @@ pub(crate) async fn set_up(
         files_in_flight: plan.in_flight.unwrap_or(0).max(FILES_IN_FLIGHT),
         units: Semaphore::new(UNITS_IN_FLIGHT),
     });
-    let families = plan.part.of(tree.families());
-
-    progress.begin(Phase::MakingDirectories, 0);
-    for level in 0..tree.levels() {
-        let paths = families.clone().map(|family| tree.ancestor(family, level));
-        make_directories(&set_up.hands, paths.collect()).await?;
+    match plan.only {
+        Some(Stage::Contents) => set_up.make_contents(plan.part).await?,
+        _ => set_up.make_tree(plan.part).await?,
     }
-    let directories: Vec<_> = families.flat_map(|family| tree.members(family)).collect();
-    let files = directories.iter().map(|&directory| tree.files_in(directory).count() as u64);
-    progress.begin(Phase::MakingFiles, files.sum());
-    let mut made = Made::new();
-    for batch in directories.chunks(BATCH_DIRECTORIES) {
-        (made, ()) = try_join(set_up.make_batch(batch.to_vec()), set_up.fill(made)).await?;
-    }
-    set_up.fill(made).await?;
-
     progress.begin(Phase::Copying, 0);
     let client = &set_up.hands[0].client;
     if client.map().region_ids().count() > 1 {
@@ -97,6 +85,35 @@ pub(crate) async fn make_directories(
 }
 
 impl SetUp {
+    async fn make_tree(self: &Arc<Self>, part: Part) -> client::Result<()> {
+        let SetUp { tree, progress, .. } = &**self;
+        let families = part.of(tree.families());
+        progress.begin(Phase::MakingDirectories, 0);
+        for level in 0..tree.levels() {
+            let paths = families.clone().map(|family| tree.ancestor(family, level));
+            make_directories(&self.hands, paths.collect()).await?;
+        }
+        let directories: Vec<_> = families.flat_map(|family| tree.members(family)).collect();
+        let files = directories.iter().map(|&directory| tree.files_in(directory).count() as u64);
+        progress.begin(Phase::MakingFiles, files.sum());
+        let mut made = Made::new();
+        for batch in directories.chunks(BATCH_DIRECTORIES) {
+            (made, ()) = try_join(self.make_batch(batch.to_vec()), self.fill(made)).await?;
+        }
+        self.fill(made).await
+    }
+
+    async fn make_contents(self: &Arc<Self>, part: Part) -> client::Result<()> {
+        let (files, set_up) = (self.tree.files_with_contents(), self.clone());
+        let share = part.of(files.len() as u64);
+        self.progress.begin(Phase::MakingFiles, share.end - share.start);
+        let make = move |client: Client, rank| {
+            let (set_up, file) = (set_up.clone(), files[rank as usize]);
+            async move { set_up.make_file(&client, set_up.tree.path(file), file).await }
+        };
+        share_out(&self.hands, self.files_in_flight, share, make).await
+    }
+
     async fn make_batch(&self, directories: Vec<u64>) -> client::Result<Made> {
         let made = Arc::new(Mutex::new(Made::new()));
         let (tree, list) = (self.tree.clone(), made.clone());
@@ -116,23 +133,21 @@ impl SetUp {
         let files_of = |(directory, id)| self.tree.files_in(directory).map(move |file| (id, file));
         let (files, set_up): (Vec<_>, _) =
             (directories.into_iter().flat_map(files_of).collect(), self.clone());
-        let make = move |client, (id, file)| set_up.clone().make_file(client, id, file);
+        let make = move |client: Client, (id, file)| {
+            let (set_up, name) = (set_up.clone(), Tree::name(file));
+            async move { set_up.make_file(&client, (id, name.as_str()), file).await }
+        };
         share_out(&self.hands, self.files_in_flight, files.into_iter(), make).await
     }
 
-    async fn make_file(
-        self: Arc<Self>,
-        client: Client,
-        directory: DirId,
-        file: u64,
-    ) -> client::Result<()> {
-        let (name, mark) = (Tree::name(file), self.tree.mark(file));
+    async fn make_file(&self, client: &Client, path: impl AsPath, file: u64) -> client::Result<()> {
+        let mark = self.tree.mark(file);
         let units = mark.size.div_ceil(UNIT_BYTES).min(MAX_UNITS_PER_FILE);
         let _units = match units {
             0 => None,
             _ => self.units.acquire_many(units as u32).await.ok(),
         };
-        let saved = self.pattern.save(&client, (directory, name.as_str()), mark).await?;
+        let saved = self.pattern.save(client, path, mark).await?;
         self.tree.note_id(file, saved.value);
         self.progress.step();
         Ok(())

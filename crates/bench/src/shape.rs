@@ -33,8 +33,12 @@ pub(crate) struct LogNormal {
 }
 
 impl LogNormal {
+    pub fn new((median, p99): (u64, u64)) -> LogNormal {
+        LogNormal { median: median as f64, p99: p99 as f64 }
+    }
+
     pub fn constant(value: u64) -> LogNormal {
-        LogNormal { median: value as f64, p99: value as f64 }
+        LogNormal::new((value, value))
     }
 
     pub fn is_valid(self) -> bool {

@@ -7,6 +7,7 @@ use std::fmt::Write;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use rand::RngExt;
 use rand::rngs::SmallRng;
 use tidewater_client::{FileId, Id, Stat};
 
@@ -22,6 +23,9 @@ const MAX_KNOWN_IDS: u64 = 1 << 24;
 /// A prime above any number of files, so multiplying by it shuffles them.
 const SHUFFLE: u128 = (1 << 61) - 1;
 
+/// The file that gets a workload's `hot_file` share. It has contents of the median size, if any has.
+const HOT_FILE: u64 = 0;
+
 pub(crate) struct Tree {
     spec: TreeSpec,
     seed: u64,
@@ -33,6 +37,7 @@ pub(crate) struct Tree {
     files: Skew,
     files_with_contents: Skew,
     directories: Skew,
+    hot_file_share: f64,
     /// The random part of each file's id, or zero until it is seen.
     ids: Vec<AtomicU64>,
 }
@@ -56,6 +61,7 @@ impl Tree {
             files: Skew::new(spec.files, zipf),
             files_with_contents: Skew::new(spec.files_with_contents, zipf),
             directories: Skew::new(directories, zipf),
+            hot_file_share: plan.workload.traffic.hot_file,
             ids: (0..spec.files.min(MAX_KNOWN_IDS)).map(|_| AtomicU64::new(0)).collect(),
             spec,
         }
@@ -76,12 +82,26 @@ impl Tree {
     }
 
     pub fn pick_file(&self, dice: &mut SmallRng) -> u64 {
+        if self.picks_hot_file(dice) {
+            return HOT_FILE;
+        }
         let shuffled = u128::from(self.files.pick(dice)) * SHUFFLE + u128::from(self.seed);
         (shuffled % u128::from(self.spec.files)) as u64
     }
 
     pub fn pick_file_with_contents(&self, dice: &mut SmallRng) -> u64 {
+        if self.picks_hot_file(dice) {
+            return HOT_FILE;
+        }
         self.files_with_contents.pick(dice) * self.stride()
+    }
+
+    fn picks_hot_file(&self, dice: &mut SmallRng) -> bool {
+        self.hot_file_share > 0.0 && dice.random_bool(self.hot_file_share)
+    }
+
+    pub fn files_with_contents(&self) -> Vec<u64> {
+        (0..self.spec.files_with_contents).map(|rank| rank * self.stride()).collect()
     }
 
     /// Every so many files, one has contents.
@@ -96,6 +116,13 @@ impl Tree {
 
     pub fn members(&self, family: u64) -> impl Iterator<Item = u64> + use<> {
         (family..self.directories()).step_by(self.families() as usize)
+    }
+
+    /// One directory below each child of the ancestor that is `levels` below the top. That ancestor
+    /// goes by the lowest-numbered `directory` below it, and so do these.
+    pub fn children(&self, directory: u64, levels: u32) -> impl Iterator<Item = u64> + use<> {
+        let step = self.fan_out.saturating_pow(levels) as usize;
+        (directory..self.directories()).step_by(step).take(self.fan_out as usize)
     }
 
     pub fn files_in(&self, directory: u64) -> Range<u64> {
@@ -179,6 +206,12 @@ pub(crate) struct FileName([u8; 17]);
 impl FileName {
     pub fn as_str(&self) -> &str {
         std::str::from_utf8(&self.0).expect("it is letters and digits")
+    }
+}
+
+impl AsRef<str> for FileName {
+    fn as_ref(&self) -> &str {
+        self.as_str()
     }
 }
 

@@ -39,6 +39,9 @@ pub(crate) struct TreeSpec {
 pub(crate) struct Traffic {
     pub zipf: f64,
     pub shared_directories: usize,
+    /// The share of the calls on files that go to one and the same, on top of the skew.
+    #[serde(default)]
+    pub hot_file: f64,
 }
 
 /// What the jobs of a run begin with, among them all. Each has a little in any case.
@@ -103,16 +106,19 @@ const BULK_BYTES: f64 = 256.0 * 1024.0;
 impl Workload {
     /// Reads the text of a workload file, and multiplies its counts of files by `scale`.
     pub fn parse(text: &str, scale: f64) -> Result<Workload, Error> {
-        let mut workload: Workload =
-            toml::from_str(text).map_err(|error| Error::Usage(error.to_string()))?;
-        workload.check(scale).map_err(|problem| Error::Usage(problem.into()))?;
-        let tree = &mut workload.tree;
+        let parsed = toml::from_str::<Workload>(text);
+        parsed.map_err(|error| Error::Usage(error.to_string()))?.scaled(scale)
+    }
+
+    pub(crate) fn scaled(mut self, scale: f64) -> Result<Workload, Error> {
+        self.check(scale).map_err(|problem| Error::Usage(problem.into()))?;
+        let tree = &mut self.tree;
         let scaled = |count: u64, scale: f64| (count as f64 * scale).ceil() as u64;
         tree.files = scaled(tree.files, scale);
         tree.files_with_contents = scaled(tree.files_with_contents, scale);
         tree.largest_file_bytes =
             tree.largest_file_bytes.map(|bytes| scaled(bytes, scale.min(1.0)));
-        Ok(workload)
+        Ok(self)
     }
 
     fn check(&self, scale: f64) -> Result<(), &'static str> {
@@ -127,6 +133,7 @@ impl Workload {
             (tree.files_per_directory.is_valid(), "`files_per_directory` needs median <= p99"),
             (tree.file_bytes.is_valid(), "`file_bytes` needs median <= p99"),
             (traffic.zipf >= 0.0 && traffic.zipf.is_finite(), "`zipf` cannot be negative"),
+            ((0.0..=1.0).contains(&traffic.hot_file), "`hot_file` must be 0 to 1"),
             (traffic.shared_directories > 0, "`shared_directories` must be above zero"),
             (mix.values().all(|&share| share >= 0.0), "a share in the mix is negative"),
             ((mix.values().sum::<f64>() - 100.0).abs() < 0.01, "the mix must add up to 100"),

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish};
-use jiff::Timestamp;
-use tidewater_bench::{self as bench, Micro, Part, Phase, Plan, Progress, Report, Stage, Workload};
+use tidewater_bench::{
+    self as bench, Flood, Micro, Mounts, Part, Phase, Plan, Program, Progress, Report, Stage,
+    Start, Workload,
+};
 use tidewater_client::ClusterFile;
 use tokio::time::{Instant, sleep};
 
@@ -56,6 +58,27 @@ enum Action {
         #[command(flatten)]
         load: Load,
     },
+    /// Run a workload or a program through system calls, on any file system. Each client is a thread
+    #[command(after_help = "Example:\n  tidewater bench mount workloads/main.toml /mnt/a /mnt/b \
+                            --scale 0.02 --clients 32")]
+    Mount {
+        /// A workload file, or import, loader, build, walk or poll
+        job: String,
+        /// Directories that all show the same files. Threads take them in turn
+        #[arg(required = true)]
+        mounts: Vec<PathBuf>,
+        /// For how long a mount may fail to show what was done through another
+        #[arg(long, default_value = "0s", value_parser = duration)]
+        staleness: Duration,
+        /// Multiplies the counts of files
+        #[arg(long, value_name = "X", default_value_t = 1.0)]
+        scale: f64,
+        /// How long to measure for
+        #[arg(long, default_value = "10s", value_parser = duration)]
+        duration: Duration,
+        #[command(flatten)]
+        load: Load,
+    },
     /// Add up the JSON reports of the parts of one run
     #[command(after_help = "Example:\n  tidewater bench merge part-1.json part-2.json --json")]
     Merge {
@@ -82,7 +105,26 @@ struct Load {
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
     #[command(flatten)]
+    stress: Stress,
+    #[command(flatten)]
     spread: Spread,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Sudden load")]
+struct Stress {
+    /// Multiply the rate by this for a while
+    #[arg(long, value_name = "X", requires = "rate")]
+    flood: Option<f64>,
+    /// When the flood begins, after the warm-up
+    #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = duration)]
+    flood_after: Duration,
+    /// How long it lasts
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = duration)]
+    flood_for: Duration,
+    /// Have all clients connect in the load's first second, with nothing cached
+    #[arg(long, requires = "rate")]
+    cold_start: bool,
 }
 
 #[derive(clap::Args)]
@@ -100,27 +142,38 @@ struct Spread {
     /// Threads of this process, if several share a machine [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// When to begin the load, in RFC 3339
+    /// When to begin the load, in RFC 3339. `ask` prints "ready" on stderr and reads that from stdin
     #[arg(long, value_name = "TIME")]
-    start_at: Option<Timestamp>,
+    start_at: Option<Start>,
 }
 
 #[derive(Clone, clap::ValueEnum)]
 enum Only {
     SetUp,
     Load,
+    /// Only the files with contents, once `examples/preload` has stored the others
+    #[value(hide = true)]
+    Contents,
 }
 
 impl Bench {
     pub async fn run(self, options: &Options) -> Result<()> {
         let report = match self.action {
             Action::Run { workload, scale, duration, load } => {
-                let parsed = Workload::parse(&read(&workload)?, scale).map_err(explain);
-                let workload = parsed.with_context(|| workload.display().to_string())?;
-                load.run(workload, duration, options).await?
+                run(&load.plan(read_workload(&workload, scale)?, duration, options), options)
+                    .await?
             }
             Action::Op { name, duration, load } => {
-                load.run(name.workload(), duration, options).await?
+                run(&load.plan(name.workload(), duration, options), options).await?
+            }
+            Action::Mount { job, mounts: roots, staleness, scale, duration, load } => {
+                let (program, workload) = match Program::named(&job, scale) {
+                    Some(named) => named.map_err(explain)?,
+                    None => (Program::Mix, read_workload(job.as_ref(), scale)?),
+                };
+                let (mounts, plan) =
+                    (Mounts { roots, staleness }, load.plan(workload, duration, options));
+                bench::run_on_mounts(mounts, program, plan).await.map_err(explain)?
             }
             Action::Merge { reports } => {
                 let parts: Result<Vec<_>> = reports.iter().map(|path| read_report(path)).collect();
@@ -137,15 +190,11 @@ impl Bench {
 }
 
 impl Load {
-    async fn run(
-        self,
-        workload: Workload,
-        duration: Duration,
-        options: &Options,
-    ) -> Result<Report> {
-        let Load { clients, in_flight, rate, warm_up, seed, spread } = self;
+    fn plan(self, workload: Workload, duration: Duration, options: &Options) -> Plan {
+        let Load { clients, in_flight, rate, warm_up, seed, stress, spread } = self;
+        let during = stress.flood_after..stress.flood_after.saturating_add(stress.flood_for);
         let usual = Plan::new(workload);
-        let plan = Plan {
+        Plan {
             workload: usual.workload,
             seed: seed.unwrap_or(usual.seed),
             top: spread.top.unwrap_or(usual.top),
@@ -154,6 +203,7 @@ impl Load {
             clients: clients.unwrap_or(usual.clients),
             in_flight,
             rate,
+            flood: stress.flood.map(|factor| Flood { factor, during }),
             region: options.region().map(String::from),
             timeout: options.timeout,
             threads: spread.threads,
@@ -161,11 +211,16 @@ impl Load {
             only: spread.only.map(|only| match only {
                 Only::SetUp => Stage::SetUp,
                 Only::Load => Stage::Load,
+                Only::Contents => Stage::Contents,
             }),
-            start_at: spread.start_at.map(Into::into),
-        };
-        run_showing(&options.cluster_file()?, &plan, &Progress::default(), &status_line()).await
+            start: spread.start_at.unwrap_or(Start::AtOnce),
+            cold_start: stress.cold_start,
+        }
     }
+}
+
+async fn run(plan: &Plan, options: &Options) -> Result<Report> {
+    run_showing(&options.cluster_file()?, plan, &Progress::default(), &status_line()).await
 }
 
 /// A line that is drawn only if stderr is a terminal, and leaves nothing behind.
@@ -230,6 +285,11 @@ fn explain(error: bench::Error) -> anyhow::Error {
 fn read(path: &Path) -> Result<String, Exit> {
     std::fs::read_to_string(path)
         .map_err(|error| Exit::usage(format!("{}: {error}", path.display())))
+}
+
+fn read_workload(path: &Path, scale: f64) -> Result<Workload> {
+    let parsed = Workload::parse(&read(path)?, scale).map_err(explain);
+    parsed.with_context(|| path.display().to_string())
 }
 
 fn read_report(path: &Path) -> Result<Report> {

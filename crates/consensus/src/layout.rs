@@ -156,6 +156,11 @@ pub fn state_prefix(group: GroupId, generation: u32) -> Bytes {
     [&[STATES][..], &group_bytes(group), &generation.to_be_bytes()].concat().into()
 }
 
+/// Where a group's state is kept until its replica first installs a snapshot.
+pub fn first_state_prefix(group: GroupId) -> Bytes {
+    state_prefix(group, Checkpoint::default().generation)
+}
+
 pub fn state_keys(group: GroupId, generation: u32) -> Range<Bytes> {
     state_prefix(group, generation)..state_prefix(group, generation + 1)
 }

@@ -243,6 +243,9 @@ fn a_run_in_parts_adds_up_and_a_wrong_answer_exits_with_1() {
     assert_eq!(whole["ops"]["stat"]["count"], parts[0] + parts[1]);
     assert_eq!(whole["clients"], 3);
 
+    let sudden = "--cold-start --flood 3 --flood-after 1s --flood-for 1s";
+    assert_clean(&cluster.json(&format!("{run} --only load {sudden}")));
+
     cluster.ok("rm -r /run/dir-1");
     let ended = cluster.run(&format!("{run} --only load --json"));
     let report: Value = serde_json::from_slice(&ended.stdout).unwrap();

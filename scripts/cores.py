@@ -1,0 +1,34 @@
+"""Keeping the servers and the load to cores of their own, and seeing what they use."""
+
+import os
+from collections.abc import Sequence
+from pathlib import Path
+
+
+def core_list(text: str) -> list[int]:
+    """The cores in a list such as 0-3,8."""
+    spans = (list(map(int, span.split("-"))) for span in text.split(","))
+    return [core for span in spans for core in range(span[0], span[-1] + 1)]
+
+
+def halves(cores: Sequence[int]) -> tuple[Sequence[int], Sequence[int]]:
+    """The servers' cores, and the load's. A single core is shared."""
+    return cores[: max(1, len(cores) // 2)], cores[len(cores) // 2 :]
+
+
+def pinned(cores: Sequence[int], *words: object) -> list[str]:
+    """A command that keeps to those cores, as do its children."""
+    return ["taskset", "-c", ",".join(map(str, cores)), *map(str, words)]
+
+
+def stat_field(pid: int, number: int) -> int:
+    """Fields are numbered as in proc_pid_stat(5)."""
+    return int(Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()[number - 3])
+
+
+def cpu_seconds(pid: int) -> float:
+    return (stat_field(pid, 14) + stat_field(pid, 15)) / os.sysconf("SC_CLK_TCK")
+
+
+def resident_bytes(pid: int) -> int:
+    return stat_field(pid, 24) * os.sysconf("SC_PAGE_SIZE")
