@@ -113,6 +113,8 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [cost-of-safety](cost-of-safety.md): what the safety fixes took from the hot paths, and where it went
 - [earlier-audits](earlier-audits.md): audits and long runs up to `06cc586`
 - [audit-of-the-new-rules](audit-of-the-new-rules.md): the audit after the rules for saves and reboots changed
+- [figures-of-06cc586](figures-of-06cc586.md): the figures of 06cc586, with the ported benchmarks
+- [review-of-changed-tests](review-of-changed-tests.md): a review of the changed tests, and the save rules in everyday use
 
 ## The shelved work
 

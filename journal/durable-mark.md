@@ -81,8 +81,9 @@ after 2.5, 1.1 and 1.0 s. The slowest write from another region ended after 4.8 
 ## How it was attacked
 
 Seeds from 4,000,000,000 roll back or empty the data, the mark or both of one voter, just as the other holders of the latest writes are cut off. They also turn trust on and off, and cut the power of all voters with one staying down.
-They must catch a planted bug: trusting a log that misses its mark.
-They once caught a second, trusting a mark unasked, but by luck: a later change of schedules lost it, and 100 seeds that restore only whole machines (from 5,000,000,000) missed it too. We did not find out which other defence hides it there. A scenario in `reboots.rs` now shows it on every seed.
+Two planted bugs must be caught by them: trusting a mark unasked, and trusting a log that misses its mark.
+The first went uncaught for a while. We blamed luck, but 100 seeds that restore only whole machines (from 5,000,000,000) missed it too, and so did a scripted scenario.
+The bug was only half planted: a node that hears that trust is off takes its verdict back, and that had been added since. It is now planted in both places, and the scenario stays in `reboots.rs`.
 The 200 seeds of the test suite catch both. They pass otherwise, and so did 600 fresh ones, from 4,000,770,000. None of them changed the design: the mistakes above came from scenarios and from real processes.
 
 One older seed failed once, while the tide mark still rested on storage nodes. In 6,000,000,031, with one node that had lost its route to another region, a read in the second region said "retry" for 10 s. It passes since the tide

@@ -6,7 +6,7 @@ The earlier figures had two dozen clients, and called the mount as root in the p
 **An ordinary user gets about a twelfth of root's rate from a busy mount. With 40,000 clients, 80,000 calls a second held the bounds on a quiet host, and on a busy one 40,000 often did not.
 The fixes changed no rate or cost by more than the noise.**
 
-*Old* is the tag `baseline-bench` (8c672787): 06cc586's servers, client and mount, renamed, with the ported load generator. Old and new took turns three times on a quiet
+*Old* is commit `8c672787` (8c672787): 06cc586's servers, client and mount, renamed, with the ported load generator. Old and new took turns three times on a quiet
 virtual machine of 32 cores (AMD EPYC, Linux 6.18, data on tmpfs), a fresh one for each series. Cells give the three rounds in order. No run that ended reported an error or a wrong answer.
 
 | Series | New | Build | Seconds that the host held back the cores, all added up: old | new |

@@ -45,3 +45,7 @@ Three parts filled read-only directories together from another region. A cut gav
 | A target that could not be made was blamed on the source, and the whole source was still walked | the run ends at once, and names the target |
 | A user's copy of another's file of mode 044 was closed to that user, so `--verify` failed | the new owner may read it |
 | Holes, and a time after 2262, were lost without a word | they are listed |
+
+## Speed
+
+[Beside `put -r`](figures-of-06cc586.md) it is faster for small files from another region, since it has more in flight and no levels to wait for. In the primary it takes 1.4 times as long for small files. We guess that is the second write to each directory, which goes through the coordinator.

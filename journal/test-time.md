@@ -28,3 +28,16 @@ The crowd of callers found a bug: the mount's memory was bounded only for one ([
 We ran some parts, under `taskset` and with priority over the machine's other work. All passed. The four trials took 261 s.
 Ten of the heaviest end-to-end tests took 395 s together: the million entries, `pjdfstest`, a rolling restart of three regions, the demo and the console among them.
 A seed takes 0.46 to 0.48 core-seconds, so the 2,000 are eight minutes. The whole has not been run there; from these parts we expect 60 to 80 minutes, a quarter of it building.
+
+## Stages side by side
+
+The suite had grown to 24 minutes, and the aim was 12. `scripts/test` now installs, builds and lints at once, and runs each test binary as a stage of its own.
+
+- **Everything at once** failed. Under `nice`, the tests of `net` were starved by the simulator, and found their peers unreachable. The machine had other work too, and a load of 1,200.
+- **The bug scripts beside the end-to-end tests and Python** took about 11 minutes, at a load of 300 to 500 with builds beside them. No end-to-end test failed. But the three heaviest scripts (320, 523 and 524) ran out of time, and 125 could not tell.
+  We had taken the scripts for mostly asleep. The nodes used 14 to 18 cores, and the disk did 55,000 writes a second.
+- **So there are three phases** after the build: what only computes, with Python; the end-to-end tests with the fault runner; and the bug scripts. That gives up the aim for a suite that passes.
+
+What would reach it: clusters that scripts share, a shorter lease for tests, and fewer syncs in an idle cluster.
+
+A cold release build with thin LTO took 128 s on 32 quiet cores, where fat LTO took 8 minutes on a busy machine.

@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_protocol::node::{Committed, Trust};
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{Date, DateOffset, GroupId, HashMap, NodeId, RpcError, Time};
 use tokio::sync::oneshot;
 
@@ -243,7 +244,7 @@ impl<M: Machine> Node<M> {
     fn hear_trust(&mut self, trust: Trust) {
         self.notice_voters_met();
         self.trust = self.trust.max(trust);
-        if !self.trust.is_on && self.cx.rests_on_trust {
+        if !self.trust.is_on && self.cx.rests_on_trust && !planted::is(Bug::TrustMarkUnasked) {
             self.distrust_disk("marks are no longer trusted");
         }
     }
