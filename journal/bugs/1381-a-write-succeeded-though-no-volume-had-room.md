@@ -9,3 +9,6 @@
 **Left.** Room is reported twice a second, so a file that another has only just crowded out still fails at its close. With more than 8,192 volumes of one geometry the sum is used until no volume is open, since the search runs under the registry's lock.
 
 **Test.** `write-succeeds-though-no-volume-has-room.py`.
+
+**A second reader** found that the first version counted coded volumes that writers are never offered, and could have refused a file that copies would have held. It now goes by what is offered.
+One case is left: a writer that meets a nearly full disk avoids it, and may then store a long file as copies in the moment before the registry calls the region full. A mount refuses that file.

@@ -26,3 +26,5 @@ In general, the storage nodes that suffice for a reboot must include one of any 
 and a single dead storage node would bring [606](606-vouch-past-a-suspension.md) and [886](886-a-rollback-without-witnesses.md) back. Other regions cannot stand in, since they may be cut off from either run.
 
 A region with most of its storage nodes down can seldom serve contents. What is lost is its names and its files of up to 1 KiB, and in the primary also the writes of other regions.
+
+Since [1390](1390-a-set-restored-whole-served-its-old-tree.md) a survey after most voters have rebooted waits for its calls to the storage nodes to end, which takes up to 5 s, but for no number of answers.

@@ -96,9 +96,10 @@ impl Lookout {
         let room_bytes = match (open.full && open.coded.is_empty(), open.copies.is_empty()) {
             (true, true) => 0,
             (true, false) => SMALL_FILE_BYTES,
-            _ if health.ready && health.disks > 0 && health.endangered_volumes == 0 => {
-                storage.longest_file_bytes(region).unwrap_or(u64::MAX).min(health.available_bytes)
-            }
+            _ if health.ready && health.disks > 0 && health.endangered_volumes == 0 => storage
+                .longest_file_bytes(region, &open)
+                .unwrap_or(u64::MAX)
+                .min(health.available_bytes),
             _ => u64::MAX,
         };
         room_bytes.max(MAX_INLINE_BYTES as u64)

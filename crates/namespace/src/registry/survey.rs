@@ -99,8 +99,8 @@ impl StorageView<'_> {
 
     /// The longest file that a writer can store, if no volume of the region has room for a full span. A span takes a
     /// block on each disk of its volume, so the fullest of those decides, whatever room the others have.
-    pub fn longest_file_bytes(&self, region: RegionId) -> Option<u64> {
-        let (mut coded_bytes, mut copies_bytes, mut has_code) = (0, 0, false);
+    pub fn longest_file_bytes(&self, region: RegionId, open: &Opening) -> Option<u64> {
+        let (mut coded_bytes, mut copies_bytes) = (0, 0);
         for geometry in Geometry::ALL {
             let volumes =
                 Some(self.catalog.volumes_of(geometry)).filter(|it| it.len() <= MAX_SCANNED)?;
@@ -113,13 +113,11 @@ impl StorageView<'_> {
                     copies_bytes = copies_bytes.max(block_bytes);
                 } else {
                     coded_bytes = coded_bytes.max(block_bytes * geometry.data() as u64);
-                    has_code |= site.successors.is_empty()
-                        && site.disks.iter().all(|&at| self.is_in_service(at));
                 }
             }
         }
         // Writers then keep only short files as copies.
-        if has_code && !self.is_half_empty(region) {
+        if !open.coded.is_empty() && !self.is_half_empty(region) {
             copies_bytes = copies_bytes.min((self.code().data() * MIN_CODED_BLOCK_BYTES) as u64);
         }
         (copies_bytes < FULL_BLOCK_BYTES as u64).then_some(coded_bytes.max(copies_bytes))
