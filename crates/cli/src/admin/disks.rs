@@ -1,6 +1,7 @@
 //! `admin disks`, `add-disk`, `accept-disks` and `drain`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
@@ -9,11 +10,15 @@ use tidewater_deploy::{Deployment, Disk};
 use tidewater_protocol::registry::{self, ConfirmDisks, DiskStatus, ListDisks};
 use tidewater_protocol::vitals::{RoleStats, Vitals};
 use tidewater_protocol::volume::DiskAt;
-use tidewater_protocol::{ClusterMap, GroupId};
+use tidewater_protocol::{ClusterMap, DiskId, GroupId, NodeKind};
+use tokio::time::{Instant, sleep};
 
-use super::{CALL_PATIENCE, Cluster, node_named, wait};
+use super::{CALL_PATIENCE, Cluster, POLL_PERIOD, node_named, wait};
 use crate::exit::Exit;
 use crate::output::{self, count};
+
+/// How long a running node gets to report its disks, before it is taken to have none. A guess.
+const REPORT_PATIENCE: Duration = Duration::from_secs(30);
 
 /// List every disk, how full it is, and whether it answers
 #[derive(Clone, clap::Args)]
@@ -149,32 +154,26 @@ pub struct Drain {
 
 impl Drain {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
-        let (map, all, mut disks) = (cluster.client.map(), cluster.disks().await?, Vec::new());
-        let all: Vec<_> = all.into_iter().filter(|disk| !disk.is_unaccepted).collect();
+        let (map, mut named) = (cluster.client.map(), Vec::new());
         for what in &self.what {
-            let is_meant = |it: Described| it.id == *what || it.node == *what;
-            let meant: Vec<_> = all.iter().filter(|disk| is_meant(describe(&map, disk))).collect();
-            if meant.is_empty() {
-                bail!(Exit::no(format!("there is no storage node or disk {what}")));
-            }
-            disks.extend(meant.iter().map(|disk| disk.at.disk));
+            named.extend(cluster.disks_named(what).await?);
         }
-        let call = registry::Drain { disks, draining: !self.cancel };
-        cluster.client.call_leader(GroupId::Registry, &call).await?.map_err(Exit::no)?;
+        self.mark(cluster, named.clone()).await?;
         if self.cancel || self.no_wait {
             return Ok(());
         }
         wait(async || {
             let mut disks = cluster.confirmed_disks().await?;
             let is_named = |it: &DiskStatus| self.what.contains(&describe(&map, it).node);
-            disks
-                .retain(|it| call.disks.contains(&it.at.disk) || is_named(it) && !it.is_unaccepted);
-            let is_in_service = |it: &DiskStatus| !it.draining && it.owed_blocks.is_some();
-            if let Some(DiskStatus { at, .. }) = disks.iter().find(|it| is_in_service(it)) {
-                bail!(Exit::no(format!(
-                    "disk {} is in service: the drain was cancelled, or the disk came back after it began",
-                    at.disk
-                )));
+            disks.retain(|it| named.contains(&it.at.disk) || is_named(it) && !it.is_unaccepted);
+            let in_service = disks.iter().filter(|it| !it.draining && it.owed_blocks.is_some());
+            let in_service: Vec<_> = in_service.map(|it| it.at.disk).collect();
+            if let Some(disk) = in_service.iter().find(|disk| named.contains(disk)) {
+                bail!(Exit::no(format!("disk {disk} is in service: the drain was cancelled")));
+            } else if !in_service.is_empty() {
+                named.extend(&in_service);
+                self.mark(cluster, in_service).await?;
+                return Ok(Some("a disk has come back, and is drained too".into()));
             }
             let left: u32 = disks.iter().map(|it| it.volumes).sum();
             let owed: Option<u64> = disks.iter().map(|disk| disk.owed_blocks.map(u64::from)).sum();
@@ -190,9 +189,42 @@ impl Drain {
         .await?;
         output::lines([format!("{} can be switched off.", self.what.join(" and "))])
     }
+
+    async fn mark(&self, cluster: &Cluster<'_>, disks: Vec<DiskId>) -> Result<()> {
+        let call = registry::Drain { disks, draining: !self.cancel };
+        Ok(cluster.client.call_leader(GroupId::Registry, &call).await?.map_err(Exit::no)?)
+    }
 }
 
 impl Cluster<'_> {
+    /// The disk with the id `what`, or the disks of the storage node with that name. A node that was away for longer
+    /// than the repair grace has none. If it answers, it is about to report them again.
+    async fn disks_named(&self, what: &str) -> Result<Vec<DiskId>> {
+        let (map, asked) = (self.client.map(), Instant::now());
+        let node = map.nodes.iter().find(|(_, it)| it.name == what && it.kind == NodeKind::Storage);
+        loop {
+            let mut disks = self.disks().await?;
+            disks.retain(|it| {
+                it.at.disk.to_string() == what || node.is_some_and(|(&id, _)| id == it.at.node)
+            });
+            let accepted = disks.iter().filter(|it| !it.is_unaccepted).map(|it| it.at.disk);
+            let accepted: Vec<_> = accepted.collect();
+            match node {
+                None if accepted.is_empty() => {
+                    bail!(Exit::no(format!("there is no storage node or disk {what}")))
+                }
+                Some((&id, node)) if disks.is_empty() && asked.elapsed() < REPORT_PATIENCE => {
+                    let peer = self.client.peers().node(id, &node.address);
+                    if peer.call_within(CALL_PATIENCE, &Vitals).await.is_err() {
+                        return Ok(accepted);
+                    }
+                    sleep(POLL_PERIOD).await;
+                }
+                _ => return Ok(accepted),
+            }
+        }
+    }
+
     pub(super) async fn disks(&self) -> Result<Vec<DiskStatus>> {
         let mut disks = Vec::new();
         for region in self.client.map().region_ids() {
