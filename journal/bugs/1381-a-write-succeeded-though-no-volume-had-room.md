@@ -1,14 +1,18 @@
-# 1381: in a full cluster, a file of a few megabytes still failed only at its close
+# 1381: in a nearly full cluster, a file of a few megabytes failed only at its close
 
 **Showed.** The audit filled 8 disks until `put` refused 2 MB. `df` then had 3 MB available, and on a mount every `write` of a file of up to 3 MB succeeded. Only the close gave `ENOSPC`, which many programs ignore.
 
-**Cause.** The room that nodes post to their clients was the sum over all disks. A span needs a block on each disk of one volume, so the fullest of those decides.
+**Cause.** Room was worked out twice, by different rules. The nodes posted the sum over all disks. A writer took a volume at random, and needed a block on each of its disks.
 
-**Fix.** Once no volume has room for a full span, the room is that of the best volume (`StorageView::longest_file_bytes`). In one run, files of 1.8 and 1.5 MB were refused at `write`, and one of 1.2 MB was saved.
+**The first fix was not enough.** It posted the room of the best volume. In 15 of 64 filled clusters, a file of 0.6 to 1.6 MB still failed only at its close.
+The best volume could be closed for a move. And the writer did not know which was the best: each volume that it tried in vain kept some blocks, and used up the room.
 
-**Left.** Room is reported twice a second, so a file that another has only just crowded out still fails at its close. With more than 8,192 volumes of one geometry the sum is used until no volume is open, since the search runs under the registry's lock.
+**Fix.** There is one rule. The registry offers the roomiest volumes, and says how long a span each has room for (`Opening::room_bytes`).
+The writer picks among those that fit (`Opening::volumes_for`), and the nodes post the longest span for which that function finds a volume. In 64 more filled clusters, no file failed only at its close.
 
-**Test.** `write-succeeds-though-no-volume-has-room.py`.
+**The audit's own check was wrong too.** It made one `write` of 2 MB and ignored the count. The kernel sends a mount 1 MiB at a time, so with 1.2 MB of room that call is short, and the next gets `ENOSPC`, as on a local disk.
+That is probably what seed 570007 met: all six such runs of 48 had over 1 MiB of room. The check now writes until all is written. If the file is then saved and reads back, it tries another. Our first guess, the checksums' share of a block, was not the cause.
 
-**A second reader** found that the first version counted coded volumes that writers are never offered, and could have refused a file that copies would have held. It now goes by what is offered.
-One case is left: a writer that meets a nearly full disk avoids it, and may then store a long file as copies in the moment before the registry calls the region full. A mount refuses that file.
+**Left.** Room is reported twice a second, so a file that another has only just crowded out still fails at its close.
+
+**Test.** `write-succeeds-though-no-volume-has-room.py` tries six lengths. It used to accept one refusal in 60 s.

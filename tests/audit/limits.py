@@ -13,11 +13,17 @@ CARELESS = """
 import errno, os, sys
 try:
     fd = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | int(sys.argv[2]))
-    os.write(fd, bytes(2_000_000))
-    print("ok")
+    left = bytes(2_000_000)
+    while left:
+        left = left[os.write(fd, left):]
+    try:
+        os.close(fd)
+        print("saved")
+    except OSError:
+        print("ok")
 except OSError as error:
     print(errno.errorcode[error.errno])
-os.unlink(sys.argv[1])
+    os.unlink(sys.argv[1])
 """
 
 
@@ -121,6 +127,11 @@ def fill_a_cluster(record):
             found = {entry["path"]: pieces.decode(c.attempt("cat", entry["path"]).stdout) for entry in c.json("ls", "/")}
             record.saw("full-cluster-has-other-files", "O8", value=sorted(path for path in found.keys() | files.keys() if found.get(path) != files.get(path)), due=[])
 
+        def is_still():
+            before = c.json("admin", "disks")
+            time.sleep(2)
+            return c.json("admin", "disks") == before
+
         refusals = 0
         for number in range(400):
             done = save(f"/f{number}", f"p{number}:{next(sizes) if not refusals else 2_000_000}", number % 3 == 0)
@@ -131,7 +142,14 @@ def fill_a_cluster(record):
         given(refusals == 4, "the cluster does not fill")
         time.sleep(10)
         for flags in os.O_TRUNC, os.O_APPEND:
-            done = subprocess.run([sys.executable, "-SBc", CARELESS, f"{mount}/careless", str(flags)], capture_output=True, text=True)
+            # Moves of blocks give room back, so a file may be saved after all. Then the next is judged.
+            for number in range(60):
+                done = subprocess.run([sys.executable, "-SBc", CARELESS, f"{mount}/careless", str(flags)], capture_output=True, text=True)
+                is_saved = done.stdout == "saved\n" and c.attempt("cat", "/careless").stdout == bytes(2_000_000)
+                (mount / "careless").unlink(missing_ok=True)
+                if not is_saved:
+                    break
+                within(60, is_still)
             record.saw("write-succeeds-in-a-full-cluster", "M11", end=done.stdout.strip(), flags=flags)
         compare()
         goes_on("mv", "/f1", "/moved"), goes_on("rm", "/f2")

@@ -1,35 +1,48 @@
 #!/usr/bin/env python3
-"""Owed (M11): in a cluster that has just refused a file, the write of one as long fails, and not only its close."""
+"""Owed (M11): in a nearly full cluster a file of any length is saved, or its write fails, and not only its close."""
 
 import errno
+import itertools
 import os
+import time
 
 from rig import Cluster, given, promise, within
 
-SIZE = 2_000_000
+SIZES = [2_000_000, 1_600_000, 1_200_000, 900_000, 600_000, 300_000]
 
 
-def write_fails(path: str) -> bool:
-    file = os.open(path, os.O_WRONLY | os.O_CREAT)
+def save(path: str, size: int) -> str:
+    file, left, end = os.open(path, os.O_WRONLY | os.O_CREAT), os.urandom(size), "saved"
     try:
-        os.write(file, bytes(SIZE))
+        while left:
+            left = left[os.write(file, left) :]
     except OSError as error:
-        return error.errno == errno.ENOSPC
-    finally:
-        os.unlink(path)
-        try:
-            os.close(file)
-        except OSError:
-            pass
-    return False
+        end = errno.errorcode[error.errno]
+    try:
+        os.close(file)
+    except OSError:
+        return "refused at its close" if end == "saved" else end
+    return end
+
+
+def is_still(c: Cluster) -> bool:
+    """A mount cannot know of room that a move of blocks is about to take."""
+    before = c.json("admin", "disks")
+    time.sleep(3)
+    return c.json("admin", "disks") == before
 
 
 with Cluster("--regions", 1, "--storage-nodes", 8, "--shards", 4, "--disk-size", "16MiB") as c:
     mount, refusals = c.mount("east", "--spool", c.root), 0
-    for number in range(400):
-        done = c.attempt("put", "-", f"/f{number}", data=os.urandom(SIZE))
+    for number, size in zip(range(400), itertools.cycle([2_000_000, 300_000, 2_000_000, 20_000])):
+        done = c.attempt("put", "-", f"/f{number}", data=os.urandom(SIZES[0] if refusals else size))
         if (refusals := refusals + (b"no space" in done.stderr)) == 4:
             break
     given(refusals == 4, "the cluster does not fill")
-    promise(within(60, lambda: write_fails(f"{mount}/careless")), "a write succeeds whose close cannot")
+    ends = []
+    for size in SIZES:
+        given(within(120, lambda: is_still(c)), "blocks go on moving")
+        ends.append(save(f"{mount}/careless-{size}", size))
+        promise(ends[-1] in ("saved", "ENOSPC"), f"a file of {size} bytes was {ends[-1]}")
+    given("ENOSPC" in ends, "every file had room")
     print("ok")

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_namespace::registry::StorageView;
 use tidewater_net::Router;
+use tidewater_protocol::block::FULL_BLOCK_BYTES;
 use tidewater_protocol::node::{GetOutlook, Outlook};
 use tidewater_protocol::volume::{OpenVolumes, Probe};
 use tidewater_protocol::{GroupId, MAX_INLINE_BYTES, Method, codec};
@@ -24,9 +25,6 @@ const AMPLE_SURVEY_PERIOD: Duration = Duration::from_secs(10);
 
 /// Room is ample above this, which is a minute of the most that is written.
 const AMPLE_BYTES: u64 = 1 << 40;
-
-/// A file under this size is kept as copies even if no coded volume has room.
-const SMALL_FILE_BYTES: u64 = 256 << 10;
 
 pub struct Lookout {
     node: Arc<Node>,
@@ -93,13 +91,14 @@ impl Lookout {
         let call = OpenVolumes { region, avoid_nodes: Vec::new(), avoid_disks: Vec::new() };
         let open = storage.opening(&call, self.node.env.random());
         let health = storage.health(region, region, &Probe::default());
-        let room_bytes = match (open.full && open.coded.is_empty(), open.copies.is_empty()) {
-            (true, true) => 0,
-            (true, false) => SMALL_FILE_BYTES,
-            _ if health.ready && health.disks > 0 && health.endangered_volumes == 0 => storage
-                .longest_file_bytes(region, &open)
-                .unwrap_or(u64::MAX)
-                .min(health.available_bytes),
+        let is_whole = health.ready && health.disks > 0 && health.endangered_volumes == 0;
+        let blocks_in_a_span = open.volumes_for(None).first().map_or(1, |it| it.geometry.data());
+        let room_bytes = match open.longest_span_bytes() {
+            // Where no full span fits, a file has just one.
+            bytes if bytes < blocks_in_a_span * FULL_BLOCK_BYTES && open.lacks_room() => {
+                bytes as u64
+            }
+            _ if is_whole => health.available_bytes,
             _ => u64::MAX,
         };
         room_bytes.max(MAX_INLINE_BYTES as u64)

@@ -31,6 +31,12 @@ pub const FULL_BLOCK_BYTES: usize = 4 << 20;
 /// meets more than two disks, and small files cost three writes and one read whatever the code.
 pub const MIN_CODED_BLOCK_BYTES: usize = 64 << 10;
 
+/// The length up to which a block is sure to fit in `room_bytes` of a disk, with its checksums and padding.
+pub fn longest_block_in(room_bytes: u64) -> usize {
+    let pages = (room_bytes / PAGE_BYTES as u64).saturating_sub(1);
+    ((pages - pages / 64) * PAGE_BYTES as u64).min(MAX_BLOCK_BYTES as u64) as usize
+}
+
 /// One span of one file, as coded in one volume. It says all that is needed to read, check and
 /// rebuild the span, so repair needs nothing but the listings of disks, even for an unsaved file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

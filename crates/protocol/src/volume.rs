@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::block::MIN_CODED_BLOCK_BYTES;
 use crate::{DiskId, NodeId, RegionId, VolumeId, call};
 
 /// How a span is coded into blocks. Any [`data`](Geometry::data) of them give the span back.
@@ -205,6 +206,41 @@ pub struct Opening {
     pub coded: Vec<Volume>,
     /// Whether a list is empty because the region is short of room. Otherwise it is worth asking again soon.
     pub full: bool,
+    /// The longest span that each volume has room for, if it has no room for the longest there can be.
+    pub room_bytes: BTreeMap<VolumeId, u32>,
+}
+
+impl Opening {
+    /// The volumes that a span of `len` bytes should go to, or with `None` one as long as suits the volume.
+    pub fn volumes_for(&self, len: Option<usize>) -> Vec<&Volume> {
+        let fits = |volume: &&Volume| self.room_in(volume) >= len.unwrap_or(0);
+        let [copies, coded] =
+            [&self.copies, &self.coded].map(|all| all.iter().filter(fits).collect::<Vec<_>>());
+        let is_short_for =
+            |code: Geometry| len.is_some_and(|len| len < code.data() * MIN_CODED_BLOCK_BYTES);
+        match coded.first() {
+            Some(first) if is_short_for(first.geometry) && !copies.is_empty() => copies,
+            // Copies take twice the room, which is no answer to having too little.
+            None if !self.full || is_short_for(Geometry::Narrow) => copies,
+            _ => coded,
+        }
+    }
+
+    /// The longest span for which [`Opening::volumes_for`] finds a volume.
+    pub fn longest_span_bytes(&self) -> usize {
+        let limits = self.copies.iter().chain(&self.coded).map(|volume| self.room_in(volume));
+        let limits = limits.chain([Geometry::Narrow.data() * MIN_CODED_BLOCK_BYTES - 1]);
+        limits.filter(|&len| !self.volumes_for(Some(len)).is_empty()).max().unwrap_or(0)
+    }
+
+    /// Whether a span that finds no volume lacks room, and not machines that may be back in a moment.
+    pub fn lacks_room(&self) -> bool {
+        self.full || !self.room_bytes.is_empty()
+    }
+
+    fn room_in(&self, volume: &Volume) -> usize {
+        self.room_bytes.get(&volume.id).map_or(usize::MAX, |&bytes| bytes as usize)
+    }
 }
 
 /// Asks how the storage of each region is. The reply has one element for each region.

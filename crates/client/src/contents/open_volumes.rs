@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_protocol::block::BlockServiceError;
-use tidewater_protocol::block::MIN_CODED_BLOCK_BYTES;
 use tidewater_protocol::volume::{DiskAt, Geometry, OpenVolumes, Opening, Site, Volume};
 use tidewater_protocol::{DiskId, FsError, GroupId, NodeId, VolumeId};
 use tokio::time::Instant;
@@ -84,7 +83,7 @@ impl Client {
         let state = open.state.lock();
         match state.choose(len, random) {
             _ if state.expires.is_none() => Ok(None),
-            None if state.sample.full => Err(FsError::NoSpace.into()),
+            None if state.sample.lacks_room() => Err(FsError::NoSpace.into()),
             choice => Ok(choice),
         }
     }
@@ -120,25 +119,9 @@ fn site(volume: &Volume) -> Option<&Site> {
 
 impl State {
     fn choose(&self, len: Option<usize>, random: u64) -> Option<Choice> {
-        let pick = |volumes: &[Volume]| {
-            let volume = volumes.get((random as usize).checked_rem(volumes.len())?)?;
-            Some(Choice {
-                volume: volume.id,
-                geometry: volume.geometry,
-                site: site(volume)?.clone(),
-            })
-        };
-        let is_short = |coded: &Choice| {
-            len.is_some_and(|len| len < coded.geometry.data() * MIN_CODED_BLOCK_BYTES)
-        };
-        let is_small = len.is_some_and(|len| len < Geometry::Narrow.data() * MIN_CODED_BLOCK_BYTES);
-        match pick(&self.sample.coded) {
-            Some(coded) if is_short(&coded) => pick(&self.sample.copies).or(Some(coded)),
-            Some(coded) => Some(coded),
-            // Copies take twice the room, which is no answer to having too little.
-            None if self.sample.full && !is_small => None,
-            None => pick(&self.sample.copies),
-        }
+        let volumes = self.sample.volumes_for(len);
+        let volume = volumes.get((random as usize).checked_rem(volumes.len())?)?;
+        Some(Choice { volume: volume.id, geometry: volume.geometry, site: site(volume)?.clone() })
     }
 
     fn avoided(&mut self) -> (Vec<NodeId>, Vec<DiskId>) {
@@ -148,7 +131,7 @@ impl State {
     }
 
     fn take_in(&mut self, sample: Opening) {
-        let is_poor = sample.copies.is_empty() || sample.coded.is_empty();
+        let is_poor = sample.copies.is_empty() || sample.coded.is_empty() || sample.lacks_room();
         // The registry hears that a disk is full a moment after the writer does. A lack of coded volumes
         // says nothing of room, since a small region has none.
         let met_full = self.failed_disks.values().any(|&(_, why)| why == BlockServiceError::Full);

@@ -1,8 +1,9 @@
 //! Answers about disks and volumes, from the catalog and the census together.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_protocol::block::{FULL_BLOCK_BYTES, MIN_CODED_BLOCK_BYTES};
+use tidewater_protocol::block::{MAX_BLOCK_BYTES, longest_block_in};
 use tidewater_protocol::generation::{Generation, Generations, ListGenerations};
 use tidewater_protocol::losses::{Doubts, Losses};
 use tidewater_protocol::registry::{Changes, DiskReport, DiskStatus, Heartbeat, VolumeChanges};
@@ -59,7 +60,8 @@ impl StorageView<'_> {
             !nodes.contains(&at.node) && !disks.contains(&at.disk) && self.is_in_service(*at)
         };
         let colocated: BTreeSet<_> = self.catalog.colocated(call.region).collect();
-        let sample = |geometry: Geometry| {
+        let mut room_bytes = BTreeMap::new();
+        let mut sample = |geometry: Geometry| {
             // A region that has come to hold files may still be unable to hold those of this geometry.
             let machines = Geometry::Copies.width()..geometry.width();
             let regions = self.map.region_ids();
@@ -74,14 +76,24 @@ impl StorageView<'_> {
                 met_full |= usable && !open;
                 open
             };
-            let open: Vec<_> = (after.iter().chain(before).take(MAX_SCANNED))
+            let mut roomy = 0;
+            let mut open: Vec<_> = (after.iter().chain(before).take(MAX_SCANNED))
                 .filter(|id| !colocated.contains(id))
                 .filter(|&&id| too_small.iter().all(|&it| self.catalog.site(id, it).is_some()))
-                .filter(|&&id| self.catalog.site(id, call.region).is_some_and(&mut is_open))
-                .filter_map(|&id| self.seen_from(call.region, id))
-                .take(OpenVolumes::SAMPLE)
+                .filter_map(|&id| Some((id, self.catalog.site(id, call.region)?)))
+                .filter(|(_, site)| is_open(site))
+                .map(|(id, site)| (id, self.longest_block_bytes(site)))
+                .take_while(|&(_, block_bytes)| {
+                    roomy += usize::from(block_bytes == MAX_BLOCK_BYTES);
+                    roomy <= OpenVolumes::SAMPLE
+                })
                 .collect();
-            (met_full && open.is_empty(), open)
+            open.sort_by_key(|&(_, block_bytes)| Reverse(block_bytes));
+            open.truncate(OpenVolumes::SAMPLE);
+            let tight = open.iter().filter(|&&(_, block_bytes)| block_bytes < MAX_BLOCK_BYTES);
+            room_bytes.extend(tight.map(|&(id, bytes)| (id, (bytes * geometry.data()) as u32)));
+            let seen = open.iter().filter_map(|&(id, _)| self.seen_from(call.region, id));
+            (met_full && open.is_empty(), seen.collect::<Vec<_>>())
         };
         let (copies_full, copies) = sample(Geometry::Copies);
         let (wide_full, mut coded) = sample(Geometry::Wide);
@@ -94,33 +106,14 @@ impl StorageView<'_> {
             full: copies_full || coded_full && !self.is_half_empty(call.region),
             copies,
             coded,
+            room_bytes,
         }
     }
 
-    /// The longest file that a writer can store, if no volume of the region has room for a full span. A span takes a
-    /// block on each disk of its volume, so the fullest of those decides, whatever room the others have.
-    pub fn longest_file_bytes(&self, region: RegionId, open: &Opening) -> Option<u64> {
-        let (mut coded_bytes, mut copies_bytes) = (0, 0);
-        for geometry in Geometry::ALL {
-            let volumes =
-                Some(self.catalog.volumes_of(geometry)).filter(|it| it.len() <= MAX_SCANNED)?;
-            for site in volumes.iter().filter_map(|&id| self.catalog.site(id, region)) {
-                let disks = site.disks.iter().filter_map(|at| self.catalog.disk(at.disk));
-                let block_bytes = disks.map(|disk| self.report(disk).room_bytes).min()?;
-                if block_bytes >= FULL_BLOCK_BYTES as u64 && geometry != Geometry::Copies {
-                    return None;
-                } else if geometry == Geometry::Copies {
-                    copies_bytes = copies_bytes.max(block_bytes);
-                } else {
-                    coded_bytes = coded_bytes.max(block_bytes * geometry.data() as u64);
-                }
-            }
-        }
-        // Writers then keep only short files as copies.
-        if !open.coded.is_empty() && !self.is_half_empty(region) {
-            copies_bytes = copies_bytes.min((self.code().data() * MIN_CODED_BLOCK_BYTES) as u64);
-        }
-        (copies_bytes < FULL_BLOCK_BYTES as u64).then_some(coded_bytes.max(copies_bytes))
+    /// A span takes a block on each disk of its site, so the fullest of those decides.
+    fn longest_block_bytes(&self, site: &Site) -> usize {
+        let disks = site.disks.iter().filter_map(|at| self.catalog.disk(at.disk));
+        longest_block_in(disks.map(|disk| self.report(disk).room_bytes).min().unwrap_or(0))
     }
 
     /// Whether a region can spare the room for copies of long spans, as when the only disk that is full is in
