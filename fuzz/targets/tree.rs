@@ -182,7 +182,7 @@ impl Groups {
             }
             _ => {
                 let (coordinator, Replica { state, now }) = &self.coordinator;
-                let txn = Txn { request, new_dir: DirId(1) };
+                let txn = Txn::new(request, DirId(1));
                 self.driver.handle_request(coordinator, state, *now, txn)
             }
         }

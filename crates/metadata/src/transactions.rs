@@ -63,7 +63,8 @@ impl Node {
         if codec::size(&request) > MAX_REQUEST_BYTES {
             return Err(RpcError::Malformed("the request is too long".into()));
         }
-        let txn = Txn { new_dir: self.new_dir_id(&request.op), request };
+        let new_dir = self.new_dir_id(&request.op);
+        let txn = Txn::new(request, new_dir);
         let (waiter, reply) = oneshot::channel();
         self.requests.sender.try_send((txn, waiter)).map_err(|_| RpcError::Busy)?;
         within(PATIENCE, RpcError::Lost, reply.map(|it| it.unwrap_or(Err(RpcError::Lost)))).await

@@ -3,6 +3,7 @@
 //! The low 16 bits of an id are its *lineage*: a hash of its parent's lineage and of the name that
 //! it was made with. So a client can work out from a path which shard to ask, as long as nothing on
 //! that path has been moved. A directory keeps its id, and so its shard, wherever it moves.
+//! Where one has moved away, the coordinator gives its successors a random lineage.
 
 use crate::{ClusterId, DirId};
 
@@ -15,6 +16,11 @@ impl DirId {
     /// An id on the same shard that no directory has, but for a chance of one in 2^48.
     pub fn nonexistent_twin(self) -> DirId {
         DirId(self.0 | u64::MAX << u16::BITS)
+    }
+
+    /// This id, with a lineage that is taken from its random part.
+    pub fn with_random_lineage(self) -> DirId {
+        DirId(self.0 >> u16::BITS << u16::BITS | u64::from((self.0 >> u16::BITS) as u16))
     }
 
     /// The id for a directory that is made in this one as `name`. All but its lineage is `random`.

@@ -11,7 +11,7 @@ use tidewater_protocol::write::{Mutate, Op};
 use tidewater_protocol::{Date, DateOffset, Entry, FsError, ShardId, Time, Timed, TxnId};
 
 use super::reach::{self, Participants};
-use super::{Coordinator, Reply, Txn, adoption, dirs};
+use super::{Coordinator, Reply, Txn, adoption, dirs, vacated};
 use crate::rules::{OpContext, Plan};
 use crate::table::Table;
 use crate::tally;
@@ -105,6 +105,10 @@ impl Coordinator {
                     return Ok(DecideResult::NeedsMoreShards(Box::new(txn)));
                 }
                 dirs::carry_out(state, time, &effects)?;
+                vacated::note_removal(state, &effects)?;
+                if txn.vacates {
+                    vacated::note_move(state, &effects)?;
+                }
                 let outcome = Timed { time, value };
                 self.outcomes.remember(state, &request, &outcome, time)?;
                 (Ok(outcome), effects)

@@ -26,9 +26,11 @@ mod forecast;
 mod outbox;
 mod queue;
 mod reach;
+mod vacated;
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::Added;
 use tidewater_protocol::txn::Sweep;
 use tidewater_protocol::write::{Mutate, Outcome};
 use tidewater_protocol::{
@@ -96,6 +98,16 @@ pub struct Txn {
     pub request: Mutate,
     /// A random id, in case it makes a directory.
     pub new_dir: DirId,
+    /// Whether it moves a directory, whose name is then `vacated`.
+    #[serde(default, with = "Added::<2700>")]
+    vacates: bool,
+}
+
+impl Txn {
+    /// A transaction that has yet to be queued.
+    pub fn new(request: Mutate, new_dir: DirId) -> Txn {
+        Txn { request, new_dir, vacates: false }
+    }
 }
 
 /// The answer to a request.

@@ -11,7 +11,7 @@ use tidewater_protocol::txn::{Lock, Question};
 use tidewater_protocol::write::{Mutate, Op};
 use tidewater_protocol::{Access, HashMap, Place, ShardCount};
 
-use super::{Txn, adoption, dirs};
+use super::{Txn, adoption, dirs, vacated};
 use crate::locks::{self, Held, Locks};
 use crate::rules::alters_search;
 
@@ -124,7 +124,10 @@ fn locks_for(state: &dyn State, shards: ShardCount, txn: &mut Txn) -> Result<Vec
     let mut locks = locks::needed_by(&txn.request, shards);
     let dir_at = |place: &Place| dirs::child(state, place.dir.id, &place.name);
     match op {
-        Op::MakeDir { .. } => {
+        Op::MakeDir { at, .. } => {
+            if vacated::contains(state, at.dir.id, &at.name)? {
+                txn.new_dir = txn.new_dir.with_random_lineage();
+            }
             txn.new_dir = dirs::unused_id(state, txn.new_dir)?;
             locks.push(Lock::NewDirectory(txn.new_dir));
         }
@@ -135,6 +138,7 @@ fn locks_for(state: &dyn State, shards: ShardCount, txn: &mut Txn) -> Result<Vec
                 && dirs::access(state, from.dir.id)?
                     .is_some_and(|it| it.allows(user, Access::WRITE))
             {
+                txn.vacates = true;
                 locks.push(Lock::PathsThrough(moved));
                 locks.extend(dir_at(to)?.map(Lock::Directory));
             }

@@ -197,7 +197,7 @@ impl World {
         let (coordinator, driver) = (self.load_coordinator(), self.leader.driver());
         while driver.poll_answer().is_some() {}
         let (Replica { state, now }, request) = (&self.coordinator, request.clone());
-        driver.handle_request(&coordinator, state, *now, Txn { request, new_dir }).unwrap();
+        driver.handle_request(&coordinator, state, *now, Txn::new(request, new_dir)).unwrap();
         driver.poll_answer().map(|(_, reply)| reply)
     }
 

@@ -1,5 +1,6 @@
 //! What a path costs a client that has never used it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_protocol::RegionId;
@@ -89,5 +90,25 @@ fn what_a_node_remembers_of_a_path_does_not_outlive_it() {
         writer.script(cluster.world.pick(&changes)).await?;
         sleep(Duration::from_millis(cluster.world.pick(&[0, 2000]))).await;
         read_everywhere().await
+    });
+}
+
+#[test]
+fn directories_that_are_published_from_one_name_spread_over_the_shards() {
+    check(0..2, three_sets(), async |cluster| {
+        let (writer, mut shards) = (cluster.caller(EAST).await?, BTreeSet::new());
+        for number in 0..24 {
+            // The parent is made anew each time too.
+            let publish = format!("mv /tmp/staging /{number}");
+            writer.script(&["mkdir /tmp", "mkdir /tmp/staging", &publish, "rmdir /tmp"]).await?;
+            let dir = writer.client.list(format!("/{number}")).await.unwrap().dir;
+            shards.insert(writer.client.map().shards.of(dir));
+        }
+        assert!(shards.len() > 3, "{shards:?}");
+
+        // Names from which nothing has moved still give the shard.
+        writer.script(&["mkdir /tmp", "mkdir /tmp/other", "put /tmp/other/x 1"]).await?;
+        assert_eq!(costs(cluster, EAST, &["stat /tmp/other/x"]).await?, [1]);
+        Ok(())
     });
 }
