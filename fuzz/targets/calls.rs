@@ -22,6 +22,8 @@ use tidewater_protocol::read::{
     AwaitChange, GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup,
     NameOpenFiles, Pin, Resolve, StatDir,
 };
+use tidewater_protocol::snapshot::manifest::ReadSnapshot;
+use tidewater_protocol::snapshot::{AwaitSnapshot, FindSnapshot, ListSnapshots};
 use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::upkeep::AreReplicated;
 use tidewater_protocol::volume::{ChangedSites, GetVolumes, Health, OpenVolumes, ProbedHealth};
@@ -77,6 +79,10 @@ impl Attacker<'_> {
             Method::List => self.call::<List>(Meta).await,
             Method::ListRemoved => self.call::<ListRemoved>(Meta).await,
             Method::ListUnfinished => self.call::<ListUnfinished>(Meta).await,
+            Method::FindSnapshot => self.call::<FindSnapshot>(Meta).await,
+            Method::ListSnapshots => self.call::<ListSnapshots>(Meta).await,
+            Method::ReadSnapshot => self.call::<ReadSnapshot>(Meta).await,
+            Method::AwaitSnapshot => self.call::<AwaitSnapshot>(Meta).await,
             Method::Locate => self.call::<Locate>(Meta).await,
             Method::GetLayout => self.call::<GetLayout>(Meta).await,
             Method::Mutate => self.call::<Mutate>(Meta).await,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tidewater_client::{Client as Connected, ClusterFile, Error, Id, RegionId, Result};
+use tidewater_client::{Client as Connected, ClusterFile, Error, Id, RegionId, Result, Snapshots};
 
 use crate::errors::{about, value_or_error};
 use crate::info::{self, Info};
@@ -159,6 +159,22 @@ impl Client {
     fn catch_up(&self, py: Python<'_>, path: OsString) -> PyResult<bool> {
         let client = self.writing(py, &path)?;
         call(py, &path, client.catch_up()).map(|()| client.region() != RegionId::PRIMARY)
+    }
+
+    fn create_snapshot(&self, py: Python<'_>, path: OsString, name: OsString) -> PyResult<()> {
+        let client = self.writing(py, &path)?;
+        call(py, &path, Snapshots::of(&client).create(path.as_bytes(), name.as_bytes())).map(drop)
+    }
+
+    fn delete_snapshot(&self, py: Python<'_>, name: OsString) -> PyResult<()> {
+        let client = self.writing(py, &name)?;
+        call(py, &name, Snapshots::of(&client).delete(name.as_bytes())).map(drop)
+    }
+
+    fn snapshots<'py>(&self, py: Python<'py>) -> PyResult<Vec<Info<'py>>> {
+        let path = OsStr::new("/.snapshots");
+        let snapshots = call(py, path, Snapshots::of(&self.reading(py, path)?).list())?.value;
+        snapshots.iter().map(|snapshot| info::of_snapshot(py, snapshot)).collect()
     }
 
     fn sync(&self, py: Python<'_>) -> PyResult<()> {

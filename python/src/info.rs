@@ -7,7 +7,7 @@ use std::path::Path;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use tidewater_client::{Id, Kind, Listed, Stat, Time};
+use tidewater_client::{Id, Kind, Listed, Snapshot, Stat, Time};
 
 use crate::tree::Found;
 
@@ -46,6 +46,19 @@ pub fn of_found<'py>(py: Python<'py>, top: &OsStr, found: Found) -> PyResult<Inf
     if found.is_link {
         info.set_item(intern!(py, "islink"), true)?;
     }
+    Ok(info)
+}
+
+pub fn of_snapshot<'py>(py: Python<'py>, snapshot: &Snapshot) -> PyResult<Info<'py>> {
+    let info = PyDict::new(py);
+    info.set_item("name", OsStr::from_bytes(snapshot.name.as_bytes()))?;
+    info.set_item("path", snapshot.source_path())?;
+    info.set_item("time", snapshot.date.0 as f64 / 1e9)?;
+    info.set_item("uid", snapshot.owner)?;
+    info.set_item("directories", snapshot.totals.directories)?;
+    info.set_item("files", snapshot.totals.files)?;
+    info.set_item("bytes", snapshot.totals.bytes)?;
+    info.set_item("damaged", snapshot.is_damaged)?;
     Ok(info)
 }
 

@@ -118,6 +118,19 @@ class TidewaterFileSystem(AbstractFileSystem):
         """Waits until the file at `path`, or every file below it, is whole in a second region."""
         self._client.sync_replicated(self._strip_protocol(path))
 
+    def create_snapshot(self, path: Path, name: str) -> str:
+        """Makes a read-only picture of the directory at `path`, and returns where that is."""
+        self._client.create_snapshot(self._strip_protocol(path), name)
+        return f"/.snapshots/{name}"
+
+    def delete_snapshot(self, name: str) -> None:
+        """Deletes a snapshot. Its name is never used again."""
+        self._client.delete_snapshot(name)
+
+    def snapshots(self) -> list[Info]:
+        """The name, path, time, uid, directories, files and bytes of each snapshot, and whether it is damaged."""
+        return self._client.snapshots()
+
     @property
     def transaction(self) -> OwnTransaction:
         """A block at whose end the files that this thread or task opens in it are saved."""

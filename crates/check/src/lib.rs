@@ -11,6 +11,7 @@ mod pass;
 mod problem;
 mod rows;
 mod sieve;
+mod snapshots;
 mod sole_copies;
 mod tails;
 mod tree;
@@ -65,6 +66,8 @@ pub struct Findings {
     pub directories: u64,
     /// How many files there are.
     pub files: u64,
+    /// How many snapshots there are.
+    pub snapshots: u64,
     /// How many blocks were visited, those of removed files too.
     pub blocks: u64,
     /// What is wrong.

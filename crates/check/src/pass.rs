@@ -14,7 +14,7 @@ use crate::blocks::Visitor;
 use crate::rows::{Page, Pages};
 use crate::sieve::{SuspectFilter, Suspects};
 use crate::tree::Tree;
-use crate::{Findings, Problem, Scope};
+use crate::{Findings, Problem, Scope, snapshots};
 
 pub const GROUPS_AT_ONCE: usize = 16;
 
@@ -56,9 +56,10 @@ pub async fn run(
     let groups = shards.chain(has_coordinator.then_some(GroupId::Coordinator));
     let reads = stream::iter(groups).map(|group| pass.read(group));
     reads.buffer_unordered(GROUPS_AT_ONCE).try_collect::<()>().await?;
-    let (mut findings, suspects) = pass.seen.into_inner().conclude();
+    let (mut findings, new_suspects) = pass.seen.into_inner().conclude();
+    snapshots::check(client, suspects.unwrap_or(&Suspects::default()), &mut findings).await?;
     findings.problems.retain(|it| has_coordinator || !matches!(it, Problem::Disagreement { .. }));
-    Ok((findings, suspects))
+    Ok((findings, new_suspects))
 }
 
 /// The tide mark waits for the shards alone. So a region that has lost the primary may have a coordinator that stops just

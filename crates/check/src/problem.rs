@@ -30,6 +30,10 @@ pub enum Problem {
     UnlistedTail { tail: FileId },
     #[error("the bytes of {path} do not match their checksum")]
     Garbled { path: String },
+    #[error("{path} cannot be read, since a part of its snapshot is lost")]
+    BrokenSnapshot { path: String },
+    #[error("{path} has been purged, or could be, although it is in a snapshot")]
+    Unheld { path: String },
     #[error("{node} has applied writes that the primary has lost, so their trees differ")]
     Diverged { node: String },
     #[error("so many blocks are missing or damaged that the rest were not visited")]
@@ -106,6 +110,8 @@ impl Problem {
             Problem::Unlisted { .. } => "unlisted-file",
             Problem::BrokenTail { .. } => "broken-tail",
             Problem::UnlistedTail { .. } => "unlisted-tail",
+            Problem::BrokenSnapshot { .. } => "broken-snapshot",
+            Problem::Unheld { .. } => "unheld-file",
             Problem::Diverged { .. } => "diverged-node",
             Problem::TooMany => "too-many",
             Problem::Garbled { .. } => "garbled-file",

@@ -116,7 +116,7 @@ impl Tree {
         let suspects = self.suspects.iter().map(|(at, file)| (at, file.id));
         let suspects = suspects.chain(self.tails.suspects().map(|(at, id, _)| (at, id)));
         let paths = suspects.map(|(at, id)| (id, paths.to(at))).collect();
-        Findings { directories, files, blocks: 0, problems, paths }
+        Findings { directories, files, snapshots: 0, blocks: 0, problems, paths }
     }
 
     fn listed_twice(&self, paths: &Paths) -> Vec<Problem> {

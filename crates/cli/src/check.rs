@@ -49,6 +49,7 @@ struct Region<'a> {
     name: &'a str,
     directories: u64,
     files: u64,
+    snapshots: u64,
     blocks: u64,
 }
 
@@ -95,8 +96,8 @@ impl Check {
 
 impl<'a> Report<'a> {
     fn add(&mut self, name: &'a str, findings: Findings) {
-        let Findings { directories, files, blocks, problems, paths } = findings;
-        self.regions.push(Region { name, directories, files, blocks });
+        let Findings { directories, files, snapshots, blocks, problems, paths } = findings;
+        self.regions.push(Region { name, directories, files, snapshots, blocks });
         let described = problems.iter().map(|it| Problem {
             region: name,
             kind: it.kind(),
@@ -113,8 +114,12 @@ impl<'a> Report<'a> {
                 None => format!("{region}: {message}"),
             },
         ))?;
-        output::lines(self.regions.iter().map(|Region { name, directories, files, blocks }| {
-            format!("{name}: checked {directories} directories, {files} files and {blocks} blocks")
-        }))
+        output::lines(self.regions.iter().map(
+            |Region { name, directories, files, blocks, .. }| {
+                format!(
+                    "{name}: checked {directories} directories, {files} files and {blocks} blocks"
+                )
+            },
+        ))
     }
 }

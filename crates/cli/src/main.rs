@@ -30,6 +30,7 @@ mod process;
 mod put;
 mod revoked;
 mod s3;
+mod snapshot;
 mod stat;
 mod status;
 mod sync;
@@ -88,6 +89,7 @@ enum Command {
     Rmdir(change::Rmdir),
     History(history::History),
     Restore(history::Restore),
+    Snapshot(snapshot::Snapshot),
     Ln(change::Ln),
     Chmod(change::Chmod),
     Chown(change::Chown),
@@ -126,6 +128,7 @@ impl Command {
             Command::Rmdir(command) => block_on(command.run(options)),
             Command::History(command) => block_on(command.run(options)),
             Command::Restore(command) => block_on(command.run(options)),
+            Command::Snapshot(command) => block_on(command.run(options)),
             Command::Ln(command) => block_on(command.run(options)),
             Command::Chmod(command) => block_on(command.run(options)),
             Command::Chown(command) => block_on(command.run(options)),

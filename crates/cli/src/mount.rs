@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use tidewater_client::Snapshots;
 use tidewater_mount as mount;
 use tokio::net::TcpListener;
 
@@ -95,7 +96,7 @@ impl Mount {
         let stop = stop_signal()?;
         // Other users' unsaved files must not go with the terminal of whoever mounted.
         outlive_hangups()?;
-        let mounted = mount::Mount::new(client, &dir, how).await;
+        let mounted = mount::Mount::new(Snapshots::of(&client).left_out(), &dir, how).await;
         let mounted =
             mounted.map_err(|e| Exit::usage(format!("cannot mount {}: {e}", dir.display())))?;
         if let Some(listener) = listener {

@@ -28,7 +28,7 @@ impl Walk<'_> {
             self.head_start = Some((reached, dir));
             return Ok(None);
         }
-        if self.path.first_dot_dot().is_some() {
+        if self.path.first_dot_dot().is_some() || self.path.begins_with_snapshots() {
             return Ok(None);
         }
         let read = read(self.scope(Resolved::handle(DirId::ROOT)), &self.path)?;

@@ -23,6 +23,7 @@ use crate::pins::{Hold, Pins};
 use crate::retrace::Hop;
 use crate::retry::Pace;
 use crate::routing::Routing;
+use crate::snapshots::SnapshotCache;
 use crate::spread::{BUSY_REQUESTS, Spread};
 use crate::steps::Tally;
 
@@ -50,6 +51,8 @@ pub struct Client {
     pub(crate) plain_names: usize,
     /// What its removals are marked with.
     pub(crate) bulk: Option<Bulk>,
+    /// Whether its paths can go through `/.snapshots`.
+    pub(crate) shows_snapshots: bool,
 }
 
 pub(crate) struct Shared {
@@ -68,6 +71,7 @@ pub(crate) struct Shared {
     pub pace: Pace,
     pub crowding: Crowding,
     pub paths: PathCache,
+    pub snapshots: SnapshotCache,
     pub abandoned: Abandoned,
     pub contents: Contents,
     pub pins: Pins,

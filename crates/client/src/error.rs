@@ -107,7 +107,14 @@ fn errno_of(no: FsError) -> i32 {
         FsError::Locked | FsError::Claimed => libc::EWOULDBLOCK,
         FsError::NoXattr => libc::ENODATA,
         FsError::NeedsCoordinator | FsError::SiteChanged | FsError::TooLate => libc::EIO,
-        FsError::OneRegion => libc::EOPNOTSUPP,
+        FsError::OneRegion | FsError::SnapshotsUnsupported => libc::EOPNOTSUPP,
+        // `EROFS` would say that the primary is out of reach, and that a later try may succeed.
+        FsError::ReadOnly | FsError::NotAllOwned => libc::EPERM,
+        FsError::NameUsed | FsError::SnapshotsHidden => libc::EEXIST,
+        FsError::SnapshotDeleted => libc::ESTALE,
+        FsError::SnapshotDamaged => libc::EIO,
+        FsError::TooManyEntries => libc::EFBIG,
+        FsError::QuotaExceeded => libc::EDQUOT,
     }
 }
 

@@ -121,6 +121,9 @@ impl Walk<'_> {
                 let Target::Directory(dir) = self.target(Ending::Name).await? else {
                     unreachable!("the path is walked to its end")
                 };
+                if self.snapshots().has_dir(dir.id) {
+                    return Box::pin(self.snapshots().list(dir.id, after)).await;
+                }
                 let call = list(self.scope(dir));
                 let page = self.ask(&call.scope, &call).await?;
                 (call.scope.dir, page)

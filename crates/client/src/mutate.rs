@@ -223,6 +223,9 @@ impl Client {
     }
 
     async fn request(&self, op: Op, deadline: Instant) -> Result<Mutate> {
+        if op.dirs().any(|dir| self.shared.snapshots.has_dir(dir.id)) {
+            return Err(Error::FsError(FsError::ReadOnly, self.seen()));
+        }
         Ok(Mutate::new(self.new_request_id(deadline).await?, self.user().clone(), op))
     }
 

@@ -4,6 +4,7 @@ use std::ffi::{OsStr, OsString};
 use std::ops::Range;
 use std::path::PathBuf;
 
+use tidewater_protocol::snapshot::SNAPSHOTS_NAME;
 use tidewater_protocol::{DirId, FsError, MAX_DEPTH, MAX_NAME_BYTES, Name};
 
 /// Something that names a place in the tree.
@@ -117,6 +118,12 @@ impl Path {
             self.ending = Ending::Name;
         }
         self
+    }
+
+    /// Whether it begins with `/.snapshots`.
+    pub fn begins_with_snapshots(&self) -> bool {
+        let rest = self.text.strip_prefix(SNAPSHOTS_NAME);
+        self.base == DirId::ROOT && rest.is_some_and(|rest| rest.starts_with(b"/"))
     }
 
     pub fn end(&self) -> usize {

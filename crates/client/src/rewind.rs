@@ -42,6 +42,7 @@ impl Client {
     pub(crate) fn doubt_paths(&self, leap: u64) {
         if self.shared.leap.fetch_max(leap, Ordering::Relaxed) < leap {
             self.shared.paths.clear();
+            self.shared.snapshots.forget_names();
         }
     }
 
@@ -52,6 +53,7 @@ impl Client {
         if seen.since(newest) > FAR_BEHIND {
             tracing::warn!(by = ?seen.since(newest), "the cluster's time has gone back");
             shared.paths.clear();
+            shared.snapshots.forget_names();
             recount.finish(newest);
             let sequence = shared.sequence.load(Ordering::Relaxed);
             shared.rewound_at_sequence.store(sequence, Ordering::Release);

@@ -149,9 +149,11 @@ impl<'a> Walk<'a> {
     }
 
     /// A view of the past takes no shortcut: what is cached was mostly resolved later than its
-    /// time.
+    /// time. Nor does a path into a snapshot, whose steps ask nobody.
     fn may_shortcut(&self) -> bool {
-        self.client.past.is_none() && self.stale_tries < TRIES_WITH_SHORTCUTS
+        self.client.past.is_none()
+            && self.stale_tries < TRIES_WITH_SHORTCUTS
+            && !self.path.begins_with_snapshots()
     }
 
     pub fn cached(&self, end: usize) -> Option<Resolved> {
@@ -185,7 +187,7 @@ impl<'a> Walk<'a> {
     /// Steps from `parent` into `id`, where the path as far as `end` led at time `at`.
     pub fn descend(&self, parent: Resolved, id: DirId, end: usize, at: Time) -> Resolved {
         // A name outlives its directory only if writes were lost. By a path the answer would be "stale" for ever.
-        if self.client.past.is_some() || self.missing == Some(id) {
+        if self.client.past.is_some() || self.missing == Some(id) || self.snapshots().has_dir(id) {
             return Resolved::handle(id);
         }
         if self.stale_tries >= TRIES_WITH_SHORTCUTS {
@@ -235,13 +237,18 @@ impl<'a> Walk<'a> {
     }
 
     pub fn note(&mut self, detour: Detour) {
-        if self.client.past.is_none() && !self.detours.contains(&detour) {
+        let can_change = self.client.past.is_none() && !self.snapshots().has_dir(detour.dir().id);
+        if can_change && !self.detours.contains(&detour) {
             self.detours.push(detour);
         }
     }
 
     /// Reads the entry at `place`, whose directory is the path as far as `end`.
     pub async fn lookup(&self, place: Place, end: usize) -> Result<(Place, Timed<Found>)> {
+        if self.snapshots().has_place(&place) {
+            let found = Box::pin(self.snapshots().lookup(&place)).await?;
+            return Ok((place, found));
+        }
         let call = Lookup { scope: self.scope(place.dir), name: place.name };
         let found = self.ask(&call.scope, &call).await?;
         self.redate(&call.scope.dir, end, found.time);
@@ -255,6 +262,9 @@ impl<'a> Walk<'a> {
     }
 
     pub async fn stat_dir(&self, dir: Resolved) -> Result<Timed<Directory>> {
+        if self.snapshots().has_dir(dir.id) {
+            return Box::pin(self.snapshots().stat_dir(dir.id)).await;
+        }
         let call = StatDir { scope: self.scope(dir) };
         self.ask(&call.scope, &call).await
     }
@@ -268,6 +278,10 @@ impl<'a> Walk<'a> {
     where
         C: Call<Reply = Answer<T>>,
     {
+        // No shard has such a directory. What is asked of it here is its history, or is in order to empty it.
+        if self.snapshots().has_dir(scope.dir.id) {
+            return Err(Error::FsError(FsError::ReadOnly, self.client.seen()));
+        }
         let shard = self.client.shared.routing.shards.of(scope.dir.id);
         self.take_in(self.send(shard.into(), call).await?)
     }
@@ -300,7 +314,7 @@ impl<'a> Walk<'a> {
         })
     }
 
-    fn for_purpose(&self, error: Error) -> Error {
+    pub fn for_purpose(&self, error: Error) -> Error {
         if self.purpose == Purpose::Write { error.before_write() } else { error }
     }
 

@@ -120,7 +120,7 @@ impl Walk<'_> {
     /// The entry that the path names. If it names a directory but no entry, the answer is `if_dot`.
     pub(crate) async fn place(&mut self, if_dot: FsError) -> Result<Place> {
         match self.target(Ending::Dot).await? {
-            Target::Entry(place) => Ok(place),
+            Target::Entry(place) => self.snapshots().require_writable(&place).await.map(|()| place),
             Target::Directory(dir) => Err(Error::FsError(if_dot, self.stat_dir(dir).await?.time)),
         }
     }

@@ -60,15 +60,37 @@ export function directory({ path, shard, time, entries, more, removed, more_remo
       { id: "entries" },
       heading(
         `${entries.length}${more ? "+" : ""} ${entries.length === 1 ? "entry" : "entries"}`,
-        `on shard ${shard}`,
+        shard == null ? "read-only" : `on shard ${shard}`,
       ),
       entries.length > 0 &&
         table([el("th", "Name"), el("th.number", "Size"), el("th.number", "Changed")], entries.map(row)),
       more &&
         el("a.next", address("directory", path, { at: time, after: entries.at(-1).name.key }), "Next page"),
     ),
-    history(path, entries, removed, more_removed),
+    shard != null && history(path, entries, removed, more_removed),
   ];
+}
+
+const SNAPSHOTS = [{ text: ".snapshots", key: ".snapshots" }];
+
+export function snapshots(all) {
+  const row = ({ name, source, taken, owner, files, bytes: size, damaged }) => [
+    el("td", link(SNAPSHOTS, { name, kind: "directory" }), damaged && " (damaged)"),
+    el("td", el("span.name", `/${source.map((it) => it.text).join("/")}`)),
+    [moment(taken), `${owner}`, `${files}`, bytes(size)].map((text) => el("td.number.dim", text)),
+  ];
+  const numbers = ["Taken", "By user", "Files", "Size"].map((text) => el("th.number", text));
+  return el(
+    "section.card",
+    { id: "snapshots" },
+    heading(
+      `${all.length} ${all.length === 1 ? "snapshot" : "snapshots"}`,
+      "Each keeps its files until it is deleted. ",
+      el("code", "tidewater snapshot"),
+      " makes and deletes them.",
+    ),
+    all.length > 0 && table([el("th", "Name"), el("th", "Of"), numbers], all.map(row)),
+  );
 }
 
 const EVENTS_SHOWN = 200;

@@ -1,12 +1,12 @@
 // The token, the address, and asking the server for what the address names.
 
 import { el, patch } from "./draw.js";
-import { directory, file } from "./files.js";
+import { directory, file, snapshots } from "./files.js";
 import { overview } from "./overview.js";
 
 const POLL_MS = 1000;
 const PATIENCE_MS = 15_000;
-const VIEWS = new Map(Object.entries({ overview, directory, file }));
+const VIEWS = new Map(Object.entries({ overview, directory, file, snapshots }));
 
 const byId = (id) => document.getElementById(id);
 const main = document.querySelector("main");
@@ -20,7 +20,8 @@ async function show() {
   const [name, query = ""] = location.hash.slice(1).split("?");
   const view = VIEWS.has(name) ? name : "overview";
   byId("overview-tab").classList.toggle("current", view === "overview");
-  byId("files-tab").classList.toggle("current", view !== "overview");
+  byId("files-tab").classList.toggle("current", view === "directory" || view === "file");
+  byId("snapshots-tab").classList.toggle("current", view === "snapshots");
 
   const { status, text } = await ask(`api/${view}?${query}`);
   if (turn !== latest) return;

@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 
 use serde::Serialize;
-use tidewater_client::{Calendar, Client, Date, DirId, Kind, Listed, Name, Result, Time};
+use tidewater_client::{
+    Calendar, Client, Date, DirId, Kind, Listed, Name, Result, Snapshots, Time,
+};
 
 use crate::names::Label;
 
@@ -14,7 +16,8 @@ const MAX_HISTORY_PAGES: usize = 32;
 #[derive(Serialize)]
 pub struct Directory {
     path: Vec<Label>,
-    shard: u16,
+    /// Nothing in a snapshot, which has no one shard and no history.
+    shard: Option<u16>,
     time: Moment,
     entries: Vec<Entry>,
     /// Whether entries follow these.
@@ -47,11 +50,15 @@ impl From<Date> for Moment {
 pub async fn directory(client: &Client, path: &[u8], after: Option<Name>) -> Result<Directory> {
     let listing = client.list_page(path, after).await?;
     let calendar = client.calendar().await?;
-    let (removed, more_removed) =
-        removals(&client.at(listing.time), &calendar, listing.dir).await?;
+    let is_live = !Snapshots::of(client).has_dir(listing.dir);
+    let (removed, more_removed) = if is_live {
+        removals(&client.at(listing.time), &calendar, listing.dir).await?
+    } else {
+        Default::default()
+    };
     Ok(Directory {
         path: Label::along(path),
-        shard: client.map().shards.of(listing.dir).0,
+        shard: is_live.then(|| client.map().shards.of(listing.dir).0),
         time: calendar.date_of(listing.time).into(),
         entries: listing.entries.iter().map(|(name, listed)| Entry::new(name, listed)).collect(),
         more: listing.more,

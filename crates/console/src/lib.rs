@@ -10,6 +10,7 @@ mod overview;
 mod region;
 mod sample;
 mod server;
+mod snapshots;
 mod spans;
 mod traffic;
 mod verdict;

@@ -11,7 +11,7 @@ use tokio::net::TcpListener;
 
 use crate::overview::Overview;
 use crate::sample::Sampler;
-use crate::{files, spans};
+use crate::{files, snapshots, spans};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
@@ -84,6 +84,7 @@ impl Console {
                 let from = query.number("from")?.unwrap_or(0);
                 json(&spans::file(client, &path, from as usize).await?)
             }
+            "/api/snapshots" => json(&snapshots::list(client).await?),
             _ => say(StatusCode::NOT_FOUND, "there is no such page"),
         })
     }

@@ -5,15 +5,34 @@ use std::sync::Arc;
 use tidewater_kv::{KvError, State};
 use tidewater_namespace::{Inspection, coordinator};
 use tidewater_net::{Context, Router};
-use tidewater_protocol::inspect::{Inspect, Rows};
-use tidewater_protocol::{GroupId, RpcError, Time};
+use tidewater_protocol::inspect::{FindUnheld, Inspect, Rows};
+use tidewater_protocol::{FileId, GroupId, RpcError, Time};
 
 use crate::machine::{Group, TheCoordinator};
 use crate::node::Node;
 use crate::reads::PATIENCE;
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, Node::inspect);
+    router.on(node, Node::inspect).on(node, find_unheld);
+}
+
+async fn find_unheld(
+    node: Arc<Node>,
+    _: Context,
+    FindUnheld { shard, seen, ids }: FindUnheld,
+) -> Result<Vec<FileId>, RpcError> {
+    if ids.len() > FindUnheld::MAX_IDS {
+        return Err(RpcError::Malformed("too many files".into()));
+    }
+    node.bring_to(shard, seen).await?;
+    node.read_until(shard, PATIENCE, |it, state, now| {
+        let mut unheld = Vec::new();
+        for &id in ids.iter().filter(|_| now >= seen) {
+            unheld.extend((!it.files().is_held(state, id)?).then_some(id));
+        }
+        Ok((now >= seen).then_some(unheld))
+    })
+    .await
 }
 
 impl Node {

@@ -18,6 +18,7 @@
 //!    `registry` and its `map` and `stored_map`, `dates`, `founding`, `vouch`, `divergence`, and `reconcile`
 //!    with its `pass` and `erased`.
 //! 6. For operators: `status`, `data_disk`, `vitals` and `inspect`.
+//! 7. `snapshots`, which has types of its own.
 
 mod ancestry;
 mod data_disk;
@@ -50,6 +51,7 @@ mod reserve;
 mod revocations;
 mod routing;
 mod seals;
+mod snapshots;
 mod status;
 mod steps;
 mod stored_map;
@@ -163,6 +165,7 @@ impl MetadataServer {
             env.spawn_owned(revocations::spread(node.clone())),
         ];
         tasks.extend(config.data_dir.map(|it| env.spawn_owned(node.clone().watch_data_disk(it))));
+        tasks.extend(snapshots::start(&node, &mut router, config.limits.cache_bytes / 8));
         if node.is_primary() {
             seals::routes(&node, &mut router);
             leaps::routes(&node, &mut router);

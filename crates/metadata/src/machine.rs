@@ -6,6 +6,7 @@ use tidewater_kv::{KvError, State};
 use tidewater_namespace::{Coordinator, Registry, Shard, coordinator, registry, shard};
 use tidewater_protocol::{ClusterMap, DateOffset, GroupId, Time, codec};
 
+#[allow(clippy::large_enum_variant, reason = "nearly all are shards")]
 pub enum Machine {
     Shard(Shard),
     Coordinator(Coordinator),

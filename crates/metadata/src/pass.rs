@@ -12,11 +12,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::reconcile::{
     Bookmark, FindPurged, GetBookmark, ListSuspects, OldVersion, Progress, Step, Suspects,
 };
-use tidewater_protocol::{FileId, RegionId, ShardId, Time};
+use tidewater_protocol::{File, FileId, RegionId, ShardId, Time, Timed};
 use tokio::time::{Instant, sleep};
 
 use crate::erased::BlockSearch;
 use crate::node::Node;
+use crate::snapshots::mending;
 
 /// How many shards are read at once for each replica set, and how long each reader rests for each
 /// second of work. Together they keep half a request under way in a set. See journal/pacing-the-pass.md.
@@ -67,6 +68,7 @@ impl Pass<'_> {
             let reads = stream::iter(unread).map(|(shard, bookmark)| pass.read(shard, bookmark));
             let readers = READERS_PER_SET * node.map().sets(RegionId::PRIMARY).len();
             reads.buffer_unordered(readers).try_collect::<()>().await?;
+            mending::run(node, &pass).await?;
         }
         join_all(pass.began.iter().map(|(&shard, &it)| node.take_step(shard, Step::End(it)))).await;
         Ok(())
@@ -86,8 +88,30 @@ impl Pass<'_> {
         try_join_all(node.shards.all().map(begin)).await.map(BTreeMap::from_iter)
     }
 
+    /// The time at which it reads the tree.
+    pub fn instant(&self) -> Time {
+        self.began.values().copied().max().unwrap_or_default()
+    }
+
+    pub fn began_on(&self, shard: ShardId) -> Time {
+        self.began[&shard]
+    }
+
+    /// Gives the homes what they may have lost of files that only a snapshot may list. Each comes with when its version began.
+    pub async fn keep(&self, files: &[Timed<File>]) -> Result<(), Superseded> {
+        let (mut wholes, mut tails) = (Vec::new(), Vec::new());
+        for Timed { time, value: file } in files {
+            if self.homes.get(&file.id.home()).is_some_and(|lost_after| time >= lost_after) {
+                wholes.extend(file.listed_whole());
+                tails.extend(file.listed_tail());
+            }
+        }
+        self.tell_homes(wholes, Step::Keep).await?;
+        self.tell_homes(tails, Step::KeepTails).await
+    }
+
     async fn read(&self, shard: ShardId, mut bookmark: Bookmark) -> Result<(), Superseded> {
-        let at = self.began.values().copied().max().unwrap_or_default();
+        let at = self.instant();
         while let Some(from) = bookmark.next.take() {
             let (start, began, homes) = (Instant::now(), self.began[&shard], self.homes.clone());
             let call = ListSuspects { shard, began, at, homes, from, seen: bookmark.seen.max(at) };
@@ -162,7 +186,9 @@ impl Pass<'_> {
     }
 }
 
-fn by_home<T>(files: impl IntoIterator<Item = (FileId, T)>) -> BTreeMap<ShardId, Vec<(FileId, T)>> {
+pub fn by_home<T>(
+    files: impl IntoIterator<Item = (FileId, T)>,
+) -> BTreeMap<ShardId, Vec<(FileId, T)>> {
     let mut homes = BTreeMap::<_, Vec<_>>::new();
     files.into_iter().for_each(|it| homes.entry(it.0.home()).or_default().push(it));
     homes

@@ -13,6 +13,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{Room, Store};
 use tidewater_net::Router;
+use tidewater_protocol::snapshot::SnapshotOp;
 use tidewater_protocol::write::{Mutate, Op, Outcome};
 use tidewater_protocol::{FsError, NodeId, NodeKind, RegionId, RpcError, Time, call};
 use tokio::sync::Mutex;
@@ -83,6 +84,7 @@ impl Level {
     fn allows(self, op: &Op) -> bool {
         match op {
             Op::Lock(_) | Op::Renew(_) | Op::Release(_) | Op::CheckPath { .. } => true,
+            Op::Snapshot(SnapshotOp::Publish { .. } | SnapshotOp::Delete { .. }) => true,
             Op::ChangeFileXattr { change, .. } | Op::ChangeDirXattr { change, .. }
                 if change.value.is_some() =>
             {

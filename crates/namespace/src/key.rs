@@ -4,7 +4,8 @@ use bytes::{Buf, Bytes};
 use tidewater_protocol::lease::Leased;
 use tidewater_protocol::write::RequestId;
 use tidewater_protocol::{
-    ClientId, CoordinatorEpoch, DirId, DiskId, FileId, Name, RegionId, Time, TxnId, VolumeId, codec,
+    ClientId, CoordinatorEpoch, DirId, DiskId, FileId, Name, RegionId, SnapshotId, Time, TxnId,
+    VolumeId, codec,
 };
 
 /// Room for most keys, so that writing one allocates only once.
@@ -47,6 +48,8 @@ number_keys! {
     DirId: u64, DirId, 0;
     DiskId: u64, DiskId, 0;
     RegionId: u8, RegionId, 0;
+    SnapshotId: u64, SnapshotId, 0;
+    u32: u32, std::convert::identity;
     Time: u64, Time, 0;
     CoordinatorEpoch: u64, CoordinatorEpoch, 0;
     VolumeId: u32, VolumeId, 0;

@@ -37,6 +37,7 @@ pub mod coordinator;
 mod inspection;
 mod key;
 mod locks;
+pub mod manifest;
 mod outcomes;
 pub mod registry;
 mod rules;

@@ -60,6 +60,11 @@ impl Access {
         user.is_root() || (self.mode >> shift) & wanted == wanted
     }
 
+    /// Whether every user has all of the `wanted` permissions.
+    pub fn allows_all(self, wanted: u16) -> bool {
+        self.mode & (wanted * 0o111) == wanted * 0o111
+    }
+
     /// Whether `user` may do what only an owner may.
     pub fn is_owned_by(self, user: &User) -> bool {
         user.is_root() || user.uid == self.uid

@@ -147,6 +147,21 @@ methods! {
     215 HoldHistory: Meta,
     216 ShortOfRoom: Meta,
 
+    // Snapshots: 230 to 245.
+    230 FindSnapshot: Reader,
+    231 ListSnapshots: Reader,
+    232 ReadSnapshot: Reader,
+    233 AwaitSnapshot: Writer,
+    234 CopyDir: Meta,
+    235 SnapshotStep: Meta,
+    236 ReadManifest: Meta,
+    237 GetSnapshot: Meta,
+    238 GetStandings: Meta,
+    239 ListParts: Meta,
+    240 UpdateCatalog: Meta,
+    241 AreIdsUnused: Meta,
+    242 FindUnheld: Admin,
+
     // The time, from any metadata node.
     28 ReadClock: Reader | Storage,
 
@@ -220,6 +235,7 @@ impl Method {
         use Method::*;
         let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout | GetExtents);
         is_listing
+            || matches!(self, ListSnapshots | ReadSnapshot)
             || matches!(self, Hello | Status | GetCalendar | AreReplicated | ListDoubts)
             || matches!(self, GetTailAt | Pin | FindMetadata | ListUnfinished)
             || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)

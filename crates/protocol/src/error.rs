@@ -72,6 +72,25 @@ pub enum FsError {
     /// The client waits to see whether those files are still wanted. They last were at that time.
     #[error("files are being created in the directory")]
     Occupied(Time),
+    #[error("snapshots cannot be changed")]
+    ReadOnly,
+    #[error("the snapshot has been deleted")]
+    SnapshotDeleted,
+    #[error("that part of the snapshot was lost when metadata was restored from a backup")]
+    SnapshotDamaged,
+    #[error("a deleted snapshot had that name, and a name is never used again")]
+    NameUsed,
+    #[error("too many entries, or too many different permissions on one path, for a snapshot")]
+    TooManyEntries,
+    #[error("operation not permitted: only root may snapshot what belongs to another user")]
+    NotAllOwned,
+    #[error("quota exceeded")]
+    QuotaExceeded,
+    #[error("an entry named /.snapshots already exists, and would hide snapshots: rename it")]
+    SnapshotsHidden,
+    /// Only from clients that have been told to leave snapshots out.
+    #[error("snapshots cannot be read this way")]
+    SnapshotsUnsupported,
 }
 
 /// Why a call got no answer.

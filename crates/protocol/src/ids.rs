@@ -62,6 +62,11 @@ id! {
     LeaseId(#[serde(with = "postcard::fixint::le")] u64), "{:016x}"
 }
 id! {
+    /// One attempt at building a snapshot, and the snapshot if that succeeds. Drawn at random, so that
+    /// no restore from a backup has it used again.
+    SnapshotId(#[serde(with = "postcard::fixint::le")] u64), "{:016x}"
+}
+id! {
     /// An ordered list of disks in each region.
     VolumeId(u32), "{}"
 }

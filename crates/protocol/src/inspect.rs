@@ -4,7 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::read::Found;
-use crate::{Access, Branch, DirId, Extent, FileId, GroupId, Layout, Name, RegionId, Time, call};
+use crate::{
+    Access, Branch, DirId, Extent, FileId, GroupId, Layout, Name, RegionId, ShardId, Time, call,
+};
 
 /// Reads one page of the rows of a shard or of the coordinator.
 ///
@@ -20,6 +22,23 @@ pub struct Inspect {
     pub from: Bytes,
 }
 call!(Inspect => Rows);
+
+/// Asks a home which of these records and tails it lacks, or would purge because no snapshot holds them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindUnheld {
+    /// The home.
+    pub shard: ShardId,
+    /// The replica's log time must be at least this.
+    pub seen: Time,
+    /// No more than [`FindUnheld::MAX_IDS`].
+    pub ids: Vec<FileId>,
+}
+call!(FindUnheld => Vec<FileId>);
+
+impl FindUnheld {
+    /// It keeps the work near that of a page of a listing.
+    pub const MAX_IDS: usize = 256;
+}
 
 /// The reply to [`Inspect`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -44,6 +44,7 @@ pub mod read;
 pub mod reconcile;
 pub mod registry;
 mod role;
+pub mod snapshot;
 mod time;
 pub mod txn;
 pub mod unfinished;
@@ -67,7 +68,7 @@ pub use epoch::PrimaryEpoch;
 pub use error::{FsError, RpcError};
 pub use ids::{
     ClientId, ClusterId, CoordinatorEpoch, DirId, DiskId, FileId, GroupId, LeaseId, NodeId,
-    RegionId, Serial, ShardCount, ShardId, TxnId, VolumeId,
+    RegionId, Serial, ShardCount, ShardId, SnapshotId, TxnId, VolumeId,
 };
 pub use map::{ClusterMap, Node, NodeKind, Region, RegionState};
 pub use name::{MAX_DEPTH, MAX_NAME_BYTES, Name, Place, Resolved};

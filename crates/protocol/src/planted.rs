@@ -38,6 +38,12 @@ pub enum Bug {
     MarkPastIntent,
     /// A save is accepted from a holder whose lock has been given to another.
     SaveWithLostLock,
+    /// History is pruned while a snapshot is being built from it.
+    PruneUnderSnapshot,
+    /// A file is purged although a snapshot holds it.
+    PurgeHeldFile,
+    /// The pass that follows a restore leaves snapshots as they are.
+    SkipSnapshotsInPass,
 }
 
 #[cfg(feature = "planted")]

@@ -9,13 +9,26 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Branch, DirId, FileId, Layout, Name, ShardId, Tail, Time, call};
+use crate::{Branch, Contents, DirId, File, FileId, Layout, Name, ShardId, Tail, Time, call};
 
 /// A file with blocks, and its layout if its entry repeats that.
 pub type ListedFile = (FileId, Option<Layout>);
 
 /// A version of a tail under its id, with the [earlier branches](crate::File::earlier_branches) that its entry knows.
 pub type ListedTail = (FileId, (Tail, Vec<Branch>));
+
+impl File {
+    /// Its last whole save, if that has blocks.
+    pub fn listed_whole(&self) -> Option<ListedFile> {
+        let Contents::Stored(stored) = &self.contents else { return None };
+        Some((self.id, stored.layout.clone()))
+    }
+
+    /// What was appended to that.
+    pub fn listed_tail(&self) -> Option<ListedTail> {
+        self.tail.map(|tail| (tail.id, (tail, self.earlier_branches.clone())))
+    }
+}
 
 /// The version of an entry that owns a file: its directory, its name, and when it began.
 pub type Owner = (DirId, Name, Time);

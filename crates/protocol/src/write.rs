@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::WriteKey;
 use crate::lease::{Lease, Leased, LockRequest};
+use crate::snapshot::{CATALOG, SnapshotOp};
 use crate::volume::Epoch;
 use crate::{
     Access, ClientId, DirId, Extent, FileId, FsError, GroupId, InodeNumber, Layout, LeaseId, Name,
@@ -180,6 +181,8 @@ pub enum Op {
     Release(Lease),
     /// Changes nothing. Like any operation, it fails if the path to `dir` no longer leads there.
     CheckPath { dir: Resolved },
+    /// Changes the catalog of snapshots.
+    Snapshot(SnapshotOp),
 }
 
 /// What a save expects of its name, and what becomes of the file that is there.
@@ -263,6 +266,7 @@ impl Op {
             // The coordinator checks permissions along paths, so it must see them change.
             Op::ChangeDir { change, .. } if change.touches_access() => return GroupId::Coordinator,
             Op::Save { file, onto, .. } => file.needs_home(*onto).then(|| file.id.home()),
+            Op::Snapshot(_) => Some(CATALOG),
             Op::Restore { from, .. } => Some(shards.of(from.dir)),
             _ => None,
         };
@@ -296,6 +300,7 @@ impl Op {
             | Op::Lock(_)
             | Op::Renew(_)
             | Op::Release(_)
+            | Op::Snapshot(_)
             | Op::CheckPath { .. } => [None, None],
         };
         places.into_iter().flatten()
@@ -340,7 +345,7 @@ impl Op {
             Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } | Op::CheckPath { dir } => {
                 [Some(dir), None]
             }
-            Op::Lock(_) | Op::Renew(_) | Op::Release(_) => [None, None],
+            Op::Lock(_) | Op::Renew(_) | Op::Release(_) | Op::Snapshot(_) => [None, None],
         };
         dirs.into_iter().flatten()
     }

@@ -92,6 +92,16 @@ def history_leads_to_what_was_removed(page):
     expect(page.locator(".block.good")).to_have_count(6)
 
 
+def a_snapshot_leads_to_its_files(page):
+    tidewater("snapshot", "create", "/jobs", "monday")
+    page.get_by_role("link", name="Snapshots").click()
+    expect(page.locator("#snapshots .name")).to_have_text(["monday", "/jobs"])
+    page.get_by_role("link", name="monday").click()
+    expect(page.locator("#entries")).to_contain_text("read-only")
+    page.locator("#entries").get_by_text("result").click()
+    expect(page.locator(".block.good")).to_have_count(6)
+
+
 def lost_nodes_change_the_verdict(page):
     kill("west-storage-1")
     page.reload()
@@ -127,6 +137,7 @@ with sync_playwright() as playwright:
         signing_in,
         load_shows_on_its_shard,
         hostile_names_are_only_text,
+        a_snapshot_leads_to_its_files,
         history_leads_to_what_was_removed,
         lost_nodes_change_the_verdict,
     ]:

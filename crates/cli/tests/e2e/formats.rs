@@ -17,6 +17,9 @@ const ONE_REGION: &str = "one-region.metadata-13.tar.gz";
 /// Killed in the middle of its work. `scripts/make-sample-cluster` wrote it, and says what it holds.
 const THREE_REGIONS: &str = "three-regions.metadata-13.tar.gz";
 
+/// One metadata node, with `/.snapshots/mine/f` and `/d/1/f` to `/d/64/f`, each of which holds its path.
+const LOOKALIKES: &str = "lookalikes.metadata-13.tar.gz";
+
 const REGIONS: [&str; 3] = ["east", "west", "north"];
 
 /// A cluster's addresses are in its data, so a machine can run only one copy of it at a time.
@@ -50,6 +53,30 @@ fn the_sample_cluster_starts_and_has_all_its_files() {
         cluster.ok(&format!("restore {dir}/removed"));
         assert_eq!(cluster.get(&format!("{dir}/removed")), contents(5000));
     }
+    cluster.ok("check");
+}
+
+#[test]
+fn directories_that_look_like_snapshots_by_name_or_by_id_stay_what_they_were() {
+    let _reserved = reserve(LOOKALIKES);
+    let cluster = Cluster::resume(|into| unpack(LOOKALIKES, into));
+    assert_eq!(cluster.ok("ls /"), ".snapshots\nd\n");
+    assert_eq!(cluster.get("/.snapshots/mine/f"), b"/.snapshots/mine/f");
+    cluster.ok("mkdir -p /.snapshots/more/below");
+    cluster.put("/.snapshots/more/g", "new");
+    cluster.fails("snapshot create /d s", 1, "would hide snapshots: rename it");
+    cluster.ok("mv /.snapshots /old");
+    assert_eq!(cluster.paths("-R /old").len(), 5);
+
+    cluster.ok("snapshot create /d s");
+    let all = cluster.json(&format!("stat {}", cluster.paths("/d").join(" ")));
+    let is_alike = |dir: &&serde_json::Value| dir["id"].as_str().unwrap().starts_with('e');
+    let alike = all.as_array().unwrap().iter().find(is_alike).unwrap()["path"].as_str().unwrap();
+    cluster.put(&format!("--replace {alike}/f"), "changed");
+    // One client reads both, so it knows of the snapshot when it comes to the live directory.
+    let both = cluster.ok(&format!("cat /.snapshots/s/{}/f {alike}/f", &alike["/d/".len()..]));
+    assert_eq!(both, format!("{alike}/fchanged"));
+    assert_eq!(cluster.paths("-R /.snapshots/s /d").len(), 4 * 64);
     cluster.ok("check");
 }
 

@@ -26,4 +26,5 @@ mod revocation;
 mod roles;
 mod rolling_restart;
 mod s3;
+mod snapshots;
 mod transfers;

@@ -1,5 +1,7 @@
 //! The tree of directories, without their files, as of the coordinator's last decision.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::by_path::{Link, follow};
@@ -73,6 +75,12 @@ pub fn unused_id(state: &dyn State, mut id: DirId) -> Result<DirId, KvError> {
         id = DirId(id.0.wrapping_add(1));
     }
     Ok(id)
+}
+
+/// Whether no directory has ever had any of these ids, as far as this tree knows.
+pub fn are_unused(state: &dyn State, ids: Range<DirId>) -> Result<bool, KvError> {
+    let next = DIRS.scan(state, &(), &ids.start).next().transpose()?;
+    Ok(next.is_none_or(|(id, _)| id >= ids.end))
 }
 
 /// Whether this tree and the shards have ever been found to differ.

@@ -41,7 +41,7 @@ use crate::outcomes::ReplyCache;
 use crate::table::{Cell, Table};
 pub use decision::{DecideResult, Decision, Prepared};
 use decision::{TALLIES, UNSETTLED};
-pub use dirs::{carry_out, first_children, inspect, resolve, trace};
+pub use dirs::{are_unused, carry_out, first_children, inspect, resolve, trace};
 pub use driver::Driver;
 
 const REIGN: Cell<CoordinatorEpoch> = Table::new(b'r');

@@ -6,6 +6,7 @@
 mod join;
 mod leases;
 mod save;
+mod snapshots;
 mod validate;
 
 use tidewater_protocol::permissions::{
@@ -109,6 +110,8 @@ impl OpContext<'_> {
             Op::ListClaim { at, met } => self.list_claim(at, *met),
             Op::Pause { at, id } => self.pause(at, *id),
             Op::Lock(request) => self.lock(request),
+            // The catalog has rules of its own, and decides alone.
+            Op::Snapshot(_) => Err(FsError::Invalid),
             Op::Renew(lease) => self.renew(lease),
             Op::Release(lease) => self.release(lease),
             Op::CheckPath { .. } => Ok(Vec::new()),

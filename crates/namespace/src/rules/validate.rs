@@ -30,6 +30,7 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
     if op.leased().is_some_and(|on| !map.shards.contains(on.shard(map.shards))) {
         return Err(FsError::Invalid);
     }
+    super::snapshots::validate(op)?;
     match op {
         Op::Save { file, onto, .. }
             if file.joined().is_some() && (onto.appends() || *onto == Onto::Unfinished) =>

@@ -24,6 +24,7 @@ mod queries;
 mod read;
 mod reconcile;
 mod sharing;
+pub mod snapshots;
 mod tails;
 mod unfinished;
 mod uptime;
@@ -41,7 +42,7 @@ use tidewater_protocol::upkeep::Task;
 use tidewater_protocol::write::{Mutate, Outcome, Removed, RequestId};
 use tidewater_protocol::{
     ClusterMap, DateOffset, Entry, FileId, FsError, MAX_DEPTH, RegionId, Resolved, RpcError,
-    ShardCount, ShardId, Time,
+    ShardCount, ShardId, SnapshotId, Time,
 };
 
 use crate::outcomes::ReplyCache;
@@ -56,6 +57,8 @@ pub use position::Position;
 pub use queries::Query;
 pub use read::{Detached, Polled, Reading};
 use sharing::LastLoss;
+use snapshots::parts::{PartStep, Parts};
+use snapshots::{builds, catalog};
 use unfinished::Space;
 pub use uptime::{Moment, Uptime};
 
@@ -98,6 +101,10 @@ pub enum Command {
     Reconcile(Step),
     /// Storage is short, so a batch of the oldest unfinished versions that have blocks is dropped.
     DropUnfinished,
+    /// A change to the snapshots that are being built, on the shard of their catalog.
+    Catalog(builds::Update),
+    /// A change to this shard's part of a snapshot.
+    SnapshotPart(SnapshotId, PartStep),
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -113,6 +120,8 @@ pub enum Output {
     Fenced(Vec<FileId>),
     /// The reply to a step of reconciling.
     Progress(Progress),
+    /// Whether a command about snapshots took effect.
+    IsHeeded(bool),
     /// There is nothing to say.
     Done,
 }
@@ -124,6 +133,7 @@ pub struct Shard {
     intents: Intents,
     breaks: PathInvalidations,
     files: Files,
+    parts: Parts,
     leases: Leases,
     outcomes: ReplyCache,
     uptime: Uptime,
@@ -141,6 +151,7 @@ impl Shard {
             intents: Intents::load(state)?,
             breaks: PathInvalidations::load(state)?,
             files: Files::load(id, map.regions.len(), state)?,
+            parts: Parts::load(state)?,
             leases: Leases::load(state)?,
             outcomes: ReplyCache::load(state)?,
             uptime: Uptime::load(state)?,
@@ -181,6 +192,10 @@ impl Shard {
             Command::DropUnfinished => {
                 unfinished::prune(state, &mut self.files, *now, Space::Blocks, Time::MAX)?;
                 Output::Done
+            }
+            Command::Catalog(update) => Output::IsHeeded(builds::update(state, *now, update)?),
+            Command::SnapshotPart(id, step) => {
+                Output::IsHeeded(self.parts.take_step(state, &self.files, *now, (id, step))?)
             }
             Command::LeapReported(term) => {
                 self.reported_leap = term;
@@ -265,6 +280,11 @@ impl Shard {
         &self.files
     }
 
+    /// Its parts of snapshots.
+    pub fn parts(&self) -> &Parts {
+        &self.parts
+    }
+
     /// For how long it has been up.
     pub fn uptime(&self) -> &Uptime {
         &self.uptime
@@ -278,6 +298,8 @@ impl Shard {
     fn any_ended_by(&self, state: &dyn State, time: Time) -> Result<bool, KvError> {
         Ok(history::any_ended_by(state, time)?
             || self.files.any_pin_ended_by(state, time)?
+            || Parts::first_released_by(state, time)?.is_some()
+            || catalog::any_deleted_by(state, time)?
             || unfinished::any_stored_by(state, Space::Inline, time)?
             || unfinished::any_stored_by(state, Space::Blocks, time)?)
     }
@@ -326,6 +348,8 @@ impl Shard {
         let has_other_regions = self.files.all_regions().count() > 1;
         let until = self.prunable(now, until);
         self.files.prune_pins(state, now, until)?;
+        self.parts.prune(state, &mut self.files, now, until)?;
+        catalog::prune(state, until)?;
         for space in [Space::Inline, Space::Blocks] {
             unfinished::prune(state, &mut self.files, now, space, until)?;
         }
@@ -341,11 +365,12 @@ impl Shard {
 
     /// How far the history may be pruned. Not past the safe time, since a settle may yet add to
     /// what follows that, and not as far as a removed version that a transaction is about to
-    /// restore. And not at all until a pass that is due has read it.
+    /// restore, or the instant of a snapshot that is being built. And not at all until a pass that is due has read it.
     fn prunable(&self, now: Time, until: Time) -> Time {
         if self.files.is_reconciling() {
             return Time::ZERO;
         }
+        let until = until.min(self.parts.earliest_instant());
         let wanted = self.intents.locks().earliest_removed().unwrap_or(Time::MAX);
         until.min(self.safe_time(now)).min(Time(wanted.0.saturating_sub(1)))
     }

@@ -20,9 +20,9 @@ use tidewater_kv::{KvError, State};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::reconcile::{
-    Bookmark, FindPurged, ListSuspects, ListedFile, OldVersion, Owner, Progress, Step, Suspects,
+    Bookmark, FindPurged, ListSuspects, OldVersion, Owner, Progress, Step, Suspects,
 };
-use tidewater_protocol::{Contents, DateOffset, Entry, File, FileId, Time};
+use tidewater_protocol::{DateOffset, Entry, File, FileId, Time};
 
 use super::files::{self, owners};
 use super::{Shard, dirs, history, tails};
@@ -161,11 +161,10 @@ impl Shard {
         let lost_after = self.files.progress().lost_after;
         let old = page.rows.iter().filter_map(|row| old_version(row, lost_after?)).collect();
         let suspects = || page.rows.iter().filter_map(|row| suspect(row, call));
-        let tail = |file: &File| file.tail.map(|it| (it.id, (it, file.earlier_branches.clone())));
         Ok(Some(Suspects {
             time: now,
-            files: suspects().filter_map(whole).collect(),
-            tails: suspects().filter_map(tail).collect(),
+            files: suspects().filter_map(File::listed_whole).collect(),
+            tails: suspects().filter_map(File::listed_tail).collect(),
             old,
             was_vouched_for: WAS_VOUCHED_FOR.load(state)?,
             owners,
@@ -191,17 +190,12 @@ fn suspect<'a>(row: &'a Row, call: &ListSuspects) -> Option<&'a File> {
     (*call.homes.get(&file.id.home())?..=call.at).contains(since).then_some(file)
 }
 
-fn whole(file: &File) -> Option<ListedFile> {
-    let Contents::Stored(stored) = &file.contents else { return None };
-    Some((file.id, stored.layout.clone()))
-}
-
 fn old_version(row: &Row, lost_after: Time) -> Option<OldVersion> {
     let Row::Entry { dir, name, found, until: Time::MAX } = row else { return None };
     let Entry::File(file) = &found.entry else { return None };
     (found.since <= lost_after && file.records().next().is_some()).then(|| OldVersion {
         owner: (*dir, name.clone(), found.since),
-        whole: whole(file),
+        whole: file.listed_whole(),
         tail: file.tail,
     })
 }

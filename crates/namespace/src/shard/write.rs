@@ -8,7 +8,7 @@ use tidewater_kv::{KvError, State};
 use tidewater_protocol::lease::Leased;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Steps, Sweep, Vote};
-use tidewater_protocol::write::{Mutate, RequestId};
+use tidewater_protocol::write::{Mutate, Op, RequestId};
 use tidewater_protocol::{Date, DateOffset, DirId, Entry, FsError, Time, Timed, TxnId};
 
 use super::{Output, Shard, dirs, history, tails, unfinished};
@@ -35,6 +35,9 @@ impl Shard {
             return Ok(Output::MetIntent);
         }
         let value = match self.judge(state, now, offset.date_of(now), request)? {
+            _ if let Op::Snapshot(op) = &request.op => {
+                super::catalog::apply(state, now, &request.user, op)?.map(|()| None)
+            }
             Ok(Plan { effects, made }) => {
                 self.carry_out(state, now, offset, effects).map(|()| Ok(made))?
             }

@@ -23,6 +23,9 @@ mod restored_directories;
 mod restored_primary;
 mod returning_disks;
 mod shelf;
+mod snapshot_races;
+mod snapshot_restores;
+mod snapshots;
 mod stale_answers;
 mod unfinished;
 
@@ -49,12 +52,18 @@ fn shape(regions: usize, storage_nodes: usize) -> Shape {
 
 /// Runs a scenario once for each seed. After it, every region must come to hold every file whole.
 fn check(seeds: Range<u64>, shape: Shape, scenario: impl AsyncFn(&Shelf) -> Outcome + Sync) {
+    run(seeds, shape, async |shelf| {
+        scenario(shelf).await?;
+        shelf.verify().await
+    });
+}
+
+/// The same, for a scenario that judges by itself what is left.
+fn run(seeds: Range<u64>, shape: Shape, scenario: impl AsyncFn(&Shelf) -> Outcome + Sync) {
     let run = |seed| {
         World::run(seed, Detail::from_environment(), async |world| {
             let cluster = Cluster::found(world, shape.clone()).await?;
-            let shelf = Shelf::new(&cluster).await?;
-            scenario(&shelf).await?;
-            shelf.verify().await
+            scenario(&Shelf::new(&cluster).await?).await
         })
     };
     sweep(seeds, cores(), run, |seed, mut report| {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
-use tidewater_client::{Client, Error, FsError, History, Onto, Time, User, WriteKey};
+use tidewater_client::{Client, Error, FsError, History, Onto, Snapshots, Time, User, WriteKey};
 use tidewater_protocol::read::{Scope, When};
 use tidewater_protocol::registry::StoragePolicy;
 use tidewater_protocol::unfinished::{ListUnfinished, MAX_PER_NAME};
@@ -234,5 +234,21 @@ fn each_is_stored_once_whatever_fails() {
             assert_eq!(newest(&client, "/d/f").await.unwrap(), contents(11));
         }
         Ok(())
+    });
+}
+
+#[test]
+fn a_snapshot_neither_shows_nor_keeps_them() {
+    check(0..1, crate::snapshots::forgetful(1), async |shelf| {
+        let east = shelf.client(EAST);
+        east.put("/0/old", "saved").await.unwrap();
+        for path in ["/0/old", "/0/new"] {
+            keep(east, path, contents(0)).await.unwrap();
+        }
+        Snapshots::of(east).create("/0", "s").await.unwrap();
+        assert_eq!(east.list("/.snapshots/s").await.unwrap().entries.len(), 1);
+        assert_eq!(versions(east, "/.snapshots/s/old").await, [(5, false)]);
+        east.remove("/0/old").await.unwrap();
+        crate::snapshots::until_no_block_is_left(shelf).await
     });
 }

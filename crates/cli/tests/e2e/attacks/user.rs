@@ -13,7 +13,7 @@ use super::*;
 use crate::harness::{PROGRAM, noise, run};
 
 pub const ALICE: &str = "user:1001:100";
-const MALLORY: &str = "user:1002:200:300";
+pub const MALLORY: &str = "user:1002:200:300";
 
 /// Mallory's own connection to one metadata node.
 pub struct Mallory {

@@ -12,6 +12,7 @@ mod model;
 mod names;
 mod paths;
 mod programs;
+mod snapshots;
 mod stalls;
 mod users;
 mod versions;

@@ -5,6 +5,7 @@
 //! be missing, and nothing is purged while it may have a second owner: see `reconcile`.
 
 mod chores;
+pub(super) mod holds;
 pub(super) mod owners;
 mod pins;
 mod shares;
@@ -416,6 +417,7 @@ impl Files {
         }
         if owners::has_had_two(state, file)?
             || pins::put_off_purge(state, now, file)?
+            || holds::put_off_purge(state, file)?
             || shares::put_off_purge(state, file)?
         {
             return Ok(());
@@ -462,6 +464,7 @@ pub fn inspect(
     inspect_unrelayed(state, page)?;
     DEFERRED.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))?;
     pins::inspect(state, page)?;
+    holds::inspect(state, page)?;
     owners::inspect(state, page)?;
     RECORDS.inspect(state, page, |file, Record { layout, chore }| {
         let is_here = !chores::is_queued(state, region, chore)?;

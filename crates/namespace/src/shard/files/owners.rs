@@ -12,7 +12,7 @@ use tidewater_protocol::inspect::Row;
 use tidewater_protocol::reconcile::Owner;
 use tidewater_protocol::{FileId, Time};
 
-use super::{DEFERRED, Files, ONE_RUN, pins};
+use super::{DEFERRED, Files, ONE_RUN, holds, pins};
 use crate::Inspection;
 use crate::table::{Cell, Table, due_keys};
 
@@ -43,7 +43,9 @@ pub fn count(
             (_, Some(owner)) => {
                 FIRST_OWNERS.put(state, &id, &(began, owner));
                 // The other owner may have been pruned before the pass began.
-                DEFERRED.get(state, &(ONE_RUN, id))?.is_some() || pins::is_purge_due(state, id)?
+                DEFERRED.get(state, &(ONE_RUN, id))?.is_some()
+                    || pins::is_purge_due(state, id)?
+                    || holds::is_purge_due(state, id)?
             }
         };
         if has_another {
@@ -51,6 +53,11 @@ pub fn count(
         }
     }
     Ok(())
+}
+
+/// Whether the pass that `began` then has seen an owner of `id`.
+pub fn was_seen(state: &dyn State, began: Time, id: FileId) -> Result<bool, KvError> {
+    Ok(FIRST_OWNERS.get(state, &id)?.is_some_and(|(pass, _)| pass == began))
 }
 
 pub fn has_had_two(state: &dyn State, id: FileId) -> Result<bool, KvError> {

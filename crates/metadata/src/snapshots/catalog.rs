@@ -1,0 +1,123 @@
+//! Answering for the names of snapshots: linearizably in the primary, and at the tide mark elsewhere.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_kv::State;
+use tidewater_namespace::shard::snapshots::builds::Builds;
+use tidewater_namespace::shard::snapshots::catalog::{self, Cataloged};
+use tidewater_net::{Context, Router};
+use tidewater_protocol::read::{Answer, When};
+use tidewater_protocol::snapshot::{
+    AwaitSnapshot, CATALOG, FindSnapshot, ListSnapshots, Snapshot, SnapshotPage,
+};
+use tidewater_protocol::{FsError, RpcError, SnapshotId, Time, Timed, call};
+
+use super::leader::UpdateCatalog;
+use crate::node::{Node, authorize};
+use crate::reads::PATIENCE;
+
+/// How many snapshots a listing reads at once, under the shard's lock. The longest make a reply of 300 kB.
+const PAGE_SNAPSHOTS: usize = 64;
+
+/// Asks a replica of the catalog for the snapshot of that id, for a client that has seen that time.
+#[derive(Serialize, Deserialize)]
+pub struct GetSnapshot(pub SnapshotId, pub Time);
+call!(GetSnapshot => Option<Snapshot>);
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, find).on(node, list).on(node, await_build);
+    router.on(node, async |node: Arc<Node>, _, GetSnapshot(id, seen)| {
+        let view = View::of(&node, When::Latest { seen }).await?;
+        Ok(node
+            .read(CATALOG, |_, state, _| catalog::by_id(state, id))?
+            .and_then(|it| view.show(it)))
+    });
+}
+
+/// The times at which the catalog is read.
+struct View {
+    time: Time,
+    /// A deletion is how an owner takes back what a snapshot shows, so it closes the past too.
+    present: Time,
+}
+
+impl View {
+    /// Waits until this replica can be read as of `when`. No transaction touches the catalog, so no intent is in the way.
+    async fn of(node: &Node, when: When) -> Result<View, RpcError> {
+        let (When::Latest { seen } | When::At(seen)) = when;
+        let present = match (node.in_region(When::Latest { seen })?, when) {
+            (When::At(mark), _) => reach(node, mark).await.map(|_| mark)?,
+            (_, when) => {
+                node.host.confirm(CATALOG.into()).await?;
+                reach(node, if let When::At(time) = when { time } else { Time::ZERO }).await?
+            }
+        };
+        Ok(View { time: if let When::At(time) = when { time } else { present }, present })
+    }
+
+    fn show(&self, Cataloged { snapshot, deleted, .. }: Cataloged) -> Option<Snapshot> {
+        (snapshot.published <= self.time && deleted.is_none_or(|it| it > self.present))
+            .then_some(snapshot)
+    }
+}
+
+/// Waits until the log time of this replica of the catalog is at least `time`, and returns it.
+async fn reach(node: &Node, time: Time) -> Result<Time, RpcError> {
+    node.bring_to(CATALOG, time).await?;
+    let reached = |_: &_, _: &dyn State, now| Ok((now >= time).then_some(now));
+    node.read_until(CATALOG, node.patience(CATALOG, When::At(time)), reached).await
+}
+
+async fn find(
+    node: Arc<Node>,
+    context: Context,
+    FindSnapshot { user, when, name }: FindSnapshot,
+) -> Result<Answer<Snapshot>, RpcError> {
+    authorize(&context, &user)?;
+    let view = View::of(&node, when).await?;
+    let found = node.read(CATALOG, |_, state, _| catalog::by_name(state, &name))?;
+    let value = match found.and_then(|it| view.show(it)) {
+        Some(snapshot) if snapshot.ancestors.admit(&user) => Ok(snapshot),
+        Some(_) => Err(FsError::AccessDenied),
+        None => Err(FsError::NotFound),
+    };
+    Ok(Timed { time: view.time, value })
+}
+
+async fn list(
+    node: Arc<Node>,
+    context: Context,
+    ListSnapshots { user, when, mut after }: ListSnapshots,
+) -> Result<Timed<SnapshotPage>, RpcError> {
+    authorize(&context, &user)?;
+    let view = View::of(&node, when).await?;
+    loop {
+        let page =
+            node.read(CATALOG, |_, state, _| catalog::page(state, &after, PAGE_SNAPSHOTS))?;
+        after = page.get(PAGE_SNAPSHOTS - 1).map(|last| last.snapshot.name.clone());
+        let shown = page.into_iter().filter_map(|it| view.show(it));
+        let snapshots: Vec<_> = shown.filter(|it| it.ancestors.admit(&user)).collect();
+        if after.is_none() || !snapshots.is_empty() {
+            let value = SnapshotPage { snapshots, more: after.is_some() };
+            return Ok(Timed { time: view.time, value });
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+async fn await_build(
+    node: Arc<Node>,
+    _: Context,
+    AwaitSnapshot { began }: AwaitSnapshot,
+) -> Result<Option<u64>, RpcError> {
+    reach(&node, began).await?;
+    let progress = |state: &dyn State| Builds::load(state).map(|builds| builds.progress(began));
+    if node.read(CATALOG, |_, state, _| progress(state))? == Some(0) {
+        // Otherwise the leader finds the build at its next look.
+        _ = node.call_leader(CATALOG.into(), &UpdateCatalog(None)).await;
+    }
+    let has_ended = |_: &_, state: &dyn State, _| Ok(progress(state)?.is_none().then_some(()));
+    _ = node.read_until(CATALOG, PATIENCE / 2, has_ended).await;
+    node.read(CATALOG, |_, state, _| progress(state))
+}

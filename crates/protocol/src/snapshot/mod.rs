@@ -1,0 +1,222 @@
+//! Snapshots: named, read-only pictures of a subtree at one instant, seen at `/.snapshots/NAME/`.
+//!
+//! The *catalog* of names is on one shard. What a snapshot shows is in its [`manifest`]: a copy of
+//! the subtree's entries, in pages that never change. Any metadata node answers for any page.
+//!
+//! A client makes one by two writes. After [`SnapshotOp::Begin`] the catalog's leader builds it, which
+//! the client follows with [`AwaitSnapshot`]. Nobody sees it before [`SnapshotOp::Publish`].
+
+pub mod manifest;
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::read::{Answer, When};
+use crate::{Access, Date, DirId, Name, Place, ShardId, SnapshotId, Time, Timed, User, call};
+
+/// The name in the root that leads to the snapshots. No listing of the root shows it, so that a walk
+/// of the whole tree does not go through all of them. No entry is given this name, but one that has it
+/// from an earlier release keeps it until it is moved or removed.
+pub const SNAPSHOTS_NAME: &[u8] = b".snapshots";
+
+/// The shard that keeps the catalog.
+pub const CATALOG: ShardId = ShardId(0);
+
+/// The longest path of a snapshot's source, as `PATH_MAX` in Linux.
+pub const MAX_SOURCE_BYTES: usize = 4096;
+
+/// The most entries in one snapshot. A guess: every full copy of the metadata takes some gigabytes
+/// for it, and the build takes minutes, during which no newer history is pruned.
+pub const MAX_ENTRIES: u64 = 50_000_000;
+
+/// The ids of the directories in snapshots. No new live directory gets one. One in sixteen from an
+/// earlier release has one, so a snapshot takes a stretch of these ids that has no live directory.
+const RESERVED: Range<u64> = 0xe << 60..0xf << 60;
+
+impl DirId {
+    /// `/.snapshots` itself.
+    pub const SNAPSHOTS: DirId = DirId(RESERVED.start);
+
+    /// Whether it is among the ids that are kept for snapshots. It may be a live directory's all the same.
+    pub fn is_reserved(self) -> bool {
+        RESERVED.contains(&self.0)
+    }
+
+    /// This id if a new live directory may have it, or else another of the same lineage.
+    pub fn unreserved(self) -> DirId {
+        DirId(self.0 ^ u64::from(self.is_reserved()) << 63)
+    }
+}
+
+impl SnapshotId {
+    /// An id with nearly 60 random bits.
+    pub fn new(random: u64) -> SnapshotId {
+        SnapshotId(RESERVED.start + 1 + random % (RESERVED.end - RESERVED.start - MAX_ENTRIES))
+    }
+
+    /// The directory with that number in the manifest. The top has number zero.
+    pub fn dir(self, number: u64) -> DirId {
+        DirId(self.0.saturating_add(number))
+    }
+
+    /// All the ids that its directories can have.
+    pub fn possible_dirs(self) -> Range<DirId> {
+        self.dir(0)..self.dir(MAX_ENTRIES)
+    }
+}
+
+impl Place {
+    /// Whether this is the name `/.snapshots`.
+    pub fn is_snapshots(&self) -> bool {
+        self.dir.id == DirId::ROOT && self.name.as_bytes() == SNAPSHOTS_NAME
+    }
+}
+
+/// A change to the catalog.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants describe their fields")]
+pub enum SnapshotOp {
+    /// Begins to build a snapshot of the directory at `source`, a path without links. It ends in
+    /// [`FsError::Claimed`](crate::FsError::Claimed) while too many others are being built.
+    Begin { name: Name, source: Vec<Name> },
+    /// Ends the build that `began` then. If that has succeeded, the snapshot gets its name.
+    Publish { began: Time },
+    /// Deletes a snapshot.
+    Delete { name: Name },
+}
+
+/// What the catalog says of a snapshot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// Its id.
+    pub id: SnapshotId,
+    /// Its name.
+    pub name: Name,
+    /// The path of the directory that it shows, as that was at its instant.
+    pub source: Vec<Name>,
+    /// The user who made it, and who may delete it.
+    pub owner: u32,
+    /// Who could reach its source.
+    pub ancestors: Ancestors,
+    /// The instant that it shows.
+    pub instant: Time,
+    /// The date of that.
+    pub date: Date,
+    /// The time from which it is there. Every shard had its part by then.
+    pub published: Time,
+    /// What it holds.
+    pub totals: Totals,
+    /// Whether pages of its manifest were lost when metadata was restored from a backup.
+    pub is_damaged: bool,
+}
+
+impl Snapshot {
+    /// The directory at `/.snapshots/NAME`.
+    pub fn top(&self) -> DirId {
+        self.id.dir(0)
+    }
+
+    /// The ids of all its directories.
+    pub fn dirs(&self) -> Range<DirId> {
+        self.top()..self.id.dir(self.totals.directories)
+    }
+
+    /// The path of its source, to be shown.
+    pub fn source_path(&self) -> String {
+        let names: Vec<_> = self.source.iter().map(Name::to_string).collect();
+        format!("/{}", names.join("/"))
+    }
+}
+
+/// How much a snapshot holds.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// Directories, the top included.
+    pub directories: u64,
+    /// All other entries.
+    pub files: u64,
+    /// The sum of their lengths.
+    pub bytes: u64,
+    /// The pages of its manifest, which are numbered from zero.
+    pub pages: u32,
+    /// The sum of their lengths.
+    pub manifest_bytes: u64,
+}
+
+/// The permissions of the directories above one, up to the root, at a snapshot's instant. Those that
+/// stop nobody are left out, so there are seldom more than two.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestors(Vec<Access>);
+
+impl Ancestors {
+    /// Adds one more directory.
+    pub fn push(&mut self, access: Access) {
+        if !access.allows_all(Access::SEARCH) && !self.0.contains(&access) {
+            self.0.push(access);
+        }
+    }
+
+    /// Whether `user` may search them all.
+    pub fn admit(&self, user: &User) -> bool {
+        self.0.iter().all(|access| access.allows(user, Access::SEARCH))
+    }
+
+    /// How many of them may stop somebody.
+    pub fn restrictions(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// Asks a replica of the [`CATALOG`] for a snapshot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindSnapshot {
+    /// Who asks. They must have been able to reach its source.
+    pub user: User,
+    /// As of when. What has been deleted since is not found all the same.
+    pub when: When,
+    /// Its name.
+    pub name: Name,
+}
+call!(FindSnapshot => Answer<Snapshot>);
+
+/// Asks a replica of the [`CATALOG`] for some of the snapshots whose source the user could reach.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListSnapshots {
+    /// Who asks.
+    pub user: User,
+    /// As of when. What has been deleted since is left out all the same.
+    pub when: When,
+    /// The last name of the previous page.
+    pub after: Option<Name>,
+}
+call!(ListSnapshots => Timed<SnapshotPage>);
+
+/// The reply to [`ListSnapshots`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotPage {
+    /// In the order of their names.
+    pub snapshots: Vec<Snapshot>,
+    /// Whether others may follow. If so, this page is not empty.
+    pub more: bool,
+}
+
+/// Asks a replica of the [`CATALOG`] how many entries a build has copied. The reply is `None` if the
+/// build has ended, which the node waits a little for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitSnapshot {
+    /// The time of the outcome that began it.
+    pub began: Time,
+}
+call!(AwaitSnapshot => Option<u64>);
+
+#[test]
+fn the_ids_of_new_directories_and_of_snapshots_never_meet() {
+    for random in [0, (1 << 60) - MAX_ENTRIES - 1, u64::MAX] {
+        let id = SnapshotId::new(random);
+        for dir in [id.dir(0), id.dir(MAX_ENTRIES - 1)] {
+            assert!(dir > DirId::SNAPSHOTS && dir.is_reserved() && !dir.unreserved().is_reserved());
+            assert_eq!(dir.unreserved().lineage(), dir.lineage());
+        }
+    }
+}
