@@ -29,7 +29,7 @@ impl Changes {
     /// Adds them to `batch`, under their prefix.
     pub fn add_to(&self, batch: &mut Batch) {
         // They share one buffer, which saves two allocations for each.
-        let mut buffer = BytesMut::with_capacity(self.layer.size_bytes());
+        let mut buffer = BytesMut::with_capacity(self.layer.most_bytes(self.below.prefix.len()));
         let mut joined = |parts: &[&[u8]]| {
             parts.iter().for_each(|part| buffer.extend_from_slice(part));
             buffer.split().freeze()
