@@ -130,6 +130,6 @@ impl Walk<'_> {
             }
         };
         self.redate(&dir, self.path.end(), time);
-        Ok(Listing { dir: dir.id, time, entries: page.entries, more: page.more })
+        Ok(Listing { dir: dir.id, time, entries: page.entries.into_vec(), more: page.more })
     }
 }

@@ -1,4 +1,4 @@
-//! What a node keeps in memory of all its machines' stored keys: whole runs, and single rows.
+//! What a node keeps in memory of all its machines' stored keys: the fronts of runs, and single rows.
 //!
 //! Each kind has its own room. While there is room to spare, reading one row brings in its whole run.
 //! But a wide run is a costly way to hold one hot row, so once the room for runs has filled, only a
@@ -13,16 +13,20 @@ use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 use smallvec::SmallVec;
 
+use crate::front::Front;
 use crate::row::Row;
-use crate::run::{Head, Packer, Run};
+use crate::run::Head;
 
-/// A run that is larger is read row by row. Each flush that changes a cached run copies all of it.
-const MAX_RUN_BYTES: usize = 192 << 10;
+/// How much of a run is read at a time: a page of a listing. A flush copies all of each segment that it changes.
+const SEGMENT_BYTES: usize = 192 << 10;
+
+/// The rest of a run that is larger is read from the store each time. A guess, which is some 70,000 entries.
+const MAX_FRONT_BYTES: usize = 8 << 20;
 
 /// What an item costs beyond its own bytes: its slot, half a slot to remember one that was evicted,
 /// their places in the hash table, and the count of references to its bytes.
 const ROW_OVERHEAD_BYTES: usize = 96;
-const RUN_OVERHEAD_BYTES: usize = 208;
+const RUN_OVERHEAD_BYTES: usize = 352;
 
 /// Guesses, by which the cache sizes its memory of what it has evicted.
 const TYPICAL_RUN_BYTES: u64 = 4096;
@@ -38,16 +42,9 @@ pub type Key = SmallVec<[u8; 32]>;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Owner(pub u64);
 
-/// What is known of a run.
-#[derive(Clone)]
-pub enum Known {
-    Whole(Arc<Run>),
-    TooWide,
-}
-
 /// The cache that the [`Overlay`](crate::Overlay)s of one node share.
 pub struct Cache {
-    pub(crate) runs: Items<(Owner, Head), Known>,
+    pub(crate) runs: Items<(Owner, Head), Arc<Front>>,
     /// It also remembers which keys are absent.
     pub(crate) rows: Items<u64, Row>,
     owners: AtomicU64,
@@ -78,12 +75,13 @@ impl Cache {
         !self.has_filled.load(Relaxed)
     }
 
-    pub(crate) fn is_too_wide(&self, run: &Packer) -> bool {
-        run.size_bytes() > MAX_RUN_BYTES.min(self.runs.shard_capacity() as usize / 2)
+    pub(crate) fn segment_bytes(&self) -> usize {
+        SEGMENT_BYTES.min(self.max_front_bytes())
     }
 
-    pub(crate) fn finish(&self, run: Packer) -> Known {
-        if self.is_too_wide(&run) { Known::TooWide } else { Known::Whole(Arc::new(run.finish())) }
+    /// A front of this size is not extended. One that has been, and has then grown, still fits in its part of the cache.
+    pub(crate) fn max_front_bytes(&self) -> usize {
+        MAX_FRONT_BYTES.min(self.runs.shard_capacity() as usize / 3)
     }
 }
 
@@ -107,9 +105,8 @@ impl Weighter<u64, Row> for BySize {
     }
 }
 
-impl Weighter<(Owner, Head), Known> for BySize {
-    fn weight(&self, _: &(Owner, Head), known: &Known) -> u64 {
-        let own_bytes = if let Known::Whole(run) = known { run.size_bytes() } else { 0 };
-        (RUN_OVERHEAD_BYTES + own_bytes) as u64
+impl Weighter<(Owner, Head), Arc<Front>> for BySize {
+    fn weight(&self, _: &(Owner, Head), front: &Arc<Front>) -> u64 {
+        (RUN_OVERHEAD_BYTES + front.size_bytes()) as u64
     }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::layer::Layer;
 use crate::overlay::covered;
-use crate::stored::Stored;
+use crate::stored::{Seen, Stored};
 use crate::{KvError, Scan, Source, State, Write};
 
 /// An overlay's rows for one id, as they were at one moment.
@@ -18,6 +18,7 @@ pub struct Detached {
     pub id: [u8; 8],
     pub dirty: Layer,
     pub flushing: Arc<Layer>,
+    pub seen: Seen,
     pub snapshot: Arc<dyn Source>,
     /// The overlay's view of the store as it is now.
     pub stored: Arc<Stored>,
@@ -38,12 +39,10 @@ impl State for Detached {
         }
     }
 
-    /// This also brings a run into the cache, so that the next scan of it needs no copy.
+    /// This also extends the run's front, so that the next scan of it needs no copy.
     fn scan(&self, from: &[u8], to: &[u8]) -> Scan<'_> {
         self.check(from);
-        let wanted = self.stored.wanted_to_scan(from, to);
-        let fetched = wanted.map_or(Ok(()), |wanted| self.stored.fetch(&wanted));
-        let stored = fetched.map(|()| self.stored.scan_in(&*self.snapshot, from, Some(to)));
+        let stored = self.stored.scan_run(&*self.snapshot, self.seen.clone(), from, to);
         covered(stored, [&self.flushing, &self.dirty], from, Some(to))
     }
 

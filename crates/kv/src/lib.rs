@@ -12,8 +12,8 @@
 //!
 //! 1. `state` and `store`: the two interfaces, above and below.
 //! 2. `overlay`, `layer` and `order`: the writes that are still in memory, and how they are flushed.
-//! 3. `stored`: reading through the cache, and why that is never out of date. `cache`, `row` and
-//!    `run` are what it holds, and `resident` lets a reader avoid waiting for a slow disk.
+//! 3. `stored`: reading through the cache, and why that is never out of date. `cache`, `row`, `run` and
+//!    `front` are what it holds, and `resident` lets a reader avoid waiting for a slow disk.
 //!    `detached` lets it scan without holding up the writer.
 //! 4. `disk`: the real store, on fjall. `damage` says what becomes of files that are wrong, and
 //!    `sectors` tells those from a disk that fails. `room` is how full that disk is.
@@ -22,6 +22,7 @@ mod cache;
 mod damage;
 mod detached;
 mod disk;
+mod front;
 mod layer;
 mod order;
 mod overlay;

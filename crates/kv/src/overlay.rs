@@ -8,7 +8,8 @@ use bytes::{Bytes, BytesMut};
 
 use crate::detached::Detached;
 use crate::layer::{Change, Layer};
-use crate::stored::{Stored, Wanted};
+use crate::run::{Head, head_of};
+use crate::stored::{Stored, Wanted, successor};
 use crate::{Batch, Cache, KvError, Scan, Source, State, Write};
 
 /// A write-back [`State`]. Writing to it never touches the disk.
@@ -85,6 +86,15 @@ impl Overlay {
         covered(self.below.scan(from, to), [&self.flushing, &self.dirty], from, to)
     }
 
+    fn unflushed(&self, from: &[u8], to: &[u8]) -> impl Iterator<Item = Change<'_>> {
+        self.dirty.range(from, Some(to)).chain(self.flushing.range(from, Some(to)))
+    }
+
+    /// The run of `key`, if the cache has been told of all its changes.
+    fn unchanged_run(&self, key: &[u8]) -> Option<Head> {
+        head_of(key).filter(|head| self.unflushed(head, &successor(head)).next().is_none())
+    }
+
     /// The value at `key`, or what must be fetched to know it.
     pub(crate) fn in_memory(&self, key: &[u8]) -> Result<Option<Bytes>, Wanted> {
         match self.dirty.get(key).or_else(|| self.flushing.get(key)) {
@@ -111,25 +121,42 @@ impl State for Overlay {
         self.dirty.write(key, write);
     }
 
-    fn has_run(&self, key: &[u8]) -> bool {
-        self.below.has_run(key)
+    fn has_rows(&self, key: &[u8], rows: usize) -> bool {
+        self.below.front(key).is_some_and(|front| {
+            let Some(end) = &front.end else { return true };
+            let deleted = self.unflushed(key, end).filter(|(_, value)| value.is_none());
+            front.rows_from(key) >= rows + deleted.count()
+        })
     }
 
-    fn detach(&self, id: [u8; 8]) -> Option<Box<dyn State + Send>> {
-        let (snapshot, stored) = (self.below.snapshot_to_scan()?, self.below.clone());
+    fn note(&self, key: &[u8]) -> Option<Bytes> {
+        self.below.front(&self.unchanged_run(key)?)?.note.clone()
+    }
+
+    fn keep_note(&self, key: &[u8], note: &dyn Fn() -> Bytes) {
+        if let Some(head) = self.unchanged_run(key) {
+            self.below.keep_note(head, note);
+        }
+    }
+
+    fn detach(&self, key: &[u8]) -> Option<Box<dyn State + Send>> {
+        let head @ [_, id @ ..] = head_of(key)?;
+        // The front comes first, so that the snapshot has every flush that the cache had been told of.
+        let (seen, stored) = (self.below.see(head), self.below.clone());
+        let snapshot = self.below.snapshot_to_scan()?;
         let (dirty, flushing) = (self.dirty.of_id(id), self.flushing.clone());
-        Some(Box::new(Detached { id, dirty, flushing, snapshot, stored }))
+        Some(Box::new(Detached { id, dirty, flushing, seen, snapshot, stored }))
     }
 }
 
 /// The `stored` rows from `from` up to `to`, as `layers` change them. The last layer is the newest.
 pub(crate) fn covered<'a>(
-    stored: Result<Scan<'a>, KvError>,
+    stored: Scan<'a>,
     layers: [&'a Layer; 2],
     from: &[u8],
     to: Option<&[u8]>,
 ) -> Scan<'a> {
-    let mut scan = stored.unwrap_or_else(|fault| Box::new(std::iter::once(Err(fault))));
+    let mut scan = stored;
     for layer in layers {
         let mut changes = layer.range(from, to).peekable();
         if changes.peek().is_some() {

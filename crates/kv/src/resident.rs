@@ -74,12 +74,20 @@ impl State for Resident<'_> {
         }
     }
 
-    fn has_run(&self, key: &[u8]) -> bool {
-        self.overlay.has_run(key)
+    fn has_rows(&self, key: &[u8], rows: usize) -> bool {
+        self.overlay.has_rows(key, rows)
     }
 
-    fn detach(&self, id: [u8; 8]) -> Option<Box<dyn State + Send>> {
-        self.overlay.detach(id)
+    fn note(&self, key: &[u8]) -> Option<Bytes> {
+        self.overlay.note(key)
+    }
+
+    fn keep_note(&self, key: &[u8], note: &dyn Fn() -> Bytes) {
+        self.overlay.keep_note(key, note);
+    }
+
+    fn detach(&self, key: &[u8]) -> Option<Box<dyn State + Send>> {
+        self.overlay.detach(key)
     }
 
     fn write(&mut self, _: &[u8], _: crate::Write) {

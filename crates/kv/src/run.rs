@@ -4,6 +4,7 @@
 
 use std::hash::BuildHasher;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -28,11 +29,12 @@ pub fn head_of(key: &[u8]) -> Option<Head> {
     key.first_chunk().copied().filter(|head: &Head| head[0] & IN_RUN != 0)
 }
 
-/// All the rows of a run, packed in key order.
-pub struct Run {
+/// Consecutive rows of a run, packed in key order.
+#[derive(Clone, Default)]
+pub struct Segment {
     /// A short hash of each key. Going through these touches less memory than a binary search does.
-    fingerprints: Box<[u16]>,
-    places: Box<[Place]>,
+    fingerprints: Arc<[u16]>,
+    places: Arc<[Place]>,
     bytes: Bytes,
 }
 
@@ -54,7 +56,15 @@ fn fingerprint_of(key: &[u8]) -> u16 {
     FixedState::default().hash_one(key) as u16
 }
 
-impl Run {
+impl Segment {
+    pub fn rows(&self) -> usize {
+        self.places.len()
+    }
+
+    pub fn first_key(&self) -> &[u8] {
+        &self.bytes[self.places[0].key()]
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.bytes.len() + self.places.len() * ROW_OVERHEAD_BYTES
     }
@@ -91,8 +101,21 @@ impl Run {
         (self.bytes.slice(place.key()), self.bytes.slice(place.value()))
     }
 
-    /// The run after `changes`, which come in key order.
-    pub fn changed(&self, changes: &[Change]) -> Packer {
+    /// Its rows in pieces of about `segment_bytes`, if it has twice that. No piece is empty.
+    pub fn cut(self, segment_bytes: usize) -> impl Iterator<Item = Segment> {
+        let rows = self.rows().div_ceil((self.size_bytes() / segment_bytes.max(1)).max(1)).max(1);
+        (0..self.rows()).step_by(rows).filter_map(move |first| {
+            if rows == self.rows() {
+                return Some(self.clone());
+            }
+            let mut packer = Packer::default();
+            packer.copy(&self, first..self.rows().min(first + rows));
+            packer.finish()
+        })
+    }
+
+    /// The rows after `changes`, which come in key order.
+    pub fn changed(&self, changes: &[Change]) -> Segment {
         let added = changes.iter().filter_map(|&(key, value)| Some(key.len() + value?.len()));
         let (rows, bytes) = (self.places.len() + added.clone().count(), added.sum::<usize>());
         let (fingerprints, places) = (Vec::with_capacity(rows), Vec::with_capacity(rows));
@@ -106,12 +129,12 @@ impl Run {
             value.inspect(|value| packer.push(key, value));
         }
         packer.copy(self, next..self.places.len());
-        packer
+        packer.finish().unwrap_or_default()
     }
 }
 
-/// A run that is being put together, in key order.
-#[derive(Clone, Default)]
+/// A segment that is being put together, in key order.
+#[derive(Default)]
 pub struct Packer {
     fingerprints: Vec<u16>,
     places: Vec<Place>,
@@ -131,7 +154,7 @@ impl Packer {
         self.bytes.extend_from_slice(value);
     }
 
-    fn copy(&mut self, run: &Run, rows: Range<usize>) {
+    fn copy(&mut self, run: &Segment, rows: Range<usize>) {
         let places = &run.places[rows.clone()];
         let (Some(first), Some(last)) = (places.first(), places.last()) else { return };
         let (from, to) = (first.0[0], self.bytes.len() as u32);
@@ -140,13 +163,15 @@ impl Packer {
         self.bytes.extend_from_slice(&run.bytes[first.key().start..last.value().end]);
     }
 
-    /// An allocator may keep the spare room of a vector that shrinks, so there should be little.
-    pub fn finish(self) -> Run {
+    /// The segment, unless it has no rows.
+    pub fn finish(self) -> Option<Segment> {
         let Packer { fingerprints, places, bytes } = self;
-        Run {
+        // An allocator may keep the spare room of a vector that shrinks, and a copy has none.
+        let bytes = if bytes.capacity() > bytes.len() * 9 / 8 { bytes.clone() } else { bytes };
+        (!places.is_empty()).then(|| Segment {
             fingerprints: fingerprints.into(),
             places: places.into(),
-            bytes: bytes.into_boxed_slice().into(),
-        }
+            bytes: bytes.into(),
+        })
     }
 }

@@ -30,14 +30,22 @@ pub trait State {
     /// Changes what is at `key`.
     fn write(&mut self, key: &[u8], write: Write);
 
-    /// Whether the run of `key` is known to be wholly in memory.
-    fn has_run(&self, _key: &[u8]) -> bool {
+    /// Whether a scan from `key` is known to find so many `rows` in memory, or else the end of its run.
+    fn has_rows(&self, _key: &[u8], _rows: usize) -> bool {
         false
     }
 
-    /// A copy, for reading on another thread, of the rows whose keys have `id` after their first
-    /// byte. There is none if scans here cost no more than the rows that they return.
-    fn detach(&self, _id: [u8; 8]) -> Option<Box<dyn State + Send>> {
+    /// What a reader has worked out from the rows of the run of `key`, unless any of them has changed since.
+    fn note(&self, _key: &[u8]) -> Option<Bytes> {
+        None
+    }
+
+    /// Offers that. It is made only if it can be kept.
+    fn keep_note(&self, _key: &[u8], _note: &dyn Fn() -> Bytes) {}
+
+    /// A copy, for reading on another thread, of the run of `key` and of all rows whose keys have the same id after
+    /// their first byte. There is none if scans here cost no more than the rows that they return.
+    fn detach(&self, _key: &[u8]) -> Option<Box<dyn State + Send>> {
         None
     }
 }

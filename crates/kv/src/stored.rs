@@ -8,10 +8,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::RwLock;
 
-use crate::cache::{Cache, Key, Known, Owner};
+use crate::cache::{Cache, Key, Owner};
+use crate::front::Front;
 use crate::layer::Layer;
 use crate::row::{Row, place_of};
-use crate::run::{Head, Packer, head_of};
+use crate::run::{Head, head_of};
 use crate::{KvError, Scan, Source};
 
 pub struct Stored {
@@ -27,6 +28,15 @@ pub struct Stored {
 pub enum Wanted {
     Row(Key),
     Run(Head),
+}
+
+/// A run's front as the cache had it at one moment.
+#[derive(Clone)]
+pub struct Seen {
+    head: Head,
+    front: Arc<Front>,
+    /// How many flushes the cache had been told of by then, unless it was being told of one.
+    flushes: Option<u64>,
 }
 
 impl Stored {
@@ -52,16 +62,26 @@ impl Stored {
         self.source.snapshot_to_scan()
     }
 
-    pub fn has_run(&self, key: &[u8]) -> bool {
-        let known = head_of(key).and_then(|head| self.cache.runs.peek(&(self.owner, head)));
-        matches!(known, Some(Known::Whole(_)))
+    /// The front of the run of `key`, if that is cached.
+    pub fn front(&self, key: &[u8]) -> Option<Arc<Front>> {
+        self.cache.runs.get(&(self.owner, head_of(key)?))
+    }
+
+    /// Gives the cached front of a run a note. No flush may be changing that run.
+    pub fn keep_note(&self, head: Head, note: &dyn Fn() -> Bytes) {
+        if let Some(mut front) = self.front(&head) {
+            Arc::make_mut(&mut front).note = Some(note());
+            let _ = self.cache.runs.replace((self.owner, head), front, true);
+        }
     }
 
     /// The value at `key`, or what to read for it.
     pub fn cached(&self, key: &[u8]) -> Result<Option<Bytes>, Wanted> {
         let run = head_of(key).map(|head| (head, self.cache.runs.peek(&(self.owner, head))));
-        if let Some((_, Some(Known::Whole(run)))) = run {
-            return Ok(run.get(key));
+        if let Some((_, Some(front))) = &run
+            && front.covers(key)
+        {
+            return Ok(front.get(key));
         }
         let row = self.cache.rows.get(&place_of(self.owner, key));
         row.and_then(|row| row.value_of(self.owner, key)).ok_or_else(|| match run {
@@ -73,9 +93,10 @@ impl Stored {
     /// The value at `key`, for which [`Stored::cached`] has named what is `wanted`.
     pub fn load_value(&self, key: &[u8], wanted: &Wanted) -> Result<Option<Bytes>, KvError> {
         if let Wanted::Run(head) = wanted
-            && let Known::Whole(run) = self.load_run(*head)?
+            && let front = self.load_run(*head)?
+            && front.covers(key)
         {
-            return Ok(run.get(key));
+            return Ok(front.get(key));
         }
         self.load_row(key)
     }
@@ -94,16 +115,54 @@ impl Stored {
     }
 
     /// The keys from `from` up to `to`, or to the last.
-    pub fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Result<Scan<'_>, KvError> {
-        if let Some(to) = to
-            && let Some(head) = run_around(from, to)
-            && let known = self.cache.runs.get(&(self.owner, head))
-            && let Known::Whole(run) = known.map_or_else(|| self.load_run(head), Ok)?
-        {
-            let rows = run.seek(from)..run.seek(to);
-            return Ok(Box::new(rows.map(move |number| Ok(run.row(number)))));
+    pub fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
+        match to.and_then(|to| Some((to, run_around(from, to)?))) {
+            Some((to, head)) => self.scan_run(&*self.source, self.see(head), from, to),
+            None => self.scan_in(&*self.source, from, to),
         }
-        Ok(self.scan_in(&*self.source, from, to))
+    }
+
+    pub fn see(&self, head: Head) -> Seen {
+        let flushes = self.flushes();
+        Seen {
+            head,
+            front: self.front(&head).unwrap_or_else(|| Front::before(&head).into()),
+            flushes,
+        }
+    }
+
+    /// Scans `source`, which is the store as it was when the front was `seen`. Rows of that run come from the front,
+    /// which grows as the scan needs it to.
+    pub fn scan_run<'a>(
+        &'a self,
+        source: &'a dyn Source,
+        mut seen: Seen,
+        from: &[u8],
+        to: &[u8],
+    ) -> Scan<'a> {
+        let is_beyond = seen.front.end.as_ref().is_some_and(|end| **end != seen.head && from > end);
+        if run_around(from, to) != Some(seen.head) || is_beyond {
+            return self.scan_in(source, from, Some(to));
+        }
+        let (from, to) = (Key::from_slice(from), Key::from_slice(to));
+        let (mut at, mut uncached) = (seen.front.seek(&from), None::<Scan>);
+        Box::new(std::iter::from_fn(move || {
+            while uncached.is_none() {
+                if let Some(row) = seen.front.next_row(&mut at) {
+                    return (row.0[..] < to[..]).then_some(Ok(row));
+                }
+                let end = seen.front.end.clone().filter(|end| end[..] < to[..])?;
+                let next = Ord::max(&from[..], &end[..]);
+                let is_full = seen.front.size_bytes() >= self.cache.max_front_bytes();
+                if is_full || (*end != seen.head && *next > *end) {
+                    uncached = Some(self.scan_in(source, next, Some(&to)));
+                } else if let Err(fault) = self.extend(source, &mut seen) {
+                    uncached = Some(Box::new(std::iter::once(Err(fault))));
+                }
+                at = seen.front.seek(next);
+            }
+            uncached.as_mut()?.next()
+        }))
     }
 
     /// Brings the cache up to date with changes that the store has taken.
@@ -120,53 +179,54 @@ impl Stored {
         }
         for changes in changes.chunk_by(|(a, _), (b, _)| head_of(a) == head_of(b)) {
             if let Some(head) = head_of(changes[0].0)
-                && let Some(Known::Whole(run)) = self.cache.runs.peek(&(self.owner, head))
+                && let Some(front) = self.cache.runs.peek(&(self.owner, head))
             {
-                let run = run.changed(changes);
-                let _ = self.cache.runs.replace((self.owner, head), self.cache.finish(run), true);
+                let front = front.changed(changes, self.cache.segment_bytes());
+                let _ = self.cache.runs.replace((self.owner, head), front.into(), true);
             }
         }
     }
 
     pub fn load_row(&self, key: &[u8]) -> Result<Option<Bytes>, KvError> {
-        let cache = |value: &Option<Bytes>| {
+        let before = self.flushes();
+        let value = self.source.get(&self.whole_key(key))?;
+        self.unless_flushed_since(before, || {
             let row = Row::new(self.owner, key, value.as_deref());
             self.cache.rows.insert(place_of(self.owner, key), row);
-        };
-        self.load(|| self.source.get(&self.whole_key(key)), cache)
+        });
+        Ok(value)
     }
 
-    fn load_run(&self, head: Head) -> Result<Known, KvError> {
-        let read = || {
-            let mut run = Packer::default();
-            for row in self.scan_in(&*self.source, &head, Some(&successor(&head))) {
-                let (key, value) = row?;
-                run.push(&key, &value);
-                if self.cache.is_too_wide(&run) {
-                    break;
-                }
-            }
-            // The copy sheds the spare capacity of vectors that grew row by row.
-            Ok(self.cache.finish(run.clone()))
-        };
-        self.load(read, |known| self.cache.runs.insert((self.owner, head), known.clone()))
+    fn load_run(&self, head: Head) -> Result<Arc<Front>, KvError> {
+        let mut seen = self.see(head);
+        if !seen.front.covers(&head) {
+            self.extend(&*self.source, &mut seen)?;
+        }
+        Ok(seen.front)
     }
 
-    /// Caches what `read` finds, unless the cache has been told of a flush meanwhile. What was read
-    /// may then be older than that flush, and nothing would ever correct it.
-    fn load<T>(
-        &self,
-        read: impl FnOnce() -> Result<T, KvError>,
-        cache: impl FnOnce(&T),
-    ) -> Result<T, KvError> {
-        let before = self.flushes.try_read().map(|flushes| *flushes);
-        let found = read()?;
+    fn extend(&self, source: &dyn Source, seen: &mut Seen) -> Result<(), KvError> {
+        let Seen { head, front, flushes } = seen;
+        let end = front.end.as_ref().expect("a whole run is not extended");
+        let rows = self.scan_in(source, end, Some(&successor(head)));
+        *front = front.extended(rows, self.cache.segment_bytes())?.into();
+        let cache = || self.cache.runs.insert((self.owner, *head), front.clone());
+        self.unless_flushed_since(*flushes, cache);
+        Ok(())
+    }
+
+    fn flushes(&self) -> Option<u64> {
+        self.flushes.try_read().map(|flushes| *flushes)
+    }
+
+    /// Caches what was read, unless the cache has been told of a flush since `before`. It may then be
+    /// older than that flush, and nothing would ever correct it.
+    fn unless_flushed_since(&self, before: Option<u64>, cache: impl FnOnce()) {
         if let Some(flushes) = self.flushes.try_read()
             && Some(*flushes) == before
         {
-            cache(&found);
+            cache();
         }
-        Ok(found)
     }
 
     /// Scans this prefix of `source`, past the cache.

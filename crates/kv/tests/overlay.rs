@@ -78,6 +78,12 @@ fn check(cache_bytes: u64, steps: Vec<Step>) {
             Step::Read(from, to) => {
                 assert_eq!(state.get(&from).unwrap(), model.get(&from).unwrap());
                 assert_eq!(all(state.scan(&from, &to)), all(model.scan(&from, &to)));
+                if let Some(head) = from.get(..9) {
+                    let rows =
+                        Bytes::from(format!("{:?}", all(model.scan(head, &successor(head)))));
+                    assert!(state.note(head).is_none_or(|note| note == rows));
+                    state.keep_note(head, &|| rows.clone());
+                }
             }
             Step::Flush => {
                 match flushes % 4 {
@@ -94,12 +100,14 @@ fn check(cache_bytes: u64, steps: Vec<Step>) {
             }
             Step::Freeze => frozen.push((state.freeze(store.freeze()), model.clone())),
             Step::Detach(run) => {
-                let id = u64::from(run).to_be_bytes();
-                detached.push((
-                    [&[IN_RUN][..], &id].concat(),
-                    state.detach(id).unwrap(),
-                    model.clone(),
-                ));
+                let head = [&[IN_RUN][..], &u64::from(run).to_be_bytes()].concat();
+                detached.push((head.clone(), state.detach(&head).unwrap(), model.clone()));
+                // An older copy is read now, and must not put what is out of date into the cache.
+                let (head, copy, model) = &detached[detached.len().saturating_sub(2)];
+                assert_eq!(
+                    all(copy.scan(head, &successor(head))),
+                    all(model.scan(head, &successor(head)))
+                );
             }
         }
     }
@@ -121,7 +129,7 @@ proptest! {
 
     #[test]
     fn an_overlay_is_a_map(
-        cache_bytes in prop_oneof![0..2000u64, Just(1 << 20)],
+        cache_bytes in prop_oneof![0..2000u64, 0..20_000u64, Just(1 << 20)],
         steps in vec(step(), 0..400),
     ) {
         check(cache_bytes, steps);
@@ -183,8 +191,8 @@ fn a_fetch_fills_the_cache_unless_a_flush_overtakes_it() {
 fn a_row_can_be_read_without_its_run() {
     let (directory, key) = (TempDir::new().unwrap(), b"\x80 a row of a run");
     let state = Overlay::new(open(&directory), Arc::new(Cache::new(1 << 20)), PREFIX.into());
-    assert!(state.get_alone(key).unwrap().is_none() && !state.has_run(key));
-    assert!(state.get(b"\x80 a row of the same").unwrap().is_none() && state.has_run(key));
+    assert!(state.get_alone(key).unwrap().is_none() && !state.has_rows(key, 1));
+    assert!(state.get(b"\x80 a row of the same").unwrap().is_none() && state.has_rows(key, 1));
 }
 
 #[test]

@@ -95,7 +95,7 @@ impl PastRead for Locate {
 /// A file is opened by a lookup, so nobody needs its id from a listing.
 impl PastRead for List {
     fn veil_others(page: &mut Page) {
-        for (_, listed) in &mut page.entries {
+        for (_, listed) in page.entries.iter_mut() {
             if let Listed::File(file) = listed {
                 file.id = file.id.veiled();
             }

@@ -73,9 +73,23 @@ impl<K: Key, V: Value> Table<K, V> {
         state.write(&self.encode(key), Write::Delete);
     }
 
-    /// Whether the run that begins with `id` is known to be wholly in memory.
-    pub fn has_run(&self, state: &dyn State, id: &impl Key) -> bool {
-        state.has_run(&self.encode(id))
+    /// See [`State::has_rows`].
+    pub fn has_rows(&self, state: &dyn State, from: &impl Key, rows: usize) -> bool {
+        state.has_rows(&self.encode(from), rows)
+    }
+
+    /// The [note](State::note) of the run that begins with `id`.
+    pub fn note(&self, state: &dyn State, id: &impl Key) -> Option<Bytes> {
+        state.note(&self.encode(id))
+    }
+
+    pub fn keep_note(&self, state: &dyn State, id: &impl Key, note: &dyn Fn() -> Bytes) {
+        state.keep_note(&self.encode(id), note);
+    }
+
+    /// See [`State::detach`].
+    pub fn detach(&self, state: &dyn State, id: &impl Key) -> Option<Box<dyn State + Send>> {
+        state.detach(&self.encode(id))
     }
 
     /// Every row, in order.

@@ -24,6 +24,7 @@ pub mod calendar;
 mod call;
 pub mod codec;
 mod date;
+mod entries;
 mod entry;
 mod epoch;
 mod error;
@@ -60,6 +61,7 @@ mod xattrs;
 pub use access::{Access, User};
 pub use call::{Call, FORWARD, Method};
 pub use date::{Date, DateOffset};
+pub use entries::Entries;
 pub use entry::{
     Contents, Directory, Entry, File, Kind, Layout, MAX_EARLIER_BRANCHES, MAX_INLINE_BYTES,
     MAX_REPEATED_SPANS, MAX_SPANS, MAX_SYMLINK_BYTES, Span, SpanDigest, Special, Stored, Times,

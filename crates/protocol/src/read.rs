@@ -132,7 +132,7 @@ impl List {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
     /// The entries.
-    pub entries: Vec<(Name, Listed)>,
+    pub entries: crate::Entries,
     /// Whether others follow.
     pub more: bool,
 }

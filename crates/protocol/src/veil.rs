@@ -93,7 +93,7 @@ impl Redact for Listed {
 
 impl Redact for Page {
     fn veil(&mut self, user: &User) {
-        self.entries.iter_mut().for_each(|(_, listed)| listed.veil(user));
+        self.entries.veil(user);
     }
 }
 

@@ -16,7 +16,7 @@ use crate::rules::{ROOT_ACCESS, times_at};
 use crate::table::Table;
 
 const DIRS: Table<DirId, Live> = Table::new(b'd');
-const ENTRIES: Table<(DirId, Name), Found> = Table::in_runs(b'e');
+pub const ENTRIES: Table<(DirId, Name), Found> = Table::in_runs(b'e');
 
 /// How many of the store's tombstones a scan may meet while it holds the shard. A name that had been
 /// removed was measured to cost up to 0.45 µs, so these take about as long as the rows of a page.
@@ -99,10 +99,6 @@ pub fn name_of(state: &dyn State, parent: DirId, dir: DirId) -> Result<Option<Na
         }
     }
     Ok(None)
-}
-
-pub fn are_entries_cached(state: &dyn State, dir: DirId) -> bool {
-    ENTRIES.has_run(state, &dir)
 }
 
 pub fn is_empty(state: &dyn State, dir: DirId) -> Result<bool, KvError> {

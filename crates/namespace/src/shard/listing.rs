@@ -22,7 +22,7 @@ use tidewater_protocol::{Access, FsError, Name, Time};
 
 use super::history::TimeCursor;
 use super::queries::{Query, View};
-use super::{dirs, history};
+use super::{dirs, first_page, history};
 
 /// How many rows each scan passes over in one step. It is as many as a full page has, so a step
 /// holds the shard for about as long as any listing does.
@@ -37,6 +37,8 @@ pub struct ListProgress {
     found: Vec<(Name, Listed)>,
     /// Whether an entry may have ended since the listing's time.
     is_past: bool,
+    /// When the newest live entry that was found began.
+    newest: Time,
     /// The last name that the scan of the live entries has read, and whether it needs no more.
     live_after: Option<Name>,
     is_live_done: bool,
@@ -56,8 +58,9 @@ impl Query for List {
     }
 
     fn may_be_slow(&self, view: &View, progress: &ListProgress) -> bool {
-        progress.is_begun
-            || (view.has_many_tombstones && !dirs::are_entries_cached(view.state, view.id))
+        let is_cached =
+            || dirs::ENTRIES.has_rows(view.state, &(view.id, self.after.clone()), STEP_ROWS);
+        progress.is_begun || (view.has_many_tombstones && view.entries > 0 && !is_cached())
     }
 
     fn read(
@@ -66,6 +69,13 @@ impl Query for List {
         progress: &mut ListProgress,
     ) -> Result<Option<Result<Page, FsError>>, KvError> {
         let limit = self.limit.clamp(1, List::MAX_LIMIT) as usize;
+        let is_first = self.after.is_none() && self.limit >= List::MAX_LIMIT && !view.is_past;
+        if is_first
+            && !progress.is_begun
+            && let Some(page) = first_page::at(view.state, view.id, view.time)
+        {
+            return Ok(Some(Ok(page)));
+        }
         let mut step = Step { view, after: &self.after, wanted: limit + 1, progress };
         let is_complete = step.run()?;
         if view.is_pruned() && progress.is_past {
@@ -77,7 +87,11 @@ impl Query for List {
         let mut entries = std::mem::take(&mut progress.found);
         let more = entries.len() > limit;
         entries.truncate(limit);
-        Ok(Some(Ok(Page { entries, more })))
+        let page = Page { entries: entries.into(), more };
+        if is_first && !progress.is_past {
+            first_page::keep(view.state, view.id, &page, progress.newest);
+        }
+        Ok(Some(Ok(page)))
     }
 }
 
@@ -108,11 +122,14 @@ impl Step<'_> {
         let View { state, id, time, .. } = *self.view;
         let mut found = Vec::with_capacity(self.view.entries.min(self.wanted));
         let (mut skipped, mut stopped_at) = (0, None);
-        for row in
-            dirs::entries(state, id, &self.progress.live_after.clone().max(self.after.clone()))
-        {
+        let after = self.progress.live_after.clone().max(self.after.clone());
+        // An empty directory has only tombstones to step over.
+        let rows =
+            if self.view.has_many_tombstones && self.view.entries == 0 { 0 } else { usize::MAX };
+        for row in dirs::entries(state, id, &after).take(rows) {
             let (name, entry) = row?;
             if entry.since <= time {
+                self.progress.newest = entry.since.max(self.progress.newest);
                 found.push((name, Listed::from(&entry)));
                 if found.len() == self.wanted {
                     break;

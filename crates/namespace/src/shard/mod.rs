@@ -13,6 +13,7 @@ mod breaks;
 pub mod changes;
 mod dirs;
 mod files;
+mod first_page;
 mod held;
 mod history;
 mod intents;

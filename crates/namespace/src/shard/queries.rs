@@ -52,7 +52,7 @@ pub struct View<'a> {
     pub(super) state: &'a dyn State,
     pub(super) id: DirId,
     directory: Directory,
-    /// A guess at how many entries it has.
+    /// How many live entries it has.
     pub(super) entries: usize,
     pub(super) has_many_tombstones: bool,
     /// [`Time::MAX`] for the newest state.
@@ -88,7 +88,7 @@ pub(super) fn answer<Q: Query>(
         view if is_pruned && (view.is_none() || !Q::READS_PRUNED) => Some(Err(FsError::Pruned)),
         Some(view) if view.directory.access.allows(user, Q::NEEDS) => {
             if query.may_be_slow(&view, progress)
-                && let Some(state) = state.detach(dir.id.0.to_be_bytes())
+                && let Some(state) = dirs::ENTRIES.detach(state, &dir.id)
             {
                 return Ok(Polled::Detached(Detached { state, read_at, time, history_begins }));
             }

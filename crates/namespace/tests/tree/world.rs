@@ -55,7 +55,7 @@ impl State for CountingState {
         self.rows.write(key, write);
     }
 
-    fn detach(&self, _: [u8; 8]) -> Option<Box<dyn State + Send>> {
+    fn detach(&self, _: &[u8]) -> Option<Box<dyn State + Send>> {
         self.detaches.then(|| Box::new(self.rows.clone()) as _)
     }
 }

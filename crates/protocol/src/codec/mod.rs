@@ -84,10 +84,37 @@ pub fn encode_shared<T: Serialize + ?Sized>(value: &T) -> Bytes {
 
 /// Appends the encoding of `value` to `bytes`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
-    let (extended, has_trailer) = first_pass(|| postcard::to_extend(value, std::mem::take(bytes)));
-    *bytes = extended.expect("our types all encode");
+    let (appended, has_trailer) =
+        first_pass(|| postcard::serialize_with_flavor(value, Appender(bytes)));
+    appended.expect("our types all encode");
     if has_trailer {
         bytes.extend(trailer_of(value));
+    }
+}
+
+/// postcard's own way to append takes each slice a byte at a time.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 
