@@ -26,7 +26,9 @@ use tidewater_protocol::snapshot::manifest::ReadSnapshot;
 use tidewater_protocol::snapshot::{AwaitSnapshot, FindSnapshot, ListSnapshots};
 use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::upkeep::AreReplicated;
-use tidewater_protocol::volume::{ChangedSites, GetVolumes, Health, OpenVolumes, ProbedHealth};
+use tidewater_protocol::volume::{
+    ChangedSites, GetVolume, GetVolumes, Health, OpenVolumes, ProbedHealth,
+};
 use tidewater_protocol::write::Mutate;
 use tidewater_protocol::{Call, Method, NodeKind, RegionId, Role, codec};
 use tidewater_simulator::cluster::Cluster;
@@ -87,6 +89,7 @@ impl Attacker<'_> {
             Method::GetLayout => self.call::<GetLayout>(Meta).await,
             Method::Mutate => self.call::<Mutate>(Meta).await,
             Method::GetVolumes => self.call::<GetVolumes>(Meta).await,
+            Method::GetVolume => self.call::<GetVolume>(Storage).await,
             Method::OpenVolumes => self.call::<OpenVolumes>(Meta).await,
             Method::Health => self.call::<Health>(Meta).await,
             Method::GetExtents => self.call::<GetExtents>(Meta).await,

@@ -163,7 +163,7 @@ impl Groups {
             Event::Registry(command) => {
                 self.registry()?.apply(&mut self.registry, self.coordinator.1.now, command);
             }
-            Event::Hear(heartbeat) => self.census.hear(&self.map, &heartbeat),
+            Event::Hear(heartbeat) => _ = self.census.hear(&self.map, &heartbeat),
             Event::Plan(random) => {
                 let mut registry = self.registry()?;
                 registry.tick(&mut self.census);

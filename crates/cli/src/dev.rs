@@ -1,5 +1,6 @@
 //! The commands for a cluster on one machine.
 
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use tidewater_protocol::NodeKind;
 use tidewater_protocol::registry::StoragePolicy;
 
 use crate::output::{self, or_dash};
+use crate::stand_ins::StandIns;
 use crate::times::duration;
 
 /// Run a whole cluster on this machine, each node a process of its own
@@ -37,7 +39,7 @@ enum Action {
     #[command(after_help = "Example:\n  tidewater dev nodes /tmp/tw --json")]
     Nodes {
         dir: PathBuf,
-        /// Print [{"name", "region", "role", "pid", "data_dir", "mark_dir", "address", "http"}]
+        /// Print [{"name", "region", "rack", "role", "pid", "data_dir", "mark_dir", "address", "http"}]
         #[arg(long)]
         json: bool,
     },
@@ -89,6 +91,13 @@ enum Action {
     /// Be the relay between the regions, which `up` starts
     #[command(hide = true, after_help = "Example:\n  tidewater dev relay /tmp/tw")]
     Relay { dir: PathBuf },
+    /// Stand in for thousands of storage nodes, in a benchmark. They lose files
+    #[command(hide = true, after_help = "Example:\n  tidewater dev stand-ins /tmp/tw add 500")]
+    StandIns {
+        dir: PathBuf,
+        #[command(subcommand)]
+        action: StandIns,
+    },
 }
 
 #[derive(clap::Args)]
@@ -106,6 +115,9 @@ struct ShapeArgs {
     /// Storage nodes in each region
     #[arg(long, value_name = "N", default_value_t = Shape::default().storage_nodes)]
     storage_nodes: usize,
+    /// Racks in each region, rack-1 and up. Nodes of each kind are dealt into them in turn [default: none]
+    #[arg(long, value_name = "N")]
+    racks: Option<NonZeroUsize>,
     /// Disks in each storage node
     #[arg(long, value_name = "N", default_value_t = Shape::default().disks)]
     disks: usize,
@@ -148,6 +160,7 @@ impl From<ShapeArgs> for Shape {
             meta_nodes: args.meta_nodes,
             replicas: args.replicas,
             storage_nodes: args.storage_nodes,
+            racks: args.racks,
             disks: args.disks,
             disk_size: args.disk_size,
             shards: args.shards,
@@ -180,7 +193,7 @@ impl Dev {
             Action::Down { dir } => open(&dir)?.down().await,
             Action::Nodes { dir, json: true } => output::json(&open(&dir)?.nodes()),
             Action::Nodes { dir, json: false } => {
-                let head = ["NAME", "REGION", "ROLE", "PID", "ADDRESS", "HTTP", "DATA"];
+                let head = ["NAME", "REGION", "ROLE", "PID", "ADDRESS", "HTTP", "DATA", "RACK"];
                 output::table(head, open(&dir)?.nodes().into_iter().map(row))
             }
             Action::Start { dir, node, unattended: false } => open(&dir)?.start(&node).await,
@@ -195,11 +208,14 @@ impl Dev {
             Action::Cut { dir, name } => open(&dir)?.cut(&name).await,
             Action::Heal { dir } => open(&dir)?.heal().await,
             Action::Relay { dir } => open(&dir)?.relay().await,
+            Action::StandIns { dir, action } => action.run(&open(&dir)?.deployment()).await,
         }
     }
 }
 
-fn row(DevNode { name, region, role, pid, data_dir, address, http, .. }: DevNode) -> [String; 7] {
+fn row(
+    DevNode { name, region, rack, role, pid, data_dir, address, http, .. }: DevNode,
+) -> [String; 8] {
     let role = if role == NodeKind::Meta { "meta" } else { "storage" };
     [
         name,
@@ -209,5 +225,6 @@ fn row(DevNode { name, region, role, pid, data_dir, address, http, .. }: DevNode
         address,
         or_dash(http),
         data_dir.display().to_string(),
+        or_dash(rack),
     ]
 }

@@ -31,6 +31,7 @@ mod put;
 mod revoked;
 mod s3;
 mod snapshot;
+mod stand_ins;
 mod stat;
 mod status;
 mod sync;

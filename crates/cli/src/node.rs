@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use rustix::fs::Mode;
+use tidewater_client::{Client, Settings};
 use tidewater_consensus::{Limits, OpenError};
 use tidewater_deploy::{Disk, NodeConfig, Work, cache_within, log_size_for, memory};
 use tidewater_kv::KvError;
@@ -15,7 +16,8 @@ use tidewater_maintenance::{NewDisks, StorageNode};
 use tidewater_metadata::MetadataServer;
 use tidewater_metrics::{Monitor, Watched};
 use tidewater_net::{Env, Task};
-use tidewater_protocol::Role;
+use tidewater_protocol::rack::NameRack;
+use tidewater_protocol::{GroupId, Role};
 use tidewater_storage::{DiskConfig, Storage};
 
 use crate::exit::Exit;
@@ -30,6 +32,10 @@ const AMPLE_HEADROOM: ByteSize = ByteSize::gib(2);
 
 /// If the whole cluster is stopping, there is nobody to hand over to.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How long one attempt to name the node's rack goes on, and the pause before the next. Both are guesses.
+const NAMING_PATIENCE: Duration = Duration::from_secs(10);
+const NAMING_PAUSE: Duration = Duration::from_secs(1);
 
 /// The task that serves the `http` address, if the node has one.
 type Monitoring = Result<Option<Task>>;
@@ -61,6 +67,7 @@ impl Node {
         let new_disks = if self.accept_new_disks { NewDisks::Accepted } else { NewDisks::Wait };
         let ended = block_on_threads(config.threads, async {
             let env = Env::real(&config.cluster)?;
+            let _naming = env.spawn_owned(name_rack(env.clone(), config.clone()));
             let monitor = start_monitor(&env, &config).await;
             match work {
                 Work::Meta(data_dir) => serve_metadata(&env, &config, data_dir, monitor).await,
@@ -78,6 +85,24 @@ impl Node {
             }
             (ended, _) => ended.with_context(|| self.config.display().to_string()),
         }
+    }
+}
+
+/// Tells the registry which rack the configuration names, and goes on trying until the primary has heard.
+async fn name_rack(env: Env, config: NodeConfig) -> Result<()> {
+    let Some(rack) = config.rack.clone() else { return Ok(()) };
+    let call = NameRack { node: config.id()?, rack: Some(rack).filter(|name| !name.is_empty()) };
+    let settings = Settings::new(&config.cluster, Some(&config.region), NAMING_PATIENCE)?;
+    loop {
+        let named = async {
+            let client = Client::connect(env.clone(), settings.clone()).await?;
+            client.call_leader(GroupId::Registry, &call).await
+        };
+        match named.await {
+            Ok(()) => return Ok(()),
+            Err(error) => tracing::debug!(%error, "the registry has not been told of the rack"),
+        }
+        tokio::time::sleep(NAMING_PAUSE).await;
     }
 }
 

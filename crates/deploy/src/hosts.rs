@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use tidewater_net::{ConfigError, check_address, read_toml};
+use tidewater_protocol::rack::check_rack;
 use tidewater_protocol::registry::StoragePolicy;
 use tidewater_protocol::{
     ClusterId, ClusterMap, Node, NodeId, NodeKind, Region, RegionId, ShardCount,
@@ -49,7 +50,7 @@ pub struct Hosts {
 pub struct RegionHosts {
     /// The region's name.
     pub name: String,
-    /// Its nodes. Metadata nodes are dealt into replica sets in this order.
+    /// Its nodes. Metadata nodes are dealt into replica sets in this order, unless a set would then depend on one rack.
     pub nodes: Vec<Host>,
 }
 
@@ -61,6 +62,8 @@ pub struct Host {
     pub name: String,
     /// The `host:port` at which others reach it.
     pub address: String,
+    /// The name that it shares with the nodes of its region that can fail with it.
+    pub rack: Option<String>,
     /// What it binds to, if not that address.
     pub listen: Option<String>,
     /// The `host:port` that it binds to for `/metrics` and `/health`, if it is to serve those.
@@ -99,8 +102,8 @@ impl Hosts {
         self.check_unique()?;
         let mut nodes = BTreeMap::new();
         for (id, region, host) in self.nodes() {
-            let (name, address) = (host.name.clone(), host.address.clone());
-            nodes.insert(id, Node { name, region, kind: host.kind()?, address });
+            let Host { name, address, rack, .. } = host.clone();
+            nodes.insert(id, Node { name, region, kind: host.kind()?, address, rack });
         }
         let default_shards = Hosts::DEFAULT_SHARDS.try_into().expect("it is within the limit");
         let mut map = ClusterMap {
@@ -117,7 +120,10 @@ impl Hosts {
         };
         for (index, region) in self.regions.iter().enumerate() {
             let meta = map.nodes_in(RegionId(index as u8), NodeKind::Meta).map(|(id, _)| id);
-            let sets = self.sets(&region.name, &meta.collect::<Vec<_>>())?;
+            let mut sets = self.sets(&region.name, &meta.collect::<Vec<_>>())?;
+            if sets.iter().any(|set| map.critical_rack(set).is_some()) {
+                sets = map.sets_across_racks(&sets).unwrap_or(sets);
+            }
             map.regions.push(Region::new(&region.name, sets));
         }
         map.validate().map_err(|problem| ConfigError::key("regions", problem))?;
@@ -178,6 +184,10 @@ impl Host {
             );
             return Err(ConfigError::key("address", problem));
         }
+        self.rack
+            .as_deref()
+            .map_or(Ok(()), check_rack)
+            .map_err(|it| ConfigError::key("rack", it))?;
         self.listen.iter().try_for_each(|listen| check_address("listen", listen))?;
         self.http.iter().try_for_each(|http| check_address("http", http))?;
         crate::mark_dir::check_paths(

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use tidewater_net::{ClusterFile, ConfigError, Format, check_address, read_toml};
+use tidewater_protocol::rack::check_rack;
 use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId};
 
 use crate::{Host, mark_dir};
@@ -26,6 +27,9 @@ pub struct NodeConfig {
     pub name: String,
     /// The name of its region.
     pub region: String,
+    /// Its rack, which it puts in the cluster map when it starts. An empty name takes it out of any rack, and without
+    /// this key the map stays as it is.
+    pub rack: Option<String>,
     /// The `host:port` that it binds to.
     pub listen: String,
     /// The `host:port` that it binds to for `/metrics` and `/health`, if it is to serve those.
@@ -128,6 +132,7 @@ impl NodeConfig {
             format: Format,
             name: host.name.clone(),
             region: map.region_name(region).into(),
+            rack: host.rack.clone(),
             listen: host.listen.clone().unwrap_or_else(|| host.address.clone()),
             http: host.http.clone(),
             threads: None,
@@ -185,6 +190,8 @@ impl NodeConfig {
         self.cluster.check()?;
         self.cluster.region(Some(&self.region))?;
         self.id()?;
+        let rack = self.rack.as_deref().filter(|name| !name.is_empty());
+        rack.map_or(Ok(()), check_rack).map_err(|problem| ConfigError::key("rack", problem))?;
         let is_storage = matches!(self.work()?, Work::Storage(_));
         for (key, size) in [("cache", self.cache), ("log_size", self.log_size)] {
             if is_storage && size.is_some() {

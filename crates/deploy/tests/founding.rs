@@ -80,3 +80,19 @@ fn an_error_names_the_bad_key() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn metadata_nodes_that_are_listed_rack_by_rack_are_dealt_into_sets_across_the_racks() {
+    let node = |n: u32| {
+        format!(r#"{{ name = "m{n}", address = "m{n}:1", data_dir = "/d", rack = "r{}" }}"#, n / 2)
+    };
+    let nodes = Vec::from_iter((0..6).map(node)).join(",");
+    let hosts = format!("[[regions]]\nname = \"east\"\nnodes = [{nodes}]");
+    let (map, deployment, _dir) = found(&hosts).unwrap();
+    assert_eq!(map.sets(RegionId(0)), [[1, 3, 5].map(NodeId), [2, 4, 6].map(NodeId)]);
+    assert_eq!(
+        NodeConfig::load(&deployment.node_config("m5")).unwrap().rack.as_deref(),
+        Some("r2")
+    );
+    assert!(found(&hosts.replace("r2", "r 2")).unwrap_err().contains("rack"));
+}

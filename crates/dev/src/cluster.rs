@@ -51,6 +51,8 @@ pub struct DevNode {
     pub name: String,
     /// Its region's name.
     pub region: String,
+    /// Its rack in that region, if it names one.
+    pub rack: Option<String>,
     /// What it does.
     pub role: NodeKind,
     /// Its process, if it is running.
@@ -112,6 +114,7 @@ impl DevCluster {
         let describe = |node: &PlannedNode| DevNode {
             name: node.name.clone(),
             region: node.region.clone(),
+            rack: node.rack.clone(),
             role: node.kind,
             pid: self.process(&node.name).pid(),
             data_dir: node.data_dir.clone(),

@@ -38,6 +38,8 @@ pub struct Shape {
     pub replicas: Option<usize>,
     /// Storage nodes.
     pub storage_nodes: usize,
+    /// How many racks the nodes of each kind are dealt into, if they name any.
+    pub racks: Option<NonZeroUsize>,
     /// Disks in each storage node.
     pub disks: usize,
     /// The size of each disk.
@@ -61,6 +63,7 @@ impl Default for Shape {
             meta_nodes: 3,
             replicas: None,
             storage_nodes: 8,
+            racks: None,
             disks: 1,
             disk_size: ByteSize::gib(1),
             shards: 256,
@@ -100,6 +103,7 @@ pub struct PlannedNode {
     pub id: NodeId,
     pub name: String,
     pub region: String,
+    pub rack: Option<String>,
     pub kind: NodeKind,
     pub address: String,
     pub http: Option<String>,
@@ -118,9 +122,10 @@ impl PlannedNode {
         let (beside, root) = (path.with_file_name(".."), path.ancestors().nth(2)?);
         let plain = |dir: &Path| dir.strip_prefix(&beside).map_or(dir.into(), |own| root.join(own));
         let (data_dir, mark_dir) = (plain(data_dir), config.mark_dir.as_deref().map(plain));
-        let (id, NodeConfig { name, region, listen: address, http, .. }) =
+        let (id, NodeConfig { name, region, rack, listen: address, http, .. }) =
             (config.id().ok()?, config);
-        Some(PlannedNode { id, name, region, kind, address, http, data_dir, mark_dir })
+        let rack = rack.filter(|name| !name.is_empty());
+        Some(PlannedNode { id, name, region, rack, kind, address, http, data_dir, mark_dir })
     }
 }
 
@@ -182,6 +187,7 @@ impl Shape {
         Ok(Host {
             name,
             address,
+            rack: self.racks.map(|racks| format!("rack-{}", (number - 1) % racks + 1)),
             listen: None,
             http,
             data_dir: is_meta.then_some(data_dir),

@@ -15,12 +15,13 @@ use tidewater_net::Peers;
 use tidewater_protocol::block::BlockServiceError;
 use tidewater_protocol::registry::{DiskReport, Heartbeat};
 use tidewater_protocol::vitals::Mending;
-use tidewater_protocol::{DiskId, GroupId, NodeId, RegionId, RpcError, Time, VolumeId};
+use tidewater_protocol::{DiskId, NodeId, RegionId, RpcError, Time, VolumeId};
 use tidewater_storage::{Storage, Urgency};
 use tokio::time::{Instant, sleep};
 
 use crate::ages::Postdated;
 use crate::courier::SpanFetcher;
+use crate::heartbeats::Heartbeats;
 use crate::lending::Lending;
 use crate::mirror::VolumeCache;
 use crate::node::NewDisks;
@@ -159,17 +160,11 @@ impl Maintenance {
     }
 
     async fn beat(self: Arc<Self>, new_disks: NewDisks) {
-        let accepts_new_disks = new_disks == NewDisks::Accepted;
+        let mut heartbeats = Heartbeats::new(self.node, self.client.clone(), new_disks);
         loop {
             let disks = disk_reports(&self.storage, Some(&self)).await;
             *self.working.lock() = disks.iter().map(|disk| disk.id).collect();
-            let tide_mark = self.client.tide_mark();
-            let heartbeat = Heartbeat { node: self.node, disks, accepts_new_disks, tide_mark };
-            let map = self.client.map();
-            let replicas = map.region_ids().flat_map(|id| map.replicas(GroupId::Registry, id));
-            for replica in replicas.filter_map(|&node| self.peer(node).ok()) {
-                replica.notify(&heartbeat);
-            }
+            heartbeats.send(disks);
             self.courier.expire();
             self.lending.expire();
             self.pace.observe(self.storage.user_calls());

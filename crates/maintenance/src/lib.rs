@@ -23,6 +23,7 @@ mod chores;
 mod courier;
 mod fill;
 mod gather;
+mod heartbeats;
 mod holding;
 mod inventory;
 mod keeper;
@@ -42,8 +43,12 @@ mod rollback;
 mod scrub;
 mod strays;
 mod tide;
+mod volume_table;
 
+pub use heartbeats::Heartbeats;
+pub use mirror::{MAP_PERIOD, POLL_PERIOD};
 pub use node::{NewDisks, StorageNode};
+pub use volume_table::{Learned, VolumeTable};
 
 #[cfg(test)]
 tidewater_formats::test!();

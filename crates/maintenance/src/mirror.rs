@@ -1,6 +1,6 @@
 //! The keeper's copy of the registry's volumes, and of who is silent. It may always be behind.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,12 +13,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::keeper::{Maintenance, Place, TaskError};
+use crate::volume_table::{Learned, VolumeTable};
 
 /// How often the registry is asked what has changed.
 pub const POLL_PERIOD: Duration = Duration::from_millis(250);
 
 /// How often the cluster map and the cluster's time are read again.
-const MAP_PERIOD: Duration = Duration::from_secs(1);
+pub const MAP_PERIOD: Duration = Duration::from_secs(1);
 
 pub struct VolumeCache {
     node: NodeId,
@@ -26,23 +27,15 @@ pub struct VolumeCache {
     caught_up: watch::Sender<bool>,
 }
 
-#[derive(Default)]
 struct State {
-    version: u64,
-    volumes: BTreeMap<VolumeId, Arc<Volume>>,
-    /// The volumes that involve a disk of this node.
-    mine: BTreeSet<VolumeId>,
+    volumes: VolumeTable,
     silent: BTreeSet<NodeId>,
-    /// The last [`Changes::leap`], and the volumes that have not been read again since it rose.
-    leap: u64,
-    unread: BTreeSet<VolumeId>,
-    /// How many volumes were then found to have lost a change.
-    setbacks: u64,
 }
 
 impl VolumeCache {
     pub fn new(node: NodeId) -> VolumeCache {
-        VolumeCache { node, state: RwLock::default(), caught_up: watch::Sender::new(false) }
+        let state = RwLock::new(State { volumes: VolumeTable::new(node), silent: BTreeSet::new() });
+        VolumeCache { node, state, caught_up: watch::Sender::new(false) }
     }
 
     /// Waits until all that some replica had has been read once.
@@ -52,23 +45,23 @@ impl VolumeCache {
 
     /// Waits until the changes up to `version` have been read.
     pub async fn reach(&self, version: u64) {
-        while self.state.read().version < version {
+        while self.version() < version {
             sleep(POLL_PERIOD).await;
         }
     }
 
     /// The version of the last change that has been read.
     pub fn version(&self) -> u64 {
-        self.state.read().version
+        self.state.read().volumes.version()
     }
 
     /// Rises whenever the registry is found to have lost a change to a volume.
     pub fn setbacks(&self) -> u64 {
-        self.state.read().setbacks
+        self.state.read().volumes.setbacks()
     }
 
     pub fn volume(&self, id: VolumeId) -> Option<Arc<Volume>> {
-        self.state.read().volumes.get(&id).cloned()
+        self.state.read().volumes.get(id)
     }
 
     pub fn site(&self, id: VolumeId, region: RegionId) -> Result<(Geometry, Site), TaskError> {
@@ -80,7 +73,7 @@ impl VolumeCache {
     pub fn places(&self) -> Vec<(Place, Arc<Volume>)> {
         let state = self.state.read();
         let mut places = Vec::new();
-        for volume in state.mine.iter().map(|id| &state.volumes[id]) {
+        for volume in state.volumes.own() {
             let holders = volume.sites.values().flat_map(Site::holders);
             for (index, at) in holders.filter(|(_, at)| at.node == self.node) {
                 places.push((Place { volume: volume.id, index, disk: at.disk }, volume.clone()));
@@ -94,43 +87,12 @@ impl VolumeCache {
     }
 
     /// Takes in a reply, and says whether it was the last.
-    fn learn(&self, Changes { volumes, version, leap, silent }: Changes) -> bool {
-        let is_last = volumes.len() < VolumeChanges::LIMIT;
+    fn learn(&self, changes: Changes) -> bool {
         let mut state = self.state.write();
-        if leap < state.leap {
-            // That replica is behind, or has diverged.
-            return true;
-        }
-        if leap > std::mem::replace(&mut state.leap, leap) && state.version > 0 {
-            (state.version, state.unread) = (0, state.volumes.keys().copied().collect());
-            return false;
-        }
-        for volume in volumes {
-            if state.unread.remove(&volume.id) {
-                let has_fallen = |(region, old): (&RegionId, &Site)| {
-                    volume
-                        .sites
-                        .get(region)
-                        .is_none_or(|site| site != old && site.epoch <= old.epoch)
-                };
-                let has_fallen = state.volumes[&volume.id].sites.iter().any(has_fallen);
-                state.setbacks += u64::from(has_fallen);
-            }
-            if volume.sites.values().flat_map(Site::holders).any(|(_, at)| at.node == self.node) {
-                state.mine.insert(volume.id);
-            } else {
-                state.mine.remove(&volume.id);
-            }
-            state.volumes.insert(volume.id, Arc::new(volume));
-        }
-        if is_last {
-            for lost in std::mem::take(&mut state.unread) {
-                state.volumes.remove(&lost);
-                state.mine.remove(&lost);
-                state.setbacks += 1;
-            }
-        }
-        state.version = version;
+        let (is_last, silent) = match state.volumes.learn(&changes) {
+            Learned::Nothing => return true,
+            learned => (learned == Learned::All, changes.silent),
+        };
         // A replica that does not even hear this node is no judge of the others.
         let is_deaf = silent.contains(&self.node);
         state.silent = silent.into_iter().filter(|_| !is_deaf).collect();
@@ -143,7 +105,7 @@ impl VolumeCache {
 impl Maintenance {
     /// A replica that misses most of another region may have lost its own route there. Those nodes
     /// then count as silent only if the other replicas here that answer miss them too.
-    async fn doubt_silence_abroad(&self, Changes { silent, version, .. }: &mut Changes) {
+    async fn doubt_silence_abroad(&self, Changes { silent, .. }: &mut Changes) {
         let map = self.client.map();
         let mut doubted = BTreeSet::new();
         for region in map.region_ids().filter(|&region| region != self.region) {
@@ -156,7 +118,7 @@ impl Maintenance {
         if doubted.is_empty() {
             return;
         }
-        let call = VolumeChanges { after: *version };
+        let call = VolumeChanges { after: u64::MAX, takes_edits: false };
         let replicas = map.replicas(GroupId::Registry, self.region).iter();
         let peers = replicas.filter_map(|&node| self.peer(node).ok());
         let opinions = join_all(peers.map(|peer| peer.call_within(POLL_PERIOD, &call))).await;
@@ -168,7 +130,7 @@ impl Maintenance {
     pub async fn follow_registry(self: Arc<Self>) {
         let mut map_read = Instant::now();
         loop {
-            let call = VolumeChanges { after: self.mirror.state.read().version };
+            let call = self.mirror.state.read().volumes.next_call();
             match self.client.call_replica(GroupId::Registry, &call).await {
                 Ok(mut changes) => {
                     self.doubt_silence_abroad(&mut changes).await;

@@ -11,6 +11,7 @@ use tidewater_protocol::generation::IsChecked;
 use tidewater_protocol::node::FindMetadata;
 use tidewater_protocol::registry::Summons;
 use tidewater_protocol::vitals::{NodeVitals, RoleStats, Vitals};
+use tidewater_protocol::volume::GetVolume;
 use tidewater_protocol::{NodeId, NodeKind, RpcError, User};
 use tidewater_storage::Storage;
 use tokio::time::sleep;
@@ -67,6 +68,9 @@ impl StorageNode {
         });
         router.on(&started, |started, _, IsChecked(disk)| async move {
             Ok(Ok(started.get().is_some_and(|keeper| keeper.progress_of(disk).is_checked())))
+        });
+        router.on(&started, |started, _, GetVolume { region, id }| async move {
+            Ok(started.get().and_then(|keeper| Some(keeper.mirror.volume(id)?.seen_from(region))))
         });
         router.on(&started, |started, _, FindMetadata| async move {
             let keeper = started.get().ok_or(RpcError::Unreachable)?;

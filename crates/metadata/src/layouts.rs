@@ -19,7 +19,7 @@ use tidewater_blocks::{crc32c, crc32c_extend};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::block::{BlockServiceError, ConfirmBlock, SpanId};
 use tidewater_protocol::upkeep::FindBlocks;
-use tidewater_protocol::volume::{DiskAt, Epoch, GetVolumes, Site, Volume};
+use tidewater_protocol::volume::{DiskAt, Epoch, GetVolume, Site};
 use tidewater_protocol::write::{NewContents, Op};
 use tidewater_protocol::{
     Extent, FileId, GroupId, HashSet, Layout, MAX_SPANS, RegionId, RpcError, VolumeId,
@@ -103,15 +103,15 @@ impl Node {
         file: FileId,
         layout: &Layout,
     ) -> Result<Option<VolumeId>, RpcError> {
-        let (region, mut volumes) = (layout.origin, BTreeMap::<VolumeId, Volume>::new());
-        for span in &layout.spans {
-            if !volumes.contains_key(&span.volume) {
-                let page = self.volumes(&GetVolumes { region, around: span.volume }).await?;
-                volumes.extend(page.into_iter().map(|volume| (volume.id, volume)));
-            }
-            if volumes.get(&span.volume).is_none_or(|volume| !volume.sites.contains_key(&region)) {
-                return Ok(Some(span.volume));
-            }
+        let (region, mut volumes) = (layout.origin, BTreeMap::new());
+        let ids: BTreeSet<_> = layout.spans.iter().map(|span| span.volume).collect();
+        let get = |id| async move { (id, self.volume(GetVolume { region, id }).await) };
+        let mut replies = stream::iter(ids).map(get).buffered(LOOKS_AT_ONCE);
+        while let Some((id, reply)) = replies.next().await {
+            match reply?.filter(|volume| volume.sites.contains_key(&region)) {
+                Some(volume) => volumes.insert(id, volume),
+                None => return Ok(Some(id)),
+            };
         }
         let (volumes, slow) = (&volumes, &Mutex::default());
         let look = |number: usize| async move {

@@ -15,12 +15,13 @@
 //! 4. Other regions read at the `tide` mark, which `seals` keep moving, and send their writes to
 //!    the `primary`. `present` finds a time for a snapshot.
 //! 5. In the background: `pruning`, which waits for `replication` and `holds`, the `upkeep` of blocks, the
-//!    `registry` and its `map` and `stored_map`, `dates`, `founding`, `vouch`, `divergence`, and `reconcile`
+//!    `registry` with its `census`, `racks`, `map` and `stored_map`, `dates`, `founding`, `vouch`, `divergence`, and `reconcile`
 //!    with its `pass` and `erased`.
 //! 6. For operators: `status`, `data_disk`, `vitals` and `inspect`.
 //! 7. `snapshots`, which has types of its own.
 
 mod ancestry;
+mod census;
 mod data_disk;
 mod dates;
 mod detached;
@@ -43,6 +44,7 @@ mod paths;
 mod present;
 mod primary;
 mod pruning;
+mod racks;
 mod reads;
 mod reconcile;
 mod registry;
@@ -145,6 +147,7 @@ impl MetadataServer {
             reserve::routes,
             replication::routes,
             registry::routes,
+            racks::routes,
             status::routes,
             vitals::routes,
             vouch::routes,
@@ -157,8 +160,8 @@ impl MetadataServer {
             env.spawn_owned(node.clone().follow_registry(stored_map.clone(), config.contacts)),
             env.spawn_owned(node.clone().store_maps(store.clone())),
             env.spawn_owned(node.clone().keep_calendar()),
-            env.spawn_owned(node.clone().take_census()),
-            env.spawn_owned(node.clone().summon_the_silent()),
+            env.spawn_owned(census::count_ticks(node.clone())),
+            env.spawn_owned(census::summon_the_silent(node.clone())),
             env.spawn_owned(node.clone().pin_for_the_quiet()),
             env.spawn_owned(watches::wake_watchers(node.clone())),
             env.spawn_owned(holds::report(node.clone())),

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidewater_consensus::{Disks, Host};
 use tidewater_kv::{KvError, Miss, State};
-use tidewater_namespace::registry::DiskLiveness;
 use tidewater_net::{Context, Env, Peer, Peers};
 use tidewater_protocol::node::{DataDisk, Past};
 use tidewater_protocol::{
@@ -18,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ancestry::AncestorCache;
+use crate::census::Census;
 use crate::dates::Dates;
 use crate::detached::DetachedSteps;
 use crate::divergence::FollowedLeaps;
@@ -79,7 +79,7 @@ pub struct Node {
     /// Each new map, encoded, on its way to the clients that are connected.
     pub news: watch::Sender<Bytes>,
     /// What this node has heard from the storage nodes.
-    pub census: RwLock<DiskLiveness>,
+    pub census: Census,
     /// When the data directory last took a write for `status`, and how it was then.
     pub last_look: Mutex<Option<(Instant, DataDisk)>>,
     pub peers: Peers,
@@ -130,7 +130,7 @@ impl Node {
             past: RwLock::new(Past::UnusedHere),
             map: RwLock::new(map),
             news: watch::Sender::default(),
-            census: RwLock::default(),
+            census: Census::default(),
             last_look: Mutex::default(),
             peers,
             fetcher: Fetcher::new(env.clone(), fault.clone()),

@@ -15,6 +15,7 @@ use tidewater_protocol::{GroupId, MAX_INLINE_BYTES, Method, codec};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::census::survey_aside;
 use crate::node::Node;
 
 const POST_PERIOD: Duration = Duration::from_millis(100);
@@ -69,12 +70,15 @@ impl Lookout {
         }
     }
 
-    async fn survey(&self) {
+    async fn survey(self: &Arc<Self>) {
         let node = &self.node;
         loop {
             let map = node.map();
             let room_bytes = match map.replicas(GroupId::Registry, node.region) {
-                holders if holders.contains(&node.id) => node.survey(|it| self.room_in(&it)),
+                holders if holders.contains(&node.id) => {
+                    let lookout = self.clone();
+                    survey_aside(node, move |it| lookout.room_in(&it)).await
+                }
                 holders => node.call_any(holders, &GetOutlook).await.map(|it| it.room_bytes),
             };
             let room_bytes = room_bytes.ok();

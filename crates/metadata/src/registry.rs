@@ -1,12 +1,11 @@
-//! Calls to the registry, the census of disks that each replica takes, and its leader's planning.
+//! Calls to the registry, and its leader's planning.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tidewater_namespace::registry::{
-    Amended, CatalogChange, Command, DiskLiveness, Output, StorageView,
+    Amended, CatalogChange, Command, Output, PlanInputs, StorageView, log_entries,
 };
 use tidewater_net::{Context, Router};
 use tidewater_protocol::generation::ListGenerations;
@@ -14,113 +13,114 @@ use tidewater_protocol::losses::{Doubts, ListDoubts, ListLosses, ReportLosses};
 use tidewater_protocol::node::{BadMap, ConfirmMap, SetMap};
 use tidewater_protocol::registry::{
     AcceptDisks, Changes, ConfirmDisks, ConfirmSite, Drain, Heartbeat, ListDisks, PassEpoch,
-    Succeed, Summons, VolumeChanges,
+    Succeed, VolumeChanges, VolumeEdit,
 };
 use tidewater_protocol::volume::{
-    ChangedSites, Epoch, GetVolumes, Health, OpenVolumes, Probe, ProbedHealth, Site, Volume,
+    ChangedSites, Epoch, GetVolume, GetVolumes, Health, OpenVolumes, ProbedHealth, Site, Volume,
 };
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{
-    Call, GroupId, MAX_SPANS, NodeId, RegionId, Role, RpcError, Timed, VolumeId,
+    Call, ClusterMap, GroupId, MAX_SPANS, RegionId, Role, RpcError, Timed, VolumeId,
 };
-use tokio::time::{Instant, sleep};
+use tokio::sync::Mutex;
+use tokio::time::sleep;
 
+use crate::census::{health, survey, survey_aside, survey_in_turn};
 use crate::machine::TheRegistry;
 use crate::node::{Node, permit};
 
 /// How long the leader waits after a plan that had nothing in it, or could not be carried out.
 const PLAN_PERIOD: Duration = Duration::from_millis(250);
 
-/// How often a silent storage node is told where the metadata nodes are.
-const SUMMONS_PERIOD: Duration = Duration::from_secs(2);
-
-/// How long a drain waits to hear how full the disks are. It is less than a client waits before it asks again.
-const HEARTBEAT_PATIENCE: Duration = Heartbeat::PERIOD.saturating_mul(2);
-
-/// When each storage node's last heartbeat came. The census counts only in ticks.
-type HeardAt = Mutex<BTreeMap<NodeId, Instant>>;
+/// A page for a mirror that lists this many disks is held back for this long, one page at a time. Encoding a page takes up to
+/// a millisecond, so nodes that start together take less than a thread between them.
+const LONG_PAGE_DISKS: usize = 8192;
+const LONG_PAGE_PAUSE: Duration = Duration::from_millis(2);
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::set_map);
     router.on(node, |node, _, ConfirmMap| async move { node.confirmed_map_version().await });
     router.on(node, Node::succeed).on(node, Node::confirm_site).on(node, Node::pass_epoch);
     router.on(node, Node::accept_disks).on(node, Node::report_losses);
-    router.on(node, |node, _, ListLosses(region)| async move {
-        node.read(TheRegistry, |registry, _, time| {
-            Ok(Timed { time, value: registry.survey(&node.census.read()).losses(region) })
-        })
+    router.on(node, async |node, _, ListLosses(region)| {
+        let (snapshot, time) =
+            node.read(TheRegistry, |it, _, time| Ok((it.snapshot(node.census.latest()), time)))?;
+        Ok(Timed { time, value: snapshot.survey().losses(region) })
     });
     router.on(node, async |node, _, call| node.changed_sites(&call).await);
     router.on(node, async |node, _, ConfirmDisks(region)| {
-        node.confirmed_survey(|survey| survey.disks_ever(region)).await
+        node.confirmed_survey(move |survey| survey.disks_ever(region)).await
     });
-    answer(node, router, |_, survey, call: GetVolumes| survey.volumes(&call));
-    router.on(node, async |node, _, call: VolumeChanges| {
-        // This is read first, so that the changes are at least as new.
-        let leap = node.host.seats().borrow().get(&GroupId::Registry).map_or(0, |seat| seat.leap);
-        node.survey(|survey| Changes { leap, ..survey.changes(&call) })
+    answer(node, router, |survey, call: GetVolumes| survey.volumes(&call));
+    answer(node, router, |survey, call: GetVolume| survey.volume(&call));
+    answer(node, router, |survey, call: ListGenerations| survey.generations(&call));
+    router.on(&(node.clone(), Arc::<Mutex<()>>::default()), async |(node, turn), _, call| {
+        volume_changes(&node, &turn, call).await
     });
-    answer(node, router, |_, survey, call: ListGenerations| survey.generations(&call));
-    answer(node, router, |_, survey, ListDisks(region)| survey.disks(region));
-    answer(node, router, |node, survey, call: OpenVolumes| {
-        survey.opening(&call, node.env.random())
+    router.on(node, async |node, _, ListDisks(region)| {
+        survey_in_turn(&node, move |survey| survey.disks(region)).await
     });
-    answer(node, router, |node, survey, Health| {
-        let health = |region| survey.health(region, node.region, &Probe::default());
-        node.map().all_region_ids().map(health).collect()
+    router.on(node, async |node, _, call: OpenVolumes| {
+        let random = node.env.random();
+        survey_aside(&node, move |survey| survey.opening(&call, random)).await
     });
-    answer(node, router, |node, survey, ProbedHealth { region, probe }| {
-        survey.health(region, node.region, &probe)
+    router.on(node, async |node, _, Health| health(&node).await);
+    router.on(node, async |node, _, ProbedHealth { region, probe }| {
+        let from = node.region;
+        survey_in_turn(&node, move |survey| survey.health(region, from, &probe)).await
     });
-    let (node, heard_at) = (node.clone(), Arc::<HeardAt>::default());
-    router.on(&(node.clone(), heard_at.clone()), async |(node, heard_at), context, call| {
-        node.list_doubts(&heard_at, &context, call).await
-    });
-    router.on(&(node.clone(), heard_at.clone()), async |(node, heard_at), context, call| {
-        node.drain(&heard_at, &context, call).await
-    });
-    router.on_notice(move |context, heartbeat: Heartbeat| {
-        if context.role.node() == Some(heartbeat.node) {
-            let map = node.map();
-            node.census.write().hear(&map, &heartbeat);
-            heard_at.lock().insert(heartbeat.node, Instant::now());
-            if context.role.keeps(node.region) {
-                node.hear_witness(heartbeat.tide_mark);
-            }
+    router.on(node, async |node, context, call| node.list_doubts(&context, call).await);
+    router.on(node, async |node, context, call| node.drain(&context, call).await);
+    router.on(node, async |node, context, heartbeat: Heartbeat| {
+        permit(context.role.node() == Some(heartbeat.node))?;
+        if context.role.keeps(node.region) {
+            node.hear_witness(heartbeat.tide_mark);
         }
+        Ok(node.census.hear(&node.map(), &heartbeat))
     });
+}
+
+async fn volume_changes(
+    node: &Node,
+    turn: &Mutex<()>,
+    call: VolumeChanges,
+) -> Result<Changes, RpcError> {
+    // This is read first, so that the changes are at least as new.
+    let leap = node.host.seats().borrow().get(&GroupId::Registry).map_or(0, |seat| seat.leap);
+    let changes = survey(node, |survey| Changes { leap, ..survey.changes(&call) })?;
+    let of_volumes = changes.volumes.iter().map(|it| it.sites.len() * it.geometry.width());
+    let of_edits = changes.edits.iter().map(|edit| match &**edit {
+        VolumeEdit::Opened(..) => 0,
+        VolumeEdit::Site(.., edit) => edit.disks.len(),
+    });
+    if of_volumes.chain(of_edits).sum::<usize>() >= LONG_PAGE_DISKS {
+        let _turn = turn.lock().await;
+        sleep(LONG_PAGE_PAUSE).await;
+    }
+    Ok(changes)
 }
 
 /// Answers a call from this replica alone, however far behind it is.
-fn answer<C: Call>(
-    node: &Arc<Node>,
-    router: &mut Router,
-    reply: fn(&Node, StorageView, C) -> C::Reply,
-) {
-    router.on(node, move |node, _, call| async move { node.survey(|it| reply(&node, it, call)) });
+fn answer<C: Call>(node: &Arc<Node>, router: &mut Router, reply: fn(StorageView, C) -> C::Reply) {
+    router.on(node, move |node, _, call| async move { survey(&node, |it| reply(it, call)) });
 }
 
 impl Node {
-    pub fn survey<R>(&self, read: impl FnOnce(StorageView) -> R) -> Result<R, RpcError> {
-        self.read(TheRegistry, |registry, _, _| Ok(read(registry.survey(&self.census.read()))))
-    }
-
-    async fn confirmed_survey<R>(
+    /// The snapshot is taken after the confirmation, so it has every change that was made before the call.
+    async fn confirmed_survey<R: Send + 'static>(
         &self,
-        read: impl FnOnce(StorageView) -> R,
+        read: impl FnOnce(StorageView) -> R + Send + 'static,
     ) -> Result<R, RpcError> {
         self.host.confirm(GroupId::Registry).await?;
-        self.survey(read)
+        survey_in_turn(self, read).await
     }
 
     async fn list_doubts(
         &self,
-        heard_at: &HeardAt,
         context: &Context,
         ListDoubts { heard_within }: ListDoubts,
     ) -> Result<BTreeMap<RegionId, Doubts>, RpcError> {
-        let (asked, heard_at) = (Instant::now(), heard_at.lock().clone());
-        let is_fresh = |node| heard_at.get(&node).is_some_and(|&at| asked - at <= heard_within);
+        let is_fresh = self.census.heard_within(heard_within);
         let mut doubts = self.confirmed_survey(|survey| survey.doubts(is_fresh)).await?;
         if !matches!(*context.role, Role::Meta(_)) {
             doubts.values_mut().for_each(|doubts| doubts.files.clear());
@@ -130,12 +130,25 @@ impl Node {
 
     /// Reads a page of volumes from a replica in this region, which may be behind.
     pub async fn volumes(&self, call: &GetVolumes) -> Result<Vec<Volume>, RpcError> {
-        let page = match self.map().replicas(GroupId::Registry, self.region) {
-            replicas if replicas.contains(&self.id) => self.survey(|survey| survey.volumes(call)),
+        self.ask_any_replica(call, |survey| survey.volumes(call)).await
+    }
+
+    /// Reads one volume likewise.
+    pub async fn volume(&self, call: GetVolume) -> Result<Option<Volume>, RpcError> {
+        self.ask_any_replica(&call, |survey| survey.volume(&call)).await
+    }
+
+    async fn ask_any_replica<C: Call>(
+        &self,
+        call: &C,
+        read: impl FnOnce(StorageView) -> C::Reply,
+    ) -> Result<C::Reply, RpcError> {
+        let reply = match self.map().replicas(GroupId::Registry, self.region) {
+            replicas if replicas.contains(&self.id) => survey(self, read),
             replicas => self.call_any(replicas, call).await,
         };
         // A failure of the registry's must not pass for one of the caller's group.
-        page.map_err(|_| RpcError::Behind)
+        reply.map_err(|_| RpcError::Behind)
     }
 
     async fn changed_sites(
@@ -145,7 +158,9 @@ impl Node {
         if call.known.len() > MAX_SPANS {
             return Err(RpcError::Malformed("more volumes than a file can have".into()));
         }
-        self.confirmed_survey(|survey| survey.changed_sites(call)).await
+        // A save waits for this, so it takes no turn among the long surveys.
+        self.host.confirm(GroupId::Registry).await?;
+        survey(self, |survey| survey.changed_sites(call))
     }
 
     /// Takes the [`epochs`](tidewater_protocol::write::NewFile::epochs) out of a new file, unless one of
@@ -172,41 +187,31 @@ impl Node {
         Ok(())
     }
 
-    pub async fn take_census(self: Arc<Self>) {
-        loop {
-            sleep(DiskLiveness::TICK).await;
-            // A node that holds no replica of the registry has nothing to count.
-            _ = self.read(TheRegistry, |registry, _, _| {
-                registry.tick(&mut self.census.write());
-                Ok(())
-            });
-        }
-    }
-
-    pub async fn summon_the_silent(self: Arc<Self>) {
-        loop {
-            sleep(SUMMONS_PERIOD).await;
-            let (map, mut silent) = (self.map(), self.census.read().silent_nodes());
-            silent.retain(|id| map.nodes.get(id).is_some_and(|node| node.region == self.region));
-            for peer in silent.into_iter().filter_map(|id| self.peer(id).ok()) {
-                peer.notify(&Summons((*map).clone()));
-            }
-        }
-    }
-
     /// Logs plans for as long as this node leads the registry, and they get somewhere.
     pub async fn plan_volumes(self: Arc<Self>) {
+        let mut settled = None;
         loop {
-            if self.log_plan().await != Ok(true) {
+            if self.log_plan(&mut settled).await != Ok(true) {
                 sleep(PLAN_PERIOD).await;
             }
         }
     }
 
-    async fn log_plan(&self) -> Result<bool, RpcError> {
+    /// `settled` has the inputs of the last plan that was empty.
+    async fn log_plan(&self, settled: &mut Option<PlanInputs>) -> Result<bool, RpcError> {
         self.require_leader(GroupId::Registry)?;
-        let plan = self.survey(|survey| survey.plan(self.env.random()))?;
-        Ok(!plan.is_empty() && self.amend(plan).await?.contains(&Amended::Done))
+        let inputs = Some(survey(self, |survey| survey.plan_inputs())?);
+        if inputs == *settled {
+            return Ok(false);
+        }
+        let seed = self.env.random();
+        let entries = survey_aside(self, move |survey| log_entries(survey.plan(seed))).await?;
+        *settled = inputs.filter(|_| entries.is_empty());
+        let mut is_any_done = false;
+        for entry in entries {
+            is_any_done |= self.amend(entry).await?.contains(&Amended::Done);
+        }
+        Ok(is_any_done)
     }
 
     async fn amend(&self, amendments: Vec<CatalogChange>) -> Result<Vec<Amended>, RpcError> {
@@ -224,44 +229,32 @@ impl Node {
         if self.must_forward(&context, GroupId::Registry) {
             return self.forward(GroupId::Registry, &call).await;
         }
+        self.change_map(call.0).await
+    }
+
+    /// Logs the next map, if this node leads the registry.
+    pub async fn change_map(&self, map: ClusterMap) -> Result<Result<(), BadMap>, RpcError> {
         let term = match self.host.seats().borrow().get(&GroupId::Registry) {
             Some(seat) if seat.leader == Some(self.id) => seat.term,
             seat => return Err(RpcError::NotLeader { hint: seat.and_then(|seat| seat.leader) }),
         };
-        match self.propose(TheRegistry, &Command::ChangeMap { map: call.0, term }).await? {
+        match self.propose(TheRegistry, &Command::ChangeMap { map, term }).await? {
             Output::MapSet(result) => Ok(result),
             other => unreachable!("a new map is answered with its result, not {other:?}"),
         }
     }
 
-    /// Waits for a new heartbeat of each storage node that is not silent, but not for long.
-    async fn until_heard_anew(&self, heard_at: &HeardAt) {
-        let asked = Instant::now();
-        let is_any_due = || {
-            let (map, silent) = (self.map(), self.census.read().silent_nodes());
-            let is_due = |id: &NodeId| map.nodes.contains_key(id) && !silent.contains(id);
-            heard_at.lock().iter().any(|(id, &at)| at < asked && is_due(id))
-        };
-        while is_any_due() && asked.elapsed() < HEARTBEAT_PATIENCE {
-            sleep(HEARTBEAT_PATIENCE / 20).await;
-        }
-    }
-
-    async fn drain(
-        &self,
-        heard_at: &HeardAt,
-        context: &Context,
-        call: Drain,
-    ) -> Result<Result<(), String>, RpcError> {
+    async fn drain(&self, context: &Context, call: Drain) -> Result<Result<(), String>, RpcError> {
         if self.must_forward(context, GroupId::Registry) {
             return self.forward(GroupId::Registry, &call).await;
         }
         self.require_leader(GroupId::Registry)?;
         if call.draining {
             // What was written just before the call counts too.
-            self.until_heard_anew(heard_at).await;
+            self.census.until_heard_anew(&self.map()).await;
         }
-        if let Err(objection) = self.survey(|survey| survey.check_drain(&call))? {
+        let checked = call.clone();
+        if let Err(objection) = survey_in_turn(self, move |it| it.check_drain(&checked)).await? {
             return Ok(Err(objection));
         }
         Ok(match self.amend(vec![CatalogChange::Drain(call)]).await?.pop() {

@@ -210,6 +210,8 @@ methods! {
     77 ReportLosses: Meta | Storage,
     78 GetCalendar: Reader,
     79 Summons: Meta,
+    203 GetVolume: Reader | Storage,
+    204 NameRack: Meta | Storage,
 
     // Storage nodes: 80 and up.
     80 WriteBlock: Writer | Storage,

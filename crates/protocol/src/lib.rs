@@ -41,6 +41,7 @@ mod name;
 pub mod node;
 pub mod permissions;
 pub mod planted;
+pub mod rack;
 pub mod read;
 pub mod reconcile;
 pub mod registry;

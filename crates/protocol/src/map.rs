@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Added;
+use crate::rack::check_rack;
 use crate::registry::StoragePolicy;
 use crate::{ClusterId, GroupId, NodeId, PrimaryEpoch, RegionId, Role, Serial, ShardCount};
 
@@ -83,6 +84,9 @@ pub struct Node {
     pub kind: NodeKind,
     /// The host and port that it is reached at.
     pub address: String,
+    /// The name that it shares with the nodes of its region that can fail with it.
+    #[serde(default, with = "Added::<2600>")]
+    pub rack: Option<String>,
 }
 
 impl Node {
@@ -205,6 +209,7 @@ impl ClusterMap {
         if names.collect::<crate::HashSet<_>>().len() != self.nodes.len() {
             return Err("two nodes have the same name".into());
         }
+        self.nodes.values().filter_map(|node| node.rack.as_deref()).try_for_each(check_rack)?;
         if self.primary != RegionId::PRIMARY || self.epoch > PrimaryEpoch::MAX {
             return Err("the primary is the first region, and there are 1,024 epochs".into());
         }

@@ -3,12 +3,13 @@
 //! [`AcceptDisks`], [`Drain`], [`Succeed`] and [`ConfirmSite`] are logged, and routed like a
 //! [`Mutate`](crate::write::Mutate). Any replica answers the others from what it has.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::generation::Generation;
-use crate::volume::{DiskAt, Epoch, Volume};
+use crate::volume::{DiskAt, Epoch, Geometry, Site, Successor, Volume};
 use crate::{ClusterMap, DiskId, NodeId, RegionId, Time, VolumeId, call};
 
 /// How patient a cluster is with its disks, writers and regions. It is part of the cluster map.
@@ -44,11 +45,18 @@ impl StoragePolicy {
 
 /// A storage node's heartbeat, which it sends to every replica of the registry in every region.
 /// None is logged, and a new leader has heard as much as the old one.
+///
+/// The reply is whether the replica could use it. A replica that has not said so is sent a whole one next.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// The node.
     pub node: NodeId,
-    /// Those of its disks that work.
+    /// One more than that of the process's last heartbeat. The first is random.
+    pub sequence: u64,
+    /// Whether it reports every disk that works. If not, the same disks work as at the last heartbeat, and it has
+    /// only the reports that have changed.
+    pub is_whole: bool,
+    /// The reports.
     pub disks: Vec<DiskReport>,
     /// Whether its operator started it with the word that any new disks of it are to be enrolled.
     pub accepts_new_disks: bool,
@@ -56,7 +64,7 @@ pub struct Heartbeat {
     /// rebooted can tell by it that their disks are old.
     pub tide_mark: Time,
 }
-call!(Heartbeat => ());
+call!(Heartbeat => bool);
 
 impl Heartbeat {
     /// How often it is sent.
@@ -123,11 +131,13 @@ impl DiskReport {
 pub struct VolumeChanges {
     /// The [`Changes::version`] that the caller has reached, at any replica, or zero.
     pub after: u64,
+    /// Whether the caller has every volume just as it was in that version, so that edits will do.
+    pub takes_edits: bool,
 }
 call!(VolumeChanges => Changes);
 
 impl VolumeChanges {
-    /// The most volumes in a reply. If it has fewer, the caller has caught up.
+    /// The most volumes or edits in a reply. If it has fewer, the caller has caught up.
     pub const LIMIT: usize = 1024;
 }
 
@@ -135,13 +145,74 @@ impl VolumeChanges {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
     /// Volumes that were opened or changed, in the order of their last change.
-    pub volumes: Vec<Volume>,
+    pub volumes: Vec<Arc<Volume>>,
+    /// Instead of those, each change, if the caller takes edits and the replica still has them.
+    pub edits: Vec<Arc<VolumeEdit>>,
     /// Where to go on from.
     pub version: u64,
+    /// The version that the replica has reached. A volume that it has changed since `version` is left for a later reply.
+    pub latest: u64,
     /// Rises when the registry may have lost changes. Versions from before then mean nothing.
     pub leap: u64,
     /// The storage nodes, of any region, that the replica has not heard lately.
     pub silent: Vec<NodeId>,
+}
+
+impl Changes {
+    /// Whether the replica had no more.
+    pub fn is_last(&self) -> bool {
+        self.volumes.len() + self.edits.len() < VolumeChanges::LIMIT
+    }
+}
+
+/// One change to the table of volumes. That of a repair is about a twentieth as long as its volume.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VolumeEdit {
+    /// The volume was opened, with no site yet.
+    Opened(VolumeId, Geometry),
+    /// Its site in one region was made or changed.
+    Site(VolumeId, RegionId, SiteEdit),
+}
+
+/// How a site differs from what it was in its epoch before.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteEdit {
+    /// That epoch, or the default if the site is new.
+    pub from: Epoch,
+    /// The new epoch.
+    pub to: Epoch,
+    /// The places that list another disk, in order.
+    pub disks: Vec<(u8, DiskAt)>,
+    /// All successors.
+    pub successors: Vec<Successor>,
+}
+
+impl SiteEdit {
+    /// The edit that makes `new` of `old`.
+    pub fn between(old: Option<&Site>, new: &Site) -> SiteEdit {
+        let is_new = |&(index, at): &(u8, DiskAt)| {
+            old.is_none_or(|old| old.disks.get(usize::from(index)) != Some(&at))
+        };
+        SiteEdit {
+            from: old.map_or(Epoch::default(), |old| old.epoch),
+            to: new.epoch,
+            disks: (0..).zip(new.disks.iter().copied()).filter(is_new).collect(),
+            successors: new.successors.clone(),
+        }
+    }
+
+    /// The site after the edit, unless `old` is not the one that it was made from.
+    pub fn apply(&self, old: Option<&Site>) -> Option<Site> {
+        let (epoch, mut disks) = old.map(|it| (it.epoch, it.disks.clone())).unwrap_or_default();
+        for &(index, at) in &self.disks {
+            match disks.get_mut(usize::from(index)) {
+                Some(listed) => *listed = at,
+                None => disks.push(at),
+            }
+        }
+        let site = Site { epoch: self.to, disks, successors: self.successors.clone() };
+        (epoch == self.from).then_some(site)
+    }
 }
 
 /// Lists the disks of a region.

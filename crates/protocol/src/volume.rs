@@ -92,6 +92,14 @@ pub struct Volume {
     pub sites: BTreeMap<RegionId, Site>,
 }
 
+impl Volume {
+    /// The volume with its site in `region` only, if it has one.
+    pub fn seen_from(&self, region: RegionId) -> Volume {
+        let site = self.sites.get(&region).map(|site| (region, site.clone()));
+        Volume { id: self.id, geometry: self.geometry, sites: site.into_iter().collect() }
+    }
+}
+
 /// The disks of one volume in one region, all on different machines unless an operator has moved some.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
@@ -146,6 +154,19 @@ impl Site {
         self.holders().any(|(_, at)| at.disk == disk)
     }
 }
+
+/// Reads one volume, with its site in `region` only. The reply is `None` if the volume has not reached the node yet.
+///
+/// Storage nodes answer it too, from their mirrors of the table. A mirror may be far behind, so its answer is good
+/// only for an attempt to read: the span's digest tells whether that succeeded.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetVolume {
+    /// The region.
+    pub region: RegionId,
+    /// The volume.
+    pub id: VolumeId,
+}
+call!(GetVolume => Option<Volume>);
 
 /// Reads the volumes whose ids share a page with `around`, with their sites in `region` only.
 /// One that is missing from the reply has not reached this replica yet.
@@ -293,6 +314,10 @@ pub struct RegionHealth {
     pub endangered_volumes: u32,
     /// How many of those have lost more, and cannot be read from this region's disks.
     pub unreadable_volumes: u32,
+    /// How many have more disks in one rack than they can lose.
+    pub exposed_volumes: u32,
+    /// If there are any such, the widest geometry in use that the region has too few racks for.
+    pub lacks_racks_for: Option<Geometry>,
     /// How many have a successor being filled: for repair, rebalancing or draining.
     pub moving_volumes: u32,
     /// How many spans of saved files are known to be unreadable, here and from any other region.

@@ -40,6 +40,9 @@ pub struct Add {
     name: String,
     /// The host:port at which others reach it
     address: String,
+    /// The name that it shares with the nodes of its region that can fail with it
+    #[arg(long, value_name = "NAME")]
+    rack: Option<String>,
     /// What it binds to, if not that address
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<String>,
@@ -59,10 +62,11 @@ pub struct Add {
 
 impl Add {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
-        let Add { name, address, listen, http, data_dir, mark_dir, disk: disks } = self;
+        let Add { name, address, rack, listen, http, data_dir, mark_dir, disk: disks } = self;
         let host = Host {
             name: name.clone(),
             address: address.clone(),
+            rack: rack.clone(),
             listen,
             http,
             data_dir,
@@ -75,7 +79,7 @@ impl Add {
         }
         let id = NodeId(map.epoch.id(FIRST_ADDED_ID + ClusterMap::ordinal(map.version)));
         let (region, kind) = (cluster.client.region(), host.kind()?);
-        map.nodes.insert(id, Node { name, region, kind, address });
+        map.nodes.insert(id, Node { name, region, kind, address, rack });
         cluster.set_map(map.clone()).await?;
         deployment.add_node(id, &host, &map)?;
         deployment.follow(&map)?;

@@ -1,5 +1,6 @@
 //! `status`.
 
+mod racks;
 mod storage;
 mod troubles;
 
@@ -65,6 +66,10 @@ struct Region<'a> {
     degraded_volumes: Option<u32>,
     unreadable_volumes: Option<u32>,
     suspect_volumes: Option<u32>,
+    /// Those that would not outlast the loss of a rack.
+    exposed_volumes: Option<u32>,
+    moving_volumes: Option<u32>,
+    volumes: Option<u32>,
     lost_spans: Option<u32>,
     oldest_scrub_s: Option<u64>,
     disks: Option<u32>,
@@ -208,6 +213,9 @@ impl Region<'_> {
             degraded_volumes: status.degraded_volumes(id),
             unreadable_volumes: storage.map(|storage| storage.unreadable_volumes),
             suspect_volumes: storage.map(|storage| storage.suspect_volumes),
+            exposed_volumes: storage.map(|storage| storage.exposed_volumes),
+            moving_volumes: storage.map(|storage| storage.moving_volumes),
+            volumes: storage.map(|storage| storage.volumes),
             lost_spans: storage.map(|storage| storage.lost_spans),
             oldest_scrub_s: storage.filter(|it| it.disks > 0).map(|it| it.scrub_age.as_secs()),
             disks: storage.map(|storage| storage.disks),

@@ -14,6 +14,10 @@ use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId, RpcError};
 /// Enough to connect to a node on another continent and ask it.
 const PATIENCE: Duration = Duration::from_millis(1500);
 
+/// The nodes of a region are dialled this far apart. A handshake takes about half a millisecond here, so of 1,500 that were
+/// begun at once the last would use up their patience in the queue.
+const DIAL_INTERVAL: Duration = Duration::from_millis(2);
+
 pub struct Storage {
     /// The storage nodes that do not answer.
     pub absent: BTreeSet<NodeId>,
@@ -32,7 +36,9 @@ pub struct Storage {
 impl Storage {
     pub async fn ask(client: &Client, region: RegionId) -> Storage {
         let (map, client) = (client.map(), client.with_timeout(PATIENCE.min(client.timeout())));
-        let roll_call = map.nodes_in(region, NodeKind::Storage).map(async |(id, node)| {
+        let nodes = (0..).zip(map.nodes_in(region, NodeKind::Storage));
+        let roll_call = nodes.map(async |(turn, (id, node))| {
+            tokio::time::sleep(DIAL_INTERVAL * turn).await;
             let peer = client.peers().node(id, &node.address);
             // A storage node does not know `Status`, and saying so is answer enough. Only an admin gets
             // its vitals, for which it has to wait for its disks.

@@ -74,6 +74,7 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
         doctor.room(region, storage);
         doctor.lost_files(region);
         doctor.copying(region);
+        doctor.troubles.extend(super::racks::troubles(status, region));
     }
     doctor.troubles.sort_by_key(|trouble| std::cmp::Reverse(trouble.verdict));
     doctor.troubles

@@ -19,7 +19,8 @@ const PAGE: &str = include_str!("../../../../docs/operations.md");
 const POLLED: [&str; 3] = ["tidewater status", "tidewater df", "tidewater admin disks"];
 
 /// These parts are followed while files are published and moved, and none of those calls may fail.
-const UNDER_LOAD: [&str; 3] = ["A dead disk", "A dead storage node", "A dead metadata node"];
+const UNDER_LOAD: [&str; 4] =
+    ["A dead disk", "A dead storage node", "Racks", "A dead metadata node"];
 
 /// What stands in for systemd. Variables are kept in a file from one command to the next.
 const PRELUDE: &str = r#"
@@ -151,6 +152,7 @@ parts! {
     disks_that_are_not_mounted: "Disks that are not mounted",
     files_that_cannot_be_read: "Files that cannot be read",
     a_dead_storage_node: "A dead storage node",
+    racks: "Racks",
     a_dead_metadata_node: "A dead metadata node",
     another_region_is_lost: "Another region is lost",
     a_region_that_stays_away: "A region that stays away",

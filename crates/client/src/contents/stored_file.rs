@@ -51,18 +51,20 @@ impl StoredFile {
         if self.layout.origin != self.client.region() {
             io.patience.after_missing = UNCOPIED_PATIENCE;
         }
+        let mut is_first = true;
         loop {
-            let round = self.round(&io, number, range.clone(), deadline);
+            let round = self.round(&io, number, range.clone(), is_first, deadline);
             match progress.wait(deadline, self.client.timeout, round).await.transpose()? {
                 Some(Ok(stretches)) => return Ok(stretches),
-                Some(Err(Miss::Lost)) if began.elapsed() >= LOSS_PATIENCE => {
+                // The first round may have gone by a mirror alone.
+                Some(Err(Miss::Lost)) if !is_first && began.elapsed() >= LOSS_PATIENCE => {
                     self.report_loss(number, deadline).await;
                     return Err(unreadable);
                 }
                 Some(Err(_)) => self.client.refresh_aside(),
                 None => return Err(unreadable),
             }
-            io.patience.after_missing = Duration::MAX;
+            (io.patience.after_missing, is_first) = (Duration::MAX, false);
             retry.recover(RpcError::Unreadable, 1).await?;
         }
     }
@@ -85,18 +87,25 @@ impl StoredFile {
         io: &BlockIo,
         number: usize,
         range: Range<usize>,
+        is_first: bool,
         deadline: Instant,
     ) -> Result<Result<Vec<Bytes>, Miss>> {
         let span = self.layout.spans[number];
         let Some(volume) = self.client.volume(span.volume, deadline).await? else {
             return Ok(Err(Miss::OutOfReach));
         };
-        let span = SpanId::new(self.id, number, span, volume.geometry);
+        let mut span = SpanId::new(self.id, number, span, volume.geometry);
         let mut here = self.read_here(io, &volume, span, range.clone()).await;
-        if here.is_err()
-            && let Some(moved) = self.client.fresh_volume(span.volume, deadline).await?
-            && moved != volume
-        {
+        let newer = match here {
+            Ok(_) => None,
+            // Most likely it has not been copied here yet, which is no reason to ask the registry.
+            Err(Miss::Lost) if is_first && self.layout.origin != self.client.region() => {
+                Box::pin(self.client.mirrored_volume(span.volume, deadline)).await?
+            }
+            Err(_) => Box::pin(self.client.fresh_volume(span.volume, deadline)).await?,
+        };
+        if let Some(moved) = newer.filter(|newer| *newer != volume) {
+            span.geometry = moved.geometry;
             here = self.read_here(io, &moved, span, range.clone()).await;
         }
         Ok(match here {

@@ -1,24 +1,29 @@
 //! The replicated catalog of disks and volumes, and the rules for changing it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use foldhash::fast::FixedState;
+use imbl::shared_ptr::DefaultSharedPtr;
+use imbl::{GenericHashMap, OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::generation::Generation;
 use tidewater_protocol::losses::{Losses, ReportLosses};
-use tidewater_protocol::registry::{AcceptDisks, ConfirmSite, Drain, PassEpoch, Succeed};
+use tidewater_protocol::registry::{
+    AcceptDisks, ConfirmSite, Drain, PassEpoch, SiteEdit, Succeed, VolumeEdit,
+};
 use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site, Successor, Volume};
 use tidewater_protocol::{DiskId, NodeId, RegionId, Time, VolumeId};
 
+use super::disks::{Disk, DiskTable, set_member};
 use super::losses::LossTable;
 use crate::table::Table;
 
-const DISKS: Table<DiskId, Disk> = Table::new(b'd');
 const VOLUMES: Table<VolumeId, (u64, Volume)> = Table::new(b'v');
 
-/// Every disk that was ever enrolled or accepted, with its last node. A row outlasts its disk, so that a
-/// disk that was given up for dead is known when it returns.
-const ACCEPTED: Table<DiskId, NodeId> = Table::new(b'a');
+/// How many edits are kept for the mirrors: about twice those that the loss of 800 disks makes at once.
+const MAX_RECENT_EDITS: usize = 1 << 17;
 
 /// No site comes near this epoch, and it leaves room for as many again.
 const MAX_PASSED_EPOCH: u32 = 1 << 31;
@@ -66,72 +71,59 @@ pub enum Amended {
     Refused(String),
 }
 
-/// What is logged about a disk. Its health and use are not: see [`DiskLiveness`](super::DiskLiveness).
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Disk {
-    pub at: DiskAt,
-    pub region: RegionId,
-    /// Its size when it was enrolled.
-    pub capacity_bytes: u64,
-    pub draining: bool,
-    /// Whether it came while another disk of its node was missing, and not long ago. If the other was
-    /// only not mounted, this one will vanish when that is put right.
-    pub on_probation: bool,
-    /// A generation that it has reached. A replica may have heard of a later one.
-    pub generation: Generation,
-    /// The version of the catalog in which it last left a site, or in which it was enrolled.
-    pub left_in: u64,
-}
-
-impl Disk {
-    pub fn new(at: DiskAt, region: RegionId, capacity_bytes: u64, on_probation: bool) -> Disk {
-        let generation = Generation::default();
-        Disk { at, region, capacity_bytes, draining: false, on_probation, generation, left_in: 0 }
-    }
-}
-
 /// The volumes that involve one disk.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct Load {
-    pub volumes: BTreeSet<VolumeId>,
+    /// In the order of their ids.
+    pub volumes: Vec<VolumeId>,
     /// How many of each geometry it will be listed in once all successors are complete.
     pub places: [u32; Geometry::ALL.len()],
     /// How many it is a successor in.
     pub incoming: u32,
 }
 
-/// Every disk and volume, in memory, with the indexes that spare the planner a scan.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+/// The edits that made the last few versions of the catalog. They are not stored, and are no part of its value.
+#[derive(Debug, Clone, Default)]
+struct RecentEdits(Vector<Arc<VolumeEdit>>);
+
+impl PartialEq for RecentEdits {
+    fn eq(&self, _: &RecentEdits) -> bool {
+        true
+    }
+}
+
+/// Every disk and volume, in memory, with the indexes that spare the planner a scan. The tables are persistent data
+/// structures: a clone shares them, and a change copies only the nodes on its path.
+#[derive(Debug, Clone, Default, PartialEq)]
 pub struct Catalog {
-    disks: BTreeMap<DiskId, Disk>,
-    accepted: BTreeMap<DiskId, NodeId>,
+    disks: DiskTable,
     losses: LossTable,
     /// Indexed by id. Each volume comes with the version of the catalog that last changed it.
-    volumes: Vec<(u64, Volume)>,
-    by_version: BTreeMap<u64, VolumeId>,
-    by_geometry: [Vec<VolumeId>; Geometry::ALL.len()],
-    loads: BTreeMap<DiskId, Load>,
+    volumes: Vector<(u64, Arc<Volume>)>,
+    by_version: OrdMap<u64, VolumeId>,
+    by_geometry: [Arc<Vec<VolumeId>>; Geometry::ALL.len()],
+    recent: RecentEdits,
+    loads: GenericHashMap<DiskId, Arc<Load>, FixedState, DefaultSharedPtr>,
     /// How many sites there are of each kind.
     sites: BTreeMap<(RegionId, Geometry), usize>,
     /// The sites that have successors.
-    moving: BTreeSet<(RegionId, VolumeId)>,
+    moving: OrdSet<(RegionId, VolumeId)>,
     /// The sites that have two blocks of a span in one machine.
-    colocated: BTreeSet<(RegionId, VolumeId)>,
+    colocated: OrdSet<(RegionId, VolumeId)>,
 }
 
 impl Catalog {
     /// Reads the catalog back from the keys that [`Catalog::apply`] wrote.
     pub fn load(state: &dyn State) -> Result<Catalog, KvError> {
-        let disks = DISKS.all(state).collect::<Result<_, _>>()?;
-        let accepted = ACCEPTED.all(state).collect::<Result<_, _>>()?;
-        let losses = LossTable::load(state)?;
-        let mut catalog = Catalog { disks, accepted, losses, ..Catalog::default() };
+        let (disks, losses) = (DiskTable::load(state)?, LossTable::load(state)?);
+        let mut catalog = Catalog { disks, losses, ..Catalog::default() };
         for row in VOLUMES.all(state) {
             let (_, (version, volume)) = row?;
             if volume.id != catalog.next_id() {
                 return Err(KvError(format!("volume {} is missing", catalog.next_id())));
             }
-            catalog.insert(version, volume);
+            volume.sites.keys().for_each(|&region| catalog.index_site(&volume, region, None));
+            catalog.insert(version, Arc::new(volume));
         }
         Ok(catalog)
     }
@@ -174,7 +166,7 @@ impl Catalog {
                 site.map(drop).ok_or("the epoch is over".into())
             }
             CatalogChange::AcceptDisks(AcceptDisks(disks)) => {
-                disks.into_iter().for_each(|at| self.accept(state, at));
+                disks.into_iter().for_each(|at| self.disks.accept(state, at));
                 Ok(())
             }
             CatalogChange::ReportLosses(report) => {
@@ -189,11 +181,11 @@ impl Catalog {
     }
 
     fn enrol(&mut self, state: &mut dyn State, disk: Disk) -> Result<(), String> {
-        if self.disks.contains_key(&disk.at.disk) {
+        if self.disks.get(disk.at.disk).is_some() {
             return Err(format!("disk {} is enrolled already", disk.at.disk));
         }
-        self.accept(state, disk.at);
-        self.store_disk(state, Disk { left_in: self.version(), ..disk });
+        self.disks.accept(state, disk.at);
+        self.disks.store(state, Disk { left_in: self.version(), ..disk });
         Ok(())
     }
 
@@ -203,9 +195,9 @@ impl Catalog {
         id: DiskId,
         change: impl FnOnce(&mut Disk),
     ) -> Result<(), String> {
-        let mut disk = *self.disks.get(&id).ok_or_else(|| format!("there is no disk {id}"))?;
+        let mut disk = *self.disks.get(id).ok_or_else(|| format!("there is no disk {id}"))?;
         change(&mut disk);
-        self.store_disk(state, disk);
+        self.disks.store(state, disk);
         Ok(())
     }
 
@@ -217,34 +209,18 @@ impl Catalog {
     /// only keep its blocks from readers and from repair.
     fn relocate(&mut self, state: &mut dyn State, to: DiskAt) -> Result<(), String> {
         self.change_disk(state, to.disk, |disk| disk.at = to)?;
-        self.accept(state, to);
+        self.disks.accept(state, to);
         for id in self.load_of(to.disk).volumes.clone() {
-            let mut volume = self.volumes[id.0 as usize].1.clone();
-            for site in volume.sites.values_mut().filter(|site| site.involves(to.disk)) {
+            let sites = self.volumes[id.0 as usize].1.sites.clone();
+            for (region, mut site) in sites.into_iter().filter(|(_, it)| it.involves(to.disk)) {
                 site.epoch = site.epoch.next();
                 let successors = site.successors.iter_mut().map(|next| &mut next.at);
                 let holders = site.disks.iter_mut().chain(successors);
                 holders.filter(|at| at.disk == to.disk).for_each(|at| *at = to);
+                self.store_site(state, id, region, site);
             }
-            self.store_volume(state, volume);
         }
         Ok(())
-    }
-
-    fn accept(&mut self, state: &mut dyn State, at: DiskAt) {
-        ACCEPTED.put(state, &at.disk, &at.node);
-        self.accepted.insert(at.disk, at.node);
-    }
-
-    /// Whether a disk can be enrolled without an operator: it is known, or its node has never had one.
-    pub(super) fn welcomes(&self, at: DiskAt) -> bool {
-        self.accepted.contains_key(&at.disk) || self.accepted_on(at.node).next().is_none()
-    }
-
-    /// Every disk that a node has had, unless another has had it since.
-    pub(super) fn accepted_on(&self, node: NodeId) -> impl Iterator<Item = DiskAt> {
-        let all = self.accepted.iter().map(|(&disk, &node)| DiskAt { node, disk });
-        all.filter(move |at| at.node == node)
     }
 
     pub(super) fn losses(&self, region: RegionId) -> &Losses {
@@ -255,8 +231,7 @@ impl Catalog {
         if self.loads.contains_key(&disk) {
             return Err(format!("disk {disk} is in use"));
         }
-        self.disks.remove(&disk);
-        DISKS.delete(state, &disk);
+        self.disks.remove(state, disk);
         Ok(())
     }
 
@@ -269,7 +244,8 @@ impl Catalog {
         if id != self.next_id() {
             return Err(format!("the next volume is {}", self.next_id()));
         }
-        self.store_volume(state, Volume { id, geometry, sites: BTreeMap::new() });
+        let volume = Volume { id, geometry, sites: BTreeMap::new() };
+        self.store_volume(state, volume, VolumeEdit::Opened(id, geometry));
         Ok(())
     }
 
@@ -281,13 +257,13 @@ impl Catalog {
         region: RegionId,
         change: impl FnOnce(Option<&Site>) -> Result<(Vec<DiskAt>, Vec<Successor>), &'static str>,
     ) -> Result<(), String> {
-        let mut volume = self.volume(id).ok_or("there is no such volume")?.clone();
+        let volume = self.volume(id).ok_or("there is no such volume")?;
         let old = volume.sites.get(&region);
         let (disks, successors) = change(old)?;
         let epoch = old.map_or(Epoch::default(), |site| site.epoch).next();
         let site = Site { epoch, disks, successors };
         let enrolled = |at: DiskAt| {
-            self.disks.get(&at.disk).is_some_and(|disk| disk.at == at && disk.region == region)
+            self.disks.get(at.disk).is_some_and(|disk| disk.at == at && disk.region == region)
         };
         if !site.holders().all(|(_, at)| enrolled(at)) || !is_sound(&site, old, volume.geometry) {
             return Err(
@@ -296,8 +272,7 @@ impl Catalog {
         }
         let holders = old.into_iter().flat_map(Site::holders).map(|(_, at)| at.disk);
         let leavers: Vec<_> = holders.filter(|&disk| !site.involves(disk)).collect();
-        volume.sites.insert(region, site);
-        self.store_volume(state, volume);
+        self.store_site(state, id, region, site);
         let version = self.version();
         leavers
             .into_iter()
@@ -305,18 +280,18 @@ impl Catalog {
     }
 
     fn pass_epoch(&mut self, state: &mut dyn State, call: &PassEpoch) -> Result<(), String> {
-        let mut volume = self.volume(call.volume).ok_or("there is no such volume")?.clone();
-        let site = volume.sites.get_mut(&call.region).ok_or("there is no such site")?;
+        let site = self.site(call.volume, call.region).ok_or("there is no such site")?;
         if call.epoch <= site.epoch || call.epoch.0 > MAX_PASSED_EPOCH {
             return Err("that is no epoch which the registry has lost".into());
         }
-        site.epoch = call.epoch.next();
-        self.store_volume(state, volume);
+        let site = Site { epoch: call.epoch.next(), ..site.clone() };
+        self.store_site(state, call.volume, call.region, site);
         Ok(())
     }
 
     fn drain(&mut self, state: &mut dyn State, call: &Drain) -> Result<(), String> {
-        let find = |id| self.disks.get(id).copied().ok_or_else(|| format!("there is no disk {id}"));
+        let find =
+            |&id| self.disks.get(id).copied().ok_or_else(|| format!("there is no disk {id}"));
         let disks = call.disks.iter().map(find).collect::<Result<Vec<_>, _>>()?;
         if call.draining {
             for region in disks.iter().map(|disk| disk.region).collect::<BTreeSet<_>>() {
@@ -324,7 +299,7 @@ impl Catalog {
             }
         }
         for disk in disks {
-            self.store_disk(state, Disk { draining: call.draining, ..disk });
+            self.disks.store(state, Disk { draining: call.draining, ..disk });
         }
         Ok(())
     }
@@ -346,71 +321,78 @@ impl Catalog {
         }
     }
 
-    fn store_disk(&mut self, state: &mut dyn State, disk: Disk) {
-        DISKS.put(state, &disk.at.disk, &disk);
-        self.disks.insert(disk.at.disk, disk);
+    /// Makes the next version of the catalog, in which a volume has another site in one region.
+    fn store_site(&mut self, state: &mut dyn State, id: VolumeId, region: RegionId, site: Site) {
+        let mut volume = Volume::clone(&self.volumes[id.0 as usize].1);
+        let edit = SiteEdit::between(volume.sites.get(&region), &site);
+        let old = volume.sites.insert(region, site);
+        self.index_site(&volume, region, old.as_ref());
+        self.store_volume(state, volume, VolumeEdit::Site(id, region, edit));
     }
 
-    fn store_volume(&mut self, state: &mut dyn State, volume: Volume) {
-        let version = self.version() + 1;
-        VOLUMES.put(state, &volume.id, &(version, volume.clone()));
-        self.insert(version, volume);
+    fn store_volume(&mut self, state: &mut dyn State, volume: Volume, edit: VolumeEdit) {
+        let row = (self.version() + 1, volume);
+        VOLUMES.put(state, &row.1.id, &row);
+        self.insert(row.0, Arc::new(row.1));
+        self.recent.0.push_back(Arc::new(edit));
+        if self.recent.0.len() > MAX_RECENT_EDITS {
+            self.recent.0.pop_front();
+        }
     }
 
-    fn insert(&mut self, version: u64, volume: Volume) {
+    fn insert(&mut self, version: u64, volume: Arc<Volume>) {
         let id = volume.id;
         if id == self.next_id() {
-            self.by_geometry[volume.geometry as usize].push(id);
-            self.volumes.push((version, volume.clone()));
+            Arc::make_mut(&mut self.by_geometry[volume.geometry as usize]).push(id);
+            self.volumes.push_back((version, volume));
         } else {
-            let slot = &mut self.volumes[id.0 as usize];
-            let (old_version, old) = std::mem::replace(slot, (version, volume.clone()));
+            let (old_version, _) = self.volumes.set(id.0 as usize, (version, volume));
             self.by_version.remove(&old_version);
-            self.count(&old, -1);
         }
         self.by_version.insert(version, id);
-        self.count(&volume, 1);
     }
 
-    /// Adds a volume to the indexes, or with a `sign` of minus one takes it out.
-    fn count(&mut self, volume: &Volume, sign: i32) {
-        let add = |count: &mut u32| *count = count.strict_add_signed(sign);
-        for (&region, site) in &volume.sites {
-            let sites = self.sites.entry((region, volume.geometry)).or_default();
-            *sites = sites.strict_add_signed(sign as isize);
-            set_member(
-                &mut self.moving,
-                (region, volume.id),
-                sign > 0 && !site.successors.is_empty(),
-            );
-            let is_colocated = sign > 0 && site.colocated().next().is_some();
-            set_member(&mut self.colocated, (region, volume.id), is_colocated);
-            for (index, at) in site.holders() {
-                let load = self.loads.entry(at.disk).or_default();
-                let successor = site.successor(index).map(|next| next.at);
-                if successor == Some(at) {
-                    add(&mut load.incoming);
-                }
-                if successor.is_none_or(|successor| successor == at) {
-                    add(&mut load.places[volume.geometry as usize]);
-                }
-                set_member(&mut load.volumes, volume.id, sign > 0);
-                if load.volumes.is_empty() {
-                    self.loads.remove(&at.disk);
-                }
+    /// Brings the indexes up to date with a site. Only the disks whose roles have changed are touched.
+    fn index_site(&mut self, volume: &Volume, region: RegionId, old: Option<&Site>) {
+        let (site, key) = (&volume.sites[&region], (region, volume.id));
+        *self.sites.entry((region, volume.geometry)).or_default() += usize::from(old.is_none());
+        set_member(&mut self.moving, key, !site.successors.is_empty());
+        set_member(&mut self.colocated, key, site.colocated().next().is_some());
+
+        let (before, after) = (old.map(roles).unwrap_or_default(), roles(site));
+        for role in before.iter().filter(|role| !after.contains(role)) {
+            let load = Arc::make_mut(self.loads.get_mut(&role.disk).expect("a holder has a load"));
+            load.incoming -= u32::from(role.is_successor);
+            load.places[volume.geometry as usize] -= u32::from(role.stays);
+            load.volumes.retain(|&other| other != volume.id);
+            if load.volumes.is_empty() {
+                self.loads.remove(&role.disk);
             }
+        }
+        for role in after.iter().filter(|role| !before.contains(role)) {
+            let load = Arc::make_mut(self.loads.entry(role.disk).or_default());
+            load.incoming += u32::from(role.is_successor);
+            load.places[volume.geometry as usize] += u32::from(role.stays);
+            load.volumes.insert(load.volumes.partition_point(|&it| it < volume.id), volume.id);
         }
     }
 
     /// The version of the last change to a volume.
     pub(super) fn version(&self) -> u64 {
-        self.by_version.last_key_value().map_or(0, |(&version, _)| version)
+        self.by_version.get_max().map_or(0, |&(version, _)| version)
     }
 
     /// The volumes that changed after `version`, each with the version that it changed in.
-    pub(super) fn changes(&self, version: u64) -> impl Iterator<Item = &(u64, Volume)> {
+    pub(super) fn changes(&self, version: u64) -> impl Iterator<Item = &(u64, Arc<Volume>)> {
         let later = self.by_version.range(version.saturating_add(1)..);
         later.map(|(_, id)| &self.volumes[id.0 as usize])
+    }
+
+    /// The edit that made each version after `version`, unless some are no longer kept.
+    pub(super) fn edits(&self, version: u64) -> Option<impl Iterator<Item = &Arc<VolumeEdit>>> {
+        let recent = &self.recent.0;
+        let first = recent.len().checked_sub(self.version().checked_sub(version)? as usize)?;
+        Some((first..recent.len()).map(|position| &recent[position]))
     }
 
     pub(super) fn next_id(&self) -> VolumeId {
@@ -418,7 +400,7 @@ impl Catalog {
     }
 
     pub(super) fn volume(&self, id: VolumeId) -> Option<&Volume> {
-        self.volumes.get(id.0 as usize).map(|(_, volume)| volume)
+        self.volumes.get(id.0 as usize).map(|(_, volume)| &**volume)
     }
 
     pub(super) fn site(&self, id: VolumeId, region: RegionId) -> Option<&Site> {
@@ -444,12 +426,16 @@ impl Catalog {
         volumes_in(&self.colocated, region)
     }
 
+    pub(super) fn enrolled(&self) -> &DiskTable {
+        &self.disks
+    }
+
     pub(super) fn disk(&self, id: DiskId) -> Option<&Disk> {
-        self.disks.get(&id)
+        self.disks.get(id)
     }
 
     pub(super) fn disks(&self) -> impl ExactSizeIterator<Item = &Disk> {
-        self.disks.values()
+        self.disks.all()
     }
 
     pub(super) fn disks_in(&self, region: RegionId) -> impl Iterator<Item = &Disk> {
@@ -457,9 +443,27 @@ impl Catalog {
     }
 
     pub(super) fn load_of(&self, disk: DiskId) -> &Load {
-        static IDLE: Load = Load { volumes: BTreeSet::new(), places: [0; _], incoming: 0 };
-        self.loads.get(&disk).unwrap_or(&IDLE)
+        static IDLE: Load = Load { volumes: Vec::new(), places: [0; _], incoming: 0 };
+        self.loads.get(&disk).map_or(&IDLE, Arc::as_ref)
     }
+}
+
+/// What a site is to one of its disks.
+#[derive(PartialEq, Eq)]
+struct Role {
+    disk: DiskId,
+    is_successor: bool,
+    /// Whether the disk will be listed once all successors are complete.
+    stays: bool,
+}
+
+fn roles(site: &Site) -> Vec<Role> {
+    let role = |(index, at): (usize, DiskAt)| {
+        let successor = site.successor(index).map(|next| next.at);
+        let (is_successor, stays) = (successor == Some(at), successor.is_none_or(|it| it == at));
+        Role { disk: at.disk, is_successor, stays }
+    };
+    site.holders().map(role).collect()
 }
 
 /// The site's disks and successors once the successor that `call` names is listed.
@@ -490,18 +494,10 @@ fn is_sound(site: &Site, old: Option<&Site>, geometry: Geometry) -> bool {
 }
 
 fn volumes_in(
-    sites: &BTreeSet<(RegionId, VolumeId)>,
+    sites: &OrdSet<(RegionId, VolumeId)>,
     region: RegionId,
 ) -> impl Iterator<Item = VolumeId> {
     sites.range((region, VolumeId(0))..=(region, VolumeId(u32::MAX))).map(|&(_, id)| id)
 }
 
-fn set_member<T: Ord>(set: &mut BTreeSet<T>, value: T, member: bool) {
-    if member {
-        set.insert(value);
-    } else {
-        set.remove(&value);
-    }
-}
-
-pin_tables!(DISKS, VOLUMES, ACCEPTED);
+pin_tables!(VOLUMES);

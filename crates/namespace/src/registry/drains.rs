@@ -8,7 +8,7 @@ use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{NodeId, RegionId, VolumeId};
 
 use super::StorageView;
-use super::catalog::Disk;
+use super::disks::Disk;
 
 impl StorageView<'_> {
     /// Says why the disks that answer now could not take over from those that `call` would drain.
@@ -21,6 +21,7 @@ impl StorageView<'_> {
             self.catalog.check_machines(region, kept)?;
             let (kept, left): (Vec<&Disk>, Vec<&Disk>) =
                 self.catalog.disks_in(region).partition(|disk| kept(disk));
+            self.check_racks(region, &kept)?;
             let moved =
                 left.iter().map(|disk| self.report(disk).used_bytes).fold(0, u64::saturating_add);
             let room =
@@ -33,8 +34,27 @@ impl StorageView<'_> {
         Ok(())
     }
 
+    /// A drain may not take the racks that the volumes need, if the disks in service have them now.
+    fn check_racks(&self, region: RegionId, kept: &[&Disk]) -> Result<(), String> {
+        let before = machines(self.catalog.disks_in(region).filter(|it| self.is_in_service(it.at)));
+        let after = machines(kept.iter().copied());
+        for geometry in Geometry::ALL.into_iter().rev() {
+            if self.catalog.sites(region, geometry) > 0
+                && self.racks.suffice(geometry, before.iter().copied())
+                && !self.racks.suffice(geometry, after.iter().copied())
+            {
+                return Err(format!(
+                    "{geometry} volumes need {} machines with at most {} in a rack, and would no longer outlast the loss of one",
+                    geometry.width(),
+                    geometry.parity()
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// Tries out where the places of the disks that are `left` would go. The region's room is not all theirs:
-    /// a place can go only to a machine that has no other block of its volume, which may be just one.
+    /// a place can go only to a machine that has no other block of its volume, in a rack that has few enough of them.
     fn check_places(&self, region: RegionId, kept: &[&Disk], left: &[&Disk]) -> Result<(), String> {
         let mut rooms = BTreeMap::<NodeId, u64>::new();
         for disk in kept {
@@ -42,13 +62,21 @@ impl StorageView<'_> {
             *room = room.saturating_add(self.report(disk).room_bytes);
         }
         let mut rooms: BTreeSet<_> = rooms.into_iter().map(|(node, room)| (room, node)).collect();
+        let machines = machines(kept.iter().copied());
+        let spreads = Geometry::ALL.map(|it| self.racks.suffice(it, machines.iter().copied()));
         let kept: BTreeSet<_> = kept.iter().map(|disk| disk.at).collect();
         for ((Reverse(geometry), id), places) in self.bytes_of_places(region, left) {
             let disks = self.catalog.site(id, region).into_iter().flat_map(|site| &site.disks);
             let mut taken: Vec<_> =
                 disks.filter(|at| kept.contains(at)).map(|at| at.node).collect();
             for bytes in places {
-                let roomiest = rooms.iter().rev().find(|(_, node)| !taken.contains(node));
+                let fits = |node: NodeId| {
+                    let rack = self.racks.of(node);
+                    let beside = taken.iter().filter(|&&other| self.racks.of(other) == rack);
+                    !taken.contains(&node)
+                        && (!spreads[geometry as usize] || beside.count() < geometry.parity())
+                };
+                let roomiest = rooms.iter().rev().find(|&&(_, node)| fits(node));
                 let Some(&(room, node)) = roomiest.filter(|&&(room, _)| room >= bytes.max(1))
                 else {
                     return Err(format!(
@@ -88,4 +116,8 @@ impl StorageView<'_> {
         }
         places
     }
+}
+
+fn machines<'a>(disks: impl Iterator<Item = &'a Disk>) -> BTreeSet<NodeId> {
+    disks.map(|disk| disk.at.node).collect()
 }

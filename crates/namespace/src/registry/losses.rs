@@ -1,7 +1,9 @@
 //! The lost spans and the suspect volumes of each region. `tidewater_protocol::losses` says what they are.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use imbl::OrdMap;
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::losses::{Losses, ReportLosses, Suspicion};
@@ -19,10 +21,10 @@ const REFILLED: Table<(RegionId, VolumeId), Time> = Table::new(b'r');
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct LossTable {
     /// The losses of every region that has any.
-    regions: BTreeMap<RegionId, Losses>,
+    regions: BTreeMap<RegionId, Arc<Losses>>,
     /// When each volume was last said to have got back what it had lost. Those blocks were new, but their files
     /// of any age. So if the audit after a restart reaches back to that time, it must look at all files.
-    refilled: BTreeMap<(RegionId, VolumeId), Time>,
+    refilled: OrdMap<(RegionId, VolumeId), Time>,
 }
 
 impl LossTable {
@@ -44,6 +46,7 @@ impl LossTable {
             let ((region, volume), suspicion) = row?;
             regions.entry(region).or_default().suspect.insert(volume, suspicion);
         }
+        let regions = regions.into_iter().map(|(id, losses)| (id, Arc::new(losses))).collect();
         Ok(LossTable { regions, refilled: REFILLED.all(state).collect::<Result<_, _>>()? })
     }
 
@@ -54,7 +57,7 @@ impl LossTable {
             lost_everywhere: BTreeSet::new(),
             incomplete: BTreeSet::new(),
         };
-        self.regions.get(&region).unwrap_or(&NONE)
+        self.regions.get(&region).map_or(&NONE, Arc::as_ref)
     }
 
     /// Takes in a report. `epoch_of` gives the epoch of a volume's site in the report's region.
@@ -74,7 +77,7 @@ impl LossTable {
             lost_everywhere,
             incomplete,
         } = report;
-        let losses = self.regions.entry(region).or_default();
+        let losses = Arc::make_mut(self.regions.entry(region).or_default());
         if !(incomplete.is_empty() && cleared.incomplete.is_empty()) {
             losses.incomplete.retain(|span| !cleared.incomplete.contains(span));
             add_incomplete(&mut losses.incomplete, incomplete);

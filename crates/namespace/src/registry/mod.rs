@@ -4,16 +4,22 @@
 //! [`DiskLiveness`] is not: each replica takes its own from heartbeats. A [`StorageView`] reads both, to
 //! answer questions and, on the leader, to [plan](StorageView::plan) the next amendments. A plan made
 //! from a stale catalog does no harm, because each amendment is checked again when it is applied.
+//!
+//! A plan, and any answer that looks at every disk, is made from a [`StorageSnapshot`], and so under no lock.
 
 mod catalog;
 mod census;
+mod disks;
 mod drains;
 mod losses;
 mod plan;
 mod pool;
+mod racks;
 mod survey;
 #[cfg(test)]
 mod tests;
+
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
@@ -25,6 +31,8 @@ use tidewater_protocol::{ClusterMap, Time};
 use self::catalog::Catalog;
 pub use self::catalog::{Amended, CatalogChange};
 pub use self::census::DiskLiveness;
+pub use self::plan::{PlanInputs, log_entries};
+use self::racks::Racks;
 pub use self::survey::StorageView;
 use crate::table::{Cell, Table};
 
@@ -63,16 +71,34 @@ pub enum Output {
 /// The part of the registry that is also kept in memory. All of it can be loaded from its keys.
 #[derive(Debug)]
 pub struct Registry {
-    map: ClusterMap,
+    map: Arc<ClusterMap>,
+    racks: Arc<Racks>,
     calendar: Calendar,
-    catalog: Catalog,
+    catalog: Arc<Catalog>,
+}
+
+/// The disks and volumes at one instant. It shares its memory with the registry, so taking one copies nothing.
+pub struct StorageSnapshot {
+    map: Arc<ClusterMap>,
+    racks: Arc<Racks>,
+    catalog: Arc<Catalog>,
+    census: Arc<DiskLiveness>,
+}
+
+impl StorageSnapshot {
+    /// What it shows.
+    pub fn survey(&self) -> StorageView<'_> {
+        let StorageSnapshot { map, racks, catalog, census } = self;
+        StorageView { map, racks, catalog, census }
+    }
 }
 
 impl Registry {
     /// Loads the registry of the cluster that was founded with the map `founding`.
     pub fn load(founding: &ClusterMap, state: &dyn State) -> Result<Registry, KvError> {
         let map = MAP.get(state, &())?.unwrap_or_else(|| founding.clone());
-        Ok(Registry { map, calendar: CALENDAR.load(state)?, catalog: Catalog::load(state)? })
+        let (racks, catalog) = (Arc::new(Racks::new(&map)), Arc::new(Catalog::load(state)?));
+        Ok(Registry { map: Arc::new(map), racks, calendar: CALENDAR.load(state)?, catalog })
     }
 
     /// Applies the next entry of the log.
@@ -80,9 +106,12 @@ impl Registry {
         match command {
             Command::SetMap(map) => Output::MapSet(self.set_map(state, map, 0)),
             Command::ChangeMap { map, term } => Output::MapSet(self.set_map(state, map, term)),
-            Command::Amend(amendments) => Output::Amended(
-                amendments.into_iter().map(|each| self.catalog.apply(state, now, each)).collect(),
-            ),
+            Command::Amend(amendments) => {
+                let catalog = Arc::make_mut(&mut self.catalog);
+                Output::Amended(
+                    amendments.into_iter().map(|it| catalog.apply(state, now, it)).collect(),
+                )
+            }
             Command::BeginEra(era) => {
                 self.calendar.begin(era);
                 CALENDAR.put(state, &(), &self.calendar);
@@ -103,7 +132,13 @@ impl Registry {
 
     /// The disks and volumes, in the light of what this replica has heard.
     pub fn survey<'a>(&'a self, census: &'a DiskLiveness) -> StorageView<'a> {
-        StorageView { map: &self.map, catalog: &self.catalog, census }
+        StorageView { map: &self.map, racks: &self.racks, catalog: &self.catalog, census }
+    }
+
+    /// The same, to be read elsewhere while the registry goes on changing.
+    pub fn snapshot(&self, census: Arc<DiskLiveness>) -> StorageSnapshot {
+        let (map, racks, catalog) = (self.map.clone(), self.racks.clone(), self.catalog.clone());
+        StorageSnapshot { map, racks, catalog, census }
     }
 
     /// Lets one [`DiskLiveness::TICK`] pass for `census`.
@@ -121,12 +156,12 @@ impl Registry {
         if map.version <= self.map.version {
             // A call that is repeated finds its own map, though perhaps with other upper digits.
             map.version = map.version_in(self.map.version);
-            return if map == self.map { Ok(()) } else { Err(BadMap::Outdated(self.map.version)) };
+            return if map == *self.map { Ok(()) } else { Err(BadMap::Outdated(self.map.version)) };
         }
         check_successor(&self.map, &map).map_err(BadMap::Invalid)?;
         map.version = map.version_in(term);
         MAP.put(state, &(), &map);
-        self.map = map;
+        (self.racks, self.map) = (Arc::new(Racks::new(&map)), Arc::new(map));
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! What the registry's leader does next: rebuild, drain, rebalance, and keep volumes open.
+//! What the registry's leader does next: rebuild, drain, spread over racks, rebalance, and keep volumes open.
 //!
 //! A plan is made afresh from the catalog and the census each time, so a new leader carries on where
 //! the old one stopped. It only appoints successors. The storage nodes do the copying.
@@ -8,15 +8,23 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_protocol::volume::{DiskAt, Geometry, Site, Successor};
-use tidewater_protocol::{NodeId, RegionId, VolumeId};
+use tidewater_protocol::{HashMap, HashSet, NodeId, RegionId, VolumeId};
 
-use super::catalog::Disk;
+use super::census::Heard;
+use super::disks::Disk;
 use super::pool::{Member, Pool};
-use super::survey::SPARE_MACHINES;
+use super::racks::SPARE_MACHINES;
+use super::survey::has_slack;
 use super::{CatalogChange, StorageView};
 
-/// A plan stops growing at this many amendments, which keeps it to one modest log entry.
-const MAX_AMENDMENTS: usize = 2048;
+/// A plan stops growing at this many amendments, so that what is urgent never waits long for the next plan.
+const MAX_AMENDMENTS: usize = 8192;
+
+/// A log entry ends after this many amendments, which are applied in about a millisecond. Saves wait meanwhile.
+const ENTRY_AMENDMENTS: usize = 128;
+
+/// A plan is made at least once in a tick for each so many disks, so its cost at rest does not grow with them.
+const DISKS_PER_TICK: usize = 1000;
 
 /// How many coded volumes each disk is listed in. That many others share in rebuilding it.
 const CODED_PLACES: usize = 80;
@@ -29,6 +37,9 @@ const MIN_VOLUMES: usize = 64;
 
 /// A move closes its volume to writers, so those that can wait go a few at a time to each disk.
 const MAX_INCOMING: u32 = 4;
+
+/// The disks of a large rack may never get their share. A plan stops rebalancing after finding nothing for this many. A guess.
+const MAX_VAIN_SEARCHES: usize = 128;
 
 /// A disk this full sheds volumes to disks that are emptier by [`CROWDED_MARGIN`].
 const CROWDED: f64 = 0.9;
@@ -43,10 +54,62 @@ pub(super) const PROBATION: Duration = Duration::from_secs(3 * 24 * 60 * 60);
 /// stops. That is a guess at what costs nothing.
 const GENERATIONS_PER_HEARTBEAT: usize = 4;
 
+/// Changes whenever something happens that may call for a plan.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PlanInputs {
+    map_version: u64,
+    catalog_version: u64,
+    accepted_disks: usize,
+    census_events: u64,
+    /// Some work is due with no event: logging generations, ending probations, and moves that a random search has missed.
+    period: u128,
+}
+
+/// Cuts a plan into log entries. A node's first disks stay together, and so does a new volume with its sites.
+pub fn log_entries(plan: Vec<CatalogChange>) -> Vec<Vec<CatalogChange>> {
+    use CatalogChange::{Enrol, Open, Place, Relocate};
+    let belong_together = |a: &CatalogChange, b: &CatalogChange| match (a, b) {
+        (Enrol { at: a, .. }, Enrol { at: b, .. }) => a.node == b.node,
+        (Open { id: a, .. } | Place { volume: a, .. }, Place { volume: b, .. }) => a == b,
+        _ => false,
+    };
+    let (mut entries, mut room) = (Vec::<Vec<_>>::new(), 0usize);
+    for group in plan.chunk_by(belong_together) {
+        match entries.last_mut().filter(|_| room > 0) {
+            Some(entry) => entry.extend_from_slice(group),
+            None => {
+                entries.push(group.to_vec());
+                room = ENTRY_AMENDMENTS;
+            }
+        }
+        let cost = if let [Relocate { .. }] = group { CODED_PLACES } else { group.len() };
+        room = room.saturating_sub(cost);
+    }
+    entries
+}
+
 impl StorageView<'_> {
+    /// If a plan was empty, no other need be made while this stays the same.
+    pub fn plan_inputs(&self) -> PlanInputs {
+        let ticks_per_period = self.catalog.disks().len().div_ceil(DISKS_PER_TICK).max(1);
+        PlanInputs {
+            map_version: self.map.version,
+            catalog_version: self.catalog.version(),
+            accepted_disks: self.catalog.enrolled().accepted_count(),
+            census_events: self.census.events(),
+            period: self.census.ticks() / ticks_per_period as u128,
+        }
+    }
+
     /// The amendments to log next, the most urgent first. `seed` makes its random choices.
     pub fn plan(&self, seed: u64) -> Vec<CatalogChange> {
-        let mut plan = Plan { survey: *self, amendments: Vec::new(), touched: BTreeSet::new() };
+        let enrolled = |(at, heard): (DiskAt, _)| {
+            Some((self.catalog.disk(at.disk).filter(|disk| disk.at == at)?, heard))
+        };
+        let mut missing: Vec<_> = self.census.missing().filter_map(enrolled).collect();
+        missing.sort_by_key(|(disk, _)| disk.at.disk);
+        let (amendments, touched) = Default::default();
+        let mut plan = Plan { survey: *self, missing, amendments, touched };
         plan.relocate();
         plan.enrol();
         // Disks that have just been heard should get their share of whatever is placed.
@@ -62,6 +125,7 @@ impl StorageView<'_> {
             plan.place_missing(pool);
             plan.reserve(pool);
             plan.shed(pool);
+            plan.spread(pool);
             if pool.is_nearly_whole {
                 Geometry::ALL.into_iter().for_each(|geometry| plan.rebalance(pool, geometry));
             }
@@ -74,6 +138,8 @@ impl StorageView<'_> {
 
 struct Plan<'a> {
     survey: StorageView<'a>,
+    /// The enrolled disks that are silent, or were not in their node's last heartbeat.
+    missing: Vec<(&'a Disk, Heard)>,
     amendments: Vec<CatalogChange>,
     /// The sites that this plan changes. A second change would find its epoch over.
     touched: BTreeSet<(RegionId, VolumeId)>,
@@ -86,8 +152,8 @@ impl<'a> Plan<'a> {
 
     /// Follows the disks that have fallen silent, and are heard from another machine of their region.
     fn relocate(&mut self) {
-        let survey @ StorageView { map, catalog, census } = self.survey;
-        let moved = census.reports().filter_map(|(to, _)| {
+        let survey @ StorageView { map, catalog, census, .. } = self.survey;
+        let moved = census.unenrolled(catalog).filter_map(|(to, _)| {
             let disk = catalog.disk(to.disk).filter(|disk| disk.at != to)?;
             let is_moved =
                 census.heard(disk.at).is_silent() && map.nodes.get(&to.node)?.region == disk.region;
@@ -120,18 +186,18 @@ impl<'a> Plan<'a> {
 
     /// Takes in the new disks that may be, and forgets dead ones that no volume involves.
     fn enrol(&mut self) {
-        let StorageView { map, catalog, census } = self.survey;
+        let StorageView { map, catalog, census, .. } = self.survey;
         let is_due =
             |&(at, _): &(DiskAt, _)| catalog.disk(at.disk).is_none() && self.survey.may_enrol(at);
-        let mut news: Vec<(DiskAt, _)> = census.reports().filter(is_due).collect();
+        let mut news: Vec<(DiskAt, _)> = census.unenrolled(catalog).filter(is_due).collect();
         news.sort_by_key(|&(at, _)| at);
         // A node's first disks go in together. Those that came second would need an operator.
         for disks in news.chunk_by(|(a, _), (b, _)| a.node == b.node) {
             let Some(node) = map.nodes.get(&disks[0].0.node).filter(|_| !self.is_full()) else {
                 continue;
             };
-            let is_missing = |at| !census.is_in_last_heartbeat(at);
-            let on_probation = catalog.accepted_on(disks[0].0.node).any(is_missing);
+            let is_missing = |at| !census.heard(at).is_in_last_heartbeat;
+            let on_probation = catalog.enrolled().accepted_on(disks[0].0.node).any(is_missing);
             self.amendments.extend(disks.iter().map(|&(at, report)| CatalogChange::Enrol {
                 at,
                 region: node.region,
@@ -140,12 +206,12 @@ impl<'a> Plan<'a> {
             }));
         }
         // A drained disk is remembered while its node is in the map, in case it is switched on again.
-        let gone = catalog.disks().filter(|disk| {
-            census.heard(disk.at).is_dead(map)
+        let gone = self.missing.iter().filter(|(disk, heard)| {
+            heard.is_dead(map)
                 && catalog.load_of(disk.at.disk).volumes.is_empty()
                 && !(disk.draining && map.nodes.contains_key(&disk.at.node))
         });
-        let gone = gone.map(|disk| CatalogChange::Forget(disk.at.disk));
+        let gone = gone.map(|(disk, _)| CatalogChange::Forget(disk.at.disk));
         let proven = catalog
             .disks()
             .filter(|disk| disk.on_probation && census.heard(disk.at).known_for >= PROBATION);
@@ -157,48 +223,70 @@ impl<'a> Plan<'a> {
     /// Appoints successors to dead disks, and dismisses those that are dead, draining or full. One that
     /// is stalled is replaced if there is a better one. Otherwise it goes on trying, and keeps what it has.
     fn rebuild(&mut self, pool: &mut Pool) {
-        let survey = self.survey;
-        let StorageView { map, catalog, census } = survey;
-        let is_dead = |at: DiskAt| census.heard(at).is_dead(map);
-        let dead = catalog.disks_in(pool.region).filter(|disk| is_dead(disk.at));
-        let hit = dead.flat_map(|disk| catalog.load_of(disk.at.disk).volumes.iter().copied());
+        let StorageView { map, catalog, census, .. } = self.survey;
+        let silent =
+            self.missing.iter().filter(|(it, heard)| it.region == pool.region && heard.is_silent());
+        let silent: HashMap<_, _> = silent.map(|(it, heard)| (it.at, heard.is_dead(map))).collect();
+        let is_dead = |at: DiskAt| silent.get(&at) == Some(&true);
+        let is_stalled = |at: DiskAt| census.heard(at).report.is_some_and(|it| it.is_stalled);
+        let may_stay = |&Successor { at, .. }: &Successor| {
+            !is_dead(at)
+                && !catalog.enrolled().is_draining(at.disk)
+                && census.heard(at).report.as_ref().is_none_or(has_slack)
+        };
+        let is_in_hand = |site: &Site| {
+            site.disks.iter().enumerate().all(|(index, &at)| match site.successor(index) {
+                Some(next) => {
+                    next.rebuilds == is_dead(at) && may_stay(next) && !is_stalled(next.at)
+                }
+                None => !is_dead(at),
+            })
+        };
+        let dead = silent.keys().filter(|&&at| is_dead(at));
+        let hit = dead.flat_map(|at| catalog.load_of(at.disk).volumes.iter().copied());
         let hit: BTreeSet<_> = hit.chain(catalog.moving(pool.region)).collect();
-        let mut hit: Vec<_> = hit.into_iter().filter_map(|id| self.site(pool, id)).collect();
+        let hit = hit.into_iter().filter_map(|id| self.site(pool, id));
+        let mut hit: Vec<_> = hit.filter(|(.., site)| !is_in_hand(site)).collect();
         hit.sort_by_cached_key(|(_, geometry, site)| {
-            let silent = site.disks.iter().filter(|&&at| census.heard(at).is_silent()).count();
+            let silent = site.disks.iter().filter(|at| silent.contains_key(at)).count();
             Reverse(silent as isize - geometry.parity() as isize)
         });
         for (id, geometry, site) in hit {
-            let mut next = site.clone();
-            next.successors.retain(|successor| {
-                let draining = catalog.disk(successor.at.disk).is_none_or(|disk| disk.draining);
-                !is_dead(successor.at) && !draining && survey.has_slack(successor.at)
-            });
-            for successor in &mut next.successors {
-                successor.rebuilds = is_dead(site.disks[usize::from(successor.index)]);
+            if self.is_full() {
+                return;
             }
+            let mut next = site.clone();
+            next.successors.retain(may_stay);
             for position in 0..next.successors.len() {
-                let Successor { index, at, rebuilds, .. } = next.successors[position];
-                let is_better = |new: &Member| {
-                    !new.is_stalled
-                        && (rebuilds || new.has_room)
-                        && fits(&next, index.into(), new.at)
+                let Successor { index, at, .. } = next.successors[position];
+                let (index, old) = (usize::from(index), site.disks[usize::from(index)]);
+                let rebuilds = is_dead(old);
+                next.successors[position].rebuilds = rebuilds;
+                let better = match (is_stalled(at), rebuilds) {
+                    (false, _) => None,
+                    (true, true) => {
+                        pool.urgent_successor(geometry, &next, index, |it| !it.is_stalled)
+                    }
+                    (true, false) => {
+                        let vacancy = pool.vacancy(geometry, &next, index);
+                        pool.successor(geometry, |it| {
+                            !it.is_stalled && it.has_room && vacancy.fits(it)
+                        })
+                    }
                 };
-                if census.heard(at).report.is_some_and(|report| report.is_stalled)
-                    && let Some(at) = pool.successor(geometry, is_better)
-                {
-                    next.successors[position] = successor(site, index.into(), at, rebuilds);
+                if let Some(at) = better {
+                    next.successors[position] = successor(site, index, at, rebuilds);
                 }
             }
             for (index, &at) in site.disks.iter().enumerate() {
                 if is_dead(at)
                     && next.successor(index).is_none()
-                    && let Some(at) = pool.successor(geometry, |new| fits(&next, index, new.at))
+                    && let Some(at) = pool.urgent_successor(geometry, &next, index, |_| true)
                 {
                     next.successors.push(successor(site, index, at, true));
                 }
             }
-            if next != *site && !self.is_full() {
+            if next != *site {
                 self.appoint(pool, id, site, next.successors);
             }
         }
@@ -213,9 +301,53 @@ impl<'a> Plan<'a> {
             let answers = |&(_, at): &(_, DiskAt)| !census.heard(at).is_silent();
             if self.may_move(pool, id, site)
                 && let Some([_, (index, _)]) = site.colocated().find(|two| two.iter().all(answers))
-                && let Some(to) = pool.successor(geometry, |new| fits(site, index, new.at))
+                && let Some(to) = pool.urgent_successor(geometry, site, index, |_| true)
             {
                 self.appoint(pool, id, site, vec![successor(site, index, to, false)]);
+            }
+        }
+    }
+
+    /// Moves the blocks that one rack has too many of to other racks.
+    fn spread(&mut self, pool: &mut Pool) {
+        let StorageView { racks, catalog, .. } = self.survey;
+        let takes = |new: &Member| {
+            new.has_room && new.incoming < MAX_INCOMING && !new.is_reserved && !new.is_stalled
+        };
+        let mut exposed = Vec::from_iter(racks.exposed(catalog, pool.region));
+        if exposed.is_empty() || !pool.members.iter().any(takes) {
+            return;
+        }
+        // Those that cannot be moved must not always stand in front of the others.
+        let start = pool.draw() as usize % exposed.len();
+        exposed.rotate_left(start);
+        for id in exposed.into_iter().take(MAX_AMENDMENTS) {
+            let Some((_, geometry, site)) = self.site(pool, id) else { continue };
+            if !pool.has_racks_now(geometry) || !self.may_move(pool, id, site) {
+                continue;
+            }
+            // A disk that is silent cannot be relieved. Of the others, those with the most places go first.
+            let density = |(index, &at)| Some((pool.member(at)?.density(geometry, 0), index));
+            let mut places: Vec<_> = site.disks.iter().enumerate().filter_map(density).collect();
+            places.sort_by(|a, b| b.0.total_cmp(&a.0));
+            let (mut next, rack) = (site.clone(), |index: usize| racks.of(site.disks[index].node));
+            for (_, index) in places {
+                let staying = (0..site.disks.len()).filter(|&it| next.successor(it).is_none());
+                if staying.filter(|&it| rack(it) == rack(index)).count() <= geometry.parity() {
+                    continue;
+                }
+                let vacancy = pool.vacancy(geometry, &next, index);
+                let fits = |new: &Member| {
+                    takes(new)
+                        && vacancy.fits(new)
+                        && self.outlasts_probation(geometry, &next, index, new.at)
+                };
+                if let Some(to) = pool.successor(geometry, fits) {
+                    next.successors.push(successor(site, index, to, false));
+                }
+            }
+            if !next.successors.is_empty() {
+                self.appoint(pool, id, site, next.successors);
             }
         }
     }
@@ -239,57 +371,63 @@ impl<'a> Plan<'a> {
     /// moves that can wait. Those would spread its room over all disks, and a large volume might then fit
     /// on none. A disk that replaces a dead one is there before the grace period ends, so this begins early.
     fn reserve(&self, pool: &mut Pool) {
-        let StorageView { catalog, census, .. } = self.survey;
         if !pool.members.iter().any(|member| member.fullness > CROWDED) {
             return;
         }
-        let region = pool.region;
-        let mut emptiest_first: Vec<_> = pool.members.iter_mut().collect();
+        let mut emptiest_first: Vec<_> = pool.members.iter().collect();
         emptiest_first.sort_by(|a, b| a.fullness.total_cmp(&b.fullness));
-        let is_missing =
-            |&at: &DiskAt| census.heard(at).is_silent() || !census.is_in_last_heartbeat(at);
-        for missing in catalog.disks_in(region).map(|disk| disk.at).filter(is_missing) {
-            let volumes = catalog.load_of(missing.disk).volumes.iter();
-            for site in volumes.filter_map(|&id| catalog.site(id, region)) {
-                let Some(index) = site.disks.iter().position(|&at| at == missing) else { continue };
-                let could_succeed = |at| {
-                    fits(site, index, at) || site.successor(index).is_some_and(|next| next.at == at)
-                };
-                if let Some(member) = emptiest_first.iter_mut().find(|it| could_succeed(it.at)) {
-                    member.is_reserved = true;
-                }
+        let mut reserved = HashSet::default();
+        for (missing, _) in self.missing.iter().filter(|(disk, _)| disk.region == pool.region) {
+            for (_, geometry, site, index) in self.places_on(pool.region, missing.at, 0) {
+                let is_next = |at| site.successor(index).is_some_and(|next| next.at == at);
+                let emptiest = pool.urgent_vacancies(geometry, site, index).find_map(|vacancy| {
+                    emptiest_first.iter().find(|it| vacancy.fits(it) || is_next(it.at))
+                });
+                reserved.extend(emptiest.map(|member| member.at));
             }
         }
+        pool.members.iter_mut().for_each(|it| it.is_reserved = reserved.contains(&it.at));
     }
 
     /// Moves volumes off draining disks, and off those that are much fuller than others.
     fn shed(&mut self, pool: &mut Pool) {
         let catalog = self.survey.catalog;
-        let draining = catalog.disks_in(pool.region).filter(|disk| disk.draining);
+        let draining = catalog.enrolled().draining().filter(|disk| disk.region == pool.region);
         let draining = draining.map(|disk| (disk.at, f64::MAX, usize::MAX));
         let crowded = pool.members.iter().filter(|member| member.fullness > CROWDED);
         // What a crowded disk sheds shows in its use only later, so it sheds one volume at a time.
         let crowded = crowded.map(|member| (member.at, member.fullness - CROWDED_MARGIN, 1));
+        // For draining disks and for crowded ones, a fullness that no taker is known to be below.
+        let mut none_below = [f64::MIN; 2];
         for (from, emptier_than, at_once) in draining.chain(crowded).collect::<Vec<_>>() {
-            let can_wait = catalog.disk(from.disk).is_some_and(|disk| !disk.draining);
+            let can_wait = !catalog.enrolled().is_draining(from.disk);
             let takes = |new: &Member| {
                 new.has_room
                     && new.incoming < MAX_INCOMING
                     && new.fullness < emptier_than
                     && !(can_wait && new.is_reserved)
             };
-            if !pool.members.iter().any(takes) {
+            let none_below = &mut none_below[usize::from(can_wait)];
+            if self.is_full() || emptier_than <= *none_below || !pool.members.iter().any(takes) {
+                *none_below = emptier_than.max(*none_below);
                 continue;
             }
-            let places = self.places_on(pool, from);
+            let places: Vec<_> = self.places_on(pool.region, from, pool.draw()).collect();
             let leaving =
                 places.iter().filter(|(.., site, index)| site.successor(*index).is_some());
             let mut allowed = at_once.saturating_sub(leaving.count());
             for (id, geometry, site, index) in places {
-                if allowed > 0
-                    && self.may_move(pool, id, site)
+                if allowed == 0 || !self.may_move(pool, id, site) {
+                    continue;
+                }
+                // A drain waits for its turn in a suitable rack, but not for room there.
+                let vacancy = match can_wait {
+                    true => Some(pool.vacancy(geometry, site, index)),
+                    false => pool.drain_vacancy(geometry, site, index),
+                };
+                if let Some(vacancy) = vacancy
                     && let Some(to) =
-                        pool.successor(geometry, |new| takes(new) && fits(site, index, new.at))
+                        pool.successor(geometry, |new| takes(new) && vacancy.fits(new))
                 {
                     self.appoint(pool, id, site, vec![successor(site, index, to, false)]);
                     allowed -= 1;
@@ -301,7 +439,12 @@ impl<'a> Plan<'a> {
     /// Lets each disk that has less than its share of places take one from a disk that has more.
     fn rebalance(&mut self, pool: &mut Pool, geometry: Geometry) {
         let is_short = pool.is_short(geometry);
-        for position in 0..pool.members.len() {
+        let (count, mut vain_searches) = (pool.members.len(), 0);
+        let start = pool.draw() as usize % count.max(1);
+        for position in (start..count).chain(0..start) {
+            if self.is_full() || vain_searches == MAX_VAIN_SEARCHES {
+                return;
+            }
             let to = pool.members[position];
             let short = is_short(&to) && !to.is_stalled && !to.is_reserved;
             if !short || to.fullness > CROWDED - CROWDED_MARGIN || to.incoming >= MAX_INCOMING {
@@ -309,23 +452,24 @@ impl<'a> Plan<'a> {
             }
             // Each move leaves the giver no worse off than the taker, so none is ever undone.
             let gives = |from: &Member| from.density(geometry, -1) >= to.density(geometry, 1);
-            let Some(&mut from) = pool.best(gives, |from| (0, -from.density(geometry, 0))) else {
-                continue;
-            };
-            let movable =
-                self.places_on(pool, from.at).into_iter().find(|&(id, of, site, index)| {
+            // The densest disk may be in a rack that its sites cannot do without. A disk in the taker's own is not.
+            let movable = [false, true].into_iter().find_map(|in_own_rack| {
+                let gives = |from: &Member| (!in_own_rack || from.rack == to.rack) && gives(from);
+                let from = pool.best(gives, |from| (0, -from.density(geometry, 0)))?.at;
+                self.places_on(pool.region, from, pool.draw()).find(|&(id, of, site, index)| {
                     of == geometry
                         && self.may_move(pool, id, site)
-                        && fits(site, index, to.at)
+                        && pool.vacancy(geometry, site, index).fits(&to)
                         && self.outlasts_probation(geometry, site, index, to.at)
-                });
+                })
+            });
+            vain_searches += usize::from(movable.is_none());
             if let Some((id, _, site, index)) = movable {
                 self.appoint(pool, id, site, vec![successor(site, index, to.at, false)]);
                 pool.members[position].places[geometry as usize] += 1;
                 pool.members[position].incoming += 1;
-                if let Some(from) = pool.members.iter_mut().find(|each| each.at == from.at) {
-                    from.places[geometry as usize] -= 1;
-                }
+                let from = pool.member(site.disks[index]).expect("it was found among them");
+                from.places[geometry as usize] -= 1;
             }
         }
     }
@@ -343,7 +487,7 @@ impl<'a> Plan<'a> {
         let is_even = !pools.iter().any(is_growing);
         let mut next = catalog.next_id();
         for geometry in self.survey.geometries() {
-            let able = pools.iter().filter(|pool| pool.machines >= geometry.width());
+            let able = pools.iter().filter(|pool| pool.can_hold(geometry, &[]));
             let Some(disks) = able.map(|pool| pool.members.len()).max() else { continue };
             let places = if geometry == Geometry::Copies { COPIES_PLACES } else { CODED_PLACES };
             let wanted = (disks * places / geometry.width()).max(MIN_VOLUMES);
@@ -374,8 +518,10 @@ impl<'a> Plan<'a> {
     /// rest could hold one. Writers cannot wait for the registry to notice, so it looks ahead.
     fn weakness(&self, pool: &Pool, geometry: Geometry) -> Option<Vec<NodeId>> {
         let StorageView { catalog, .. } = self.survey;
-        let spare = pool.machines.checked_sub(geometry.width())?.min(SPARE_MACHINES);
-        if catalog.sites(pool.region, geometry) < catalog.volumes_of(geometry).len() {
+        let spare = pool.machines.len().checked_sub(geometry.width())?.min(SPARE_MACHINES);
+        if catalog.sites(pool.region, geometry) < catalog.volumes_of(geometry).len()
+            || !pool.can_hold(geometry, &[])
+        {
             return None;
         }
         let takes_files = |&at: &DiskAt| self.survey.is_in_service(at) && self.survey.has_room(at);
@@ -383,12 +529,11 @@ impl<'a> Plan<'a> {
             catalog.volumes_of(geometry).iter().filter_map(|&id| catalog.site(id, pool.region));
         // A site that is being moved will be open soon enough, on its successors.
         let open = sites.map(final_disks).filter(|disks| disks.iter().all(takes_files));
-        closers(open, Vec::new(), spare)
+        closers(open, Vec::new(), spare, &|dead| pool.can_hold(geometry, dead))
     }
 
     fn place(&mut self, pool: &mut Pool, volume: VolumeId, of: Geometry, avoid: &[NodeId]) -> bool {
-        let disks = if pool.machines >= of.width() { pool.site(of, avoid) } else { None };
-        let Some(disks) = disks else { return false };
+        let Some(disks) = pool.site(of, avoid) else { return false };
         self.amendments.push(CatalogChange::Place { volume, region: pool.region, disks });
         true
     }
@@ -428,24 +573,22 @@ impl<'a> Plan<'a> {
         Some((id, volume.geometry, volume.sites.get(&pool.region)?))
     }
 
-    /// The sites that list `at`, and where. They start at a random one.
-    fn places_on(&self, pool: &mut Pool, at: DiskAt) -> Vec<(VolumeId, Geometry, &'a Site, usize)> {
-        let volumes = self.survey.catalog.load_of(at.disk).volumes.iter();
-        let sites = volumes.filter_map(|&id| self.site(pool, id));
-        let mut places: Vec<_> = sites
-            .filter_map(|(id, geometry, site)| {
-                Some((id, geometry, site, site.disks.iter().position(|&each| each == at)?))
-            })
-            .collect();
-        let start = pool.draw() as usize % places.len().max(1);
-        places.rotate_left(start);
-        places
+    /// The sites that list `at`, and where. They start at one that `random` picks.
+    fn places_on(
+        &self,
+        region: RegionId,
+        at: DiskAt,
+        random: u64,
+    ) -> impl Iterator<Item = (VolumeId, Geometry, &'a Site, usize)> + use<'a> {
+        let catalog = self.survey.catalog;
+        let volumes = &catalog.load_of(at.disk).volumes;
+        let (before, after) = volumes.split_at(random as usize % volumes.len().max(1));
+        after.iter().chain(before).filter_map(move |&id| {
+            let volume = catalog.volume(id)?;
+            let site = volume.sites.get(&region)?;
+            Some((id, volume.geometry, site, site.disks.iter().position(|&each| each == at)?))
+        })
     }
-}
-
-/// Whether `new` may succeed the disk at `index`. It may share a machine with that disk only.
-fn fits(site: &Site, index: usize, new: DiskAt) -> bool {
-    site.holders().all(|(other, at)| at != new && (other == index || at.node != new.node))
 }
 
 fn successor(site: &Site, index: usize, at: DiskAt, rebuilds: bool) -> Successor {
@@ -458,14 +601,21 @@ fn final_disks(site: &Site) -> Vec<DiskAt> {
     site.disks.iter().enumerate().map(final_disk).collect()
 }
 
-/// Adds at most `more` machines to `dead` so that every one of `sites` has a disk on one of them.
+/// Adds at most `more` machines to `dead` so that every one of `sites` has a disk on one of them, while a new
+/// site `could_avoid` them all.
 fn closers(
     mut sites: impl Iterator<Item = Vec<DiskAt>> + Clone,
     dead: Vec<NodeId>,
     more: usize,
+    could_avoid: &impl Fn(&[NodeId]) -> bool,
 ) -> Option<Vec<NodeId>> {
+    if !could_avoid(&dead) {
+        return None;
+    }
     let survives = |disks: &Vec<DiskAt>| disks.iter().all(|at| !dead.contains(&at.node));
     let Some(survivor) = sites.find(survives) else { return Some(dead) };
     let more = more.checked_sub(1)?;
-    survivor.iter().find_map(|at| closers(sites.clone(), [&dead[..], &[at.node]].concat(), more))
+    survivor
+        .iter()
+        .find_map(|at| closers(sites.clone(), [&dead[..], &[at.node]].concat(), more, could_avoid))
 }

@@ -8,16 +8,16 @@ use tidewater_protocol::generation::{Generation, Generations, ListGenerations};
 use tidewater_protocol::losses::{Doubts, Losses};
 use tidewater_protocol::registry::{Changes, DiskReport, DiskStatus, Heartbeat, VolumeChanges};
 use tidewater_protocol::volume::{
-    ChangedSites, DiskAt, Epoch, Geometry, GetVolumes, OpenVolumes, Opening, Probe, RegionHealth,
-    Site, Volume,
+    ChangedSites, DiskAt, Epoch, Geometry, GetVolume, GetVolumes, OpenVolumes, Opening, Probe,
+    RegionHealth, Site, Volume,
 };
-use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId, VolumeId};
+use tidewater_protocol::{ClusterMap, HashSet, NodeId, NodeKind, RegionId, VolumeId};
 
 use super::DiskLiveness;
-use super::catalog::{Catalog, Disk};
-
-/// How many machines of a region may die without stopping its writers.
-pub(super) const SPARE_MACHINES: usize = 2;
+use super::catalog::Catalog;
+use super::census::Heard;
+use super::disks::Disk;
+use super::racks::Racks;
 
 /// Less than one part in this many of a disk is as good as nothing.
 const CRUMB_PARTS: u64 = 200;
@@ -29,11 +29,17 @@ const MAX_SCANNED: usize = 8192;
 #[derive(Clone, Copy)]
 pub struct StorageView<'a> {
     pub(super) map: &'a ClusterMap,
+    pub(super) racks: &'a Racks,
     pub(super) catalog: &'a Catalog,
     pub(super) census: &'a DiskLiveness,
 }
 
 impl StorageView<'_> {
+    /// Answers [`GetVolume`].
+    pub fn volume(&self, call: &GetVolume) -> Option<Volume> {
+        self.seen_from(call.region, call.id)
+    }
+
     /// Answers [`GetVolumes`].
     pub fn volumes(&self, call: &GetVolumes) -> Vec<Volume> {
         let first = call.around.0 - call.around.0 % GetVolumes::PAGE;
@@ -96,12 +102,16 @@ impl StorageView<'_> {
             (met_full && open.is_empty(), seen.collect::<Vec<_>>())
         };
         let (copies_full, copies) = sample(Geometry::Copies);
-        let (wide_full, mut coded) = sample(Geometry::Wide);
-        let mut narrow_full = false;
+        let [best, other] = match self.racks.is_wide_too_wide {
+            false => [Geometry::Wide, Geometry::Narrow],
+            true => [Geometry::Narrow, Geometry::Wide],
+        };
+        let (best_full, mut coded) = sample(best);
+        let mut other_full = false;
         if coded.is_empty() {
-            (narrow_full, coded) = sample(Geometry::Narrow);
+            (other_full, coded) = sample(other);
         }
-        let coded_full = narrow_full || wide_full && coded.is_empty();
+        let coded_full = other_full || best_full && coded.is_empty();
         Opening {
             full: copies_full || coded_full && !self.is_half_empty(call.region),
             copies,
@@ -112,8 +122,12 @@ impl StorageView<'_> {
 
     /// A span takes a block on each disk of its site, so the fullest of those decides.
     fn longest_block_bytes(&self, site: &Site) -> usize {
-        let disks = site.disks.iter().filter_map(|at| self.catalog.disk(at.disk));
-        longest_block_in(disks.map(|disk| self.report(disk).room_bytes).min().unwrap_or(0))
+        let report = |&at: &DiskAt| {
+            self.census.heard(at).report.or_else(|| Some(self.report(self.catalog.disk(at.disk)?)))
+        };
+        longest_block_in(
+            site.disks.iter().filter_map(report).map(|it| it.room_bytes).min().unwrap_or(0),
+        )
     }
 
     /// Whether a region can spare the room for copies of long spans, as when the only disk that is full is in
@@ -129,16 +143,25 @@ impl StorageView<'_> {
 
     /// Answers [`VolumeChanges`].
     pub fn changes(&self, call: &VolumeChanges) -> Changes {
-        let changed = self.catalog.changes(call.after).take(VolumeChanges::LIMIT);
-        let (versions, volumes): (Vec<_>, _) = changed.cloned().unzip();
-        let version = versions.last().copied().unwrap_or(call.after);
-        Changes { volumes, version, leap: 0, silent: self.census.silent_nodes() }
+        let (mut volumes, mut edits, mut version) = (Vec::new(), Vec::new(), call.after);
+        if let Some(recent) = self.catalog.edits(call.after).filter(|_| call.takes_edits) {
+            edits.extend(recent.take(VolumeChanges::LIMIT).cloned());
+            version += edits.len() as u64;
+        } else {
+            for (changed_in, volume) in self.catalog.changes(call.after).take(VolumeChanges::LIMIT)
+            {
+                volumes.push(volume.clone());
+                version = *changed_in;
+            }
+        }
+        let silent = self.census.silent_nodes().iter().copied().collect();
+        Changes { volumes, edits, version, latest: self.catalog.version(), leap: 0, silent }
     }
 
     /// Answers [`ListDisks`](tidewater_protocol::registry::ListDisks).
     pub fn disks(&self, region: RegionId) -> Vec<DiskStatus> {
         let status = |disk: &Disk| self.status(disk);
-        let unaccepted = self.census.reports().filter(|&(at, _)| {
+        let unaccepted = self.census.unenrolled(self.catalog).filter(|&(at, _)| {
             let is_here = self.map.nodes.get(&at.node).is_some_and(|node| node.region == region);
             is_here && !self.may_enrol(at)
         });
@@ -151,11 +174,12 @@ impl StorageView<'_> {
     /// Answers [`ConfirmDisks`](tidewater_protocol::registry::ConfirmDisks).
     pub fn disks_ever(&self, region: RegionId) -> Vec<DiskStatus> {
         let nodes = self.map.nodes_in(region, NodeKind::Storage);
-        let forgotten = nodes.flat_map(|(node, _)| self.catalog.accepted_on(node)).filter(|at| {
-            let heard = self.census.heard(*at);
-            let is_back = heard.report.is_some() && !heard.is_silent();
-            self.catalog.disk(at.disk).is_none() && (self.has_losses(region) || is_back)
-        });
+        let forgotten =
+            nodes.flat_map(|(node, _)| self.catalog.enrolled().accepted_on(node)).filter(|at| {
+                let heard = self.census.heard(*at);
+                let is_back = heard.report.is_some() && !heard.is_silent();
+                self.catalog.disk(at.disk).is_none() && (self.has_losses(region) || is_back)
+            });
         let unknown = |at| {
             let status = self.status(&Disk::new(at, region, 0, false));
             DiskStatus { owed_blocks: None, is_unaccepted: false, ..status }
@@ -194,7 +218,7 @@ impl StorageView<'_> {
 
     /// Whether a disk needs no further word from an operator.
     pub(super) fn may_enrol(&self, at: DiskAt) -> bool {
-        self.census.heard(at).is_accepted || self.catalog.welcomes(at)
+        self.census.heard(at).is_accepted || self.catalog.enrolled().welcomes(at)
     }
 
     /// Answers [`ListGenerations`].
@@ -238,10 +262,11 @@ impl StorageView<'_> {
         is_fresh: impl Fn(NodeId) -> bool,
     ) -> BTreeSet<VolumeId> {
         let is_sound = |disk: &Disk| {
+            let heard = self.census.heard(disk.at);
             is_fresh(disk.at.node)
-                && self.census.is_in_last_heartbeat(disk.at)
-                && !self.census.heard(disk.at).is_silent()
-                && self.is_checked(disk)
+                && heard.is_in_last_heartbeat
+                && !heard.is_silent()
+                && is_checked(disk, &heard)
         };
         let unsound = self.catalog.disks_in(region).filter(|disk| !is_sound(disk));
         let unsound: BTreeSet<_> = unsound.map(|disk| disk.at.disk).collect();
@@ -253,31 +278,28 @@ impl StorageView<'_> {
         volumes
     }
 
-    /// Whether the disk has been compared with its peers since it last started or was rolled back.
-    fn is_checked(&self, disk: &Disk) -> bool {
-        let report = self.report(disk);
-        report.checked && report.generation >= self.generation(disk)
-    }
-
     /// How `region` is, as far as a replica in the region `from` can tell with the help of `probe`.
     pub fn health(&self, region: RegionId, from: RegionId, probe: &Probe) -> RegionHealth {
         // Hearing nothing at all from far away says more about the link than about the disks.
         let cut_off = region != from && !self.census.contact(region).any;
-        let answers = |at: DiskAt| self.answers(at, cut_off) && !probe.misses(at);
         let (mut health, mut room_bytes) = (RegionHealth::default(), 0);
-        let mut degraded: BTreeSet<_> = self.catalog.colocated(region).collect();
+        let mut unheard = HashSet::default();
+        let mut degraded: HashSet<_> = self.catalog.colocated(region).collect();
         for disk in self.catalog.disks_in(region) {
             let heard = self.census.heard(disk.at);
-            let answers = answers(disk.at);
+            let is_unheard = if cut_off { heard.is_dead(self.map) } else { heard.is_silent() };
+            let answers = !is_unheard && !probe.misses(disk.at);
             if answers {
                 health.disks += 1;
-                let report = self.report(disk);
+                let report = heard.report.unwrap_or_else(|| self.report(disk));
                 health.capacity_bytes = health.capacity_bytes.saturating_add(report.capacity_bytes);
                 health.used_bytes = health.used_bytes.saturating_add(report.used_bytes);
                 room_bytes = report.room_bytes.saturating_add(room_bytes);
                 health.scrub_age = health.scrub_age.max(report.scrub_age);
+            } else {
+                unheard.insert(disk.at.disk);
             }
-            if !answers || !heard.report.map_or(cut_off, |_| self.is_checked(disk)) {
+            if !answers || !heard.report.map_or(cut_off, |_| is_checked(disk, &heard)) {
                 degraded.extend(&self.catalog.load_of(disk.at.disk).volumes);
             }
         }
@@ -290,6 +312,13 @@ impl StorageView<'_> {
             self.catalog.losses(region).suspect.iter().partition(|(_, it)| it.born_from.is_some());
         degraded.extend(restarted.into_iter().map(|(&id, _)| id));
         degraded.extend(self.catalog.losses(region).incomplete.iter().map(|span| span.volume));
+        let exposed = self.racks.exposed(self.catalog, region);
+        let lacks_racks = |&geometry: &Geometry| {
+            !exposed.is_empty()
+                && self.catalog.sites(region, geometry) > 0
+                && !self.racks.suffice(geometry, self.catalog.enrolled().serving(region))
+        };
+        let answers = |at: DiskAt| !unheard.contains(&at.disk);
         let margins = degraded.iter().filter_map(|&id| self.margin(id, region, answers));
         let (margins, code): (Vec<_>, _) = (margins.collect(), self.code());
         RegionHealth {
@@ -299,17 +328,14 @@ impl StorageView<'_> {
             available_bytes: room_bytes / code.width() as u64 * code.data() as u64,
             volumes: Geometry::ALL.map(|each| self.catalog.sites(region, each) as u32).iter().sum(),
             degraded_volumes: degraded.len() as u32,
+            exposed_volumes: exposed.len() as u32,
+            lacks_racks_for: Geometry::ALL.into_iter().rfind(lacks_racks),
             moving_volumes: self.catalog.moving(region).count() as u32,
             lost_spans: self.catalog.losses(region).spans.len() as u32,
             suspect_volumes: suspect.len() as u32,
             recoverable_spans: self.catalog.losses(region).recoverable().count() as u32,
             ..health
         }
-    }
-
-    fn answers(&self, at: DiskAt, cut_off: bool) -> bool {
-        let heard = self.census.heard(at);
-        if cut_off { !heard.is_dead(self.map) } else { !heard.is_silent() }
     }
 
     /// How many more of its disks in `region` a volume can lose.
@@ -337,37 +363,23 @@ impl StorageView<'_> {
         BTreeSet::from([Geometry::Copies, self.code()]).into_iter()
     }
 
-    /// The geometry for large files: the widest that every region can hold. It depends on the map
-    /// alone, so cutting off a region changes nothing. One too small for any volume has no say.
+    /// The geometry for large files.
     pub(super) fn code(&self) -> Geometry {
-        let machines = self.map.region_ids().map(|region| self.machines(region));
-        match machines.filter(|&count| count >= Geometry::Copies.width()).min().unwrap_or(0) {
-            fewest if fewest >= Geometry::Wide.width() + SPARE_MACHINES => Geometry::Wide,
-            fewest if fewest >= Geometry::Narrow.width() => Geometry::Narrow,
-            _ => Geometry::Copies,
-        }
+        self.racks.code()
     }
 
     fn machines(&self, region: RegionId) -> usize {
-        self.map.nodes_in(region, NodeKind::Storage).count()
+        self.racks.machines(region)
     }
 
-    /// Whether the disk is meant to hold blocks, and has not fallen silent.
+    /// Whether an enrolled disk is meant to hold blocks, and has not fallen silent.
     pub(super) fn is_in_service(&self, at: DiskAt) -> bool {
-        !self.census.heard(at).is_silent()
-            && self.catalog.disk(at.disk).is_some_and(|disk| !disk.draining)
+        !self.census.heard(at).is_silent() && !self.catalog.enrolled().is_draining(at.disk)
     }
 
-    /// Whether writers can add to the disk.
+    /// Whether writers can add to an enrolled disk. Until this replica has heard a report, it hopes for the best.
     pub(super) fn has_room(&self, at: DiskAt) -> bool {
-        let report = self.catalog.disk(at.disk).map(|disk| self.report(disk));
-        report.is_some_and(|report| report.room_bytes > report.capacity_bytes / CRUMB_PARTS)
-    }
-
-    /// Whether repair can add to the disk. It goes on where writers have to stop.
-    pub(super) fn has_slack(&self, at: DiskAt) -> bool {
-        let report = self.catalog.disk(at.disk).map(|disk| self.report(disk));
-        report.is_some_and(|it| it.used_bytes < it.capacity_bytes - it.capacity_bytes / CRUMB_PARTS)
+        self.census.heard(at).report.as_ref().is_none_or(has_room)
     }
 
     /// The disk's last report. Until this replica has heard one, it hopes for the best.
@@ -379,8 +391,23 @@ impl StorageView<'_> {
 
     /// The volume with its site in `region` only, if it has one.
     fn seen_from(&self, region: RegionId, id: VolumeId) -> Option<Volume> {
-        let volume = self.catalog.volume(id)?;
-        let site = volume.sites.get(&region).map(|site| (region, site.clone()));
-        Some(Volume { id, geometry: volume.geometry, sites: site.into_iter().collect() })
+        Some(self.catalog.volume(id)?.seen_from(region))
     }
+}
+
+/// Whether writers can add to the disk.
+pub(super) fn has_room(report: &DiskReport) -> bool {
+    report.room_bytes > report.capacity_bytes / CRUMB_PARTS
+}
+
+/// Whether repair can add to the disk. It goes on where writers have to stop.
+pub(super) fn has_slack(report: &DiskReport) -> bool {
+    report.used_bytes < report.capacity_bytes - report.capacity_bytes / CRUMB_PARTS
+}
+
+/// Whether the disk has been compared with its peers since it last started or was rolled back.
+fn is_checked(disk: &Disk, heard: &Heard) -> bool {
+    heard
+        .report
+        .is_some_and(|it| it.checked && it.generation >= disk.generation.max(heard.generation))
 }

@@ -150,6 +150,6 @@ impl Shape {
 pub fn add_node(map: &mut ClusterMap, region: RegionId, kind: NodeKind) -> NodeId {
     let id = NodeId(map.nodes.keys().last().map_or(1, |last| last.0 + 1));
     let name = format!("{}-{id}", map.region_name(region));
-    map.nodes.insert(id, Node { address: name.clone(), name, region, kind });
+    map.nodes.insert(id, Node { address: name.clone(), name, region, kind, rack: None });
     id
 }

@@ -106,7 +106,7 @@ impl Rack {
             let shelf = Shelf::boot(world.add_machine(&name, region), node, files).await;
             disks.push(DiskAt { node, disk: shelf.storage.usage().await[0].0 });
             shelves.push(shelf);
-            map.nodes.insert(node, Node { address: name.clone(), name, region, kind });
+            map.nodes.insert(node, Node { address: name.clone(), name, region, kind, rack: None });
         }
         let env = world.add_machine("client", region).boot(Role::Host, drop);
         let site = Site { epoch: Epoch(1), disks, successors: Vec::new() };

@@ -20,7 +20,10 @@ use tidewater_protocol::{
 };
 
 use super::catalog::Catalog;
-use super::{Amended, CatalogChange, DiskLiveness, StorageView};
+use super::{Amended, CatalogChange, DiskLiveness, Racks, StorageView};
+
+mod fleet;
+mod racks;
 
 const EAST: RegionId = RegionId(0);
 const WEST: RegionId = RegionId(1);
@@ -28,6 +31,7 @@ const CAPACITY_BYTES: u64 = 1 << 30;
 
 struct World {
     map: ClusterMap,
+    racks: Racks,
     state: MemoryState,
     catalog: Catalog,
     census: DiskLiveness,
@@ -54,7 +58,9 @@ impl World {
             epoch: Default::default(),
         };
         let (state, catalog, census, nodes, unheard, now) = Default::default();
-        let mut world = World { map, state, catalog, census, nodes, unheard, random: 7, now };
+        let racks = Racks::new(&map);
+        let mut world =
+            World { map, racks, state, catalog, census, nodes, unheard, random: 7, now };
         for (region, &count) in world.map.region_ids().zip(machines) {
             (0..count).for_each(|_| _ = world.add_node(region, disks_each));
         }
@@ -74,8 +80,9 @@ impl World {
 
     fn add_node(&mut self, region: RegionId, disks: usize) -> NodeId {
         let id = NodeId(self.nodes.len() as u32 + 1);
-        let (name, address) = Default::default();
-        self.map.nodes.insert(id, Node { name, region, kind: NodeKind::Storage, address });
+        let (name, address, rack) = Default::default();
+        self.map.nodes.insert(id, Node { name, region, kind: NodeKind::Storage, address, rack });
+        self.racks = Racks::new(&self.map);
         self.fit_new_disks(id, disks);
         id
     }
@@ -90,7 +97,12 @@ impl World {
     }
 
     fn survey(&self) -> StorageView<'_> {
-        StorageView { map: &self.map, catalog: &self.catalog, census: &self.census }
+        StorageView {
+            map: &self.map,
+            racks: &self.racks,
+            catalog: &self.catalog,
+            census: &self.census,
+        }
     }
 
     fn apply(&mut self, amendment: CatalogChange) -> Amended {
@@ -101,15 +113,7 @@ impl World {
     /// One tick, and plans until there is nothing to do. Returns how many amendments they held.
     fn tick(&mut self) -> usize {
         for (&node, disks) in self.nodes.iter().filter(|(id, _)| !self.unheard.contains(id)) {
-            self.census.hear(
-                &self.map,
-                &Heartbeat {
-                    node,
-                    disks: disks.clone(),
-                    accepts_new_disks: false,
-                    tide_mark: Default::default(),
-                },
-            );
+            self.census.hear(&self.map, &heartbeat(node, disks));
         }
         self.census.tick(&self.map, &self.catalog);
         let mut count = 0;
@@ -199,6 +203,11 @@ impl World {
             assert!(!opening.coded.is_empty() && !opening.copies.is_empty(), "without {a} and {b}");
         }
     }
+}
+
+fn heartbeat(node: NodeId, disks: &[DiskReport]) -> Heartbeat {
+    let (sequence, accepts_new_disks, tide_mark) = Default::default();
+    Heartbeat { node, sequence, is_whole: true, disks: disks.into(), accepts_new_disks, tide_mark }
 }
 
 fn fill(disk: &mut DiskReport, percent: u64) {
@@ -637,7 +646,7 @@ fn a_disk_whose_device_is_full_of_something_else_sheds_all_its_volumes() {
     (disk.capacity_bytes, disk.used_bytes, disk.room_bytes) = (40 << 20, 10 << 20, 0);
     let id = disk.id;
     world.run(200);
-    assert_eq!(world.catalog.load_of(id).volumes, [].into());
+    assert_eq!(world.catalog.load_of(id).volumes, []);
 }
 
 #[test]
@@ -729,12 +738,12 @@ fn following_the_changes_gives_the_whole_table() {
     world.silence([1]);
     for _ in 0..15 {
         world.run(1);
-        let changes = world.survey().changes(&VolumeChanges { after });
+        let changes = world.survey().changes(&VolumeChanges { after, takes_edits: false });
         mirror.extend(changes.volumes.into_iter().map(|volume| (volume.id, volume)));
         after = changes.version;
     }
     assert_eq!(mirror.len() as u32, world.catalog.next_id().0);
-    assert!(mirror.values().all(|volume| Some(volume) == world.catalog.volume(volume.id)));
+    assert!(mirror.values().all(|volume| Some(&**volume) == world.catalog.volume(volume.id)));
 }
 
 #[test]
@@ -755,8 +764,9 @@ fn a_change_of_the_map_keeps_its_epoch_and_the_epoch_is_stored() {
     use super::{Command, Output, Registry};
     use tidewater_protocol::{PrimaryEpoch, node::BadMap};
     let World { mut map, mut state, now, .. } = World::new(&[0], 0);
-    let (name, address) = Default::default();
-    map.nodes.insert(NodeId(1), Node { name, region: RegionId(0), kind: NodeKind::Meta, address });
+    let (name, address, rack) = Default::default();
+    map.nodes
+        .insert(NodeId(1), Node { name, region: RegionId(0), kind: NodeKind::Meta, address, rack });
     (map.regions[0].sets, map.epoch) = (vec![vec![NodeId(1)]], PrimaryEpoch(3));
     let mut registry = Registry::load(&map, &state).unwrap();
     for (epoch, is_taken) in [(0, false), (4, false), (3, true)] {
