@@ -30,6 +30,7 @@ mod pages_ahead;
 mod procfs;
 mod reading;
 mod reply;
+mod route;
 mod scout;
 mod sightings;
 mod stats;

@@ -34,7 +34,8 @@ struct Kept {
 }
 
 impl Draft {
-    /// A truncation takes away all that was saved before its open, which another region's lookups may not show yet.
+    /// A truncation takes away all that was saved before its open, which the open's own lookups may not have shown.
+    /// The region has caught up since.
     /// It also needs that version's count of appended bytes, which the draft's own saves do not return.
     pub(super) async fn see_newest(&self) -> Result<()> {
         let client = &self.desk.client;
@@ -42,7 +43,7 @@ impl Draft {
         let place = self.place().filter(|_| lacks_count || client.region() != RegionId::PRIMARY);
         let Some(place) = place else { return Ok(()) };
         let found = tokio::select! {
-            found = async { client.sync().await?; client.lookup(&place).await } => found,
+            found = client.lookup(&place) => found,
             error = self.desk.until_outage(place.dir) => Err(error),
         };
         let file = match found.map(|found| found.value.entry) {

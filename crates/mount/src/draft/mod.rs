@@ -6,10 +6,11 @@
 //! `outline` is what is known of it and `body` its bytes, of which `spool` keeps those that are local.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
 //! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream.
-//! `foresight` fails the writes that could not be saved. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved.
+//! `foresight` fails the writes that could not be saved. `occupancy` keeps the directory of a new file, and `creation` confirms its path. `unfinished` and `waiting` take the bytes that end up unsaved.
 
 mod attributes;
 mod body;
+mod creation;
 mod following;
 mod foresight;
 mod locking;
@@ -37,6 +38,7 @@ use std::time::Instant;
 pub use body::Base;
 use body::Body;
 use bytes::Bytes;
+pub use creation::Creation;
 use foresight::RefusedWrite;
 use long_write::LongWrites;
 pub use names::{Frozen, Taken};
@@ -66,6 +68,8 @@ pub struct Draft {
     outline: Mutex<Outline>,
     /// Held through each write, flush, rename and save, so that they happen one after another.
     work: tokio::sync::Mutex<Work>,
+    /// Its open, until the primary has confirmed that. It is taken only while `work` is held.
+    creation: Mutex<Option<Arc<Creation>>>,
     writers: Mutex<Writers>,
     readers: Mutex<Readers>,
     long_writes: LongWrites,
@@ -181,6 +185,7 @@ impl Draft {
             desk: desk.clone(),
             outline: Mutex::new(outline),
             work: work.into(),
+            creation: Mutex::default(),
             writers: Mutex::new(writers),
             readers: Mutex::default(),
             long_writes: LongWrites::default(),

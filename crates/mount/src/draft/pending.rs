@@ -18,10 +18,11 @@ use tidewater_protocol::{Access, ClusterId, codec};
 use super::outline::Unsaved;
 use super::save::{Attempt, Unsettled};
 use super::spool::{Outlives, Spool};
-use super::{Base, Desk, Draft, Origin, Outline, Work};
+use super::{Base, Creation, Desk, Draft, Origin, Outline, Work};
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::inodes::Place;
+use crate::route::Route;
 
 /// Rises with each change to [`Note`], or to what it holds.
 const FORMAT: u32 = 3;
@@ -51,6 +52,9 @@ struct Note {
     /// Whether it is a stream that is no log.
     #[serde(default, with = "Added::<1302>")]
     is_output: bool,
+    /// The path of its open, if the primary has yet to confirm that.
+    #[serde(default, with = "Added::<2400>")]
+    route: Option<Route>,
 }
 
 impl Note {
@@ -193,6 +197,7 @@ impl Draft {
             doubt: (outline.doubt.clone())
                 .map(|others| others.into_iter().map(|it| (it.dir, it.name)).collect()),
             is_output: !is_log,
+            route: self.creation().map(|it| it.route.clone()),
         }
     }
 }
@@ -252,6 +257,9 @@ impl Desk {
             work.body.spool.adopt();
             work.last_failure = Some(Error(libc::EROFS));
         });
+        if let Some(route) = note.route {
+            draft.confirm_later(Creation::taken_up(route));
+        }
         draft.writers.lock().take_up(!note.is_output);
         tracing::info!(path = draft.path(), "took up a log that an earlier mount could not save");
         draft.release().await;

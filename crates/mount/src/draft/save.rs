@@ -16,6 +16,7 @@ use tidewater_client::{
 use tidewater_protocol::{Entry, RpcError};
 
 use super::body::Base;
+use super::creation::without_replacing;
 use super::merge::Carrying;
 use super::table::Loss;
 use super::upload::Sending;
@@ -220,8 +221,12 @@ impl Draft {
         self.settle(work).await?;
         work.require_sound()?;
         work.refused_write.map_or(Ok(()), |write| Err(write.error))?;
-        let mut carrying = Carrying::default();
+        let (mut carrying, mut unconfirmed) = (Carrying::default(), self.unconfirmed_hops());
         loop {
+            let hops = unconfirmed.take();
+            if hops.is_none() {
+                self.confirm(work).await.and_then(|()| work.require_sound())?;
+            }
             let Some((onto, from)) = self.outline.lock().plan() else { return Ok(()) };
             self.confirm_name(work).await?;
             let Some(place) = self.place() else { return Ok(()) };
@@ -232,6 +237,7 @@ impl Draft {
                 None => work.upload.send_all(self, &work.body, from).await?,
             };
             let onto = match self.carry((&place, onto), &mut sending.writer, &mut carrying).await {
+                Ok(Some(onto)) if hops.is_some() => without_replacing(onto),
                 Ok(Some(onto)) => onto,
                 Ok(None) => continue,
                 Err(Error::CONFLICT) => return Err(self.fail(work, Error::CONFLICT)),
@@ -240,6 +246,7 @@ impl Draft {
             let pause = carrying.pause.take();
             let ready = self.get_ready(work, &mut sending.writer, &place).await;
             sending.writer.set_guards(self.guards(work, onto));
+            sending.writer.set_hops(hops.clone().unwrap_or_default());
             let (attempt, fence) = {
                 let mut outline = self.outline.lock();
                 let is_dated = outline.describe(sending.writer.set_path(&place)?, onto);
@@ -262,6 +269,9 @@ impl Draft {
             };
             drop(pause);
             self.note_not_saved();
+            if hops.is_some() && matches!(error, ClientError::FsError(..)) {
+                continue;
+            }
             if error.is(FsError::Outdated) && self.find_home(onto, sending.writer.id()).await? {
                 continue;
             }
@@ -393,6 +403,7 @@ impl Draft {
         self.desk.stats.count_save(size - from);
         self.desk.note_saved(&place, matches!(onto, Onto::Append(_)));
         self.desk.locks.note_saved(Timed { time, value: version });
+        *self.creation.lock() = None;
         if let Some(claim) = work.claim.take() {
             claim.saved();
         }
@@ -465,7 +476,7 @@ impl Draft {
         self.outline.lock().leave();
     }
 
-    async fn finish_if_left(&self, work: &mut Work) {
+    pub(super) async fn finish_if_left(&self, work: &mut Work) {
         if self.outline.lock().is_left && !self.is_pending(work) {
             self.finish(work, true).await;
         }
@@ -482,6 +493,7 @@ impl Draft {
         }
         // Only the end of the mount leaves anyone to be told.
         work.failure = Some(Error(libc::ENOTCONN));
+        *self.creation.lock() = None;
         self.leave_table();
         work.body.reset(None);
         work.upload.restart(0);

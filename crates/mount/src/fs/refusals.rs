@@ -84,7 +84,9 @@ impl FileSystem {
         self.scout.take(caller.thread);
         caught_up?;
         if round == Round::Unknown || self.path_holds(caller, call, (parent, place)).await? {
-            return self.find(caller, None, parent, place.clone()).await;
+            let found = self.find(caller, None, parent, place.clone()).await;
+            self.walks.note_caught_up(caller.thread);
+            return found;
         }
         match call.action {
             // The kernel would not walk again for this lookup. It does when the primary refuses the write.

@@ -2,6 +2,7 @@
 //!
 //! Scripts run in the cluster's scratch directory, where `a` and `b` are two mounts of it.
 
+mod afar;
 mod close;
 mod corpus;
 mod faults;

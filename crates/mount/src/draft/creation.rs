@@ -1,0 +1,209 @@
+//! A new file whose open has returned before the primary has confirmed it.
+//!
+//! Outside the primary, the lookups of an open may be behind: its path may lead elsewhere by now, and its name may be
+//! taken. To ask costs a round trip, for which Linux keeps the directory locked. So the open only sends the question.
+//!
+//! A save that comes before the answer does not wait for it. It takes the path along, and the primary applies it only if
+//! that still leads to the directory. Any other outcome, and any other call that needs to know, waits for the answer. If
+//! that is no, the mount walks the path again, and the draft goes where it leads or ends with the open's error.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use tidewater_client::{Client, Error as ClientError, Found, FsError, Hop, Onto, Timed};
+use tidewater_protocol::{Access, Entry, File};
+
+use super::body::{PIECE_BYTES, may_read};
+use super::{Base, Desk, Draft, Origin, Work};
+use crate::error::{Error, Result};
+use crate::fs::permissions_for;
+use crate::inodes::Place;
+use crate::route::Route;
+
+/// How often the question is asked again in an outage. A guess.
+const ASK_EVERY: Duration = Duration::from_millis(500);
+
+pub struct Creation {
+    pub route: Route,
+    /// What the route's directories were in this region.
+    hops: Arc<[Hop]>,
+    /// Whether the primary has said that they still are, and that the name is free.
+    is_right: Shared<BoxFuture<'static, bool>>,
+}
+
+impl Creation {
+    /// For an open by the user of `client` that has come to `place` by `hops`.
+    pub fn new(client: &Client, hops: Arc<[Hop]>, place: &Place, flags: i32) -> Creation {
+        let start = hops.first().map_or(place.dir, |it| it.dir);
+        let names = hops.iter().map(|it| &it.name).chain([&place.name]).cloned().collect();
+        let (client, place) = (client.after_hops(hops.clone()), place.clone());
+        let is_right = async move {
+            client.check_path(place.dir).await.is_ok()
+                && client.lookup(&place).await.is_err_and(|error| error.is(FsError::NotFound))
+        };
+        Creation { route: Route { start, names, flags }, hops, is_right: is_right.boxed().shared() }
+    }
+
+    /// For a stream that an earlier mount has left.
+    pub(super) fn taken_up(route: Route) -> Creation {
+        let is_right = async { false }.boxed().shared();
+        assert!(is_right.clone().now_or_never().is_some(), "no save goes ahead without its hops");
+        Creation { route, hops: Arc::default(), is_right }
+    }
+
+    /// Whether the open was to keep the bytes of a file that has the name, and to write among them.
+    fn updates(&self) -> bool {
+        self.route.flags & (libc::O_TRUNC | libc::O_APPEND) == 0
+    }
+}
+
+impl Desk {
+    /// Waits for the answers to the opens whose paths have `place` in them, so that a later call comes after them.
+    pub async fn confirm_creations_through(&self, place: &Place) -> Result<()> {
+        let is_here = |hop: &Hop| (hop.dir, &hop.name) == (place.dir, &place.name);
+        let drafts = self.drafts.lock().all();
+        for draft in drafts {
+            if let Some(creation) = draft.creation()
+                && (draft.place().as_ref() == Some(place) || creation.hops.iter().any(is_here))
+            {
+                draft.until_confirmed().await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Draft {
+    /// Sends the question of its open, and repeats that until there is an answer.
+    pub fn confirm_later(self: &Arc<Draft>, creation: Creation) {
+        let draft = self.clone();
+        *self.creation.lock() = Some(creation.into());
+        self.desk.runtime.spawn(async move {
+            while draft.until_confirmed().await.is_err() || draft.creation().is_some() {
+                tokio::time::sleep(ASK_EVERY).await;
+                while draft.creation().is_some() && draft.desk.client.suspects_outage().await {
+                    tokio::time::sleep(ASK_EVERY).await;
+                }
+            }
+        });
+    }
+
+    pub(super) fn creation(&self) -> Option<Arc<Creation>> {
+        self.creation.lock().clone()
+    }
+
+    /// Comes before a call that depends on the bytes which the name may turn out to hold.
+    pub async fn until_bytes_are_known(&self) -> Result<()> {
+        match self.creation() {
+            Some(creation) if creation.updates() => self.until_confirmed().await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn until_confirmed(&self) -> Result<()> {
+        let Some(creation) = self.creation() else { return Ok(()) };
+        // Writes and saves go on meanwhile.
+        creation.is_right.clone().await;
+        let mut work = self.work.lock().await;
+        self.confirm(&mut work).await?;
+        if work.failure.is_some() {
+            self.keep_pending(&mut work).await;
+            self.finish_if_left(&mut work).await;
+        }
+        Ok(())
+    }
+
+    /// If a save is to go ahead of the answer, the hops that it relies on.
+    pub(super) fn unconfirmed_hops(&self) -> Option<Arc<[Hop]>> {
+        self.creation().filter(|it| it.is_right.peek().is_none()).map(|it| it.hops.clone())
+    }
+
+    /// Takes in the answer, which may end the draft. An error means that there is none yet. While a save is in doubt
+    /// the draft stays as it is, since that save may have listed it.
+    pub(super) async fn confirm(&self, work: &mut Work) -> Result<()> {
+        let creation = self.creation().filter(|_| work.unsettled.is_none());
+        let Some(creation) = creation else { return Ok(()) };
+        if !creation.is_right.clone().await && work.failure.is_none() && self.place().is_some() {
+            match Box::pin(self.open_again(work, &creation)).await {
+                Ok(()) => {}
+                Err(Error(libc::EROFS) | Error::OUT_OF_REACH) => return Err(Error(libc::EROFS)),
+                Err(error) => {
+                    tracing::warn!(path = self.path(), %error, "a file could not be created");
+                    self.desk.stats.count_failed_save(error);
+                    self.fail(work, error);
+                }
+            }
+        }
+        *self.creation.lock() = None;
+        Ok(())
+    }
+
+    async fn open_again(&self, work: &mut Work, creation: &Creation) -> Result<()> {
+        let client = &self.outline.lock().client.clone();
+        client.catch_up().await?;
+        let look_up = |place| client.lookup(place);
+        let (place, found) = creation.route.follow(client.user().uid, look_up).await?;
+        let _occupancy = self.desk.occupy(client, place.dir);
+        self.move_to(&place);
+        let require = |access: Access, wanted| {
+            access.allows(client.user(), wanted).then_some(()).ok_or(Error(libc::EACCES))
+        };
+        let Some(found @ Timed { value: Found { entry: Entry::File(file), .. }, .. }) = &found
+        else {
+            let dir = client.stat(place.dir).await.map_err(ClientError::before_write)?;
+            return require(dir.access, Access::WRITE);
+        };
+        require(file.access, permissions_for(creation.route.flags))?;
+        if creation.updates() {
+            return self.lay_over(work, (place, found), file).await;
+        }
+        // Nothing shows whether appends came before the open or after it, so a truncation neither undoes nor carries them.
+        let mut outline = self.outline.lock();
+        outline.truncates_exactly |= file.appended > 0 && outline.overwrites();
+        Ok(())
+    }
+
+    /// Makes it a draft of `file`, whose first bytes have been written over with its own.
+    async fn lay_over(
+        &self,
+        work: &mut Work,
+        (place, found): (Place, &Timed<Found>),
+        file: &File,
+    ) -> Result<()> {
+        let (written, version) = (self.size(), file.version());
+        let client = self.outline.lock().client.clone();
+        if written == 0 {
+            work.body.reset(Some(Base::found(version, place, found.clone())));
+            work.upload.restart(version.size);
+        } else if written < version.size {
+            if !may_read(client.user(), file.access) {
+                return Err(FsError::AccessDenied.into());
+            }
+            let copy = async {
+                let reader = client.open_found(found.clone()).await?;
+                for offset in (written..version.size).step_by(PIECE_BYTES as usize) {
+                    let piece = reader.read_at(offset, PIECE_BYTES as usize).await?;
+                    work.body.write(offset, piece).await?;
+                }
+                Ok::<_, Error>(())
+            };
+            copy.await.map_err(|_| Error::CONFLICT)?;
+        }
+        let mut outline = self.outline.lock();
+        outline.follow(Origin::Saved(version));
+        (outline.saved_len, outline.stat.size) = (version.size, version.size.max(written));
+        outline.stat.as_of = found.time;
+        outline.learn_access(file, found.time);
+        if written == 0 {
+            outline.append_instead();
+        }
+        Ok(())
+    }
+}
+
+/// What a save that goes ahead of the answer goes onto. It replaces nothing, since no open has been checked for that.
+pub(super) fn without_replacing(onto: Onto) -> Onto {
+    if onto.appends() { onto } else { Onto::Nothing }
+}
