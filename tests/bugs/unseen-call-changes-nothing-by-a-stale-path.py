@@ -73,13 +73,17 @@ def tree(top: Path) -> dict[str, object]:
 def allowed(local: Path, user: int, heard: str, unheard: str, call: str) -> list[tuple[str, object]]:
     """The answers and the trees that may follow, as a local disk shows them."""
     local.mkdir()
-    present, past = local / "present", local / "past"
-    shell(present, heard, unheard), shell(past, heard)
-    unchanged, old = tree(present), tree(past)
+    present, changes = local / "present", unheard.split("; ")
+    shell(present, heard, unheard)
+    unchanged = tree(present)
     ends = [(outcome(present, user, call), tree(present))]
-    old_answer = outcome(past, user, call)
-    # A write that would have gone through in the past reaches the mount, which may refuse its path.
-    return [*ends, (old_answer if tree(past) == old else "ESTALE", unchanged)]
+    # The west may have heard of the first of two changes.
+    for count in range(len(changes)):
+        shell(past := local / f"past-{count}", heard, *changes[:count])
+        old, old_answer = tree(past), outcome(past, user, call)
+        # A write that would have gone through in the past reaches the mount, which may refuse its path.
+        ends.append((old_answer if tree(past) == old else "ESTALE", unchanged))
+    return ends
 
 
 READS = "assert Path('d/f').read_text() == 'bytes\\n' and os.listdir('d') == ['f'] and not os.path.exists('d/g')"

@@ -23,6 +23,7 @@ mod inodes;
 mod linger;
 mod listing;
 mod locks;
+mod lookout;
 mod mount;
 mod openings;
 mod outages;

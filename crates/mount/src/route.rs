@@ -69,3 +69,64 @@ impl Route {
         Err(FsError::IsDirectory.into())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_client::{Date, Time};
+    use tidewater_protocol::{Access, File, Special};
+
+    use super::*;
+    use crate::inodes::tests::file;
+
+    const OWN: u32 = 1000;
+
+    /// Directories are numbered, and `0` has `a`, which has `b`.
+    async fn look_up(Place { dir, name }: Place) -> tidewater_client::Result<Timed<Found>> {
+        let other = |contents, uid| {
+            Entry::File(File { contents, access: Access { mode: 0o777, uid, gid: 0 }, ..file("") })
+        };
+        let link = |target: &'static str, uid| other(Contents::Symlink(target.into()), uid);
+        let entry = match (dir.0, name.as_bytes()) {
+            (0, b"a") => Entry::Directory(DirId(1)),
+            (1, b"b") => Entry::Directory(DirId(2)),
+            (1, b"f") => Entry::File(file("bytes")),
+            (0, b"to-b") => link("./a//b/", 0),
+            (2, b"to-f") => link("../f", OWN),
+            (0, b"dangling") => link("a/new", OWN),
+            (0, b"loop") => link("loop", OWN),
+            (0, b"planted") => link("a/f", OWN + 1),
+            (0, b"absolute") => link("/a", OWN),
+            (0, b"up") => link("..", OWN),
+            (0, b"pipe") => other(Contents::Special(Special::Fifo), OWN),
+            _ => return Err(FsError::NotFound.into()),
+        };
+        Ok(Timed { time: Time(1), value: Found { since: Time(1), ctime: Date(1), entry } })
+    }
+
+    #[tokio::test]
+    async fn a_route_leads_where_the_kernel_would_go_or_nowhere() {
+        for (path, flags, wanted) in [
+            ("a/b/new", 0, Ok((2, "new", false))),
+            ("a/f", 0, Ok((1, "f", true))),
+            ("to-b/new", libc::O_NOFOLLOW, Ok((2, "new", false))),
+            ("to-b/to-f", 0, Ok((1, "f", true))),
+            ("dangling", 0, Ok((1, "new", false))),
+            ("dangling", libc::O_NOFOLLOW, Err(libc::ELOOP)),
+            ("loop", 0, Err(libc::ELOOP)),
+            ("gone/new", 0, Err(libc::ENOENT)),
+            ("a/f/new", 0, Err(libc::ENOTDIR)),
+            ("a/b", 0, Err(libc::EISDIR)),
+            ("to-b", 0, Err(libc::EISDIR)),
+            ("planted", 0, Err(libc::ESTALE)),
+            ("absolute/new", 0, Err(libc::ESTALE)),
+            ("up/new", 0, Err(libc::ESTALE)),
+            ("pipe", 0, Err(libc::ESTALE)),
+        ] {
+            let names = path.split('/').map(|name| Name::new(name).unwrap()).collect();
+            let end = Route { start: DirId(0), names, flags }.follow(OWN, look_up).await;
+            let end = end.map(|(at, found)| (at.dir.0, at.name.to_string(), found.is_some()));
+            let wanted = wanted.map(|(dir, name, is_taken)| (dir, name.to_owned(), is_taken));
+            assert_eq!(end, wanted.map_err(Error), "{path}");
+        }
+    }
+}

@@ -10,21 +10,24 @@
 //! Whatever does not fit ends the trail, and the cluster is asked again.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidewater_client::{Client, Found, FsError, Name, Time, Timed, Trace};
 use tidewater_protocol::Entry;
-use tokio::sync::Semaphore;
 
 use crate::caller::Caller;
 use crate::changes::{Changes, Stamp};
 use crate::inodes::Place;
-use crate::procfs::{Pid, SystemCall, Window, WritingCall};
+use crate::procfs::{Pid, SystemCall, WritingCall};
 
 /// If a trace takes longer, each name is asked for in turn, so an error comes at the right one.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+/// How long to wait for a path that would only save time. The kernel may have its directory locked meanwhile.
+const PATH_PATIENCE: Duration = Duration::from_millis(250);
 
 /// When the trail of a walk that was cut short is cleared away. No answer depends on it.
 const LIFETIME: Duration = Duration::from_secs(10);
@@ -34,28 +37,22 @@ pub type Answer = Result<Timed<Found>, FsError>;
 
 pub struct PathPrefetcher {
     trails: Mutex<HashMap<Pid, Trail>>,
-    /// Reading a caller's memory can wait for a file system, this one even. So some threads never do.
-    readers: Semaphore,
-    is_on: bool,
+    /// Whether the memory of callers may be read.
+    pub is_on: bool,
 }
 
 /// The lookups that a thread's system call has yet to make, with their answers.
 pub struct Trail {
-    window: Window,
-    call: SystemCall,
+    call: Arc<SystemCall>,
+    client: Client,
     steps: VecDeque<(Place, Answer)>,
     stamp: Stamp,
     begun_at: Instant,
 }
 
 impl PathPrefetcher {
-    /// At most `readers` threads read the memory of callers at a time. With none, the scout is off.
-    pub fn new(readers: usize) -> PathPrefetcher {
-        PathPrefetcher {
-            trails: Mutex::default(),
-            readers: Semaphore::new(readers),
-            is_on: readers > 0,
-        }
+    pub fn new(is_on: bool) -> PathPrefetcher {
+        PathPrefetcher { trails: Mutex::default(), is_on }
     }
 
     /// Takes away a thread's trail, because it has made another request.
@@ -77,8 +74,9 @@ impl PathPrefetcher {
     ) -> Option<Answer> {
         let mut trail = match trail {
             Some(trail) if self.goes_on(caller, &trail, place).await => trail,
-            _ => self.trace(caller, place, changes.stamp()).await?,
+            _ => Box::pin(self.trace(caller, place, changes.stamp())).await?,
         };
+        caller.go_on_with(&trail.client);
         let (_, answer) = trail.steps.pop_front()?;
         // The kernel knows of its own changes, and would take an older answer for a newer change.
         if changes.may_include(place, trail.stamp) {
@@ -92,37 +90,22 @@ impl PathPrefetcher {
 
     async fn goes_on(&self, caller: &Caller, trail: &Trail, place: &Place) -> bool {
         trail.steps.front().is_some_and(|(next, _)| next == place)
-            && self.call_in(caller, &trail.window).await.is_some_and(|call| call == trail.call)
+            && self.call_of(caller).await.is_some_and(|call| call == trail.call)
     }
 
     /// The system call that the caller is in, if that can be read now.
-    pub async fn call_of(&self, caller: &Caller) -> Option<SystemCall> {
-        self.call_in(caller, &caller.window()?).await
+    pub async fn call_of(&self, caller: &Caller) -> Option<Arc<SystemCall>> {
+        self.is_on.then(|| caller.window())??.call_within(PATH_PATIENCE).await
     }
 
-    /// The caller's system call, if that is seen to write by a path. An answer rests on this, so it waits for its turn to read.
+    /// The caller's system call, if that is seen to write by a path. An answer rests on this, so it waits longer.
     pub async fn writing_call_of(&self, caller: &Caller) -> Option<WritingCall> {
         let window = self.is_on.then(|| caller.window())??;
-        let registers = window.if_writing().await?;
-        if !caller.is_trusted() {
-            return window.writing_call_within(PATIENCE, registers).await;
-        }
-        let _reading = tokio::time::timeout(PATIENCE, self.readers.acquire()).await.ok()?;
-        window.writing_call(&registers)
-    }
-
-    async fn call_in(&self, caller: &Caller, window: &Window) -> Option<SystemCall> {
-        // Another user could make that wait for ever on purpose.
-        if self.is_on && !caller.is_trusted() {
-            return window.call_in_time().await;
-        }
-        let _reading = self.readers.try_acquire().ok()?;
-        window.call()
+        window.may_be_writing().await.then_some(window)?.call_within(PATIENCE).await?.if_writing()
     }
 
     async fn trace(&self, caller: &Caller, from: &Place, stamp: Stamp) -> Option<Trail> {
-        let window = caller.window()?;
-        let call = self.call_in(caller, &window).await?;
+        let call = self.call_of(caller).await?;
         let routes = routes(&call.paths, from.name.as_bytes());
         if routes.iter().all(|names| names.len() == 1) {
             return None;
@@ -130,7 +113,13 @@ impl PathPrefetcher {
         let client = caller.client().with_timeout(PATIENCE);
         let walks = in_time_order(routes.len(), |n| walk(&client, from, &routes[n])).await.ok()?;
         let steps = in_order(walks.into_iter().zip(routes.iter().map(Vec::len)));
-        Some(Trail { window, call, steps, stamp, begun_at: Instant::now() })
+        Some(Trail {
+            call,
+            client: caller.client().clone(),
+            steps,
+            stamp,
+            begun_at: Instant::now(),
+        })
     }
 }
 

@@ -19,7 +19,7 @@ pub use rules::{Decision, Rules};
 
 use crate::error::{Error, Result};
 use crate::fs::Handle;
-use crate::procfs::{Life, Numbers, Pid, Processes, Thread, WRITING, unless_in_exec};
+use crate::procfs::{Numbers, Pid, Processes, Thread, WRITING, unless_in_exec};
 
 /// How many of a caller's ancestors are looked at. A guess: deeper than any real tree of processes.
 pub const MAX_ANCESTORS: usize = 64;
@@ -155,7 +155,7 @@ impl Writers {
         let closer = self.processes.thread(thread);
         let process = closer.as_ref().map_or(0, |it| it.process);
         FailedClose {
-            is_told: closer.is_some_and(|it| it.life == Life::Running && !it.is_in_exec),
+            is_told: closer.is_some_and(|it| !it.is_in_exec) && !self.processes.is_doomed(thread),
             is_shared: self.rules.is_shared_beyond(process, handle),
             has_given_up: self.rules.has_writes_of(process) && !self.may_still_write(thread),
         }

@@ -62,18 +62,19 @@ impl FileSystem {
         if !self.writes_from_afar {
             return found;
         }
-        let may_be_last =
-            |call: Option<SystemCall>| call.is_none_or(|it| it.may_end_at(place.name.as_bytes()));
+        let may_be_last = |call: Option<Arc<SystemCall>>| {
+            call.is_none_or(|it| it.may_end_at(place.name.as_bytes()))
+        };
         let is_glimpse = match grip_of(caller).await {
             Grip::ByPathOnly if may_be_last(self.scout.call_of(caller).await) => false,
             Grip::Unseen => true,
             _ => return found,
         };
         let walked = self.walks.so_far(caller.thread);
-        if is_glimpse && self.client.suspects_outage().await {
+        if is_glimpse && Box::pin(self.client.suspects_outage()).await {
             note_outage(&self.client, &walked.steps);
         }
-        if is_glimpse || self.refuse_if_stale(caller, &walked, (ino, dir)).await.is_ok() {
+        if is_glimpse || Box::pin(self.refuse_if_stale(caller, &walked, (ino, dir))).await.is_ok() {
             self.note_visit(caller, &walked, (ino, dir), is_glimpse).await;
             return found;
         }

@@ -349,7 +349,7 @@ impl FileSystem {
         // Most closes have no lock to give up, and must not wait for those who do.
         let locks = self.locks_if_any(open).filter(|it| it.table.lock().any(&is_chosen));
         let Some(locks) = locks else { return Ok(()) };
-        let _turn = locks.turn.lock().await;
+        let turn = locks.turn.lock().await;
         let ending = locks.table.lock().oldest(|held| held.is_exclusive && is_chosen(held));
         let saved = match ending {
             Some(ending) => self.save_before_unlock(holder, open, &ending).await,
@@ -358,6 +358,8 @@ impl FileSystem {
         locks.table.lock().remove(is_chosen, range);
         locks.narrow(&self.desk.stats).await;
         locks.released.notify_waiters();
+        drop(turn);
+        locks.until_returned().await;
         saved
     }
 

@@ -8,8 +8,6 @@
 //! A call that cannot be seen is taken for a read, so its no may lag. Nothing is changed by that: a write that does
 //! reach the mount carries its path to the primary.
 
-use std::os::unix::ffi::OsStrExt;
-
 use tidewater_client::{DirId, FsError, Kind, Name, Passed};
 use tidewater_protocol::Access;
 
@@ -18,7 +16,7 @@ use super::detours::are_alike;
 use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::error::{Error, Result};
-use crate::inodes::{Ino, Place};
+use crate::inodes::{Ino, Place, number_of};
 use crate::procfs::{Action, Finding, WritingCall};
 use crate::scout::Trail;
 use crate::steps::{Step, trace};
@@ -39,7 +37,7 @@ impl FileSystem {
         if self.writes_from_afar
             && let Some(call) = self.scout.writing_call_of(caller).await
         {
-            return self.confirm_refusal(caller, &call, (parent, place), found).await;
+            return Box::pin(self.confirm_refusal(caller, &call, (parent, place), found)).await;
         }
         found
     }
@@ -147,12 +145,16 @@ impl FileSystem {
     ) -> bool {
         let (steps, starts) = trace(&self.walks.so_far(caller.thread).steps, (parent, place.dir));
         let names = steps.iter().map(|it| &it.hop.name).chain([&place.name]);
-        let top = starts
-            .iter()
-            .any(|it| it.1 == DirId::ROOT)
-            .then(|| self.directory.as_os_str().as_bytes());
-        steps.iter().all(|it| matches!(it.hop.to, Passed::Directory(_)))
-            && call.has_walked(top, &names.map(Name::as_bytes).collect::<Vec<_>>())
+        let has_link = steps.iter().any(|it| matches!(it.hop.to, Passed::Link(_)));
+        let before = call.before(&names.map(Name::as_bytes).collect::<Vec<_>>());
+        let Some(before) = before.filter(|_| !has_link) else { return false };
+        starts.into_iter().all(|(ino, dir)| match before {
+            _ if before.as_os_str().is_empty() && dir != DirId::ROOT => true,
+            _ if before == self.directory => dir == DirId::ROOT,
+            _ => self.inode(ino).is_ok_and(|it| {
+                self.desk.processes.finds(caller.thread, before, [ino, number_of(&it.stat)])
+            }),
+        })
     }
 
     /// Whether the lookups of `call` that have led to `place`, or to a rename's source, still find the same.

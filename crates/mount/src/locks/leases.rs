@@ -50,6 +50,9 @@ impl FileLocks {
     /// Asks whether the primary would grant `wanted`.
     pub async fn test(&self, client: &Client, file: Inode, wanted: &Lock) -> Result<Answer> {
         let (is_shared, ranges) = (!wanted.is_exclusive, Ranges::new([wanted.range_in_primary()]));
+        if wanted.is_exclusive {
+            self.until_returned().await;
+        }
         loop {
             let (own, beside) = (self.lease(!is_shared), self.lease(is_shared));
             let asked = Wanted { is_shared, ranges: ranges.clone(), beside: beside.as_deref() };
@@ -79,14 +82,22 @@ impl FileLocks {
             *self.leases.lock().of(is_exclusive) = None;
             self.given_back.fetch_add(is_exclusive.into(), SeqCst);
             let lease = Arc::into_inner(lease).expect("only whoever has the turn uses a lease");
-            if lease.unlock().await.is_err_and(|error| error.is(FsError::LeaseLost)) && is_exclusive
-            {
+            if !is_exclusive {
+                // The next shared lock need not wait for this.
+                let returning = self.returning.clone().read_owned().await;
+                tokio::spawn(async move { drop((lease.unlock().await, returning)) });
+            } else if lease.unlock().await.is_err_and(|error| error.is(FsError::LeaseLost)) {
                 tracing::warn!(
                     "a lock was lost while it was held: this mount was silent for too long"
                 );
                 stats.count_lost_lock();
             }
         }
+    }
+
+    /// Waits until the primary has been told of the shared leases that [`FileLocks::narrow`] has given back.
+    pub async fn until_returned(&self) {
+        drop(self.returning.write().await);
     }
 
     /// Makes up for an outage, so that shared locks exclude again and those that have ended do not.
@@ -111,6 +122,9 @@ impl FileLocks {
 
     async fn cover(&self, is_exclusive: bool, ranges: Ranges) -> Result<()> {
         let Some((client, file)) = self.leases.lock().asker.clone() else { return Ok(()) };
+        if is_exclusive {
+            self.until_returned().await;
+        }
         loop {
             let (own, beside) = (self.lease(is_exclusive), self.lease(!is_exclusive));
             let (ranges, beside) = (ranges.clone(), beside.as_deref());

@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 pub use table::{END, Lock, Owner, Table};
 use tidewater_client::{Found, InodeNumber, Timed, Version, Writer};
 use tidewater_protocol::Entry;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, RwLock};
 
 /// The locks on all files.
 pub struct Locks {
@@ -47,6 +47,8 @@ pub struct FileLocks {
     pub turn: tokio::sync::Mutex<()>,
     pub table: Mutex<Table>,
     leases: Mutex<Leases>,
+    /// Shared by the tasks that give shared leases back.
+    returning: Arc<RwLock<()>>,
     /// How many exclusive leases have been given back.
     given_back: AtomicU64,
     /// The last version that a grant here has found, or that this mount has saved.

@@ -6,11 +6,14 @@
 
 mod descriptor;
 mod exec;
+mod kept;
 mod lineage;
 mod readers;
 mod real;
 mod system_call;
 mod writing_call;
+
+use std::path::Path;
 
 pub use exec::unless_in_exec;
 pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
@@ -21,7 +24,7 @@ pub use writing_call::{Action, Finding, WritingCall};
 /// The id of a process or of a thread. It is 0 for a caller outside the mount's pid namespace.
 pub type Pid = u32;
 
-/// A thread, as it was a moment ago.
+/// A thread, as it was a moment ago, or since the request began that it is waiting for.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Thread {
     pub id: Pid,
@@ -83,6 +86,9 @@ pub trait Processes: Send + Sync {
     /// Whether the file is the process's standard error. This may wait for a process that is in `exec`.
     fn is_stderr(&self, process: Pid, file: Numbers) -> bool;
 
+    /// Whether `path` is seen to lead the thread to that directory of this mount, with no lookup in the mount.
+    fn finds(&self, thread: Pid, path: &Path, dir: Numbers) -> bool;
+
     /// Whether the thread is seen to be asleep, and not for the answer to a request.
     fn sleeps_elsewhere(&self, thread: Pid) -> bool;
 
@@ -95,12 +101,7 @@ pub trait Processes: Send + Sync {
     fn window(&self, thread: Pid) -> Option<Window>;
 
     /// Whether the thread has ended, or will as soon as its call returns.
-    fn is_doomed(&self, thread: Pid) -> bool {
-        match self.thread(thread) {
-            Some(found) => found.life != Life::Running,
-            None => thread != 0 && self.has_ended(thread),
-        }
-    }
+    fn is_doomed(&self, thread: Pid) -> bool;
 
     /// Whether the thread or process is seen to be gone.
     fn has_ended(&self, id: Pid) -> bool {

@@ -5,14 +5,19 @@
 //! `exec` closes descriptors: `maps`, the `stat` of a process that is not exiting, and on some `wchan` and the links.
 //! [`super::exec`] has the ways round.
 
+use std::collections::HashMap;
 use std::fs::{File, read_dir, read_link};
 use std::io::{self, Read};
 use std::path::Path;
 use std::str::FromStr;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, OFlags, ResolveFlags, StatxFlags, open, openat2, statx};
 
 use super::descriptor::Descriptor;
 use super::exec::{FdInfo, unless_in_exec};
+use super::kept::KeptFiles;
 use super::{Life, Mode, Numbers, Pid, Processes, Thread, WRITING, Window};
 
 /// The bits of a wait status that hold the fatal signal.
@@ -25,6 +30,9 @@ const PF_SIGNALED: u32 = 0x400;
 /// It is the usual limit of a process. Of one that has more, the mount may not be able to tell.
 pub(super) const MAX_DESCRIPTORS: usize = 1024;
 
+/// Room for a thread's `status`, unless it has hundreds of groups.
+const STATUS_BYTES: usize = 4096;
+
 /// Positions in `/proc/PID/stat`, counted from the field after the name.
 const FLAGS_FIELD: usize = 6;
 const EXIT_CODE_FIELD: usize = 49;
@@ -34,29 +42,38 @@ pub struct Procfs {
     /// The mount's device, as `major:minor`. Another mount of the cluster has the same inode numbers.
     pub device: OnceLock<String>,
     fdinfo: FdInfo,
+    files: Arc<KeptFiles>,
+    /// The threads that wait for an answer, and what has been read of them meanwhile.
+    waiting: Mutex<HashMap<Pid, Arc<OnceLock<Thread>>>>,
+}
+
+/// A thread that waits for an answer changes neither its process nor its groups. So while this lives, it is read once.
+pub struct Waiting(Arc<Procfs>, Pid);
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        self.0.waiting.lock().remove(&self.1);
+    }
 }
 
 impl Processes for Procfs {
     fn thread(&self, id: Pid) -> Option<Thread> {
-        let status = read_text(&format!("/proc/{id}/status")).ok()?;
-        let groups = field(&status, "Groups:")?.split_ascii_whitespace();
-        let Some(life) = self.life(id, &status) else {
-            return self.is_in_exec(id).then(|| self.thread(id))?;
-        };
-        Some(Thread {
-            id,
-            process: number(&status, "Tgid:")?,
-            parent: number(&status, "PPid:")?,
-            groups: groups.filter_map(|group| group.parse().ok()).collect(),
-            life,
-            has_siblings: number::<u32>(&status, "Threads:")? > 1,
-            is_in_exec: is_in_exec(&status),
-            is_ring_worker: field(&status, "Name:")?.starts_with("iou-wrk-"),
-        })
+        let Some(known) = self.waiting.lock().get(&id).cloned() else { return self.read(id) };
+        if known.get().is_none() {
+            _ = known.set(self.read(id)?);
+        }
+        known.get().cloned()
+    }
+
+    fn is_doomed(&self, thread: Pid) -> bool {
+        match self.read(thread) {
+            Some(found) => found.life != Life::Running,
+            None => thread != 0 && self.has_ended(thread),
+        }
     }
 
     fn is_in_exec(&self, id: Pid) -> bool {
-        read_text(&format!("/proc/{id}/status")).is_ok_and(|it| is_in_exec(&it))
+        self.status(id).is_ok_and(|it| is_in_exec(&it))
     }
 
     fn is_in(&self, thread: Pid, process: Pid) -> bool {
@@ -98,6 +115,23 @@ impl Processes for Procfs {
         number.is_some_and(|it| stderr.node_id().map_or(file.contains(&it), |id| id == file[0]))
     }
 
+    fn finds(&self, thread: Pid, path: &Path, dir: Numbers) -> bool {
+        let (base, scope) = match path.is_absolute() {
+            true => ("root", ResolveFlags::IN_ROOT),
+            false => ("cwd", ResolveFlags::empty()),
+        };
+        let (flags, mode) = (OFlags::PATH | OFlags::CLOEXEC, rustix::fs::Mode::empty());
+        // The kernel goes only by the names that it keeps, and so asks no file system.
+        let walk = |base| openat2(base, path.join("."), flags, mode, ResolveFlags::CACHED | scope);
+        let stat =
+            |end| statx(end, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO);
+        let end = open(format!("/proc/{thread}/{base}"), flags, mode).and_then(walk).and_then(stat);
+        end.is_ok_and(|it| {
+            let device = format!("{}:{}", it.stx_dev_major, it.stx_dev_minor);
+            self.device.get() == Some(&device) && dir.contains(&it.stx_ino)
+        })
+    }
+
     fn sleeps_elsewhere(&self, thread: Pid) -> bool {
         // This names the kernel's function in which it sleeps, or is 0. The one that waits for a mount is
         // `request_wait_answer`, unless the compiler has put that inside one of FUSE's others.
@@ -116,11 +150,49 @@ impl Processes for Procfs {
     }
 
     fn window(&self, thread: Pid) -> Option<Window> {
-        Window::on(thread)
+        Window::on(thread, self.files.clone())
     }
 }
 
 impl Procfs {
+    /// Notes that `thread` has sent a request. Drop the result before that is answered.
+    pub fn note_waiting(self: &Arc<Procfs>, thread: Pid) -> Waiting {
+        self.waiting.lock().insert(thread, Arc::default());
+        Waiting(self.clone(), thread)
+    }
+
+    /// A thread does not say that it has ended.
+    pub fn close_files(&self) {
+        self.files.close_all();
+    }
+
+    fn status(&self, id: Pid) -> io::Result<String> {
+        let mut buffer = [0; STATUS_BYTES];
+        let len = self.files.read(id, "status", &mut buffer)?;
+        match str::from_utf8(&buffer[..len]) {
+            Ok(whole) if len < STATUS_BYTES => Ok(whole.to_owned()),
+            _ => read_text(&format!("/proc/{id}/status")),
+        }
+    }
+
+    fn read(&self, id: Pid) -> Option<Thread> {
+        let status = self.status(id).ok()?;
+        let groups = field(&status, "Groups:")?.split_ascii_whitespace();
+        let Some(life) = self.life(id, &status) else {
+            return self.is_in_exec(id).then(|| self.read(id))?;
+        };
+        Some(Thread {
+            id,
+            process: number(&status, "Tgid:")?,
+            parent: number(&status, "PPid:")?,
+            groups: groups.filter_map(|group| group.parse().ok()).collect(),
+            life,
+            has_siblings: number::<u32>(&status, "Threads:")? > 1,
+            is_in_exec: is_in_exec(&status),
+            is_ring_worker: field(&status, "Name:")?.starts_with("iou-wrk-"),
+        })
+    }
+
     /// An exiting thread lets go of its table of descriptors before it closes them. Its own flags do not tell
     /// why it ends, since a process that exits normally kills its other threads. The exit code does.
     fn life(&self, thread: Pid, status: &str) -> Option<Life> {

@@ -3,14 +3,14 @@
 //! Asking takes the lock that `exec` holds. So this is only for a thread that is walking a path, and
 //! cannot be that far into one.
 
-use std::fs::File;
 use std::io::IoSliceMut;
-use std::os::unix::fs::FileExt;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use tidewater_protocol::Access;
 
+use super::kept::KeptFiles;
 use super::readers::ReaderPool;
 use super::{Action, Pid, WritingCall};
 
@@ -31,9 +31,8 @@ const MAX_SLEEP_PAUSES: usize = 5000;
 static MEMORY_READERS: ReaderPool = ReaderPool::new(256);
 const MEMORY_PATIENCE: Duration = Duration::from_secs(5);
 
-/// The same for paths, whose directory the kernel may have locked meanwhile.
+/// The threads that read the paths which [`Window::read_call`] has not.
 static PATH_READERS: ReaderPool = ReaderPool::new(256);
-const PATH_PATIENCE: Duration = Duration::from_millis(250);
 
 /// The flag of `pwritev2` that makes a write go to its offset in spite of `O_APPEND`.
 const RWF_NOAPPEND: usize = 0x20;
@@ -62,10 +61,36 @@ const OPENING_CALLS: &[libc::c_long] = &[
     322,
 ];
 
-/// Shows what one thread is doing, as often as it is asked.
-pub struct Window {
+/// Shows the system call that one thread is in. That is read once, so a window serves one request.
+#[derive(Clone)]
+pub struct Window(Arc<View>);
+
+struct View {
     thread: Pid,
-    file: File,
+    files: Arc<KeptFiles>,
+    /// Set once the thread has been found asleep, or to nothing if the mount may not trace it.
+    registers: OnceLock<Option<Registers>>,
+    /// Set once its memory has been read, or to nothing if that has failed.
+    call: OnceLock<Option<Arc<SystemCall>>>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Registers {
+    /// Nothing for a worker of an `io_uring`. It shows whichever call its creator was in, and no instruction pointer.
+    number: Option<libc::c_long>,
+    /// Six, and then the stack and instruction pointers.
+    arguments: [usize; 8],
+}
+
+impl Registers {
+    fn parse(line: &str) -> Option<Registers> {
+        let mut words = line.split_ascii_whitespace();
+        let (number, mut arguments) = (words.next()?.parse().ok(), [0; 8]);
+        for argument in &mut arguments {
+            *argument = usize::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok()?;
+        }
+        Some(Registers { number: number.filter(|_| arguments[7] != 0), arguments })
+    }
 }
 
 /// How a system call keeps hold of a directory, other than by opening it to read.
@@ -82,16 +107,30 @@ pub enum Grip {
 /// A system call with its arguments.
 #[derive(PartialEq, Eq)]
 pub struct SystemCall {
-    registers: String,
+    registers: Registers,
+    /// What it does, if it is known to write by a path.
+    action: Option<Action>,
     /// The paths that it walks, in the kernel's order.
     pub paths: Vec<Vec<u8>>,
 }
 
 impl SystemCall {
-    fn read(thread: Pid, registers: String) -> Option<SystemCall> {
-        let path = |&position: &usize| text_at(thread, argument(&registers, position)?);
-        let paths = path_arguments(number(&registers)?).iter().map(path).collect::<Option<_>>()?;
-        Some(SystemCall { registers, paths })
+    fn read(thread: Pid, registers: Registers) -> Option<SystemCall> {
+        let (number, writing) = (registers.number?, writing_action(&registers));
+        let action = match writing {
+            Some(_) if number == libc::SYS_openat2 => {
+                Action::of_open(flags_at(thread, registers.arguments[2])?)
+            }
+            _ => writing.map(|(action, _)| action),
+        };
+        let positions = writing.map_or(path_arguments(number), |(_, positions)| positions);
+        let path = |&position: &usize| text_at(thread, registers.arguments[position]);
+        let paths = positions.iter().map(path).collect::<Option<_>>()?;
+        Some(SystemCall { registers, action, paths })
+    }
+
+    pub fn if_writing(&self) -> Option<WritingCall> {
+        Some(WritingCall { action: self.action?, paths: self.paths.clone() })
     }
 
     /// Whether it is a rename whose paths end in these names.
@@ -111,51 +150,41 @@ impl SystemCall {
 
     /// Whether it has `RENAME_NOREPLACE`.
     pub fn keeps_target(&self) -> bool {
-        number(&self.registers) == Some(libc::SYS_renameat2)
-            && argument(&self.registers, 4)
-                .is_some_and(|it| it & libc::RENAME_NOREPLACE as usize != 0)
+        self.registers.number == Some(libc::SYS_renameat2)
+            && self.registers.arguments[4] & libc::RENAME_NOREPLACE as usize != 0
     }
 }
 
 impl Window {
-    pub(super) fn on(thread: Pid) -> Option<Window> {
-        Some(Window { thread, file: File::open(format!("/proc/{thread}/syscall")).ok()? })
+    pub(super) fn on(thread: Pid, files: Arc<KeptFiles>) -> Option<Window> {
+        files.open(thread, "syscall").ok()?;
+        let (registers, call) = Default::default();
+        Some(Window(Arc::new(View { thread, files, registers, call })))
     }
 
-    /// Nothing if the mount may not trace the thread. This can block, if the thread's memory does.
-    pub fn call(&self) -> Option<SystemCall> {
-        SystemCall::read(self.thread, self.registers()?)
+    /// Reads the call with its paths. This blocks for as long as the thread's memory does.
+    pub fn read_call(&self) -> Option<Arc<SystemCall>> {
+        let call = SystemCall::read(self.0.thread, self.registers()?).map(Arc::new);
+        self.0.call.get_or_init(|| call).clone()
     }
 
-    /// Like [`Window::call`], but it gives up on memory that is slow.
-    pub async fn call_in_time(&self) -> Option<SystemCall> {
-        let (thread, registers) = (self.thread, self.registers()?);
-        PATH_READERS.read(PATH_PATIENCE, move || SystemCall::read(thread, registers)).await
+    /// The call, if it has been read.
+    pub fn known_call(&self) -> Option<Arc<SystemCall>> {
+        self.0.call.get()?.clone()
     }
 
-    /// The call that has these `registers`, if it writes by a path. Like [`Window::call`], this can block.
-    pub fn writing_call(&self, registers: &str) -> Option<WritingCall> {
-        let (action, positions) = writing_action(registers)?;
-        let action = match number(registers)? {
-            libc::SYS_openat2 => Action::of_open(flags_at(self.thread, argument(registers, 2)?)?)?,
-            _ => action,
-        };
-        let path = |&position: &usize| text_at(self.thread, argument(registers, position)?);
-        Some(WritingCall { action, paths: positions.iter().map(path).collect::<Option<_>>()? })
+    /// Nothing if the mount may not trace the thread, if that is not asleep yet, or if its memory takes longer than `patience`.
+    pub async fn call_within(&self, patience: Duration) -> Option<Arc<SystemCall>> {
+        if let Some(call) = self.0.call.get() {
+            return call.clone();
+        }
+        let window = self.registers().map(|_| self.clone())?;
+        Box::pin(PATH_READERS.read(patience, move || window.read_call())).await
     }
 
-    /// Like [`Window::writing_call`], but it gives up on memory that takes longer than `patience`.
-    pub async fn writing_call_within(
-        self,
-        patience: Duration,
-        registers: String,
-    ) -> Option<WritingCall> {
-        PATH_READERS.read(patience, move || self.writing_call(&registers)).await
-    }
-
-    /// The registers of a thread that may be in a call which writes by a path. This reads none of its memory.
-    pub async fn if_writing(&self) -> Option<String> {
-        self.once_asleep().await.filter(|registers| may_write(registers))
+    /// Whether the thread may be in a call which writes by a path. This reads none of its memory.
+    pub async fn may_be_writing(&self) -> bool {
+        self.once_asleep().await.is_some_and(|registers| writing_action(&registers).is_some())
     }
 
     /// False only if the thread is seen to wait in some other system call.
@@ -170,17 +199,17 @@ impl Window {
 
     /// Whether the thread is seen to wait in `lseek`.
     pub fn is_seeking(&self) -> bool {
-        self.registers().and_then(|it| number(&it)) == Some(libc::SYS_lseek)
+        self.registers().and_then(|it| it.number) == Some(libc::SYS_lseek)
     }
 
     /// How many bytes the thread has asked to write, if it is seen to be writing, and whether from one buffer.
     pub async fn write_len(&self) -> Option<(u64, bool)> {
         let registers = self.once_asleep().await?;
-        let (base, count) = (argument(&registers, 1)?, argument(&registers, 2)?);
-        match number(&registers)? {
+        let (base, count) = (registers.arguments[1], registers.arguments[2]);
+        match registers.number? {
             libc::SYS_write | libc::SYS_pwrite64 => Some((count as u64, true)),
             libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
-                let thread = self.thread;
+                let thread = self.0.thread;
                 let read = move || total_len(thread, base, count);
                 Some((MEMORY_READERS.read(MEMORY_PATIENCE, read).await?, count == 1))
             }
@@ -189,7 +218,7 @@ impl Window {
     }
 
     fn may_be_in(&self, calls: &[libc::c_long]) -> bool {
-        self.registers().and_then(|it| number(&it)).is_none_or(|call| calls.contains(&call))
+        self.registers().and_then(|it| it.number).is_none_or(|call| calls.contains(&call))
     }
 
     /// Whether the thread's call may watch what its path leads to, or keep hold of it unchecked. False if
@@ -201,7 +230,7 @@ impl Window {
     /// How the thread's call keeps hold of a directory.
     pub async fn grip(&self) -> Grip {
         let registers = self.once_asleep().await.unwrap_or_default();
-        match number(&registers) {
+        match registers.number {
             Some(libc::SYS_chdir | libc::SYS_chroot) => Grip::ByChdir,
             Some(libc::SYS_fchdir) => Grip::ByFchdir,
             _ if open_flags(&registers).is_some_and(|it| it & libc::O_PATH != 0) => {
@@ -220,20 +249,19 @@ impl Window {
     /// Whether the thread is seen to write with `RWF_NOAPPEND`.
     pub async fn overrides_append(&self) -> bool {
         let registers = self.once_asleep().await.unwrap_or_default();
-        number(&registers) == Some(libc::SYS_pwritev2)
-            && argument(&registers, 5).is_some_and(|flags| flags & RWF_NOAPPEND != 0)
+        registers.number == Some(libc::SYS_pwritev2) && registers.arguments[5] & RWF_NOAPPEND != 0
     }
 
     /// Nothing if the mount may not trace the thread, and no registers if it does not fall asleep.
-    pub async fn once_asleep(&self) -> Option<String> {
+    pub async fn once_asleep(&self) -> Option<Registers> {
         for _ in 0..MAX_SLEEP_PAUSES {
-            if let Some(registers) = self.registers() {
-                return Some(registers);
+            self.registers();
+            if let Some(registers) = self.0.registers.get() {
+                return *registers;
             }
-            self.file.read_at(&mut [0], 0).ok()?;
-            tokio::time::sleep(SLEEP_PAUSE).await;
+            Box::pin(tokio::time::sleep(SLEEP_PAUSE)).await;
         }
-        Some(String::new())
+        Some(Registers::default())
     }
 
     /// The permissions that the thread's call needs of a pipe or socket that its path leads to, if that can be told.
@@ -241,16 +269,16 @@ impl Window {
         rights_for_special(&self.once_asleep().await?)
     }
 
-    fn registers(&self) -> Option<String> {
-        let mut line = [0; LINE_BYTES];
-        for _ in 0..MAX_LOOKS {
-            let len = self.file.read_at(&mut line, 0).ok()?;
-            if !line.starts_with(b"running") {
-                return str::from_utf8(&line[..len]).ok().map(str::to_owned);
+    fn registers(&self) -> Option<Registers> {
+        let (View { thread, files, registers, .. }, mut line) = (&*self.0, [0; LINE_BYTES]);
+        for _ in (0..MAX_LOOKS).take_while(|_| registers.get().is_none()) {
+            let len = files.read(*thread, "syscall", &mut line).ok();
+            match len.and_then(|len| str::from_utf8(&line[..len]).ok()) {
+                Some("running\n") => std::thread::yield_now(),
+                line => _ = registers.set(line.map(|it| Registers::parse(it).unwrap_or_default())),
             }
-            std::thread::yield_now();
         }
-        None
+        *registers.get()?
     }
 }
 
@@ -310,20 +338,17 @@ fn path_arguments(call: libc::c_long) -> &'static [usize] {
     }
 }
 
-fn may_write(registers: &str) -> bool {
-    // A 32-bit program's calls have other numbers. The stack and instruction pointers follow the arguments.
-    let is_wide = |position| argument(registers, position).is_some_and(|it| it > u32::MAX as usize);
-    (is_wide(6) || is_wide(7)) && writing_action(registers).is_some()
-}
-
 /// What a call that writes by a path does, and which of its arguments are paths to walk.
-fn writing_action(registers: &str) -> Option<(Action, &'static [usize])> {
+fn writing_action(registers: &Registers) -> Option<(Action, &'static [usize])> {
     use libc::*;
-    let has =
-        |position, flag| argument(registers, position).is_some_and(|it| it as i32 & flag != 0);
+    // A 32-bit program's calls have other numbers.
+    if registers.arguments[6..].iter().all(|&pointer| pointer <= u32::MAX as usize) {
+        return None;
+    }
+    let has = |position: usize, flag| registers.arguments[position] as i32 & flag != 0;
     let rename = |keeps_target| Action::Rename { keeps_target };
     #[allow(non_upper_case_globals)]
-    Some(match number(registers)? {
+    Some(match registers.number? {
         SYS_openat => (Action::of_open(open_flags(registers)?)?, &[1]),
         // Its flags are in memory.
         SYS_openat2 => (Action::Open(O_RDWR), &[1]),
@@ -354,32 +379,21 @@ fn writing_action(registers: &str) -> Option<(Action, &'static [usize])> {
     })
 }
 
-/// Nothing for a worker of an `io_uring`. It shows whichever call its creator was in, and no instruction pointer.
-fn number(registers: &str) -> Option<libc::c_long> {
-    registers.split(' ').next()?.parse().ok().filter(|_| !registers.trim_end().ends_with(" 0x0"))
-}
-
-fn argument(registers: &str, position: usize) -> Option<usize> {
-    let word = registers.split_ascii_whitespace().nth(1 + position)?;
-    usize::from_str_radix(word.strip_prefix("0x")?, 16).ok()
-}
-
-fn open_flags(registers: &str) -> Option<i32> {
-    let flags = match number(registers)? {
-        libc::SYS_openat => argument(registers, 2),
+fn open_flags(registers: &Registers) -> Option<i32> {
+    match registers.number? {
+        libc::SYS_openat => Some(registers.arguments[2] as i32),
         #[cfg(target_arch = "x86_64")]
-        libc::SYS_open => argument(registers, 1),
+        libc::SYS_open => Some(registers.arguments[1] as i32),
         _ => None,
-    };
-    flags.map(|it| it as i32)
+    }
 }
 
 /// A call that is left out is refused a directory that its user can neither read nor search.
-fn keeps_nothing_unchecked(registers: &str) -> bool {
+fn keeps_nothing_unchecked(registers: &Registers) -> bool {
     use libc::*;
-    let is_checked = |flags| argument(registers, flags).is_some_and(|it| it & O_PATH as usize == 0);
+    let is_checked = |flags: usize| registers.arguments[flags] & O_PATH as usize == 0;
     #[allow(non_upper_case_globals)]
-    match number(registers) {
+    match registers.number {
         Some(SYS_openat) => is_checked(2),
         #[cfg(target_arch = "x86_64")]
         Some(SYS_open) => is_checked(1),
@@ -393,10 +407,10 @@ fn keeps_nothing_unchecked(registers: &str) -> bool {
     }
 }
 
-fn rights_for_special(registers: &str) -> Option<u16> {
+fn rights_for_special(registers: &Registers) -> Option<u16> {
     use libc::*;
-    let of_open = |position| {
-        let flags = argument(registers, position)? as c_int;
+    let of_open = |position: usize| {
+        let flags = registers.arguments[position] as c_int;
         let is_exclusive = flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL;
         let truncating = if flags & O_TRUNC == 0 { 0 } else { Access::WRITE };
         Some(match flags & O_ACCMODE {
@@ -407,7 +421,7 @@ fn rights_for_special(registers: &str) -> Option<u16> {
         })
     };
     #[allow(non_upper_case_globals)]
-    match number(registers)? {
+    match registers.number? {
         SYS_openat => of_open(2),
         #[cfg(target_arch = "x86_64")]
         SYS_open => of_open(1),
@@ -422,7 +436,8 @@ fn rights_for_special(registers: &str) -> Option<u16> {
 #[test]
 fn a_call_is_taken_for_a_write_only_if_it_is_known_to_be_one() {
     let writes = |call: libc::c_long, pointers: &str| {
-        may_write(&format!("{call} 0x0 0x0 0x0 0x0 0x0 0x0 {pointers}\n"))
+        let line = format!("{call} 0x0 0x0 0x0 0x0 0x0 0x0 {pointers}\n");
+        writing_action(&Registers::parse(&line).unwrap()).is_some()
     };
     let (wide, narrow, ring_worker) =
         ("0x7ffc00000000 0x401000", "0xffd00000 0xf7f00000", "0x0 0x0");
@@ -442,12 +457,13 @@ fn a_waiting_thread_shows_its_path_though_that_spans_pages() {
     std::thread::scope(|scope| {
         scope.spawn(|| {
             tell.send(nix::unistd::gettid().as_raw().cast_unsigned()).unwrap();
-            File::open(&pipe).unwrap();
+            std::fs::File::open(&pipe).unwrap();
         });
-        let window = Window::on(told.recv().unwrap()).unwrap();
-        let paths = || window.call().map(|call| call.paths).filter(|paths| !paths.is_empty());
+        let (thread, files) = (told.recv().unwrap(), Arc::<KeptFiles>::default());
+        let call = || Window::on(thread, files.clone()).unwrap().read_call();
+        let paths = || call().map(|call| call.paths.clone()).filter(|paths| !paths.is_empty());
         let seen = std::iter::repeat_with(paths).take(10_000_000).flatten().next();
-        File::create(&pipe).unwrap();
+        std::fs::File::create(&pipe).unwrap();
         assert_eq!(seen, Some(vec![pipe.clone().into_bytes()]));
     });
 }

@@ -1,5 +1,9 @@
 //! System calls that write by a path, and the answers to their lookups on which the kernel says no by itself.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
 use tidewater_client::Kind;
 
 /// What a call does at the end of its path.
@@ -98,12 +102,13 @@ impl WritingCall {
         self.paths.iter().map(|path| names(path).next_back()).eq([Some(name); 2])
     }
 
-    /// Whether its last path has just the names that were `walked`, from `top` or else from a directory that it holds.
-    pub fn has_walked(&self, top: Option<&[u8]>, walked: &[&[u8]]) -> bool {
-        let all = top.into_iter().flat_map(names).chain(walked.iter().copied());
-        let is_like =
-            |path: &Vec<u8>| path.starts_with(b"/") == top.is_some() && names(path).eq(all);
-        self.paths.last().is_some_and(is_like)
+    /// What comes before the `walked` names in its last path, if that ends with them.
+    pub fn before(&self, walked: &[&[u8]]) -> Option<&Path> {
+        let mut path = Path::new(OsStr::from_bytes(self.paths.last()?));
+        for name in walked.iter().rev() {
+            path = path.parent().filter(|_| path.file_name() == Some(OsStr::from_bytes(name)))?;
+        }
+        Some(path.strip_prefix(".").unwrap_or(path))
     }
 
     /// The name that its walk ends at, unless that is a link.
@@ -134,6 +139,23 @@ impl WritingCall {
 
 fn names(path: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
     path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b"."))
+}
+
+#[test]
+fn a_path_is_split_where_the_walk_began() {
+    for (path, wanted) in [
+        ("/mnt/a//./f", Some("/mnt")),
+        ("../mnt/a/f/", Some("../mnt")),
+        ("./a/f", Some("")),
+        ("a/f", Some("")),
+        ("/a/f", Some("/")),
+        ("/link/f", None),
+        ("a/b/../f", None),
+        ("f", None),
+    ] {
+        let call = WritingCall { action: Action::Make, paths: vec![path.into()] };
+        assert_eq!(call.before(&[b"a", b"f"]), wanted.map(Path::new), "{path}");
+    }
 }
 
 #[test]

@@ -27,6 +27,8 @@ fn each_call_takes_its_number_of_round_trips() {
             "saved(f'{d}/new', O_WRONLY | O_CREAT)": 1,
             "saved(f'{d}/new', O_WRONLY | O_CREAT | O_APPEND)": 1,
             "saved(f'{d}/new', O_RDWR | O_CREAT | O_TRUNC)": 1,
+            "write(os.path.relpath(f'{d}/new'), b'x')": 1,
+            "write(f'{d}/link/new', b'x')": 2,
             "shell(f'echo a > {d}/new')": 1,
             "shell(f'touch {d}/new')": 1,
             "saved(f'{d}/new', O_WRONLY | O_CREAT | O_EXCL | O_TRUNC)": 2,
@@ -50,9 +52,140 @@ fn each_call_takes_its_number_of_round_trips() {
             "os.open(d, O_PATH)": 1,
             "shell(f'mkdir -p {d}/new')": 5,
             "locked(f'{d}/f', fcntl.LOCK_SH)": 1,
+            "locked(f'{d}/f', fcntl.LOCK_SH), time.sleep(TRIP / 10), locked(f'{d}/f', fcntl.LOCK_SH)": 2,
             "locked(f'{d}/f', fcntl.LOCK_SH, fcntl.LOCK_UN)": 2,
             "locked(f'{d}/f', fcntl.LOCK_EX, fcntl.LOCK_UN)": 2,
         }, TRIP)
+        "#,
+    );
+}
+
+#[test]
+fn a_mount_that_cannot_see_calls_saves_in_as_few_trips() {
+    run(
+        &far_machine("--no-prefetch"),
+        r#"
+        check_trips({"write(f'{d}/new', b'x')": 1, "write(f'{d}/f', b'x')": 2}, TRIP)
+        "#,
+    );
+}
+
+#[test]
+fn creates_in_one_directory_wait_neither_for_each_other_nor_hold_up_a_listing() {
+    run(
+        &far_machine(""),
+        r#"
+        def create_all(d):
+            opens = [lambda n=n: create(f"{d}/{n}") for n in range(16)]
+            together(*opens, *[lambda: os.listdir(d)] * 4)
+
+        def save_all(d):
+            together(*[lambda n=n: write(f"{d}/{n}", b"x") for n in range(16)])
+            assert len(os.listdir(d.replace("/west/", "/east/"))) == 19
+
+        check_trips({"create_all(d)": 0, "save_all(d)": 1}, TRIP)
+        "#,
+    );
+}
+
+/// Each case begins with the directory `d`, which the east changes just before the west creates `d/f`.
+#[test]
+fn a_create_by_a_stale_path_goes_where_that_leads_or_fails_late() {
+    let script = r#"
+        def check(number, change, flags, pause, error, files):
+            east, west = (f"{mount}/{number}" for mount in ("east", "west"))
+            os.makedirs(f"{east}/d"), os.mkdir(f"{east}/next"), tidewater("--region", "west", "sync")
+            shell(f"cd {east}; {change}")
+            fd = None
+            with raises(error) if error else contextlib.nullcontext():
+                fd = os.open(f"{west}/d/f", O_WRONLY | O_CREAT | flags, 0o644)
+                os.write(fd, b"new"), time.sleep(pause), os.close(fd)
+            found = {f"{top[len(east) + 1:]}/{it}": read(f"{top}/{it}") for top, _, names in os.walk(east) for it in names}
+            assert found == files, (change, flags, pause, found)
+            if error and fd:
+                kept = [os.environ["TIDEWATER"], "cat", "--unfinished", f"/{number}/{'old' if 'old' in change else 'd'}/f"]
+                eventually(lambda: subprocess.run(kept, capture_output=True).stdout == b"new")
+
+        SWAP = "mv d old; mv next d"
+        cases = [
+            (SWAP, O_TRUNC, 0, {"d/f": b"new"}),
+            (SWAP, O_APPEND, 0, {"d/f": b"new"}),
+            (f"printf before > next/f; {SWAP}", O_TRUNC, 0, {"d/f": b"new"}),
+            (f"printf before > next/f; {SWAP}", O_APPEND, 0, {"d/f": b"beforenew"}),
+            ("printf before > d/f", 0, 0, {"d/f": b"newore"}),
+            ("printf b > d/f", 0, 0, {"d/f": b"new"}),
+            ("mv d old; ln -s next d", O_TRUNC, 0, {"next/f": b"new"}),
+            ("mv d old", O_TRUNC, errno.ENOENT, {}),
+            ("mkdir d/f", O_TRUNC, errno.EISDIR, {}),
+        ]
+        # The close comes before the primary's answer, or long after.
+        runs = [(change, flags, pause, *end) for change, flags, *end in cases for pause in (0, 6 * TRIP)]
+        for child in [fork(lambda it=(number, *run): check(*it)) for number, run in enumerate(runs)]:
+            join(child)
+        "#;
+    for options in ["", "--no-prefetch"] {
+        run(&far_machine(options), script);
+    }
+}
+
+#[test]
+fn a_new_file_stays_with_its_directory_unless_its_own_path_was_stale() {
+    run(
+        &far_machine(""),
+        r#"
+        def moved_by_this_mount():
+            fd = create("west/a/f")
+            os.rename("west/a", "west/a-moved"), os.mkdir("west/a"), os.close(fd)
+            assert os.listdir("east/a-moved") == ["f"] and not os.listdir("east/a")
+
+        def by_a_descriptor():
+            held = os.open("west/b", O_PATH)
+            os.rename("east/b", "east/b-moved"), os.mkdir("east/b")
+            os.close(os.open("f", O_WRONLY | O_CREAT | O_TRUNC, dir_fd=held))
+            assert os.listdir("east/b-moved") == ["f"] and not os.listdir("east/b")
+
+        def removed_at_once():
+            fd = create("west/c/f")
+            os.unlink("west/c/f"), os.write(fd, b"x"), os.close(fd)
+            assert not os.listdir("east/c")
+
+        def after_bytes_that_the_region_lacks():
+            write("east/c/g", b"first")
+            fd = os.open("west/c/g", O_WRONLY | O_CREAT, 0o644)
+            os.lseek(fd, 0, os.SEEK_END), os.write(fd, b" second"), os.close(fd)
+            assert read("east/c/g") == b"first second"
+
+        os.mkdir("east/a"), os.mkdir("east/b"), os.mkdir("east/c"), tidewater("--region", "west", "sync")
+        moved_by_this_mount(), by_a_descriptor(), removed_at_once(), after_bytes_that_the_region_lacks()
+        "#,
+    );
+}
+
+/// The relay is stopped, so that the open comes before the west can know of a cut.
+#[test]
+fn a_stream_whose_path_was_never_confirmed_is_not_saved_by_it_after_a_restart() {
+    let mut machine = far_machine("");
+    run(
+        &machine,
+        r#"
+        os.mkdir("west/d")
+        relay = int(read("tw/run/relay.pid").split()[0])
+        os.kill(relay, signal.SIGSTOP)
+        fd = os.open("west/d/log", O_WRONLY | O_CREAT | O_APPEND, 0o644)
+        os.write(fd, b"line")
+        with raises(errno.ETIMEDOUT):
+            os.close(fd)
+        os.rename("east/d", "east/old"), os.mkdir("east/d")
+        "#,
+    );
+    machine.mounts.clear();
+    machine.mount("west --region west");
+    run(
+        &machine,
+        r#"
+        os.kill(int(read("tw/run/relay.pid").split()[0]), signal.SIGCONT)
+        eventually(lambda: holds("west/d/log", b"line"))
+        assert not os.listdir("west/old")
         "#,
     );
 }

@@ -19,11 +19,12 @@ def shell(line: str) -> None:
 
 
 def trips_of(call: str, top: str, round_trip_s: float) -> int:
-    """An ordinary user makes the call in a new directory `d`, which has a file `f` and an empty directory `e`."""
+    """An ordinary user makes the call in a new directory `d`, which has a file `f`, an empty directory `e` and a `link` to that."""
     took = multiprocessing.RawValue("d")
 
     def run() -> None:
         os.umask(0), os.makedirs(f"east/{top}/e"), write(f"east/{top}/f", b"old")
+        os.symlink("e", f"east/{top}/link")
         os.chown(f"east/{top}/f", os.getuid() or 1000, -1), tidewater("--region", "west", "sync")
         names = {**globals(), "d": os.path.abspath(f"west/{top}")}
         os.setuid(os.getuid() or 1000)

@@ -1,0 +1,48 @@
+//! The files in `/proc` of the threads that have called lately. To open one costs more than to read it.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use quick_cache::sync::Cache;
+
+use super::Pid;
+
+/// Two for each busy thread of a large machine. Beyond that a read only costs an open.
+const MAX_FILES: usize = 256;
+
+pub struct KeptFiles(Cache<(Pid, &'static str), Arc<File>>);
+
+impl Default for KeptFiles {
+    fn default() -> KeptFiles {
+        KeptFiles(Cache::new(MAX_FILES))
+    }
+}
+
+impl KeptFiles {
+    pub fn open(&self, thread: Pid, name: &'static str) -> io::Result<Arc<File>> {
+        if let Some(file) = self.0.get(&(thread, name)) {
+            return Ok(file);
+        }
+        let file = Arc::new(File::open(format!("/proc/{thread}/{name}"))?);
+        self.0.insert((thread, name), file.clone());
+        Ok(file)
+    }
+
+    /// What the file says now, as far as `buffer` has room.
+    pub fn read(&self, thread: Pid, name: &'static str, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.open(thread, name)?.read_at(buffer, 0) {
+            // An open file stays with its thread, whose id may be another's by now.
+            Err(error) if error.raw_os_error() == Some(libc::ESRCH) => {
+                self.0.remove(&(thread, name));
+                self.open(thread, name)?.read_at(buffer, 0)
+            }
+            len => len,
+        }
+    }
+
+    pub fn close_all(&self) {
+        self.0.clear();
+    }
+}
