@@ -1,5 +1,8 @@
 """Counts the round trips to the primary that calls on the mount `west` wait for."""
 
+# It follows prelude.py, and the scripts use its imports.
+# ruff: noqa: F401, F821
+
 from os import O_APPEND, O_CREAT, O_EXCL, O_PATH, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY
 
 
