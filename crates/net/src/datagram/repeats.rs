@@ -17,9 +17,6 @@ const ANSWERS_PER_REPEAT: u32 = 8;
 const MAX_SAVED_REPEATS: u32 = 4;
 const EARLY_REPEATS: u8 = 2;
 
-/// What a new channel has saved. A guess.
-const FIRST_SAVED_REPEATS: u32 = 1;
-
 /// From this age on a call is looked at this often, and may be repeated each time that its age has doubled.
 const LATE: Duration = Duration::from_millis(100);
 
@@ -90,18 +87,12 @@ impl Schedule {
     }
 }
 
-/// What a channel's answers have taught it.
+/// What a channel's answers have taught it. It begins with nothing saved: a crowd of new clients would spend that at once.
+#[derive(Default)]
 pub struct RepeatTimer {
     round_trip_us: u32,
     deviation_us: u32,
     saved_answers: u32,
-}
-
-impl Default for RepeatTimer {
-    fn default() -> RepeatTimer {
-        let saved_answers = FIRST_SAVED_REPEATS * ANSWERS_PER_REPEAT;
-        RepeatTimer { round_trip_us: 0, deviation_us: 0, saved_answers }
-    }
 }
 
 impl RepeatTimer {

@@ -14,7 +14,7 @@ use tidewater_protocol::{Method, RpcError};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use super::{Link, PING_INTERVAL, SILENCE};
+use super::{Link, PING_INTERVAL, SILENCE, State};
 use crate::datagram::{CallRef, Channel, Ending, GetTicket, Schedule, Signs, Step, Ticket};
 use crate::peer::{frame, read_reply};
 use crate::{Frame, FrameKind};
@@ -25,6 +25,9 @@ const READS_BEFORE_TICKET: u8 = 4;
 /// How long reads keep to the connection after a channel has ended, and after none could be had.
 const REST: Duration = Duration::from_secs(1);
 const REST_IF_BLOCKED: Duration = Duration::from_secs(30);
+
+/// It outlasts the longest pause of a client that backs off from a crowded set.
+const CONGESTION_COUNTS_FOR: Duration = Duration::from_secs(15);
 
 pub enum Datagrams {
     Unused {
@@ -49,12 +52,24 @@ pub enum Way {
     ConnectionUntilOpen,
 }
 
+impl State {
+    /// Where packets are short the connection does better, since it gathers calls and TCP backs off.
+    fn seems_congested(&self) -> bool {
+        self.lag
+            .late_pong(Duration::ZERO)
+            .is_some_and(|came| came.elapsed() < CONGESTION_COUNTS_FOR)
+            || self.silent_since.is_some_and(|since| since.elapsed() > PING_INTERVAL)
+    }
+}
+
 impl Link {
     /// A read that is `eager` asks for a channel however few have come before it.
     pub fn way_for_read(&self, is_eager: bool) -> Way {
         let state = &mut *self.state.lock();
+        if state.down.is_some() || state.seems_congested() {
+            return Way::Connection;
+        }
         match &mut state.datagrams {
-            _ if state.down.is_some() => Way::Connection,
             Datagrams::Open(channel) => {
                 prefetch(&**channel);
                 Way::Datagram(channel.clone())
@@ -151,7 +166,7 @@ impl Link {
         }
     }
 
-    /// What has come from the server since a call was `last_sent`, unless the link is down. It pings a server that has
+    /// What has come from the server since a call was `last_sent`, unless the link is down or congested. It pings a server that has
     /// been silent for too long since the call `began`.
     fn signs_of_life(
         &self,
@@ -167,7 +182,8 @@ impl Link {
             self.ping(&mut state, now);
             state.silent_since = state.silent_since.map(|since| since.min(silent_since));
         }
-        state.down.is_none().then_some(match () {
+        let is_congested = state.lag.late_pong(Duration::ZERO) > Some(began);
+        (state.down.is_none() && !is_congested).then_some(match () {
             () if answered > Some(last_sent) && is_crowded => Signs::Shedding,
             () if answered > Some(last_sent) => Signs::Datagrams,
             () if state.flow.heard > Some(last_sent) => Signs::Connection,
