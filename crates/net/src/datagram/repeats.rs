@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-/// A read that has lost a packet still ends within its bound of 10 ms.
-const MIN_TIMEOUT: Duration = Duration::from_millis(5);
+/// The least that a call waits beyond the usual round trip. A read that has lost a packet still ends within its bound of 10 ms.
+const MIN_SLACK: Duration = Duration::from_millis(5);
 
 /// It takes this many answers to earn an early repeat, so those add at most an eighth to a server's load.
 const ANSWERS_PER_REPEAT: u32 = 8;
@@ -109,7 +109,8 @@ impl RepeatTimer {
     }
 
     pub fn timeout(&self) -> Duration {
-        Duration::from_micros((self.round_trip_us + 4 * self.deviation_us).into()).max(MIN_TIMEOUT)
+        let slack = Duration::from_micros((4 * self.deviation_us).into()).max(MIN_SLACK);
+        Duration::from_micros(self.round_trip_us.into()) + slack
     }
 
     pub fn take_early_repeat(&mut self) -> bool {
@@ -122,7 +123,7 @@ impl RepeatTimer {
 fn what_is_sent_again_depends_on_the_signs_of_life() {
     use Step::*;
     let check = |signs, late: &[(u128, Step)]| {
-        let (mut schedule, mut steps) = (Schedule::new(MIN_TIMEOUT), Vec::new());
+        let (mut schedule, mut steps) = (Schedule::new(MIN_SLACK), Vec::new());
         while schedule.age < GIVE_UP {
             schedule.next_wait();
             steps.push((schedule.age.as_millis(), schedule.handle_timeout(signs)));
