@@ -96,14 +96,17 @@ pub struct RepeatTimer {
 }
 
 impl RepeatTimer {
-    /// A call is timed from its first packet, so repeats that were needless lengthen the timeout.
-    pub fn handle_answer(&mut self, took: Duration, is_crowded: bool) {
+    /// Only a call that was sent once is timed (Karn's rule). If all are repeated needlessly, the budget soon ends that.
+    pub fn handle_round_trip(&mut self, took: Duration) {
         let took_us = took.min(Duration::from_secs(1)).as_micros() as u32;
         if self.round_trip_us == 0 {
             (self.round_trip_us, self.deviation_us) = (took_us, took_us / 2);
         }
         self.deviation_us = (3 * self.deviation_us + self.round_trip_us.abs_diff(took_us)) / 4;
         self.round_trip_us = (7 * self.round_trip_us + took_us) / 8;
+    }
+
+    pub fn handle_answer(&mut self, is_crowded: bool) {
         let earned = self.saved_answers + u32::from(!is_crowded);
         self.saved_answers = earned.min(MAX_SAVED_REPEATS * ANSWERS_PER_REPEAT);
     }

@@ -139,7 +139,7 @@ impl Link {
     pub async fn call_by_datagram(&self, channel: &Channel, call: &Frame) -> Ending {
         let Frame { method, ref message, .. } = *call;
         let is_costly = Method::from_number(method).is_some_and(Method::is_costly);
-        let open =
+        let mut open =
             channel.call(CallRef { id: 0, method, epoch: self.env.epoch(), message }, is_costly)?;
         let mut schedule = Schedule::new(open.timeout);
         let (mut timer, mut last_sent) =

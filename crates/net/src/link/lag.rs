@@ -27,6 +27,10 @@ const STALL_IN_LAGS: u32 = 4;
 /// A connection that is seldom used is seldom pinged, and must not go by what was true long ago.
 const EXPIRY: Duration = Duration::from_secs(3);
 
+/// But a slow pong that follows a slow one within this time needs no second ping to confirm it. A quiet client's lag has
+/// always expired, and pings were half of all packets in `simulated/overload.rs`.
+const MEMORY: Duration = Duration::from_secs(30);
+
 /// Times one ping at a time. The lag rises at once to the quicker of the last two round trips, so
 /// one stall means nothing, and it falls by at most a half for each pong.
 #[derive(Default)]
@@ -36,6 +40,8 @@ pub struct Lag {
     last_ping: Option<Instant>,
     /// The last round trip, and when it ended.
     last: Option<(Duration, Instant)>,
+    /// The same, kept beyond the expiry.
+    remembered: Option<(Duration, Instant)>,
     lag: Duration,
     /// When a call was last made beside another.
     overlapped: Option<Instant>,
@@ -67,9 +73,11 @@ impl Lag {
     /// The pong of a later ping will do, in case one was lost.
     pub fn handle_pong(&mut self, id: u64, now: Instant) {
         if let Some((_, sent)) = self.timed.take_if(|(timed, _)| *timed <= id) {
+            self.last = self.last.or(self.remembered.filter(|&(_, ended)| now - ended < MEMORY));
             // If it fell at once, a whole crowd would fill the queue again as soon as it had drained.
             self.lag = self.lasting(now - sent).max(self.lag.min(MAX_LAG) / 2);
             self.last = Some((now - sent, now));
+            self.remembered = self.last;
         }
     }
 
@@ -135,6 +143,18 @@ mod tests {
             lag.handle_pong(0, now);
             lag.handle_pong(id, now + took_ms * MS);
             assert_eq!(lag.get(now), lag_ms * MS);
+        }
+    }
+
+    #[test]
+    fn a_quiet_client_confirms_only_its_first_slow_pong() {
+        let (mut lag, began) = (Lag::default(), Instant::now());
+        for (id, after_s, needs_another) in [(1, 0, true), (2, 10, false), (3, 100, true)] {
+            let now = began + Duration::from_secs(after_s);
+            lag.handle_ping(id, now);
+            assert_eq!(lag.get(now + 250 * MS), Duration::ZERO);
+            lag.handle_pong(id, now + 250 * MS);
+            assert_eq!(lag.may_have_been_a_stall(), needs_another);
         }
     }
 
