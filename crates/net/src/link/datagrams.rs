@@ -26,8 +26,8 @@ const READS_BEFORE_TICKET: u8 = 4;
 const REST: Duration = Duration::from_secs(1);
 const REST_IF_BLOCKED: Duration = Duration::from_secs(30);
 
-/// It outlasts the longest pause of a client that backs off from a crowded set.
-const CONGESTION_COUNTS_FOR: Duration = Duration::from_secs(15);
+/// With 15 s, the crowd of `simulated/overload.rs` goes back to datagrams before the set has recovered.
+const CONGESTION_COUNTS_FOR: Duration = Duration::from_secs(60);
 
 pub enum Datagrams {
     Unused {
