@@ -3,8 +3,12 @@
 //! Byte `n` of each parity block depends only on byte `n` of the data blocks. So any stretch of a
 //! block can be rebuilt from the same stretch of the others.
 
+use std::sync::LazyLock;
+
 use bytes::Bytes;
-use rusty_erasure::{Coder, Matrix};
+use rusty_erasure::kernel::Kernels;
+use rusty_erasure::tables::{TABLE_BYTES, init_tables};
+use rusty_erasure::{Coder, Matrix, best_kernels};
 use tidewater_protocol::volume::Geometry;
 
 fn coder(geometry: Geometry) -> Coder {
@@ -30,14 +34,43 @@ pub(crate) fn parity(geometry: Geometry, data: &[Bytes]) -> Vec<Bytes> {
     })
 }
 
-/// Multiplies rows of bytes by a matrix that has `columns` of the `coefficients` in each of its rows.
-pub(crate) fn multiplier(columns: usize, coefficients: &[u8]) -> Coder {
-    // The library takes the matrix of a systematic code, which begins with the identity.
-    let mut cells = vec![0; columns * columns];
-    cells.iter_mut().step_by(columns + 1).for_each(|cell| *cell = 1);
-    cells.extend(coefficients);
-    let matrix = Matrix::from_bytes(cells.len() / columns, columns, cells);
-    matrix.and_then(rusty_erasure::coder).expect("the matrix fits the field")
+/// Multiplies rows of bytes by a matrix.
+pub(crate) struct Multiplier {
+    kernels: Kernels,
+    tables: Vec<u8>,
+}
+
+impl Multiplier {
+    /// With GFNI, ten rows in groups of four take a sixth less time than in the library's groups of eight.
+    const ROWS_AT_A_TIME: usize = 4;
+
+    /// The matrix is given row by row.
+    pub fn new(coefficients: &[u8]) -> Multiplier {
+        Multiplier::with(best_kernels(), coefficients)
+    }
+
+    fn with(kernels: Kernels, coefficients: &[u8]) -> Multiplier {
+        // Without GFNI the library computes each table anew, which takes a fingerprint of 200 KB as long as its multiplications.
+        static TABLES: LazyLock<Vec<u8>> =
+            LazyLock::new(|| init_tables(&Vec::from_iter(0..=u8::MAX)));
+        let tables = if kernels.table_bytes == TABLE_BYTES {
+            let all = TABLES.as_chunks::<TABLE_BYTES>().0;
+            Vec::from_iter(coefficients.iter().map(|&it| all[usize::from(it)])).into_flattened()
+        } else {
+            (kernels.init)(coefficients)
+        };
+        Multiplier { kernels, tables }
+    }
+
+    /// There is an input for each column, and a product for each row. All have one length.
+    pub fn multiply(&self, inputs: &[&[u8]], products: &mut [&mut [u8]]) {
+        let row_bytes = inputs.len() * self.kernels.table_bytes;
+        assert_eq!(self.tables.len(), products.len() * row_bytes);
+        let groups = self.tables.chunks(Self::ROWS_AT_A_TIME * row_bytes);
+        for (tables, products) in groups.zip(products.chunks_mut(Self::ROWS_AT_A_TIME)) {
+            (self.kernels.encode)(tables, inputs, products);
+        }
+    }
 }
 
 /// Computes a stretch of each `wanted` block from the same stretch of those that are `known`, which
@@ -58,4 +91,25 @@ pub fn rebuild(
     Some(produce(wanted.len(), any.len(), |rebuilt| {
         coder(geometry).recover(&known, wanted, rebuilt).expect("enough blocks, of one length");
     }))
+}
+
+/// The golden vectors show only the kernels of the processor that the tests run on.
+#[test]
+fn a_multiplier_agrees_with_plain_arithmetic() {
+    let (coefficients, inputs) = (
+        Vec::from_iter(0..=u8::MAX),
+        Vec::from_iter((0..32u8).map(|it| [it.wrapping_mul(37); 96])),
+    );
+    let product = |row: &[u8]| {
+        row.iter().zip(&inputs).fold(0, |sum, (&a, b)| sum ^ rusty_erasure::gf::mul(a, b[0]))
+    };
+    for kernels in ["scalar", "avx2", "auto"].into_iter().filter_map(rusty_erasure::kernels_named) {
+        let inputs = Vec::from_iter(inputs.iter().map(|it| &it[..]));
+        let products =
+            produce(8, 96, |into| Multiplier::with(kernels, &coefficients).multiply(&inputs, into));
+        assert_eq!(
+            products,
+            Vec::from_iter(coefficients.chunks(32).map(|row| vec![product(row); 96]))
+        );
+    }
 }

@@ -206,14 +206,23 @@ impl Disk {
         }
     }
 
-    /// Whether it is known that [`Disk::confirm`] would say that the block is missing, unless the
-    /// device has just failed or filled. This does not block.
-    pub fn has_room_for_missing(&self, block: BlockId, epoch: Epoch) -> bool {
-        block.is_valid()
-            && !self.suspect.load(Relaxed)
-            && self.epochs.admit(block.span.volume, epoch).is_ok()
-            && self.store.surely_lacks(block)
-            && cost_bytes(block) <= self.space.usage().room_bytes
+    /// What [`Disk::confirm`] would say, unless the device has just failed or filled, if the index of packed
+    /// blocks is enough to tell. This does not block.
+    pub fn confirm_from_index(
+        &self,
+        block: BlockId,
+        epoch: Epoch,
+    ) -> Option<Result<(), BlockServiceError>> {
+        if !block.is_valid() || self.suspect.load(Relaxed) {
+            return None;
+        }
+        self.epochs.admit(block.span.volume, epoch).ok()?;
+        if self.store.surely_lacks(block) {
+            let has_room = cost_bytes(block) <= self.space.usage().room_bytes;
+            return has_room.then_some(Err(BlockServiceError::Missing));
+        }
+        let _turn = self.locks[lock_number(block)].try_lock()?;
+        self.store.is_packed(block).then(|| self.acknowledge(block, epoch))
     }
 
     /// Stores blocks whose room has been taken.
@@ -364,10 +373,7 @@ impl Disk {
 
     /// Locks are taken in the order of their numbers, so those who take several cannot deadlock.
     fn lock(&self, blocks: impl IntoIterator<Item = BlockId>) -> Vec<MutexGuard<'_, ()>> {
-        let spread =
-            |block: BlockId| block.span.file.random().wrapping_add(block.span.number.into());
-        let numbers: BTreeSet<_> =
-            blocks.into_iter().map(|it| spread(it) as usize % LOCKS).collect();
+        let numbers: BTreeSet<_> = blocks.into_iter().map(lock_number).collect();
         numbers.into_iter().map(|number| self.locks[number].lock()).collect()
     }
 
@@ -384,4 +390,8 @@ impl Disk {
         }
         BlockServiceError::Broken
     }
+}
+
+fn lock_number(block: BlockId) -> usize {
+    block.span.file.random().wrapping_add(block.span.number.into()) as usize % LOCKS
 }

@@ -8,9 +8,8 @@
 //! This is part of the disk format, since span ids depend on it.
 
 use bytes::Bytes;
-use rusty_erasure::Coder;
 
-use crate::code;
+use crate::code::Multiplier;
 
 const ROWS: usize = 64;
 
@@ -33,7 +32,7 @@ pub(crate) fn fingerprints(seed: &[u8], blocks: &[Bytes]) -> Vec<Bytes> {
     let (mut blocks, mut coefficients) = (blocks.to_vec(), [0; COMBINATIONS * ROWS]);
     loop {
         random.fill(&mut coefficients);
-        let multiplier = code::multiplier(ROWS, &coefficients);
+        let multiplier = Multiplier::new(&coefficients);
         blocks.iter_mut().for_each(|block| *block = round(&multiplier, block));
         if blocks.iter().all(|block| block.len() <= FINGERPRINT_BYTES) {
             return blocks;
@@ -41,7 +40,7 @@ pub(crate) fn fingerprints(seed: &[u8], blocks: &[Bytes]) -> Vec<Bytes> {
     }
 }
 
-fn round(multiplier: &Coder, input: &[u8]) -> Bytes {
+fn round(multiplier: &Multiplier, input: &[u8]) -> Bytes {
     let row_bytes = |tile: &[u8]| tile.len().div_ceil(ROWS).next_multiple_of(MIN_ROW_BYTES);
     let tiles = input.chunks(ROWS * MAX_ROW_BYTES);
     let mut output = vec![0; tiles.clone().map(row_bytes).sum::<usize>() * COMBINATIONS];
@@ -54,7 +53,7 @@ fn round(multiplier: &Coder, input: &[u8]) -> Bytes {
         let tile = if padded.is_empty() { tile } else { &padded };
         let rows: [_; ROWS] = std::array::from_fn(|row| &tile[row * row_bytes..][..row_bytes]);
         let mut combined: Vec<_> = combined.chunks_mut(row_bytes).collect();
-        multiplier.encode(&rows, &mut combined).expect("the rows have one length");
+        multiplier.multiply(&rows, &mut combined);
     }
     output.into()
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tidewater_protocol::block::{BlockId, SpanId};
+use tidewater_protocol::block::{BlockId, PAGE_BYTES, SpanId};
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{FileId, SpanDigest, VolumeId};
 
@@ -239,9 +239,15 @@ impl Packs {
             end = end.after(block);
         }
         let mut write = || {
-            for ((block, spot), (_, stretches)) in placed.iter().zip(records) {
-                file.write_at(spot.bytes(*block).start, stretches)?;
+            let (start, mut all) = (first.bytes(records[0].0).start, Vec::new());
+            let mut written = start;
+            for (&(block, spot), (_, stretches)) in placed.iter().zip(records) {
+                all.push(&[0; PAGE_BYTES][..spot.bytes(block).start - written]);
+                all.extend(stretches);
+                written = spot.bytes(block).end;
             }
+            all.retain(|stretch| !stretch.is_empty());
+            file.write_at(start, &all)?;
             file.sync()?;
             let slots: Vec<_> = placed.iter().map(|&(block, spot)| spot.encode(block)).collect();
             file.write_at(first.slot().start, &[slots.as_flattened()])?;

@@ -92,6 +92,11 @@ impl Store {
         Ok(self.packs.contains(block) || self.has_file(block)?)
     }
 
+    /// Whether a block is in a segment, and so is durable. This does not block.
+    pub fn is_packed(&self, block: BlockId) -> bool {
+        self.packs.contains(block)
+    }
+
     /// Whether it is known, without blocking, that a block is not there.
     pub fn surely_lacks(&self, block: BlockId) -> bool {
         !self.may_have_file(block) && !self.packs.contains(block)

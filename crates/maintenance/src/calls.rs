@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidewater_blocks::Block;
 use tidewater_client::contents::{BlockError, BlockIo};
 use tidewater_net::Peer;
@@ -76,7 +77,7 @@ impl Maintenance {
         block: BlockId,
     ) -> Result<Block, TaskError> {
         let map = self.client.map();
-        self.patiently(at, || io.read_block(&map, at, block)).await
+        self.patiently(at.node, || io.read_block(&map, at, block)).await
     }
 
     pub fn io(&self, lane: Lane) -> &BlockIo {
@@ -97,26 +98,42 @@ impl Maintenance {
         block: &Block,
     ) -> Result<(), TaskError> {
         let map = self.client.map();
-        self.patiently(at, || self.background.write_block(&map, at, epoch, block)).await
+        self.patiently(at.node, || self.background.write_block(&map, at, epoch, block)).await
     }
 
     /// Stores a block in place of a wrong one.
     pub async fn replace_block(&self, at: DiskAt, block: &Block) -> Result<(), TaskError> {
         let map = self.client.map();
-        self.patiently(at, || self.background.replace_block(&map, at, Epoch::ANY, block)).await
+        self.patiently(at.node, || self.background.replace_block(&map, at, Epoch::ANY, block)).await
+    }
+
+    /// Makes a call about many blocks, which moves that many `bytes`. Returns an answer for each, and the payload.
+    pub async fn ask_for_many<T, C>(
+        &self,
+        node: NodeId,
+        bytes: usize,
+        call: C,
+        payload: Bytes,
+    ) -> Result<(Vec<T>, Bytes), TaskError>
+    where
+        C: Call<Reply = Result<Vec<T>, BlockServiceError>>,
+    {
+        let map = self.client.map();
+        let call = || self.background.call_for_many(&map, node, bytes, &call, payload.clone());
+        self.patiently(node, call).await
     }
 
     /// Makes a call about a block unless its node is silent, and again while that is busy.
-    async fn patiently<T, F>(&self, at: DiskAt, call: impl Fn() -> F) -> Result<T, TaskError>
+    async fn patiently<T, F>(&self, node: NodeId, call: impl Fn() -> F) -> Result<T, TaskError>
     where
         F: Future<Output = Result<T, BlockError>>,
     {
         for _ in 0..BUSY_ATTEMPTS {
-            self.require_heard(at.node)?;
+            self.require_heard(node)?;
             let answer = tokio::select! {
                 biased;
                 answer = call() => answer,
-                () = self.until_lost(at.node) => Err(RpcError::Lost.into()),
+                () = self.until_lost(node) => Err(RpcError::Lost.into()),
             };
             match answer {
                 Ok(reply) => return Ok(reply),

@@ -4,6 +4,7 @@
 //! fail are left in the queue, where a second cursor comes back for them with an allowance of its
 //! own, so they hold up nothing.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,15 +12,16 @@ use std::time::Duration;
 use futures::future::{join_all, ready};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tidewater_protocol::block::SpanId;
-use tidewater_protocol::fetch::claim;
+use tidewater_protocol::block::{MAX_BATCH_BLOCKS, MAX_BATCH_BYTES, SpanId};
+use tidewater_protocol::fetch::{SHORT_SPAN_BYTES, claim};
 use tidewater_protocol::upkeep::{
     ChoreKind, ChorePage, Chores, Finished, ReplicationTask, Task, Upkeep,
 };
-use tidewater_protocol::{FileId, NodeId, NodeKind, ShardId, Span, Time};
-use tokio::sync::Semaphore;
+use tidewater_protocol::{FileId, NodeId, NodeKind, RegionId, ShardId, Span, Time};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
+use crate::batch_copy::copy_batch;
 use crate::keeper::{Maintenance, TaskError};
 
 /// How many new chores, and how many repeated ones, may be under way. At 150 ms a round trip that
@@ -75,6 +77,50 @@ enum Ending {
     Failed,
     /// It failed because no region has the file, and that is news.
     Lost,
+}
+
+/// A chore that is under way.
+struct Begun {
+    shard: ShardId,
+    /// The [`ChorePage::suspected`] under which it was read.
+    suspected: Time,
+    chore: ReplicationTask,
+}
+
+/// Which chores can share their calls.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Grouping {
+    Erasures,
+    /// Of files that are one short span, and were written in that region.
+    ShortCopies(RegionId),
+    Alone,
+}
+
+impl Grouping {
+    /// A batch is made only by the node that readers would ask for its spans, so that they cross the link once.
+    fn of(chore: &ReplicationTask, is_courier: bool) -> Grouping {
+        match (chore.kind, &chore.layout.spans[..]) {
+            (ChoreKind::Erase, _) => Grouping::Erasures,
+            (ChoreKind::Copy, [only]) if is_courier && only.len <= SHORT_SPAN_BYTES => {
+                Grouping::ShortCopies(chore.layout.origin)
+            }
+            _ => Grouping::Alone,
+        }
+    }
+
+    /// How many chores from the end of `group` make one batch.
+    fn batch_len(self, group: &[Begun]) -> usize {
+        let (last, mut bytes) = (group.iter().rev().take(MAX_BATCH_BLOCKS), 0);
+        let fits = |begun: &&Begun| {
+            bytes += begun.chore.layout.size();
+            bytes <= MAX_BATCH_BYTES as u64
+        };
+        match self {
+            Grouping::Erasures => last.count(),
+            Grouping::ShortCopies(_) => last.take_while(fits).count(),
+            Grouping::Alone => 1,
+        }
+    }
 }
 
 /// What this node has done of one shard's chores.
@@ -184,6 +230,13 @@ impl Maintenance {
         map.shards.all().skip(set).step_by(sets).filter(is_mine).collect()
     }
 
+    /// Whether this node is the first of the couriers of the short spans whose home is `shard`.
+    fn is_first_courier(&self, shard: ShardId) -> bool {
+        let map = self.client.map();
+        let nodes = map.nodes_in(self.region, NodeKind::Storage).map(|(id, _)| id);
+        nodes.max_by_key(|&node| claim(node, shard.0.into())) == Some(self.node)
+    }
+
     /// The spans of a chore's file.
     pub fn spans_of(&self, chore: &ReplicationTask) -> Result<Vec<SpanId>, TaskError> {
         let id = |(number, &span): (usize, &Span)| {
@@ -253,7 +306,7 @@ impl Follower {
             };
             let pause = READ_PAUSE.after(pages.iter().map(|(.., page)| page.chores.len()).sum());
             let has_more = pages.iter().any(|(.., page)| page.chores.len() == PAGE as usize);
-            for (shard, from, page) in pages {
+            for &(shard, from, ref page) in &pages {
                 // The shard may have been lost and claimed again meanwhile, and must then start over.
                 if let (Some(queue), Some(last)) =
                     (self.queues.lock().get_mut(&shard), page.chores.last())
@@ -261,8 +314,8 @@ impl Follower {
                 {
                     queue.next = last.number + 1;
                 }
-                self.start(shard, page, &self.allowances.new).await;
             }
+            self.start(pages, &self.allowances.new).await;
             if !has_more {
                 sleep(pause).await;
             }
@@ -275,20 +328,20 @@ impl Follower {
             let failed = |(&id, queue): (&ShardId, &mut Queue)| Some((id, queue.failed.take()?));
             let mut cursors: Vec<_> = self.queues.lock().iter_mut().filter_map(failed).collect();
             while !cursors.is_empty() {
-                let Some(pages) = self.read(cursors.clone()).await else {
+                let Some(mut pages) = self.read(cursors.clone()).await else {
                     for (shard, number) in cursors {
                         self.queues.lock().entry(shard).and_modify(|queue| queue.fail(number));
                     }
                     break;
                 };
                 cursors.clear();
-                for (shard, _, mut page) in pages {
+                for &mut (shard, _, ref mut page) in &mut pages {
                     let seen = self.queues.lock().get(&shard).map_or(0, |queue| queue.next);
                     page.chores.retain(|chore| chore.number < seen);
                     let next = page.chores.last().map(|last| last.number + 1);
                     cursors.extend(next.filter(|&next| next < seen).map(|next| (shard, next)));
-                    self.start(shard, page, &self.allowances.failed).await;
                 }
+                self.start(pages, &self.allowances.failed).await;
             }
             sleep((RETRY_PAUSE + began.elapsed()).min(MAX_RETRY_PAUSE)).await;
         }
@@ -315,45 +368,73 @@ impl Follower {
         Some(pages)
     }
 
-    /// Starts those of `chores` that are neither under way nor done, as `allowance` permits.
+    /// Starts the chores that are neither under way nor done, as `allowance` permits. Those of all shards share batches.
     async fn start(
         self: &Arc<Self>,
-        shard: ShardId,
-        ChorePage { suspected, mut chores }: ChorePage,
+        pages: Vec<(ShardId, u64, ChorePage)>,
         allowance: &Arc<Semaphore>,
     ) {
-        match self.queues.lock().get_mut(&shard) {
-            Some(queue) => {
-                queue.handle_suspicion(suspected);
-                chores.retain(|chore| queue.begin(chore));
+        let mut groups = BTreeMap::<Grouping, Vec<Begun>>::new();
+        for (shard, _, ChorePage { suspected, mut chores }) in pages {
+            let mut queues = self.queues.lock();
+            let Some(queue) = queues.get_mut(&shard) else { continue };
+            queue.handle_suspicion(suspected);
+            chores.retain(|chore| queue.begin(chore));
+            drop(queues);
+            let is_courier = !chores.is_empty() && self.keeper.is_first_courier(shard);
+            for chore in chores {
+                let group = groups.entry(Grouping::of(&chore, is_courier)).or_default();
+                group.push(Begun { shard, suspected, chore });
             }
-            None => return,
         }
-        let (copies, erasures): (Vec<_>, Vec<_>) =
-            chores.into_iter().partition(|chore| chore.kind != ChoreKind::Erase);
-        let env = self.keeper.client.env();
-        if !erasures.is_empty() {
-            let turn = allowance.clone().acquire_many_owned(erasures.len() as u32).await;
-            let follower = self.clone();
-            env.spawn(async move {
-                let done = follower.keeper.erase_purged(&erasures).await;
-                for (chore, done) in erasures.iter().zip(done) {
-                    let ending = if done { Ending::Done } else { Ending::Failed };
-                    follower.finish(shard, suspected, chore, ending);
+        for (grouping, mut group) in groups {
+            // The oldest go first, whatever their shards.
+            group.sort_by_key(|begun| Reverse(begun.chore.since));
+            while !group.is_empty() {
+                let batch = group.split_off(group.len() - grouping.batch_len(&group));
+                let turn = allowance.clone().acquire_many_owned(batch.len() as u32).await;
+                let turn = turn.expect("an allowance is never closed");
+                self.keeper.client.env().spawn(self.clone().work(grouping, batch, turn));
+            }
+        }
+    }
+
+    /// Each chore holds one of the `turns` until it ends, so one that is slow keeps no others from starting.
+    async fn work(
+        self: Arc<Self>,
+        grouping: Grouping,
+        mut batch: Vec<Begun>,
+        mut turns: OwnedSemaphorePermit,
+    ) {
+        let chores = Vec::from_iter(batch.iter().map(|begun| &begun.chore));
+        match grouping {
+            Grouping::Erasures => {
+                for (begun, done) in batch.iter().zip(self.keeper.erase_purged(&chores).await) {
+                    self.finish(begun, if done { Ending::Done } else { Ending::Failed });
                 }
-                drop(turn);
-            });
+                return;
+            }
+            Grouping::ShortCopies(origin) => {
+                let spans = chores.iter().filter_map(|chore| self.keeper.spans_of(chore).ok());
+                let spans = Vec::from_iter(spans.flatten().filter(|span| span.is_valid()));
+                let whole = copy_batch(&self.keeper, origin, spans).await;
+                let whole = BTreeSet::from_iter(whole.into_iter().map(|span| span.file));
+                for begun in batch.extract_if(.., |begun| whole.contains(&begun.chore.file)) {
+                    self.finish(&begun, Ending::Done);
+                }
+            }
+            Grouping::Alone => {}
         }
-        for chore in copies {
-            let (follower, turn) = (self.clone(), allowance.clone().acquire_owned().await);
-            env.spawn(async move {
-                follower.finish(shard, suspected, &chore, follower.keeper.copy(&chore).await);
+        for begun in batch {
+            let (follower, turn) = (self.clone(), turns.split(1));
+            self.keeper.client.env().spawn(async move {
+                follower.finish(&begun, follower.keeper.copy(&begun.chore).await);
                 drop(turn);
             });
         }
     }
 
-    fn finish(&self, shard: ShardId, suspected: Time, chore: &ReplicationTask, ending: Ending) {
+    fn finish(&self, &Begun { shard, suspected, ref chore }: &Begun, ending: Ending) {
         let &ReplicationTask { number, file, .. } = chore;
         if let Some(queue) = self.queues.lock().get_mut(&shard) {
             queue.under_way.remove(&number);

@@ -4,6 +4,8 @@
 //! disks what they lack, reads the span from the nearest place that has it, and stores what they
 //! lacked. Readers are answered from memory as soon as the span is verified, so they do not depend on
 //! the local disks being alive or having room.
+//!
+//! The backlog's short spans make their trips [in batches](crate::batch_copy), and come here only if that fails.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,10 +15,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{BlockServiceError, FetchBlock, SpanId};
-use tidewater_protocol::fetch::{CopySpan, couriers, is_short};
+use tidewater_protocol::fetch::{CopySpan, couriers};
 use tidewater_protocol::{HashMap, RegionId, RpcError};
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::Lane;
 use crate::gather::DISK_PATIENCE;
@@ -35,6 +37,7 @@ const URGENT_BYTES: usize = 256 << 20;
 
 /// The most trips under way or waiting. The last quarter is kept for readers.
 const MAX_TRIPS: usize = 16_384;
+const MAX_BACKLOG_TRIPS: usize = MAX_TRIPS / 4 * 3;
 
 /// A span that a reader wanted stays in memory this long, since it will want more of it.
 const KEPT_SPANS: Limits = Limits { age: Duration::from_secs(5), bytes: 192 << 20, copies: 1024 };
@@ -46,27 +49,21 @@ const BACKLOG_PATIENCE: Duration = Duration::from_secs(10);
 /// A trip that has queued for longer asks the disks again. Another node may have brought its span.
 const HOLDING_AGES: Duration = Duration::from_millis(100);
 
-/// Trips for short spans that no reader waits for make their calls on this beat. Then the calls to one
-/// node share a packet and a wake-up, and the writes to one disk share its syncs.
-const STEP: Duration = Duration::from_millis(25);
-const MIN_TRIPS_IN_STEP: usize = 8;
-
 pub struct SpanFetcher {
-    first_step: Instant,
     trips: Mutex<HashMap<SpanId, Trip>>,
     kept: Mutex<TtlCache<SpanId, Arc<CodedSpan>>>,
     backlog_bytes: Semaphore,
     urgent_bytes: Semaphore,
 }
 
-type Trip = watch::Sender<Progress>;
+pub type Trip = watch::Sender<Progress>;
 
 #[derive(Default)]
-struct Progress {
+pub struct Progress {
     /// Whether a reader is waiting.
-    urgent: bool,
+    pub urgent: bool,
     /// The span or why there is none, once the trip has tried to read it.
-    span: Option<Result<Arc<CodedSpan>, BlockServiceError>>,
+    pub span: Option<Result<Arc<CodedSpan>, BlockServiceError>>,
     /// Once the trip is over, whether every local disk holds its block.
     whole: Option<bool>,
 }
@@ -74,7 +71,6 @@ struct Progress {
 impl SpanFetcher {
     pub fn new() -> SpanFetcher {
         SpanFetcher {
-            first_step: Instant::now(),
             trips: Mutex::default(),
             kept: Mutex::new(TtlCache::new(KEPT_SPANS)),
             backlog_bytes: Semaphore::new(BACKLOG_BYTES),
@@ -96,13 +92,16 @@ impl SpanFetcher {
         span.inspect(|span| self.keep(span))
     }
 
-    /// Waits for the next [`STEP`], if this trip is one of those that keep to it.
-    async fn keep_step(&self, id: SpanId, trip: &Trip) {
-        if is_short(id) && !trip.borrow().urgent && self.trips.lock().len() >= MIN_TRIPS_IN_STEP {
-            let now = Instant::now();
-            let into_step = (now - self.first_step).as_nanos() % STEP.as_nanos();
-            sleep_until(now + STEP - Duration::from_nanos_u128(into_step)).await;
-        }
+    /// Enters a trip that a batch will make, unless the span has one. It must be given to [`Maintenance::end_trip`].
+    pub fn begin_trip(&self, id: SpanId) -> Option<Trip> {
+        let mut trips = self.trips.lock();
+        let is_free = trips.len() < MAX_BACKLOG_TRIPS && !trips.contains_key(&id);
+        is_free.then(|| trips.entry(id).or_default().clone())
+    }
+
+    /// Waits for room in memory for a batch.
+    pub async fn batch_turn(&self, bytes: u32) -> Option<SemaphorePermit<'_>> {
+        self.backlog_bytes.acquire_many(bytes).await.ok()
     }
 
     /// Waits for room in memory. A trip that a reader joins leaves the backlog's queue for theirs.
@@ -185,7 +184,7 @@ impl Maintenance {
             return Err(RpcError::Malformed("there can be no such span".into()));
         }
         let mut trips = self.courier.trips.lock();
-        let limit = if urgent { MAX_TRIPS } else { MAX_TRIPS / 4 * 3 };
+        let limit = if urgent { MAX_TRIPS } else { MAX_BACKLOG_TRIPS };
         if trips.len() >= limit && !trips.contains_key(&id) {
             return Err(RpcError::Busy);
         }
@@ -201,7 +200,23 @@ impl Maintenance {
     async fn travel(self: Arc<Self>, id: SpanId, origin: RegionId, trip: Trip) {
         self.mirror.caught_up().await;
         let whole = self.bring(id, origin, &trip).await;
-        self.courier.keep_step(id, &trip).await;
+        self.arrive(id, &trip, whole);
+    }
+
+    /// Ends a batch's part in a trip. If the span is not `whole` and anybody has joined, the trip goes on alone.
+    pub fn end_trip(self: &Arc<Self>, id: SpanId, origin: RegionId, trip: Trip, whole: bool) {
+        if whole {
+            return self.arrive(id, &trip, true);
+        }
+        let mut trips = self.courier.trips.lock();
+        if trip.receiver_count() > 0 || trip.borrow().urgent {
+            self.client.env().spawn(self.clone().travel(id, origin, trip));
+        } else {
+            trips.remove(&id);
+        }
+    }
+
+    fn arrive(&self, id: SpanId, trip: &Trip, whole: bool) {
         if let Progress { urgent: true, span: Some(Ok(span)), .. } = &*trip.borrow() {
             self.courier.keep(span);
         }
@@ -224,7 +239,6 @@ impl Maintenance {
         }
         // What is bound to fail must find that out before it takes a turn from what is not.
         let sources = self.sources(id, origin, &holding, patience).await;
-        self.courier.keep_step(id, trip).await;
         let queued = Instant::now();
         let _turn = if sources.is_empty() { None } else { self.courier.turn(id, trip).await };
         if queued.elapsed() > HOLDING_AGES {
@@ -235,7 +249,6 @@ impl Maintenance {
         }
         let span = self.read_for(trip, id, sources).await.map(Arc::new);
         trip.send_modify(|progress| progress.span = Some(span.clone()));
-        self.courier.keep_step(id, trip).await;
         match span {
             Ok(span) => self.store(&span, holding).await,
             Err(refusal) => {

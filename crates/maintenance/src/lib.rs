@@ -3,7 +3,7 @@
 //! | Work | Who does it | What makes it resumable |
 //! |---|---|---|
 //! | follow a shard's `chores` | the live node with the best claim to the shard | a chore stays queued until it is done |
-//! | bring a span from another region (`courier`) | the live node with the best claim to the span | the disks are asked first |
+//! | bring a span from another region (`courier`), or many short ones (`batch_copy`) | the live node with the best claim to the span | the disks are asked first |
 //! | serve a crowded block from memory (`lending`) | the nodes with the best claims to the block | nothing need be |
 //! | `fill` a successor, or a disk that has booted | that disk's node | the disks are listed first |
 //! | notice a disk's `rollback` | that disk's node | the disk's generation stays behind until it is filled |
@@ -18,6 +18,7 @@
 //! block, and nothing else erases.
 
 mod ages;
+mod batch_copy;
 mod calls;
 mod chores;
 mod courier;

@@ -51,7 +51,7 @@ struct Swept {
 
 impl Maintenance {
     /// Erases the blocks of purged files, and returns for each chore whether all of them are gone.
-    pub async fn erase_purged(&self, chores: &[ReplicationTask]) -> Vec<bool> {
+    pub async fn erase_purged(&self, chores: &[&ReplicationTask]) -> Vec<bool> {
         let mut done = vec![true; chores.len()];
         let mut by_disk = BTreeMap::<DiskAt, Vec<(usize, BlockId)>>::new();
         for (position, chore) in chores.iter().enumerate() {

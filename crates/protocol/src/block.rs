@@ -331,3 +331,26 @@ pub struct EraseBlocks {
     pub blocks: Vec<BlockId>,
 }
 call!(EraseBlocks => Result<(), BlockServiceError>);
+
+/// The most blocks in one [`ConfirmBlocks`], [`ReadBlocks`] or [`WriteBlocks`].
+pub const MAX_BATCH_BLOCKS: usize = 256;
+
+/// The most bytes of blocks that one of those moves. A spinning disk writes them in 30 ms, for which a user may wait.
+pub const MAX_BATCH_BYTES: usize = 4 << 20;
+
+/// Many [`ConfirmBlock`]s for one node, each with its own answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfirmBlocks(pub Vec<ConfirmBlock>);
+call!(ConfirmBlocks => Result<Vec<Result<(), BlockServiceError>>, BlockServiceError>);
+
+/// Reads many whole blocks of one node. The reply says which could be read, and the payload has their bytes,
+/// end to end. No checksums come with them: the caller must go by each span's digest.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadBlocks(pub Vec<(DiskId, BlockId)>);
+call!(ReadBlocks => Result<Vec<Result<(), BlockServiceError>>, BlockServiceError>);
+
+/// Many [`WriteBlock`]s from a node of the same region, each with its own answer. The payload has their bytes,
+/// end to end. Those for one disk share its syncs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteBlocks(pub Vec<WriteBlock>);
+call!(WriteBlocks => Result<Vec<Result<(), BlockServiceError>>, BlockServiceError>);

@@ -229,6 +229,9 @@ methods! {
     140 FindMetadata: Reader | Storage,
     93 IsRolledBack: Meta | Storage,
     94 IsChecked: Meta | Storage,
+    129 ConfirmBlocks: Meta | Storage,
+    130 ReadBlocks: Meta | Storage,
+    131 WriteBlocks: Meta | Storage,
 }
 
 impl Method {

@@ -24,14 +24,12 @@ pub struct CopySpan {
 }
 call!(CopySpan => Result<(), BlockServiceError>);
 
-/// Whether asking for a span costs more than moving its bytes.
-pub fn is_short(span: SpanId) -> bool {
-    span.len <= 256 << 10
-}
+/// Up to this length, asking for a span costs more than moving its bytes.
+pub const SHORT_SPAN_BYTES: u32 = 256 << 10;
 
 /// The storage nodes of `region`, in the order in which they are in charge of one span.
 pub fn couriers(map: &ClusterMap, region: RegionId, span: SpanId) -> Vec<NodeId> {
-    let key = match is_short(span) {
+    let key = match span.len <= SHORT_SPAN_BYTES {
         true => span.file.home().0.into(),
         false => span.file.random() ^ u64::from(span.number),
     };

@@ -1,69 +1,104 @@
-//! Writing short blocks together. Those that arrive while a disk syncs share its next syncs.
+//! Group commit for packed blocks. Those that arrive while a disk syncs share its next append and syncs.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
 use tidewater_blocks::{Block, Disk};
-use tidewater_net::{Env, Task};
-use tidewater_protocol::block::BlockServiceError;
+use tidewater_net::Env;
+use tidewater_protocol::block::{BlockServiceError, MAX_BATCH_BLOCKS, MAX_BATCH_BYTES};
 use tidewater_protocol::volume::Epoch;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::timeout;
 
 use crate::Urgency;
+use crate::node::DISK_PATIENCE;
 
-/// The most blocks in a batch, and the most that users or nodes queue. Others wait outside, in turn.
-const BATCH_BLOCKS: usize = 64;
+/// The most calls that users queue, and the most that nodes do. Others wait outside, in turn.
+const MAX_QUEUED_CALLS: usize = 64;
 
-type Write = (Block, Epoch, oneshot::Sender<Result<(), BlockServiceError>>);
+/// What one call writes to one disk.
+struct Write {
+    blocks: Vec<(Block, Epoch)>,
+    caller: oneshot::Sender<Vec<Result<(), BlockServiceError>>>,
+    _turn: OwnedSemaphorePermit,
+}
 
-/// The short blocks on their way to one disk.
+/// The blocks on their way to one disk.
 pub(crate) struct Batches {
-    /// Each gets half of a batch if it wants that much, so a user never queues behind a backlog.
-    of_users: mpsc::Sender<Write>,
-    of_nodes: mpsc::Sender<Write>,
-    _writing: Task,
+    env: Env,
+    disk: Arc<Disk>,
+    /// Of users, and of nodes.
+    turns: [Arc<Semaphore>; 2],
+    queues: Arc<Mutex<Queues>>,
+}
+
+#[derive(Default)]
+struct Queues {
+    /// Of users, and of nodes. A batch takes from both, so a user never queues behind a backlog.
+    waiting: [VecDeque<Write>; 2],
+    /// Whether a thread is at work, which will come back for what is waiting.
+    has_writer: bool,
 }
 
 impl Batches {
-    pub fn start(env: &Env, disk: Arc<Disk>) -> Batches {
-        let ((of_users, users), (of_nodes, nodes)) = (queue(), queue());
-        let batches = stream::select(users, nodes).ready_chunks(BATCH_BLOCKS);
-        let writing = env.spawn_owned(write_in_turn(env.clone(), disk, batches));
-        Batches { of_users, of_nodes, _writing: writing }
+    pub fn new(env: &Env, disk: Arc<Disk>) -> Batches {
+        let turns = [(); 2].map(|()| Arc::new(Semaphore::new(MAX_QUEUED_CALLS)));
+        Batches { env: env.clone(), disk, turns, queues: Arc::default() }
     }
 
+    /// Stores `blocks` in one batch, and says how it went with each.
     pub async fn write(
         &self,
         urgency: Urgency,
-        block: Block,
-        epoch: Epoch,
-    ) -> Result<(), BlockServiceError> {
-        let queue = if urgency == Urgency::Write { &self.of_users } else { &self.of_nodes };
-        let (writer, outcome) = oneshot::channel();
-        queue.send((block, epoch, writer)).await.map_err(|_| BlockServiceError::Broken)?;
-        outcome.await.unwrap_or(Err(BlockServiceError::Broken))
+        blocks: Vec<(Block, Epoch)>,
+    ) -> Vec<Result<(), BlockServiceError>> {
+        let (queue, count) = (usize::from(urgency != Urgency::Write), blocks.len());
+        let written = async {
+            let _turn = self.turns[queue].clone().acquire_owned().await.ok()?;
+            let (caller, outcomes) = oneshot::channel();
+            if self.queues.lock().push(queue, Write { blocks, caller, _turn }) {
+                let (disk, queues) = (self.disk.clone(), self.queues.clone());
+                drop(self.env.blocking(move || write_until_idle(&disk, &queues)));
+            }
+            outcomes.await.ok()
+        };
+        let outcomes = timeout(DISK_PATIENCE, written).await.ok().flatten();
+        outcomes.unwrap_or_else(|| vec![Err(BlockServiceError::Broken); count])
     }
 }
 
-fn queue() -> (mpsc::Sender<Write>, impl Stream<Item = Write> + Unpin) {
-    let (sender, mut queue) = mpsc::channel(BATCH_BLOCKS);
-    (sender, stream::poll_fn(move |context| queue.poll_recv(context)))
+impl Queues {
+    /// Returns whether the caller must start a writer.
+    fn push(&mut self, queue: usize, write: Write) -> bool {
+        self.waiting[queue].push_back(write);
+        !std::mem::replace(&mut self.has_writer, true)
+    }
+
+    /// The writer must stop if there is none.
+    fn next_batch(&mut self) -> Option<Vec<Write>> {
+        let [of_users, of_nodes] = &mut self.waiting;
+        let (mut batch, mut blocks, mut bytes) = (Vec::from_iter(of_users.drain(..)), 0, 0);
+        while blocks < MAX_BATCH_BLOCKS
+            && bytes < MAX_BATCH_BYTES
+            && let Some(write) = of_nodes.pop_front()
+        {
+            blocks += write.blocks.len();
+            bytes += write.blocks.iter().map(|(block, _)| block.data().len()).sum::<usize>();
+            batch.push(write);
+        }
+        self.has_writer = !batch.is_empty();
+        self.has_writer.then_some(batch)
+    }
 }
 
-async fn write_in_turn(
-    env: Env,
-    disk: Arc<Disk>,
-    mut batches: impl Stream<Item = Vec<Write>> + Unpin,
-) {
-    while let Some(batch) = batches.next().await {
-        let disk = disk.clone();
-        let work = move || {
-            let writes = batch.iter().map(|(block, epoch, _)| (block, *epoch));
-            (disk.write_all(&writes.collect::<Vec<_>>()), batch)
-        };
-        let (outcomes, batch) = env.blocking(work).await;
-        for (outcome, (.., writer)) in outcomes.into_iter().zip(batch) {
-            _ = writer.send(outcome);
+fn write_until_idle(disk: &Disk, queues: &Mutex<Queues>) {
+    for batch in std::iter::from_fn(|| queues.lock().next_batch()) {
+        let blocks = batch.iter().flat_map(|write| &write.blocks);
+        let writes: Vec<_> = blocks.map(|(block, epoch)| (block, *epoch)).collect();
+        let mut outcomes = disk.write_all(&writes).into_iter();
+        for Write { blocks, caller, .. } in batch {
+            _ = caller.send(outcomes.by_ref().take(blocks.len()).collect());
         }
     }
 }

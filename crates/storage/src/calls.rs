@@ -12,9 +12,8 @@ use tidewater_protocol::block::{
 };
 use tidewater_protocol::node::{AskPast, Past};
 use tidewater_protocol::volume::Epoch;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use crate::node::DISK_PATIENCE;
 use crate::{Storage, Urgency};
 
 /// A read of no more pages than this is done where it arrives, if they are in memory. Copying them takes
@@ -28,7 +27,7 @@ enum Existing {
     IsReplaced,
 }
 
-type Answer<T> = Result<Result<T, BlockServiceError>, RpcError>;
+pub(crate) type Answer<T> = Result<Result<T, BlockServiceError>, RpcError>;
 
 /// Whatever another node asks for is background work.
 fn urgency(context: &Context, of_a_user: Urgency) -> Urgency {
@@ -47,6 +46,9 @@ impl Storage {
             .on_with(self, Storage::read)
             .on_with(self, Storage::try_read)
             .on(self, Storage::confirm)
+            .on(self, Storage::confirm_all)
+            .on_with(self, Storage::read_all)
+            .on(self, Storage::store_all)
             .on(self, Storage::enforce)
             .on(self, Storage::list)
             .on(self, Storage::erase)
@@ -87,9 +89,11 @@ impl Storage {
             }
         };
         let stored = if existing == Existing::Stays && is_packable(block) {
-            let write =
-                async { self.drive(disk, urgency)?.batches.write(urgency, check()?, epoch).await };
-            timeout(DISK_PATIENCE, write).await.unwrap_or(Err(BlockServiceError::Broken))
+            let write = async {
+                let batches = &self.drive(disk, urgency)?.batches;
+                batches.write(urgency, vec![(check()?, epoch)]).await[0]
+            };
+            write.await
         } else {
             let how = if existing == Existing::Stays { Disk::write } else { Disk::replace };
             self.on_disk(disk, urgency, move |disk| how(disk, &check()?, epoch)).await
@@ -100,7 +104,7 @@ impl Storage {
 
     /// Only the nodes of its own region may change what a disk holds, so that one machine in the wrong
     /// hands cannot destroy every copy.
-    fn require_keeper(&self, context: &Context) -> Result<(), RpcError> {
+    pub(crate) fn require_keeper(&self, context: &Context) -> Result<(), RpcError> {
         if context.role.keeps(self.region) { Ok(()) } else { Err(RpcError::Forbidden) }
     }
 
@@ -124,7 +128,7 @@ impl Storage {
         self.read(context, call).await
     }
 
-    async fn read(
+    pub(crate) async fn read(
         self: Arc<Self>,
         context: Context,
         ReadBlock { disk, block, pages }: ReadBlock,
@@ -141,11 +145,16 @@ impl Storage {
         })
     }
 
-    async fn confirm(self: Arc<Self>, context: Context, call: ConfirmBlock) -> Answer<()> {
+    pub(crate) async fn confirm(
+        self: Arc<Self>,
+        context: Context,
+        call: ConfirmBlock,
+    ) -> Answer<()> {
         let urgency = urgency(&context, Urgency::Write);
-        let drive = self.drive(call.disk, urgency);
-        if drive.is_ok_and(|drive| drive.disk.has_room_for_missing(call.block, call.epoch)) {
-            return Ok(Err(BlockServiceError::Missing));
+        if let Ok(drive) = self.drive(call.disk, urgency)
+            && let Some(answer) = drive.disk.confirm_from_index(call.block, call.epoch)
+        {
+            return Ok(answer);
         }
         let work = move |disk: &Disk| disk.confirm(call.block, call.epoch);
         Ok(self.on_disk(call.disk, urgency, work).await)

@@ -3,6 +3,7 @@
 //! It is deliberately simple. It knows no other node, no registry and no directory; whatever has to
 //! be decided about blocks is decided by writers, and by the keeper that runs beside it.
 
+mod batch_calls;
 mod batches;
 mod calls;
 mod crowds;

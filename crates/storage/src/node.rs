@@ -158,7 +158,7 @@ impl Storage {
             return Err(StartError::Duplicate(name.clone()));
         }
         let turns = Urgency::TURNS.map(|turns| Arc::new(Semaphore::new(turns)));
-        let batches = Batches::start(&self.env, disk.clone());
+        let batches = Batches::new(&self.env, disk.clone());
         let is_new = self.drives[slot].set(Drive { disk, batches, probes: Probes::new(), turns });
         assert!(is_new.is_ok(), "a disk is admitted once");
         Ok(())

@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_protocol::block::BlockServiceError;
 use tidewater_protocol::volume::{DiskAt, Geometry, OpenVolumes, Opening, Site, Volume};
-use tidewater_protocol::{DiskId, FsError, GroupId, NodeId, VolumeId};
+use tidewater_protocol::{DiskId, FsError, GroupId, NodeId, NodeKind, VolumeId};
 use tokio::time::Instant;
 
 use super::{BlockError, Unwritten};
@@ -78,7 +78,8 @@ impl Client {
                 self.call_replicas(GroupId::Registry, &call, deadline, hears_enough).await?;
             self.learn_of_nodes(&sample.copies, deadline).await?;
             self.learn_of_nodes(&sample.coded, deadline).await?;
-            open.state.lock().take_in(sample);
+            let machines = self.map().nodes_in(self.region(), NodeKind::Storage).count();
+            open.state.lock().take_in(sample, machines >= Geometry::Narrow.width());
         }
         let state = open.state.lock();
         match state.choose(len, random) {
@@ -130,8 +131,9 @@ impl State {
         (self.failed_nodes.keys().copied().collect(), self.failed_disks.keys().copied().collect())
     }
 
-    fn take_in(&mut self, sample: Opening) {
-        let is_poor = sample.copies.is_empty() || sample.coded.is_empty() || sample.lacks_room();
+    /// Unless the region `can_code`, it has too few machines, and asking again soon would find no coded volumes either.
+    fn take_in(&mut self, sample: Opening, can_code: bool) {
+        let is_poor = sample.copies.is_empty() || sample.coded.is_empty() && can_code || sample.lacks_room();
         // The registry hears that a disk is full a moment after the writer does. A lack of coded volumes
         // says nothing of room, since a small region has none.
         let met_full = self.failed_disks.values().any(|&(_, why)| why == BlockServiceError::Full);

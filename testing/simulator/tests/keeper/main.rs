@@ -5,6 +5,7 @@
 
 mod absent_regions;
 mod appending;
+mod batches;
 mod branches;
 mod copying;
 mod given_up_disks;

@@ -58,12 +58,12 @@ fn a_file_that_was_called_lost_is_waited_for_again_when_its_disks_return() {
         until_lost_files(shelf, WEST, 1).await?;
 
         // The copy cannot be finished, so it is not that which clears the mark.
-        let hindrance = Trouble::Censorship(Method::WriteBlock);
-        let hindrance = shelf.world.afflict(Route::everywhere(), hindrance);
+        let hindrances = [Method::WriteBlock, Method::WriteBlocks]
+            .map(|method| shelf.world.afflict(Route::everywhere(), Trouble::Censorship(method)));
         swap_disks(shelf, &east, &real);
         until_lost_files(shelf, WEST, 0).await?;
         assert!(shelf.backlog_bytes(WEST).await? > 0);
-        shelf.world.mend(hindrance);
+        hindrances.into_iter().for_each(|hindrance| shelf.world.mend(hindrance));
         Ok(())
     });
 }

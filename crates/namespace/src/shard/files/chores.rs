@@ -27,8 +27,9 @@ const QUEUES: Table<RegionId, Stored> = Table::new(b'Q');
 #[derive(Debug, Default)]
 pub struct Queue {
     stored: Stored,
-    /// Where readers last found the first copy, and the first chore that has not been passed over
+    /// Where readers last found the first chore, the first copy, and the first chore that has not been passed over
     /// by expiry. Starting there saves stepping over what the store has yet to compact away.
+    first: AtomicU64,
     first_copy: AtomicU64,
     first_unexpired: AtomicU64,
 }
@@ -74,7 +75,17 @@ impl Files {
         region: RegionId,
         from: u64,
     ) -> impl Iterator<Item = Result<ReplicationTask, KvError>> + use<'a> {
-        CHORES.scan(state, &region, &from).map(|row| Ok(row?.1))
+        let first = self.queues.get(usize::from(region.0)).map(|queue| &queue.first);
+        let known = first.map_or(0, |first| first.load(Relaxed));
+        let mut rows = CHORES.scan(state, &region, &from.max(known)).peekable();
+        if let Some(first) = first.filter(|_| from <= known) {
+            match rows.peek() {
+                Some(Ok(((_, number), _))) => first.store(*number, Relaxed),
+                Some(Err(_)) => {}
+                None => first.store(self.counts.next_chore, Relaxed),
+            }
+        }
+        rows.map(|row| Ok(row?.1))
     }
 
     /// The number that the next chore will have.

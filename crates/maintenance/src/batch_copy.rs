@@ -1,0 +1,217 @@
+//! Copying many short spans from one region, with one call to each node at each step.
+//!
+//! The steps are those of a [courier](crate::courier)'s trip: ask the local disks, read, check against the digest,
+//! store, and ask the disks again. A batch knows only the case in which all is well. A span that meets any trouble
+//! drops out, and is left to the courier, which knows other copies, other regions and how to wait.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tidewater_blocks::CodedSpan;
+use tidewater_protocol::block::{
+    BlockId, BlockServiceError, ConfirmBlock, ConfirmBlocks, ReadBlocks, SpanId, WriteBlock,
+    WriteBlocks,
+};
+use tidewater_protocol::volume::{DiskAt, Site};
+use tidewater_protocol::{NodeId, RegionId};
+use tokio::time::timeout;
+
+use crate::courier::Trip;
+use crate::keeper::Maintenance;
+
+/// A reader who has joined a trip waits no longer than this for its batch, which one slow disk can hold up.
+/// A guess, at a few round trips.
+const READER_PATIENCE: Duration = Duration::from_millis(700);
+
+/// One span of a batch.
+struct Member {
+    id: SpanId,
+    trip: Trip,
+    here: Site,
+    abroad: Site,
+    /// The blocks that local disks lack, by their indexes.
+    lacking: Vec<(usize, DiskAt)>,
+    has_dropped_out: bool,
+}
+
+/// One block of the member at `position`, on one disk.
+#[derive(Clone, Copy)]
+struct Item {
+    position: usize,
+    block: BlockId,
+    at: DiskAt,
+}
+
+struct Batch<'a> {
+    keeper: &'a Maintenance,
+    members: Vec<Member>,
+}
+
+/// Copies what it can of `spans`, which must fit one call. Returns those that every local disk then holds.
+pub async fn copy_batch(
+    keeper: &Arc<Maintenance>,
+    origin: RegionId,
+    spans: Vec<SpanId>,
+) -> Vec<SpanId> {
+    let members: Vec<_> =
+        spans.into_iter().filter_map(|id| Member::admit(keeper, id, origin)).collect();
+    let mut trips: BTreeMap<_, _> = members.iter().map(|it| (it.id, it.trip.clone())).collect();
+    let mut copying = pin!(Batch { keeper, members }.copy());
+    let whole = loop {
+        if let Ok(whole) = timeout(READER_PATIENCE, &mut copying).await {
+            break whole;
+        }
+        let holds_up_reader = |_: &SpanId, trip: &mut Trip| {
+            let progress = trip.borrow();
+            progress.urgent && progress.span.is_none()
+        };
+        for (id, trip) in trips.extract_if(.., holds_up_reader) {
+            keeper.end_trip(id, origin, trip, false);
+        }
+    };
+    for (id, trip) in whole.iter().filter_map(|id| trips.remove_entry(id)) {
+        keeper.end_trip(id, origin, trip, true);
+    }
+    trips.into_iter().for_each(|(id, trip)| keeper.end_trip(id, origin, trip, false));
+    whole
+}
+
+impl Member {
+    fn admit(keeper: &Maintenance, id: SpanId, origin: RegionId) -> Option<Member> {
+        let site = |region| keeper.mirror.site(id.volume, region).ok().map(|(_, site)| site);
+        let (here, abroad) = (site(keeper.region)?, site(origin)?);
+        let trip = keeper.courier.begin_trip(id)?;
+        Some(Member { id, trip, here, abroad, lacking: Vec::new(), has_dropped_out: false })
+    }
+
+    /// Where its data blocks are abroad, if they are needed.
+    fn sources(&self) -> Vec<(usize, DiskAt)> {
+        let needed = if self.lacking.is_empty() { 0 } else { self.id.geometry.data() };
+        self.abroad.holders().take(needed).collect()
+    }
+}
+
+impl Batch<'_> {
+    async fn copy(mut self) -> Vec<SpanId> {
+        // The turn comes first, so that what the disks say is fresh when it is acted on.
+        let bytes = self.members.iter().map(|member| member.id.len).sum();
+        let _turn = self.keeper.courier.batch_turn(bytes).await;
+        self.look().await;
+        for member in &mut self.members {
+            // What the local disks can complete among themselves must not cross the link again.
+            member.has_dropped_out |=
+                (1..member.here.holders().count()).contains(&member.lacking.len());
+        }
+        let spans = self.read().await;
+        self.store(&spans).await;
+        // A disk that lost its block before the others had theirs has compared itself with them, and noticed nothing.
+        self.look().await;
+        let whole = self.members.iter().filter(|it| !it.has_dropped_out && it.lacking.is_empty());
+        whole.map(|member| member.id).collect()
+    }
+
+    /// Finds out which blocks the local disks lack.
+    async fn look(&mut self) {
+        let (keeper, members) = (self.keeper, &self.members);
+        let ask = |node, items: Vec<Item>| async move {
+            let confirm = |&Item { position, block, at }| ConfirmBlock {
+                disk: at.disk,
+                epoch: members[position].here.epoch,
+                block,
+            };
+            let call = ConfirmBlocks(items.iter().map(confirm).collect());
+            keeper.ask_for_many(node, 0, call, Bytes::new()).await.unwrap_or_default().0
+        };
+        let answers = self.ask_each_node(|it| it.here.holders().collect(), ask).await;
+        self.members.iter_mut().for_each(|member| member.lacking.clear());
+        for (Item { position, block, at }, answer) in answers {
+            let member = &mut self.members[position];
+            match answer {
+                Some(Ok(())) => {}
+                Some(Err(BlockServiceError::Missing)) => {
+                    member.lacking.push((block.index.into(), at))
+                }
+                _ => member.has_dropped_out = true,
+            }
+        }
+    }
+
+    /// Reads each member that is needed, and hands it to the readers who have joined its trip.
+    async fn read(&mut self) -> Vec<Option<Arc<CodedSpan>>> {
+        let keeper = self.keeper;
+        let ask = |node, items: Vec<Item>| async move {
+            let call = ReadBlocks(items.iter().map(|it| (it.at.disk, it.block)).collect());
+            let bytes = items.iter().map(|it| it.block.span.block_bytes()).sum();
+            let reply = keeper.ask_for_many(node, bytes, call, Bytes::new()).await;
+            let (outcomes, mut payload) = reply.unwrap_or_default();
+            let cut = |(outcome, item): (Result<(), _>, Item)| {
+                outcome.map(|()| payload.split_to(payload.len().min(item.block.span.block_bytes())))
+            };
+            outcomes.into_iter().zip(items).map(cut).collect()
+        };
+        let mut data: Vec<_> = self.members.iter().map(|it| (it.id, Vec::new())).collect();
+        let mut answers = self.ask_each_node(Member::sources, ask).await;
+        answers.sort_by_key(|(item, _)| item.block.index);
+        for (item, answer) in answers {
+            data[item.position].1.extend(answer.and_then(Result::ok));
+        }
+        let check =
+            |(id, data): (SpanId, Vec<Bytes>)| CodedSpan::as_written(id, &data).ok().map(Arc::new);
+        let bytes = self.members.iter().map(|member| member.id.len as usize).sum();
+        let checking = move || Vec::from_iter(data.into_iter().map(check));
+        let spans = keeper.background.compute(bytes, checking).await;
+        for (member, span) in self.members.iter_mut().zip(&spans) {
+            match span {
+                Some(span) => member.trip.send_modify(|it| it.span = Some(Ok(span.clone()))),
+                None => member.has_dropped_out |= !member.lacking.is_empty(),
+            }
+        }
+        spans
+    }
+
+    async fn store(&mut self, spans: &[Option<Arc<CodedSpan>>]) {
+        let (keeper, members) = (self.keeper, &self.members);
+        let ask = |node, items: Vec<Item>| async move {
+            let (mut writes, mut data) = (Vec::new(), Vec::new());
+            for Item { position, block, at } in items {
+                let span = spans[position].as_ref().expect("a member that was not read drops out");
+                let coded = &span.blocks()[usize::from(block.index)];
+                let (epoch, sums) = (members[position].here.epoch, coded.sums().clone());
+                writes.push(WriteBlock { disk: at.disk, epoch, block, sums, proof: None });
+                data.push(&coded.data()[..]);
+            }
+            let payload = Bytes::from(data.concat());
+            let reply = keeper.ask_for_many(node, payload.len(), WriteBlocks(writes), payload);
+            reply.await.unwrap_or_default().0
+        };
+        for (item, answer) in self.ask_each_node(|it| it.lacking.clone(), ask).await {
+            self.members[item.position].has_dropped_out |= answer != Some(Ok(()));
+        }
+    }
+
+    /// Calls each node once, about the `blocks` of all members that are still in. A failed call gives no answers.
+    async fn ask_each_node<T, F: Future<Output = Vec<T>>>(
+        &self,
+        blocks: fn(&Member) -> Vec<(usize, DiskAt)>,
+        ask: impl Fn(NodeId, Vec<Item>) -> F,
+    ) -> Vec<(Item, Option<T>)> {
+        let mut by_node = BTreeMap::<NodeId, Vec<Item>>::new();
+        for (position, member) in self.members.iter().enumerate() {
+            for (index, at) in blocks(member).into_iter().filter(|_| !member.has_dropped_out) {
+                let item = Item { position, block: member.id.block(index), at };
+                by_node.entry(at.node).or_default().push(item);
+            }
+        }
+        let calls = Vec::from_iter(by_node.iter().map(|(&node, items)| ask(node, items.clone())));
+        let mut answered = Vec::new();
+        for (items, answers) in by_node.into_values().zip(join_all(calls).await) {
+            let mut answers = answers.into_iter();
+            answered.extend(items.into_iter().map(|item| (item, answers.next())));
+        }
+        answered
+    }
+}
