@@ -1,6 +1,6 @@
 //! A file for each long block, in a directory for each volume.
 //!
-//! A file holds the block's bytes and then their checksums. It needs no header, since its name says
+//! A file holds the block's bytes with [their checksums](layout). It needs no header, since its name says
 //! everything. It is written and synced under another name first, so a crash cannot leave half of one.
 
 use std::io::{self, ErrorKind};
@@ -13,8 +13,7 @@ use tidewater_protocol::block::BlockId;
 use tidewater_protocol::{HashSet, VolumeId};
 
 use crate::file_system::forgive;
-use crate::pages::Extent;
-use crate::{Block, FileSystem, Wait, name};
+use crate::{Block, FileSystem, Wait, layout, name};
 
 /// The directory that holds it all.
 pub(crate) const DIR: &str = "blocks";
@@ -68,7 +67,7 @@ impl BlockFiles {
 
     fn write_file(&self, path: &str, block: &Block) -> io::Result<()> {
         let mut file = self.files.create(path)?;
-        file.write_at(0, &[block.data(), block.sums()])?;
+        file.write_at(0, &layout::stretches(block))?;
         file.sync()
     }
 
@@ -103,7 +102,7 @@ impl BlockFiles {
         pages: &Range<u32>,
         wait: Wait,
     ) -> io::Result<(Bytes, Bytes)> {
-        Extent::read(block, pages, &*self.files.open(&path_of(block), wait)?, 0)
+        layout::read_file(block, pages, &*self.files.open(&path_of(block), wait)?, wait)
     }
 
     pub fn list(&self, volume: VolumeId) -> io::Result<Vec<BlockId>> {

@@ -88,6 +88,16 @@ impl Disk {
         self.id
     }
 
+    /// Says whether the device has to seek, which decides what is packed from now on. This does not block.
+    pub fn set_spinning(&self, spins: bool) {
+        self.store.spins.store(spins, Relaxed);
+    }
+
+    /// Whether a new block would be packed. Such blocks are best written many at a time. This does not block.
+    pub fn would_pack(&self, block: BlockId) -> bool {
+        self.store.would_pack(block)
+    }
+
     /// How full it is. This fails if it has been emptied or unmounted, or cannot be written.
     pub fn usage(&self) -> Result<Usage, BlockServiceError> {
         self.attempt(|| {
@@ -136,7 +146,7 @@ impl Disk {
         self.write_all(&[(block, epoch)])[0]
     }
 
-    /// Like [`Disk::write`] of each block, except that the [short](crate::is_packable) ones share syncs.
+    /// Like [`Disk::write`] of each block, except that the [packed](Disk::would_pack) ones share syncs.
     pub fn write_all<'a>(
         &self,
         writes: &[(&'a Block, Epoch)],
@@ -253,7 +263,7 @@ impl Disk {
         Extent::of(block, &pages)?;
         self.store.read(block, &pages, Wait::AsNeeded).map_err(|error| match error.kind() {
             ErrorKind::NotFound => BlockServiceError::Missing,
-            ErrorKind::UnexpectedEof => BlockServiceError::Damaged,
+            ErrorKind::UnexpectedEof | ErrorKind::InvalidData => BlockServiceError::Damaged,
             // One bad sector is no reason to give up a disk, and writing the block again mends it.
             _ => {
                 self.refusal(error);

@@ -84,6 +84,16 @@ pub trait WrittenFile {
 pub trait OpenFile {
     /// Reads all of `range`, or fails with [`io::ErrorKind::UnexpectedEof`] if the file ends first.
     fn read(&self, range: Range<usize>) -> io::Result<Bytes>;
+
+    /// One read from `offset` on, whose bytes go to two buffers in turns of these `lengths`.
+    fn read_in_turns(&self, offset: usize, lengths: &[[usize; 2]]) -> io::Result<[Bytes; 2]> {
+        let mut all = self.read(offset..offset + lengths.as_flattened().iter().sum::<usize>())?;
+        let turns: Vec<_> = lengths.iter().map(|turn| turn.map(|len| all.split_to(len))).collect();
+        Ok([0, 1].map(|side| Vec::from_iter(turns.iter().map(|it| &it[side][..])).concat().into()))
+    }
+
+    /// How long it is.
+    fn size_bytes(&self) -> io::Result<usize>;
 }
 
 /// Makes an operation safe to repeat, by forgiving the one `error` that a repeat gets.
@@ -138,7 +148,13 @@ impl FileSystem for LocalDirectory {
     fn open(&self, path: &str, wait: Wait) -> io::Result<Box<dyn OpenFile>> {
         let spares = self.spares.clone();
         if wait == Wait::AsNeeded || self.is_in_memory {
-            let file = self.open_as(path, OFlags::RDONLY)?;
+            // Noting the time of access would cost a seek. Only a file's owner may do without it.
+            let file = match self.open_as(path, OFlags::RDONLY | OFlags::NOATIME) {
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    self.open_as(path, OFlags::RDONLY)?
+                }
+                opened => opened?,
+            };
             return Ok(Box::new(Reading(file, ReadWriteFlags::empty(), spares)));
         }
         // Keeping the time of access up to date could wait for the journal.
@@ -224,17 +240,42 @@ impl WrittenFile for File {
     }
 }
 
+impl Reading {
+    fn fill(&self, mut offset: usize, mut rest: &mut [IoSliceMut]) -> io::Result<()> {
+        IoSliceMut::advance_slices(&mut rest, 0);
+        while !rest.is_empty() {
+            let read = rustix::io::preadv2(&self.0, rest, offset as u64, self.1)?;
+            if read == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            IoSliceMut::advance_slices(&mut rest, read);
+            offset += read;
+        }
+        Ok(())
+    }
+}
+
 impl OpenFile for Reading {
     fn read(&self, range: Range<usize>) -> io::Result<Bytes> {
-        let Reading(file, flags, spares) = self;
-        let (mut bytes, mut done) = (spares.take_filled(range.len()), 0);
-        while done < range.len() {
-            let (rest, offset) = (IoSliceMut::new(&mut bytes[done..]), range.start + done);
-            match rustix::io::preadv2(file, &mut [rest], offset as u64, *flags)? {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                read => done += read,
-            }
+        let mut bytes = self.2.take_filled(range.len());
+        self.fill(range.start, &mut [IoSliceMut::new(&mut bytes)])?;
+        Ok(self.2.lend(bytes))
+    }
+
+    fn read_in_turns(&self, offset: usize, lengths: &[[usize; 2]]) -> io::Result<[Bytes; 2]> {
+        let total = |side: usize| lengths.iter().map(|turn| turn[side]).sum();
+        let mut buffers = [0, 1].map(|side| self.2.take_filled(total(side)));
+        let (mut unfilled, mut slices) = (buffers.each_mut().map(Vec::as_mut_slice), Vec::new());
+        for turn in lengths {
+            let parts =
+                unfilled.iter_mut().zip(turn).flat_map(|(it, &len)| it.split_off_mut(..len));
+            slices.extend(parts.map(IoSliceMut::new));
         }
-        Ok(spares.lend(bytes))
+        self.fill(offset, &mut slices)?;
+        Ok(buffers.map(|buffer| self.2.lend(buffer)))
+    }
+
+    fn size_bytes(&self) -> io::Result<usize> {
+        Ok(self.0.metadata()?.len() as usize)
     }
 }

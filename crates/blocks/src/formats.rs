@@ -11,7 +11,7 @@ use tidewater_protocol::volume::Geometry;
 use walkdir::WalkDir;
 
 use crate::segment::Spot;
-use crate::{CodedSpan, Disk, LocalDirectory, is_packable};
+use crate::{CodedSpan, Disk, LocalDirectory};
 
 tidewater_formats::test!();
 tidewater_formats::pin!(Disk: |samples| {
@@ -45,7 +45,7 @@ fn add_disk(samples: &mut Samples) {
     for geometry in Geometry::ALL {
         for (block_bytes, is_packed) in [(5000, true), (600_000, false)] {
             let block = span(geometry, block_bytes).blocks().last().unwrap().clone();
-            assert_eq!(is_packable(block.id()), is_packed);
+            assert_eq!(disk.would_pack(block.id()), is_packed);
             disk.write(&block, example()).unwrap();
         }
     }

@@ -5,12 +5,13 @@
 
 use std::io;
 
+use tidewater_protocol::format::OLDEST_DISK_FORMAT;
 use tidewater_protocol::{ClusterId, DiskId};
 
 use crate::{FileSystem, block_files, disk, epochs, packs, scrub_times, testimony};
 
 /// The version of everything on a disk: its names, its checksums and its erasure code.
-pub(crate) const FORMAT: u32 = tidewater_protocol::format::DISK_FORMAT;
+const FORMAT: u32 = tidewater_protocol::format::DISK_FORMAT;
 
 /// A file that the node may keep on a disk, which is none of the disk's business.
 pub const REVOKED_FILE: &str = "revoked";
@@ -24,10 +25,10 @@ pub enum OpenError {
     #[error("it belongs to cluster {0}")]
     OtherCluster(String),
     #[error(
-        "it has format {0}, and this version reads only format {FORMAT}; run the release that wrote it"
+        "it has format {0}, and this version reads only formats {OLDEST_DISK_FORMAT} to {FORMAT}; run the release that wrote it"
     )]
     OtherFormat(String),
-    #[error("its segment {0} is not of format {FORMAT}; run the release that wrote it")]
+    #[error("its segment {0} is not of format {format}; run the release that wrote it", format = packs::FORMAT)]
     OtherSegment(String),
     #[error("it is neither empty nor one disk: it holds `{0}`; give it a directory of its own")]
     Stray(String),
@@ -56,24 +57,28 @@ pub(crate) fn establish(
         ![&dirs[..], &files, &testimony::FILES].concat().contains(&name.as_str())
     };
     let disk = match (marks.next(), marks.next(), names.iter().find(is_stray)) {
-        (Some(mark), None, _) => Some(parse(mark, cluster)?),
+        (Some(mark), None, _) => Some((mark, parse(mark, cluster)?)),
         (_, Some(stray), _) | (_, _, Some(stray)) => return Err(OpenError::Stray(stray.clone())),
         (None, None, None) => None,
     };
     if let Some(segment) = packs::of_another_format(files)? {
         return Err(OpenError::OtherSegment(segment));
     }
-    if disk.is_none() {
-        files.create(&file_name(cluster, fresh))?.sync()?;
+    let id = disk.map_or(fresh, |(_, id)| id);
+    match (disk, file_name(cluster, id)) {
+        (None, name) => files.create(&name)?.sync()?,
+        // From here on an earlier release refuses the disk, where it would take new blocks for damaged.
+        (Some((mark, _)), name) if *mark != name => files.rename(mark, &name)?,
+        _ => {}
     }
     files.sync_dir(".")?;
-    Ok(disk.unwrap_or(fresh))
+    Ok(id)
 }
 
 fn parse(mark: &str, cluster: ClusterId) -> Result<DiskId, OpenError> {
     let stray = || OpenError::Stray(mark.to_owned());
     match mark.split('-').collect::<Vec<_>>()[..] {
-        [_, format, ..] if format != FORMAT.to_string() => {
+        [_, format, ..] if !(OLDEST_DISK_FORMAT..=FORMAT).any(|it| format == it.to_string()) => {
             Err(OpenError::OtherFormat(format.into()))
         }
         [_, _, owner, _] if owner != cluster.to_string() => {

@@ -19,13 +19,14 @@ use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{FileId, SpanDigest, VolumeId};
 
 use crate::file_system::forgive;
-use crate::identity::FORMAT;
-use crate::pages::Extent;
 use crate::segment::{self, SLOT_BYTES, SLOTS, Spot, TABLE_BYTES};
-use crate::{Block, FileSystem, Wait, WrittenFile};
+use crate::{Block, FileSystem, Wait, WrittenFile, layout};
 
 /// The directory that holds the segments, each named by its number and its format, as in `12.v5`.
 pub(crate) const DIR: &str = "packs";
+
+/// The disk format in which the layout of segments last changed.
+pub(crate) const FORMAT: u32 = 5;
 
 /// A segment that erasures leave with no more blocks than this is emptied, if they are not too long.
 /// Writers wait meanwhile.
@@ -57,8 +58,8 @@ struct Segments {
     newest: u32,
 }
 
-/// A block as it is stored: its id, and its bytes and checksums in any two stretches.
-type Record<'a> = (BlockId, [&'a [u8]; 2]);
+/// A block as it is stored: its id, and its bytes and checksums in any stretches.
+type Record<'a> = (BlockId, Vec<&'a [u8]>);
 
 fn path_of(segment: u32) -> String {
     format!("{DIR}/{segment}.v{FORMAT}")
@@ -186,7 +187,7 @@ impl Packs {
             let place = find()?;
             let file = self.files.open(&path_of(place.segment), wait);
             let start = place.spot.bytes(block).start;
-            let read = file.and_then(|file| Extent::read(block, pages, &*file, start));
+            let read = file.and_then(|file| layout::read(block, pages, &*file, start, wait));
             // A block that moved or went meanwhile may have been punched out under the read.
             if find() == Some(place) {
                 return Some(read.map_err(|error| match error.kind() {
@@ -200,7 +201,7 @@ impl Packs {
     /// Durably stores blocks, in place of any with their ids.
     pub fn put(&self, blocks: &[&Block]) -> io::Result<()> {
         let segments = &mut *self.segments.lock();
-        let records = blocks.iter().map(|block| (block.id(), [&block.data()[..], block.sums()]));
+        let records = blocks.iter().map(|block| (block.id(), layout::stretches(block)));
         let records: Vec<Record> = records.collect();
         let stored = records.chunks(SLOTS).try_for_each(|batch| self.append(segments, batch));
         // What cannot be buried now is buried with the next change.
@@ -336,7 +337,7 @@ impl Packs {
         let file = self.files.open(&path_of(segment), Wait::AsNeeded)?;
         let read = |(block, spot): (BlockId, Spot)| Ok((block, file.read(spot.bytes(block))?));
         let blocks: Vec<_> = live.into_iter().map(read).collect::<io::Result<_>>()?;
-        let records = blocks.iter().map(|(block, bytes)| (*block, [&bytes[..], &[]]));
+        let records = blocks.iter().map(|(block, bytes)| (*block, vec![&bytes[..]]));
         self.append(segments, &records.collect::<Vec<_>>())
     }
 }

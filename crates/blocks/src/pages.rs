@@ -8,7 +8,6 @@
 //! groups of pages, the summary of the cross-checksum, and a CRC32C of those. A read of some pages gets the
 //! rows of their groups, and the footer.
 
-use std::io;
 use std::ops::{Deref, Range};
 
 use bytes::Bytes;
@@ -17,13 +16,13 @@ use tidewater_protocol::block::{BlockId, BlockServiceError, PAGE_BYTES};
 
 use crate::cross_checksum::hash_count;
 use crate::hash_tree::{self, GROUP_PAGES, Hash, HashTree};
-use crate::{OpenFile, name};
+use crate::name;
 
 /// The length of one page's checksum.
 const SUM_BYTES: usize = 4;
 
 /// A page's checksum, and then its hash.
-const ROW_BYTES: usize = SUM_BYTES + size_of::<Hash>();
+pub(crate) const ROW_BYTES: usize = SUM_BYTES + size_of::<Hash>();
 
 /// The CRC32C of `bytes`.
 pub fn crc32c(bytes: &[u8]) -> u32 {
@@ -68,7 +67,7 @@ fn sums_of(
     })
 }
 
-fn group_count(block: BlockId) -> usize {
+pub(crate) fn group_count(block: BlockId) -> usize {
     block.span.pages().len().div_ceil(GROUP_PAGES)
 }
 
@@ -76,7 +75,7 @@ fn summary_bytes(block: BlockId) -> usize {
     (hash_count(block.span.geometry) + 1) * blake3::OUT_LEN
 }
 
-fn footer_bytes(block: BlockId) -> usize {
+pub(crate) fn footer_bytes(block: BlockId) -> usize {
     group_count(block) * size_of::<Hash>() + summary_bytes(block) + SUM_BYTES
 }
 
@@ -85,7 +84,7 @@ fn hash_in(row: &[u8; ROW_BYTES]) -> Hash {
 }
 
 /// Some rows of `sums`, by their offsets in it, and its footer.
-fn cut_sums(block: BlockId, sums: &Bytes, rows: Range<usize>) -> Bytes {
+pub(crate) fn cut_sums(block: BlockId, sums: &Bytes, rows: Range<usize>) -> Bytes {
     let footer = sums.len() - footer_bytes(block);
     if rows.end == footer {
         return sums.slice(rows.start..);
@@ -110,29 +109,6 @@ impl Extent {
             data: start * PAGE_BYTES..block.span.block_bytes().min(end * PAGE_BYTES),
             rows: (start - start % GROUP_PAGES) * ROW_BYTES..end_row * ROW_BYTES,
         })
-    }
-
-    /// Reads the checksums and the bytes of some pages of a block that is stored from `start` on: its
-    /// bytes, and then their checksums.
-    pub fn read(
-        block: BlockId,
-        pages: &Range<u32>,
-        file: &dyn OpenFile,
-        start: usize,
-    ) -> io::Result<(Bytes, Bytes)> {
-        let Extent { data, rows } = Extent::of(block, pages).map_err(io::Error::other)?;
-        let read = |part: Range<usize>| file.read(start + part.start..start + part.end);
-        let (len, end) = (block.span.block_bytes(), Extent::stored_bytes(block));
-        if data.len() == len {
-            let mut all = read(0..end)?;
-            return Ok((all.split_off(len), all));
-        }
-        Ok((cut_sums(block, &read(len + rows.start..end)?, 0..rows.len()), read(data)?))
-    }
-
-    /// The length of a whole block with its sums.
-    pub fn stored_bytes(block: BlockId) -> usize {
-        block.span.block_bytes() + block.span.pages().len() * ROW_BYTES + footer_bytes(block)
     }
 }
 
@@ -238,13 +214,14 @@ impl Block {
     /// Computes the sums of a block that has this `tree`, in a span whose cross-checksum has this `summary`.
     pub(crate) fn with_proof(id: BlockId, data: Bytes, tree: &HashTree, summary: &[u8]) -> Block {
         assert!(id.is_valid() && data.len() == id.span.block_bytes());
-        let mut sums = Vec::with_capacity(Extent::stored_bytes(id) - data.len());
+        let sums_bytes = id.span.pages().len() * ROW_BYTES + footer_bytes(id);
+        let mut sums = Vec::with_capacity(sums_bytes);
         for (sum, hash) in sums_of(id, 0, &data, tree.pages.iter().copied()).zip(&tree.pages) {
             sums.extend(sum.iter().chain(hash));
         }
         let footer = [tree.groups.as_flattened(), summary].concat();
         sums.extend(footer.iter().chain(&crc32c(&footer).to_le_bytes()));
-        assert_eq!(data.len() + sums.len(), Extent::stored_bytes(id));
+        assert_eq!(sums.len(), sums_bytes);
         let sums = sums.into();
         Block(Pages { id, range: id.span.pages(), sums, data })
     }

@@ -1,7 +1,7 @@
 //! The layout of a segment: one file that holds many short blocks.
 //!
 //! It begins with a table of slots. A slot names one block and says where its bytes begin, and has a
-//! checksum of its own, so damage to one costs no other. A block's bytes and then their checksums start
+//! checksum of its own, so damage to one costs no other. A block with its checksums starts
 //! on a page of their own, so no write touches another block's sectors, and any block can be punched out.
 
 use std::ops::Range;
@@ -10,7 +10,7 @@ use tidewater_protocol::block::{BlockId, PAGE_BYTES};
 use tidewater_protocol::codec;
 
 use crate::crc32c;
-use crate::pages::Extent;
+use crate::layout::stored_bytes;
 
 /// How many blocks a segment is ever given.
 pub const SLOTS: usize = 1024;
@@ -57,7 +57,7 @@ impl Spot {
     /// Where the bytes and the checksums of `block` are in the file.
     pub fn bytes(self, block: BlockId) -> Range<usize> {
         let start = self.page as usize * PAGE_BYTES;
-        start..start + Extent::stored_bytes(block)
+        start..start + stored_bytes(block)
     }
 
     /// The same, with the rest of their last page.

@@ -10,17 +10,17 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use tidewater_protocol::block::BlockId;
+use tidewater_protocol::block::{BlockId, FULL_BLOCK_BYTES};
 use tidewater_protocol::{Time, VolumeId};
 
 use crate::block_files::BlockFiles;
 use crate::file_system::forgive;
+use crate::layout::stored_bytes;
 use crate::packs::Packs;
-use crate::pages::Extent;
 use crate::space::Space;
 use crate::{Block, FileSystem, Wait};
 
-/// The longest block that is packed.
+/// The longest block that is packed, unless the disk spins.
 const MAX_PACKED_BYTES: usize = 256 << 10;
 
 /// The most blocks that a disk packs, which bounds their index in memory. Further ones get files.
@@ -29,14 +29,14 @@ pub(crate) const MAX_PACKED_BLOCKS: usize = 2_000_000;
 /// What file systems round a file's size up to.
 const ALLOCATION_BYTES: usize = 4096;
 
-/// Whether a block is short enough to be packed. Such blocks are best written many at a time.
-pub fn is_packable(block: BlockId) -> bool {
+/// Whether a block is short enough to be packed on any device.
+fn is_short(block: BlockId) -> bool {
     block.span.block_bytes() <= MAX_PACKED_BYTES
 }
 
 /// How much of the device a block takes.
 pub(crate) fn cost_bytes(block: BlockId) -> u64 {
-    Extent::stored_bytes(block).next_multiple_of(ALLOCATION_BYTES) as u64
+    stored_bytes(block).next_multiple_of(ALLOCATION_BYTES) as u64
 }
 
 /// Blocks by their ids. Calls may block, and no two change the same block at once.
@@ -49,6 +49,8 @@ pub(crate) struct Store {
     max_packed_blocks: usize,
     /// Whether any short block may have a file.
     has_overflowed: AtomicBool,
+    /// Whether the device has to seek.
+    pub spins: AtomicBool,
     pub latest_birth_at_start: Time,
 }
 
@@ -72,15 +74,31 @@ impl Store {
         for volume in files.volumes()? {
             for block in files.list(volume)? {
                 count(block);
-                has_overflowed |= is_packable(block);
+                has_overflowed |= is_short(block);
             }
         }
         let has_overflowed = has_overflowed.into();
-        Ok(Store { packs, files, max_packed_blocks, has_overflowed, latest_birth_at_start })
+        Ok(Store {
+            packs,
+            files,
+            max_packed_blocks,
+            has_overflowed,
+            spins: false.into(),
+            latest_birth_at_start,
+        })
+    }
+
+    /// A spinning disk packs all but full blocks, so that they share the seeks of a write, and need none for an inode.
+    /// The second half of the index is kept for short ones.
+    pub fn would_pack(&self, block: BlockId) -> bool {
+        is_short(block)
+            || self.spins.load(Relaxed)
+                && block.span.block_bytes() < FULL_BLOCK_BYTES
+                && self.packs.len() < self.max_packed_blocks / 2
     }
 
     fn may_have_file(&self, block: BlockId) -> bool {
-        !is_packable(block) || self.has_overflowed.load(Relaxed)
+        !is_short(block) || self.has_overflowed.load(Relaxed)
     }
 
     fn has_file(&self, block: BlockId) -> io::Result<bool> {
@@ -108,10 +126,10 @@ impl Store {
         let mut packing = Vec::new();
         for &block in blocks {
             let id = block.id();
-            if self.packs.contains(id) || is_packable(id) && has_room && !self.has_file(id)? {
+            if self.packs.contains(id) || self.would_pack(id) && has_room && !self.has_file(id)? {
                 packing.push(block);
             } else {
-                self.has_overflowed.fetch_or(is_packable(id), Relaxed);
+                self.has_overflowed.fetch_or(is_short(id), Relaxed);
                 self.files.put(block)?;
             }
         }

@@ -103,7 +103,7 @@ fn a_directory_that_is_not_ours_to_use_is_refused() {
     assert!(matches!(refusal(2), OpenError::OtherCluster(_)));
 
     let [mark, later, stray] =
-        ["tidewater-5-0000000000000001-0000000000000001", "tidewater-99-x", "thesis.tex"]
+        ["tidewater-6-0000000000000001-0000000000000001", "tidewater-99-x", "thesis.tex"]
             .map(|name| dir.path().join(name));
     fs::rename(mark, &later).unwrap();
     assert!(matches!(refusal(1), OpenError::OtherFormat(_)));
@@ -321,4 +321,65 @@ fn a_disk_that_fails_its_probe_counts_as_broken_until_it_passes() {
     );
     fs::remove_file(&probe).unwrap();
     assert!(disk.usage().is_ok());
+}
+
+#[test]
+fn a_disk_of_format_5_is_marked_anew_and_its_blocks_are_read_beside_new_ones() {
+    let (dir, [old, new]) =
+        (tempdir().unwrap(), [1, 2].map(|number| varied_block(number, 700_000)));
+    open(dir.path()).write(&old, FIRST).unwrap();
+    fs::write(&block_files(dir.path())[0], [&old.data()[..], old.sums()].concat()).unwrap();
+    let [five, six] =
+        [5, 6].map(|it| dir.path().join(format!("tidewater-{it}-{0:016}-{0:016}", 1)));
+    fs::rename(&six, &five).unwrap();
+
+    let disk = open_as(dir.path(), 1, 7, 1 << 30).unwrap();
+    assert!(disk.id() == DiskId(1) && six.exists() && !five.exists());
+    for block in [old, new] {
+        disk.write(&block, FIRST).unwrap();
+        assert_pages_are_read(&disk, &block);
+    }
+}
+
+fn varied_block(number: u32, len: usize) -> Block {
+    span(Geometry::Copies, number, (0..251).cycle().take(len).collect()).blocks()[0].clone()
+}
+
+/// Of a block of 171 pages.
+#[track_caller]
+fn assert_pages_are_read(disk: &Disk, block: &Block) {
+    for range in [0..171, 0..1, 63..64, 63..65, 10..140, 64..128, 170..171] {
+        let pages = block.slice(range.clone()).unwrap();
+        let expected = (pages.sums().clone(), pages.data().clone());
+        assert!(disk.read_cached(block.id(), &range).is_none_or(|cached| cached == expected));
+        assert!(disk.read(block.id(), range) == Ok(expected));
+    }
+}
+
+#[test]
+fn a_spinning_disk_packs_long_blocks_and_finds_them_whatever_it_is_told_later() {
+    let dir = tempdir_in("/dev/shm").unwrap();
+    let blocks = [1, 2, 3].map(|number| varied_block(number, 700_000));
+    for (spins, written) in [(false, 1), (true, 3), (false, 3)] {
+        let disk = open_as(dir.path(), 1, 1, 1 << 30).unwrap();
+        disk.set_spinning(spins);
+        for block in &blocks[..written] {
+            disk.write(block, FIRST).unwrap();
+            assert!(disk.read_cached(block.id(), &(10..140)).is_some());
+            assert_pages_are_read(&disk, block);
+        }
+        assert_eq!(disk.list(VOLUME, None).unwrap().blocks.len(), written);
+        assert_eq!(block_files(dir.path()).len(), written.min(2));
+    }
+}
+
+#[test]
+fn damage_to_any_copy_of_a_footer_is_found_by_a_read_of_the_whole_block() {
+    let (dir, block) = (tempdir().unwrap(), varied_block(1, 700_000));
+    let disk = open(dir.path());
+    disk.write(&block, FIRST).unwrap();
+    let file = fs::File::options().write(true).open(&block_files(dir.path())[0]).unwrap();
+    let first_footer = 64 * (PAGE_BYTES + 20);
+    file.write_all_at(b"rot", first_footer as u64 + 5).unwrap();
+    assert_eq!(disk.read_block(block.id()), Err(BlockServiceError::Damaged));
 }

@@ -57,11 +57,11 @@ impl Arm {
 
 struct Spinning(Arc<dyn FileSystem>, Arc<Arm>);
 
-/// A file, and the stretches of it that are in memory: dirty if it is being written.
+/// A file, and the stretches of it that are written but not synced.
 struct Handle<F> {
     file: F,
     arm: Arc<Arm>,
-    in_memory: Mutex<Vec<Range<usize>>>,
+    dirty: Vec<Range<usize>>,
     has_grown: bool,
     is_segment: bool,
 }
@@ -69,7 +69,7 @@ struct Handle<F> {
 impl Spinning {
     fn handle<F>(&self, path: &str, file: F) -> Box<Handle<F>> {
         let (arm, is_segment) = (self.1.clone(), path.starts_with("packs/"));
-        Box::new(Handle { file, arm, in_memory: Mutex::default(), has_grown: false, is_segment })
+        Box::new(Handle { file, arm, dirty: Vec::new(), has_grown: false, is_segment })
     }
 }
 
@@ -113,10 +113,9 @@ impl WrittenFile for Handle<Box<dyn WrittenFile>> {
     fn write_at(&mut self, offset: usize, stretches: &[&[u8]]) -> io::Result<()> {
         let end = offset + stretches.iter().map(|stretch| stretch.len()).sum::<usize>();
         self.has_grown |= !self.is_segment || offset >= tidewater_blocks::segment::TABLE_BYTES;
-        let dirty = self.in_memory.get_mut().unwrap();
-        match dirty.last_mut() {
+        match self.dirty.last_mut() {
             Some(last) if last.end.abs_diff(offset) < PAGE_BYTES => last.end = end.max(last.end),
-            _ => dirty.push(offset..end),
+            _ => self.dirty.push(offset..end),
         }
         self.file.write_at(offset, stretches)
     }
@@ -127,7 +126,7 @@ impl WrittenFile for Handle<Box<dyn WrittenFile>> {
         self.file.truncate(len)
     }
     fn sync(&mut self) -> io::Result<()> {
-        for dirty in self.in_memory.get_mut().unwrap().drain(..) {
+        for dirty in self.dirty.drain(..) {
             self.arm.seek_and_move(dirty.len());
         }
         if std::mem::take(&mut self.has_grown) {
@@ -141,6 +140,13 @@ impl OpenFile for Handle<Box<dyn OpenFile>> {
     fn read(&self, range: Range<usize>) -> io::Result<Bytes> {
         self.arm.seek_and_move(range.len());
         self.file.read(range)
+    }
+    fn read_in_turns(&self, offset: usize, lengths: &[[usize; 2]]) -> io::Result<[Bytes; 2]> {
+        self.arm.seek_and_move(lengths.as_flattened().iter().sum());
+        self.file.read_in_turns(offset, lengths)
+    }
+    fn size_bytes(&self) -> io::Result<usize> {
+        self.file.size_bytes()
     }
 }
 

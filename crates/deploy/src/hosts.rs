@@ -40,6 +40,12 @@ pub struct Hosts {
     /// How long a region that is away may keep the others from freeing space.
     #[serde(default, deserialize_with = "setting")]
     pub region_grace: Option<Duration>,
+    /// Whether the storage nodes' disks have to seek.
+    #[serde(default)]
+    pub spinning_disks: bool,
+    /// Spans up to this length are kept as three copies.
+    #[serde(default)]
+    pub copies_up_to: bytesize::ByteSize,
     /// The regions, the primary first.
     pub regions: Vec<RegionHosts>,
 }
@@ -131,13 +137,15 @@ impl Hosts {
     }
 
     fn care(&self) -> StoragePolicy {
-        let StoragePolicy { repair_grace, abandon_after, scrub_period, region_grace } =
+        let StoragePolicy { repair_grace, abandon_after, scrub_period, region_grace, .. } =
             StoragePolicy::DEFAULT;
         StoragePolicy {
             repair_grace: self.repair_grace.unwrap_or(repair_grace),
             abandon_after: self.abandon_after.unwrap_or(abandon_after),
             scrub_period: self.scrub_period.unwrap_or(scrub_period),
             region_grace: self.region_grace.unwrap_or(region_grace),
+            spinning_disks: self.spinning_disks,
+            copies_up_to_bytes: self.copies_up_to.as_u64(),
         }
     }
 

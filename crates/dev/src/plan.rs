@@ -165,6 +165,8 @@ impl Shape {
             repair_grace: Some(self.care.repair_grace),
             abandon_after: Some(self.care.abandon_after),
             scrub_period: Some(self.care.scrub_period),
+            spinning_disks: self.care.spinning_disks,
+            copies_up_to: ByteSize(self.care.copies_up_to_bytes),
             region_grace: Some(self.care.region_grace),
             regions: REGIONS[..self.regions].iter().map(region).collect::<Result<_>>()?,
         })

@@ -28,6 +28,8 @@ pub enum Lane {
     Urgent,
     /// Nobody is.
     Background,
+    /// Nobody is, and the disks spin, so they make it wait for their users.
+    BehindUsers,
 }
 
 impl Maintenance {
@@ -81,12 +83,21 @@ impl Maintenance {
     }
 
     pub fn io(&self, lane: Lane) -> &BlockIo {
-        if lane == Lane::Urgent { &self.urgent } else { &self.background }
+        match lane {
+            Lane::Urgent => &self.urgent,
+            Lane::Background => &self.background,
+            Lane::BehindUsers => &self.behind_users,
+        }
     }
 
     /// Reads a block that is to be relied on without the rest of its span. A forgery counts as damage.
-    pub async fn read_authentic(&self, at: DiskAt, id: BlockId) -> Result<Block, TaskError> {
-        let block = self.read_block(at, id, Lane::Background).await?;
+    pub async fn read_authentic(
+        &self,
+        at: DiskAt,
+        id: BlockId,
+        lane: Lane,
+    ) -> Result<Block, TaskError> {
+        let block = self.read_block(at, id, lane).await?;
         Ok(self.background.compute(id.span.block_bytes(), move || block.authenticate()).await?)
     }
 

@@ -153,7 +153,7 @@ fn decode(id: SpanId, mut known: Vec<Option<Bytes>>) -> Result<CodedSpan, TaskEr
 }
 
 /// Decodes a span although up to two of the `known` blocks may be wrong, by leaving out each pair.
-pub fn decode_despite_errors(id: SpanId, known: &[Option<Bytes>]) -> Option<CodedSpan> {
+fn decode_despite_errors(id: SpanId, known: &[Option<Bytes>]) -> Option<CodedSpan> {
     // The last blocks are left out first. They are parity, which a healthy span does not need.
     let pairs = (0..known.len()).rev().flat_map(|a| (0..=a).rev().map(move |b| (a, b)));
     pairs.into_iter().find_map(|(a, b)| {

@@ -99,6 +99,7 @@ pub struct Maintenance {
     pub storage: Arc<Storage>,
     pub urgent: BlockIo,
     pub background: BlockIo,
+    pub behind_users: BlockIo,
     pub mirror: VolumeCache,
     pub courier: SpanFetcher,
     pub lending: Lending,
@@ -117,15 +118,17 @@ pub struct Maintenance {
 impl Maintenance {
     pub fn new(node: NodeId, client: Client, storage: Arc<Storage>) -> Arc<Maintenance> {
         let io = |peers| BlockIo::new(client.env().clone(), peers).unhurried();
+        let background = io(Peers::patient(client.env().clone())).on_lanes(BACKGROUND_LANES);
         Arc::new(Maintenance {
             urgent: io(client.peers().clone()).on_lanes(URGENT_LANES),
-            background: io(Peers::patient(client.env().clone())).on_lanes(BACKGROUND_LANES),
+            behind_users: background.clone().behind_users(),
+            background,
             node,
             region: client.region(),
             mirror: VolumeCache::new(node),
             courier: SpanFetcher::new(),
             lending: Lending::new(),
-            pace: Throttle::new(storage.disks().len()),
+            pace: Throttle::new(storage.clone()),
             postdated: Postdated::default(),
             working: Mutex::default(),
             progress: Mutex::default(),
@@ -167,7 +170,8 @@ impl Maintenance {
             heartbeats.send(disks);
             self.courier.expire();
             self.lending.expire();
-            self.pace.observe(self.storage.user_calls());
+            self.storage.set_spinning(map.care.spinning_disks);
+            self.pace.observe(map.care.spinning_disks);
             sleep(Heartbeat::PERIOD).await;
         }
     }

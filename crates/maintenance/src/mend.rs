@@ -59,10 +59,12 @@ impl Maintenance {
         span: SpanId,
         twin: Option<DiskAt>,
     ) -> Result<(), TaskError> {
+        let yields = self.client.map().care.spinning_disks && self.can_wait(place)?;
+        let lane = if yields { Lane::BehindUsers } else { Lane::Background };
         let read = async {
             let mut twin_setback = None;
             if let Some(twin) = twin {
-                match self.read_authentic(twin, span.block(place.index)).await {
+                match self.read_authentic(twin, span.block(place.index), lane).await {
                     Ok(copy) => return Ok(copy),
                     Err(TaskError::Disk(
                         BlockServiceError::Missing | BlockServiceError::Damaged,
@@ -71,7 +73,7 @@ impl Maintenance {
                     Err(setback) => twin_setback = Some(setback),
                 }
             }
-            let gathered = self.gather(span, self.region, Lane::Background).await;
+            let gathered = self.gather(span, self.region, lane).await;
             Ok(gathered.map_err(|it| twin_setback.unwrap_or(it))?.blocks()[place.index].clone())
         };
         self.mend(place, span, read).await
@@ -106,10 +108,14 @@ impl Maintenance {
             mending.restored_bytes += span.block_bytes() as u64;
             Ok(())
         };
-        let (geometry, site) = self.mirror.site(place.volume, self.region)?;
-        match self.margin(geometry, &site) {
-            ..=0 => self.pace.at_once(span, work).await,
-            _ => self.pace.behind_users(place.disk, span, work).await,
+        match self.can_wait(place)? {
+            true => self.pace.behind_users(place.disk, span, work).await,
+            false => self.pace.at_once(span, work).await,
         }
+    }
+
+    fn can_wait(&self, place: Place) -> Result<bool, TaskError> {
+        let (geometry, site) = self.mirror.site(place.volume, self.region)?;
+        Ok(self.margin(geometry, &site) > 0)
     }
 }

@@ -5,16 +5,21 @@
 //! is spread evenly, so what one node sees of it tells of its peers too.
 //!
 //! The allowances are for each disk, since a node of a hundred disks has a hundred times as much to mend.
+//!
+//! A spinning disk is short of time before its node's link is, and rations that itself, for the reads of other
+//! nodes too. So work on one does not rest for longer when it has been made to wait.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_protocol::DiskId;
 use tidewater_protocol::block::SpanId;
+use tidewater_storage::{Storage, disk_time};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// How many bytes of spans may be mended at once for each disk. A longer span goes alone. More would only lengthen
 /// the queues that the next user finds.
@@ -38,7 +43,13 @@ const REST_PER_WORK: u32 = 9;
 /// Work that took long was probably waiting for a node, and not loading it.
 const MAX_REST: Duration = Duration::from_secs(1);
 
+/// While there are users, mending takes at most one part in this many of a spinning disk's time, even if they
+/// want little of that disk. That is 27 MB/s, for which ten times as much crosses the node's link. A guess.
+const SPINNING_PARTS: u32 = 4;
+
 pub struct Throttle {
+    storage: Arc<Storage>,
+    disks_spin: AtomicBool,
     memory: Semaphore,
     yielding: Mutex<BTreeMap<DiskId, Arc<Semaphore>>>,
     /// How many calls users have made, and when that count last rose.
@@ -46,17 +57,21 @@ pub struct Throttle {
 }
 
 impl Throttle {
-    pub fn new(disks: usize) -> Throttle {
+    pub fn new(storage: Arc<Storage>) -> Throttle {
+        let disks = storage.disks().len();
         Throttle {
+            storage,
+            disks_spin: false.into(),
             memory: Semaphore::new(MEMORY_BYTES as usize * disks.clamp(1, MAX_MEMORIES)),
             yielding: Mutex::default(),
             users: Mutex::default(),
         }
     }
 
-    /// Takes the count of users' calls so far.
-    pub fn observe(&self, user_calls: u64) {
-        let mut users = self.users.lock();
+    /// Takes the count of users' calls so far, and the cluster's setting.
+    pub fn observe(&self, disks_spin: bool) {
+        self.disks_spin.store(disks_spin, Relaxed);
+        let (user_calls, mut users) = (self.storage.user_calls(), self.users.lock());
         if users.0 != user_calls {
             *users = (user_calls, Some(Instant::now()));
         }
@@ -86,9 +101,16 @@ impl Throttle {
             drop(turn);
             return self.at_once(span, work).await;
         }
+        let spins = self.disks_spin.load(Relaxed);
+        if spins {
+            self.storage.yield_to_users(disk, span.block_bytes()).await;
+        }
         let began = Instant::now();
         let result = self.at_once(span, work).await;
-        sleep((began.elapsed() * REST_PER_WORK).min(MAX_REST)).await;
+        match spins {
+            true => sleep_until(began + disk_time(span.block_bytes()) * SPINNING_PARTS).await,
+            false => sleep((began.elapsed() * REST_PER_WORK).min(MAX_REST)).await,
+        }
         result
     }
 }

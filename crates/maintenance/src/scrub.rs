@@ -1,19 +1,20 @@
 //! Finding damage before a reader does.
+//!
+//! Each disk checks its own blocks against their spans' digests, and no block crosses the network unless one is wrong.
+//! That is as good as comparing a span's blocks with each other: a digest allows one text for each block, and the
+//! disks that first took them checked that those agree (`tidewater_blocks::cross_checksum`).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewater_blocks::ScrubTimes;
-use tidewater_protocol::block::{BlockId, BlockServiceError, SpanId};
+use tidewater_blocks::{Disk, ScrubTimes};
+use tidewater_protocol::block::BlockServiceError;
 use tidewater_protocol::fetch::claim;
-use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{DiskId, Time, VolumeId};
 use tokio::time::sleep;
 
-use crate::calls::Lane;
-use crate::gather::decode_despite_errors;
 use crate::keeper::{Maintenance, Place, TaskError};
 
 /// How often the scrub looks for places whose time has come.
@@ -106,67 +107,16 @@ impl Maintenance {
         while let Some(blocks) = self.own_blocks(place.disk, place.volume, &mut after).await? {
             for block in blocks.into_iter().filter(|block| usize::from(block.index) == place.index)
             {
-                let read = self.on_disk(place.disk, move |disk| disk.read_block(block).map(drop));
-                let is_damaged = match self.pace.behind_users(place.disk, block.span, read).await {
-                    Err(TaskError::Disk(BlockServiceError::Missing)) => continue,
-                    Err(TaskError::Disk(BlockServiceError::Damaged)) => true,
-                    read => read.map(|()| false)?,
-                };
-                self.follow_up(place, block, is_damaged).await.unwrap_or_else(note);
-            }
-        }
-        Ok(())
-    }
-
-    /// Mends a block that is damaged, and audits its span if that is this disk's turn.
-    async fn follow_up(
-        &self,
-        place: Place,
-        block: BlockId,
-        is_damaged: bool,
-    ) -> Result<(), TaskError> {
-        let span = block.span;
-        if is_damaged {
-            self.storage.note_damage(place.disk, block);
-            self.mend_block(place.disk, block).await?;
-        }
-        let auditor =
-            span.file.random().wrapping_add(span.number.into()) as usize % span.geometry.width();
-        if auditor == place.index {
-            self.pace.behind_users(place.disk, span, self.audit(span)).await
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Checks that a span's data has the span's digest and that its parity matches, and replaces
-    /// any block that is wrong. Page checksums cannot tell: a faulty writer's agree with its mistake.
-    async fn audit(&self, id: SpanId) -> Result<(), TaskError> {
-        let (_, site) = self.mirror.site(id.volume, self.region)?;
-        let read =
-            |(index, &at): (usize, &DiskAt)| self.read_block(at, id.block(index), Lane::Background);
-        let blocks = join_all(site.disks.iter().enumerate().map(read)).await;
-        let found: Vec<_> = blocks.into_iter().map(Result::ok).collect();
-        if found.len() != id.geometry.width() || found.iter().flatten().count() < id.geometry.data()
-        {
-            return Ok(());
-        }
-        let known: Vec<_> = found.iter().map(|it| Some(it.as_ref()?.data().clone())).collect();
-        let decoding = move || decode_despite_errors(id, &known);
-        let right = match self.background.compute(id.len as usize, decoding).await {
-            Some(right) => right,
-            None => match self.origin_if_saved(id).await? {
-                Some(origin) => match self.gather_abroad(id, origin).await {
-                    Ok(right) => right,
-                    Err(_) => return self.report_lost(id).await,
-                },
-                None => return Ok(()),
-            },
-        };
-        for ((found, right), &at) in found.iter().zip(right.blocks()).zip(&site.disks) {
-            if found.as_ref().is_some_and(|found| found != right) {
-                self.storage.note_damage(at.disk, right.id());
-                self.replace_block(at, right).await?;
+                let check = move |disk: &Disk| disk.read_block(block)?.authenticate().map(drop);
+                let read = self.on_disk(place.disk, check);
+                match self.pace.behind_users(place.disk, block.span, read).await {
+                    Err(TaskError::Disk(BlockServiceError::Missing)) => {}
+                    Err(TaskError::Disk(BlockServiceError::Damaged)) => {
+                        self.storage.note_damage(place.disk, block);
+                        self.mend_block(place.disk, block).await.unwrap_or_else(note);
+                    }
+                    read => read?,
+                }
             }
         }
         Ok(())

@@ -18,6 +18,7 @@ use tidewater_protocol::volume::{DiskAt, Epoch, Site};
 use tidewater_protocol::{DiskId, GroupId, NodeId, VolumeId};
 use tokio::time::{Instant, sleep};
 
+use crate::calls::Lane;
 use crate::keeper::{Maintenance, TaskError};
 use crate::records::names;
 
@@ -196,7 +197,7 @@ impl Maintenance {
         let holding = self.holding(block.span, self.region).await;
         if holding.is_whole()
             && let Some(&replacement) = site.disks.get(usize::from(block.index))
-            && let read = self.read_authentic(replacement, block)
+            && let read = self.read_authentic(replacement, block, Lane::Background)
             && self.pace.behind_users(disk, block.span, read).await.is_ok()
         {
             return Need::Redundant;
@@ -285,7 +286,7 @@ impl Maintenance {
     ) -> Result<bool, TaskError> {
         let is_of_volume =
             self.mirror.site(block.span.volume, self.region)?.0 == block.span.geometry;
-        let give = async |at: DiskAt| match self.read_authentic(at, block).await {
+        let give = async |at: DiskAt| match self.read_authentic(at, block, Lane::Background).await {
             Err(TaskError::Disk(BlockServiceError::Missing | BlockServiceError::Damaged)) => {
                 match self.on_disk(disk, move |disk| disk.read_block(block)).await {
                     Err(TaskError::Disk(

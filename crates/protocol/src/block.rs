@@ -231,6 +231,11 @@ call!(ReadBlock => Result<Bytes, BlockServiceError>);
 pub struct TryReadBlock(pub ReadBlock);
 call!(TryReadBlock => Result<Bytes, BlockServiceError>);
 
+/// Like [`ReadBlock`], for a repair that can wait. A spinning disk gives those a small part of its time while users want it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadBehindUsers(pub ReadBlock);
+call!(ReadBehindUsers => Result<Bytes, BlockServiceError>);
+
 /// Reads pages of a crowded block from the memory of one of its [`lenders`](crate::fetch::lenders),
 /// which replies as to a [`ReadBlock`]. Its refusal says nothing of the block's disk.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

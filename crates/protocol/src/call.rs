@@ -232,6 +232,7 @@ methods! {
     129 ConfirmBlocks: Meta | Storage,
     130 ReadBlocks: Meta | Storage,
     131 WriteBlocks: Meta | Storage,
+    132 ReadBehindUsers: Meta | Storage,
 }
 
 impl Method {

@@ -13,7 +13,10 @@ pub const METADATA_FORMAT: u32 = 14;
 pub const OLDEST_METADATA_FORMAT: u32 = 13;
 
 /// Everything on a storage node's disk: its names, its checksums and its erasure code.
-pub const DISK_FORMAT: u32 = 5;
+pub const DISK_FORMAT: u32 = 6;
+
+/// The oldest disk that a node opens, and so marks as one of today's format.
+pub const OLDEST_DISK_FORMAT: u32 = 5;
 
 /// A cluster file or a node's file, with the founding map in it.
 pub const CONFIG_FORMAT: u32 = 2;

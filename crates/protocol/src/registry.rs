@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Added;
 use crate::generation::Generation;
 use crate::volume::{DiskAt, Epoch, Geometry, Site, Successor, Volume};
 use crate::{ClusterMap, DiskId, NodeId, RegionId, Time, VolumeId, call};
 
-/// How patient a cluster is with its disks, writers and regions. It is part of the cluster map.
+/// How a cluster treats its disks, and how patient it is with writers and regions. It is part of the cluster map.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoragePolicy {
     /// How long a disk may be silent before it is rebuilt on others. It should outlast a reboot.
@@ -23,6 +24,15 @@ pub struct StoragePolicy {
     pub scrub_period: Duration,
     /// How long a region that is away may keep the others from freeing space.
     pub region_grace: Duration,
+    /// Whether the disks have to seek. They then pack more blocks, and ration repair and scrub by their own time.
+    /// It is off because that would slow flash down. Turn it on for spinning disks (journal/seeks.md).
+    #[serde(default, with = "Added::<2300>")]
+    pub spinning_disks: bool,
+    /// New spans up to this length are kept as three copies, which are read with one seek and not ten. It is zero
+    /// because they take twice the room, and bear two failures and not four. For spinning disks that are read
+    /// more than written, make it 4 MiB (journal/seeks.md).
+    #[serde(default, with = "Added::<2301>")]
+    pub copies_up_to_bytes: u64,
 }
 
 impl StoragePolicy {
@@ -32,6 +42,8 @@ impl StoragePolicy {
         abandon_after: Duration::from_secs(24 * 60 * 60),
         scrub_period: Duration::from_secs(14 * 24 * 60 * 60),
         region_grace: Duration::from_secs(7 * 24 * 60 * 60),
+        spinning_disks: false,
+        copies_up_to_bytes: 0,
     };
 
     /// For a cluster on one machine.
@@ -39,7 +51,7 @@ impl StoragePolicy {
         repair_grace: Duration::from_secs(10),
         abandon_after: Duration::from_secs(60 * 60),
         scrub_period: Duration::from_secs(5 * 60),
-        region_grace: StoragePolicy::DEFAULT.region_grace,
+        ..StoragePolicy::DEFAULT
     };
 }
 

@@ -247,6 +247,16 @@ impl Opening {
         }
     }
 
+    /// The same, but while there is room, a span of up to `copies_up_to_bytes` goes where the shortest would.
+    pub fn preferred_volumes_for(
+        &self,
+        len: Option<usize>,
+        copies_up_to_bytes: u64,
+    ) -> Vec<&Volume> {
+        let saves_seeks = len.is_some_and(|len| len as u64 <= copies_up_to_bytes);
+        self.volumes_for(if saves_seeks && !self.lacks_room() { Some(1) } else { len })
+    }
+
     /// The longest span for which [`Opening::volumes_for`] finds a volume.
     pub fn longest_span_bytes(&self) -> usize {
         let limits = self.copies.iter().chain(&self.coded).map(|volume| self.room_in(volume));

@@ -1,24 +1,32 @@
 //! What each call does. The router has already checked that its sender may make it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_blocks::{Block, Disk, cross_checksum, is_packable};
+use tidewater_blocks::{Block, Disk, cross_checksum};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::RpcError;
 use tidewater_protocol::block::{
     BlockServiceError, ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, Listing, PAGE_BYTES,
-    ReadBlock, ReplaceBlock, ReportDamage, ReportLeftover, TryReadBlock, WriteBlock,
+    ReadBehindUsers, ReadBlock, ReplaceBlock, ReportDamage, ReportLeftover, TryReadBlock,
+    WriteBlock,
 };
 use tidewater_protocol::node::{AskPast, Past};
 use tidewater_protocol::volume::Epoch;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{Storage, Urgency};
 
 /// A read of no more pages than this is done where it arrives, if they are in memory. Copying them takes
 /// less time than encrypting them will, and often less than waking another thread.
 const MAX_PROMPT_PAGES: usize = 256;
+
+/// A block no longer than this is checked where it arrives, which takes up to 0.2 ms.
+const MAX_PROMPT_CHECK_BYTES: usize = 256 << 10;
+
+/// A read that has waited this long behind users is told to come back, before its caller takes it for lost.
+const ARM_PATIENCE: Duration = Duration::from_secs(20);
 
 /// What becomes of a block that is there already.
 #[derive(PartialEq, Eq)]
@@ -45,6 +53,7 @@ impl Storage {
             })
             .on_with(self, Storage::read)
             .on_with(self, Storage::try_read)
+            .on_with(self, Storage::read_behind_users)
             .on(self, Storage::confirm)
             .on(self, Storage::confirm_all)
             .on_with(self, Storage::read_all)
@@ -88,12 +97,17 @@ impl Storage {
                 None => Ok(checked),
             }
         };
-        let stored = if existing == Existing::Stays && is_packable(block) {
-            let write = async {
-                let batches = &self.drive(disk, urgency)?.batches;
-                batches.write(urgency, vec![(check()?, epoch)]).await[0]
-            };
-            write.await
+        let drive = match self.drive(disk, urgency) {
+            Ok(drive) => drive,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        let stored = if existing == Existing::Stays && drive.disk.would_pack(block) {
+            let _user = (urgency == Urgency::Write).then(|| drive.arm.wanted());
+            let is_prompt = block.span.block_bytes() <= MAX_PROMPT_CHECK_BYTES;
+            match if is_prompt { check() } else { self.env.blocking(check).await } {
+                Ok(checked) => drive.batches.write(urgency, vec![(checked, epoch)]).await[0],
+                Err(refusal) => Err(refusal),
+            }
         } else {
             let how = if existing == Existing::Stays { Disk::write } else { Disk::replace };
             self.on_disk(disk, urgency, move |disk| how(disk, &check()?, epoch)).await
@@ -124,6 +138,18 @@ impl Storage {
         let bytes = call.block.span.block_bytes().min(call.pages.len() * PAGE_BYTES);
         if let Some(lenders) = self.crowds.lock().count(call.block, bytes, Instant::now()) {
             return Ok((Err(BlockServiceError::Crowded(lenders)), Bytes::new()));
+        }
+        self.read(context, call).await
+    }
+
+    async fn read_behind_users(
+        self: Arc<Self>,
+        context: Context,
+        ReadBehindUsers(call): ReadBehindUsers,
+    ) -> Result<(Result<Bytes, BlockServiceError>, Bytes), RpcError> {
+        if call.block.is_valid() {
+            let turn = self.yield_to_users(call.disk, call.block.span.block_bytes());
+            timeout(ARM_PATIENCE, turn).await.map_err(|_| RpcError::Busy)?;
         }
         self.read(context, call).await
     }

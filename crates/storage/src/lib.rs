@@ -3,6 +3,7 @@
 //! It is deliberately simple. It knows no other node, no registry and no directory; whatever has to
 //! be decided about blocks is decided by writers, and by the keeper that runs beside it.
 
+mod arm;
 mod batch_calls;
 mod batches;
 mod calls;
@@ -13,6 +14,7 @@ mod probes;
 mod suspects;
 mod witness;
 
+pub use arm::disk_time;
 pub use node::{DiskConfig, StartError, Storage, Urgency};
 pub use tidewater_blocks::REVOKED_FILE;
 

@@ -18,6 +18,7 @@ use tidewater_protocol::{ClusterId, DiskId, RegionId, Time, VolumeId};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
+use crate::arm::Arm;
 use crate::batches::Batches;
 use crate::crowds::Crowds;
 use crate::leftovers::Orphans;
@@ -109,6 +110,7 @@ pub struct Storage {
 pub(crate) struct Drive {
     pub disk: Arc<Disk>,
     pub batches: Batches,
+    pub arm: Arm,
     probes: Probes,
     turns: [Arc<Semaphore>; 4],
 }
@@ -159,7 +161,13 @@ impl Storage {
         }
         let turns = Urgency::TURNS.map(|turns| Arc::new(Semaphore::new(turns)));
         let batches = Batches::new(&self.env, disk.clone());
-        let is_new = self.drives[slot].set(Drive { disk, batches, probes: Probes::new(), turns });
+        let is_new = self.drives[slot].set(Drive {
+            disk,
+            batches,
+            arm: Arm::default(),
+            probes: Probes::new(),
+            turns,
+        });
         assert!(is_new.is_ok(), "a disk is admitted once");
         Ok(())
     }
@@ -184,7 +192,8 @@ impl Storage {
         urgency: Urgency,
         work: impl FnOnce(&Disk) -> Result<T, BlockServiceError> + Send + 'static,
     ) -> Result<T, BlockServiceError> {
-        let Drive { disk, turns, .. } = self.drive(disk, urgency)?;
+        let Drive { disk, turns, arm, .. } = self.drive(disk, urgency)?;
+        let _user = matches!(urgency, Urgency::Read | Urgency::Write).then(|| arm.wanted());
         let run = async {
             let turn = turns[urgency as usize].clone().acquire_owned().await;
             let disk = disk.clone();
@@ -196,6 +205,18 @@ impl Storage {
             self.env.blocking(work).await
         };
         timeout(DISK_PATIENCE, run).await.unwrap_or(Err(BlockServiceError::Broken))
+    }
+
+    /// Waits until a spinning disk can spare the time to move so many bytes for a repair or a scrub.
+    pub async fn yield_to_users(&self, disk: DiskId, bytes: usize) {
+        if let Some(drive) = self.find(disk) {
+            drive.arm.turn(bytes).await;
+        }
+    }
+
+    /// Tells every disk [whether it spins](Disk::set_spinning).
+    pub fn set_spinning(&self, spin: bool) {
+        self.drives().for_each(|drive| drive.disk.set_spinning(spin));
     }
 
     /// Finds a disk for a piece of work, and counts that if it is a user's.

@@ -29,6 +29,12 @@ pub struct Set {
     /// How long a region that is away may keep the others from freeing space
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     region_grace: Option<Duration>,
+    /// Whether the storage nodes' disks have to seek
+    #[arg(long, value_name = "true|false", hide_possible_values = true)]
+    spinning_disks: Option<bool>,
+    /// Keep new files up to this size as three copies, which take twice the room and a tenth of the seeks
+    #[arg(long, value_name = "SIZE")]
+    copies_up_to: Option<bytesize::ByteSize>,
     /// Your word that no metadata machine is ever restored whole, with its `mark_dir`. Any majority then
     /// serves after a power cut. If the word is wrong, saved files may be lost
     #[arg(long, value_name = "true|false", hide_possible_values = true)]
@@ -53,6 +59,9 @@ impl Set {
         map.care.abandon_after = self.abandon_after.unwrap_or(map.care.abandon_after);
         map.care.scrub_period = self.scrub_period.unwrap_or(map.care.scrub_period);
         map.care.region_grace = self.region_grace.unwrap_or(map.care.region_grace);
+        map.care.spinning_disks = self.spinning_disks.unwrap_or(map.care.spinning_disks);
+        map.care.copies_up_to_bytes =
+            self.copies_up_to.map_or(map.care.copies_up_to_bytes, |it| it.0);
         cluster.set_map(map.clone()).await?;
         match self.trust_marks {
             Some(is_on) => super::trust::set(cluster, &map, is_on).await,

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use tidewater_blocks::{Block, Pages};
 use tidewater_net::{Env, Peer, Peers};
 use tidewater_protocol::block::{
-    BlockId, BlockServiceError, BorrowBlock, ConfirmBlock, FetchBlock, PAGE_BYTES, ReadBlock,
-    ReplaceBlock, TryReadBlock, WriteBlock, WriteKey, WriterProof,
+    BlockId, BlockServiceError, BorrowBlock, ConfirmBlock, FetchBlock, PAGE_BYTES, ReadBehindUsers,
+    ReadBlock, ReplaceBlock, TryReadBlock, WriteBlock, WriteKey, WriterProof,
 };
 use tidewater_protocol::fetch::lenders;
 use tidewater_protocol::volume::{DiskAt, Epoch};
@@ -101,6 +101,7 @@ pub struct BlockIo {
     pub(super) latencies: Arc<Latencies>,
     requests: Arc<AtomicU64>,
     pub(super) key: WriteKey,
+    is_behind_users: bool,
     /// Who is told when the bytes of a call move.
     watchers: Vec<Progress>,
 }
@@ -108,9 +109,19 @@ pub struct BlockIo {
 impl BlockIo {
     /// For a user, who is waiting.
     pub fn new(env: Env, peers: Peers) -> BlockIo {
-        let (latencies, requests, key, watchers) = Default::default();
+        let (latencies, requests, key, is_behind_users, watchers) = Default::default();
         let patience = Patience::OF_A_USER;
-        BlockIo { env, peers, lanes: 0..2, patience, latencies, requests, key, watchers }
+        BlockIo {
+            env,
+            peers,
+            lanes: 0..2,
+            patience,
+            latencies,
+            requests,
+            key,
+            is_behind_users,
+            watchers,
+        }
     }
 
     /// Uses these connections to each node: the first for short calls, any other for bulk.
@@ -121,6 +132,11 @@ impl BlockIo {
     /// Prefers waiting for a slow disk to moving more bytes, as background work and long links do.
     pub fn unhurried(self) -> BlockIo {
         BlockIo { patience: Patience::UNHURRIED, ..self }
+    }
+
+    /// Has [`BlockIo::read_block`] wait until users can spare the disk.
+    pub fn behind_users(self) -> BlockIo {
+        BlockIo { is_behind_users: true, ..self }
     }
 
     /// Writes the spans of the file that has this key. A node can write any without one.
@@ -149,7 +165,10 @@ impl BlockIo {
     ) -> Result<Block, BlockError> {
         let peer = self.peer(map, at.node, block.span.block_bytes())?;
         let call = ReadBlock { disk: at.disk, block, pages: block.span.pages() };
-        let (sums, data) = self.call(&peer, &call, Bytes::new()).await?;
+        let (sums, data) = match self.is_behind_users {
+            true => self.call(&peer, &ReadBehindUsers(call), Bytes::new()).await?,
+            false => self.call(&peer, &call, Bytes::new()).await?,
+        };
         Ok(Block::check(block, sums, data)?)
     }
 

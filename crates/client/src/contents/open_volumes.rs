@@ -59,10 +59,11 @@ impl Client {
         deadline: Instant,
     ) -> Result<Option<Choice>> {
         let (open, random) = (&self.shared.contents.open, self.env().random());
+        let copies_up_to = self.map().care.copies_up_to_bytes;
         let seen = {
             let state = open.state.lock();
             if state.expires > Some(Instant::now())
-                && let Some(choice) = state.choose(len, random)
+                && let Some(choice) = state.choose(len, copies_up_to, random)
             {
                 return Ok(Some(choice));
             }
@@ -82,7 +83,7 @@ impl Client {
             open.state.lock().take_in(sample, machines >= Geometry::Narrow.width());
         }
         let state = open.state.lock();
-        match state.choose(len, random) {
+        match state.choose(len, copies_up_to, random) {
             _ if state.expires.is_none() => Ok(None),
             None if state.sample.lacks_room() => Err(FsError::NoSpace.into()),
             choice => Ok(choice),
@@ -119,8 +120,8 @@ fn site(volume: &Volume) -> Option<&Site> {
 }
 
 impl State {
-    fn choose(&self, len: Option<usize>, random: u64) -> Option<Choice> {
-        let volumes = self.sample.volumes_for(len);
+    fn choose(&self, len: Option<usize>, copies_up_to: u64, random: u64) -> Option<Choice> {
+        let volumes = self.sample.preferred_volumes_for(len, copies_up_to);
         let volume = volumes.get((random as usize).checked_rem(volumes.len())?)?;
         Some(Choice { volume: volume.id, geometry: volume.geometry, site: site(volume)?.clone() })
     }
@@ -133,7 +134,8 @@ impl State {
 
     /// Unless the region `can_code`, it has too few machines, and asking again soon would find no coded volumes either.
     fn take_in(&mut self, sample: Opening, can_code: bool) {
-        let is_poor = sample.copies.is_empty() || sample.coded.is_empty() && can_code || sample.lacks_room();
+        let is_poor =
+            sample.copies.is_empty() || sample.coded.is_empty() && can_code || sample.lacks_room();
         // The registry hears that a disk is full a moment after the writer does. A lack of coded volumes
         // says nothing of room, since a small region has none.
         let met_full = self.failed_disks.values().any(|&(_, why)| why == BlockServiceError::Full);

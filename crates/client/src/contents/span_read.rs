@@ -84,8 +84,10 @@ impl BlockIo {
         range: Range<usize>,
         errors: &mut Vec<(usize, BlockError)>,
     ) -> Option<impl FnOnce() -> Vec<Bytes> + use<>> {
-        let mut gather =
-            ReadPlan::new(span, range, &self.latencies.slowness(disks), self.env.random());
+        // Readers of spinning disks agree on one copy, or three nodes would each seek to it and keep it in memory.
+        let agreed = span.file.random().wrapping_add(span.number.into());
+        let choice = if map.care.spinning_disks { agreed } else { self.env.random() };
+        let mut gather = ReadPlan::new(span, range, &self.latencies.slowness(disks), choice);
         let (mut sent, mut answers) = (Vec::new(), FuturesUnordered::new());
         while !gather.is_hopeless() {
             if let Some(ask) = gather.asks.get(sent.len()) {

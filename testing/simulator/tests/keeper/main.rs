@@ -29,6 +29,7 @@ mod shelf;
 mod snapshot_races;
 mod snapshot_restores;
 mod snapshots;
+mod spinning;
 mod stale_answers;
 mod unfinished;
 

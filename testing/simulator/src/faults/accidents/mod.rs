@@ -27,6 +27,7 @@ pub const SHORT_CARE: StoragePolicy = StoragePolicy {
     abandon_after: Duration::from_secs(12),
     scrub_period: Duration::from_secs(15),
     region_grace: Duration::from_secs(8),
+    ..StoragePolicy::DEFAULT
 };
 
 /// How long an accident lasts at least. It leaves some seconds for acting on the longest period.

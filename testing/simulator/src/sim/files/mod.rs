@@ -325,4 +325,8 @@ impl OpenFile for Handle {
         let bytes = self.1.lock().bytes.get(range).map(Bytes::copy_from_slice);
         bytes.ok_or(ErrorKind::UnexpectedEof.into())
     }
+
+    fn size_bytes(&self) -> io::Result<usize> {
+        Ok(self.1.lock().bytes.len())
+    }
 }

@@ -1,0 +1,68 @@
+//! What saves the time of disks that have to seek.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_protocol::Method;
+use tidewater_protocol::registry::StoragePolicy;
+use tidewater_simulator::cluster::Shape;
+use tidewater_simulator::sim::{Death, Route, Trouble};
+
+use crate::shelf::violation;
+use crate::{EAST, check, pass_s, shape};
+
+fn spinning(regions: usize) -> Shape {
+    let usual = shape(regions, 8);
+    let care = StoragePolicy { spinning_disks: true, copies_up_to_bytes: 600_000, ..usual.care };
+    Shape { care, ..usual }
+}
+
+#[test]
+fn files_up_to_the_limit_are_copies_and_longer_ones_are_coded() {
+    check(0..1, spinning(1), async |shelf| {
+        for (len, geometry, blocks) in [(600_000, ".1+2.", 3), (600_001, ".4+2.", 6)] {
+            let (path, bytes) = (format!("/{len}"), Bytes::from_iter((0..251).cycle().take(len)));
+            shelf.client(EAST).put(path.as_str(), bytes.clone()).await.map_err(violation)?;
+            assert_eq!(
+                shelf.blocks(EAST).iter().filter(|it| it.contains(geometry)).count(),
+                blocks
+            );
+            assert!(shelf.client(EAST).get(path.as_str()).await == Ok(bytes));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn long_packed_copies_outlast_a_power_cut_and_are_rebuilt_behind_users() {
+    check(0..2, spinning(2), async |shelf| {
+        shelf.add(EAST, 18).await?;
+        let nodes = shelf.nodes(EAST);
+        nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        nodes.iter().for_each(|node| node.start());
+        shelf.cluster.until_storage_is_whole().await?;
+        let before = shelf.blocks(EAST);
+        // Only reads that wait for users can then rebuild anything.
+        let ban = shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ReadBlock));
+        shelf.destroy(&nodes[0]);
+        shelf.adding(EAST, shelf.until_repaired(EAST)).await?;
+        let after = shelf.blocks(EAST);
+        assert!(before.iter().all(|block| after.contains(block)));
+        shelf.world.mend(ban);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_scrub_of_sound_disks_sends_no_block_over_the_network() {
+    let (usual, scrub_period) = (shape(1, 6), Duration::from_secs(10));
+    let care = StoragePolicy { scrub_period, ..usual.care };
+    check(0..1, Shape { care, ..usual }, async |shelf| {
+        shelf.add(EAST, 9).await?;
+        let written = shelf.world.block_bytes_sent(EAST, EAST);
+        assert!(written > 0);
+        pass_s(35).await;
+        assert_eq!(shelf.world.block_bytes_sent(EAST, EAST), written);
+        Ok(())
+    });
+}
