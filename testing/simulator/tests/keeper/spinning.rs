@@ -9,7 +9,7 @@ use tidewater_simulator::cluster::Shape;
 use tidewater_simulator::sim::{Death, Route, Trouble};
 
 use crate::shelf::violation;
-use crate::{EAST, check, pass_s, shape};
+use crate::{EAST, Outcome, Shelf, check, pass_s, shape};
 
 fn spinning(regions: usize) -> Shape {
     let usual = shape(regions, 8);
@@ -33,23 +33,34 @@ fn files_up_to_the_limit_are_copies_and_longer_ones_are_coded() {
     });
 }
 
+/// Destroys a node while files are written, and checks that each of its blocks comes back.
+async fn rebuild_a_node(shelf: &Shelf<'_>) -> Outcome {
+    let before = shelf.blocks(EAST);
+    shelf.destroy(&shelf.nodes(EAST)[0]);
+    shelf.adding(EAST, shelf.until_repaired(EAST)).await?;
+    let after = shelf.blocks(EAST);
+    assert!(before.iter().all(|block| after.contains(block)));
+    Ok(())
+}
+
 #[test]
-fn long_packed_copies_outlast_a_power_cut_and_are_rebuilt_behind_users() {
+fn long_packed_copies_outlast_a_power_cut_and_the_loss_of_a_node() {
     check(0..2, spinning(2), async |shelf| {
         shelf.add(EAST, 18).await?;
         let nodes = shelf.nodes(EAST);
         nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
         nodes.iter().for_each(|node| node.start());
         shelf.cluster.until_storage_is_whole().await?;
-        let before = shelf.blocks(EAST);
-        // Only reads that wait for users can then rebuild anything.
+        rebuild_a_node(shelf).await
+    });
+}
+
+#[test]
+fn a_rebuild_makes_only_reads_that_wait_for_users() {
+    check(0..2, spinning(1), async |shelf| {
+        shelf.add(EAST, 18).await?;
         let ban = shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ReadBlock));
-        shelf.destroy(&nodes[0]);
-        shelf.adding(EAST, shelf.until_repaired(EAST)).await?;
-        let after = shelf.blocks(EAST);
-        assert!(before.iter().all(|block| after.contains(block)));
-        shelf.world.mend(ban);
-        Ok(())
+        rebuild_a_node(shelf).await.map(|()| shelf.world.mend(ban))
     });
 }
 
@@ -59,10 +70,12 @@ fn a_scrub_of_sound_disks_sends_no_block_over_the_network() {
     let care = StoragePolicy { scrub_period, ..usual.care };
     check(0..1, Shape { care, ..usual }, async |shelf| {
         shelf.add(EAST, 9).await?;
-        let written = shelf.world.block_bytes_sent(EAST, EAST);
-        assert!(written > 0);
+        shelf.read_all(EAST).await?;
+        pass_s(1).await;
+        let read = shelf.world.block_bytes_sent(EAST, EAST);
+        assert!(read > 0);
         pass_s(35).await;
-        assert_eq!(shelf.world.block_bytes_sent(EAST, EAST), written);
+        assert_eq!(shelf.world.block_bytes_sent(EAST, EAST), read);
         Ok(())
     });
 }
