@@ -170,8 +170,9 @@ impl Maintenance {
             heartbeats.send(disks);
             self.courier.expire();
             self.lending.expire();
-            self.storage.set_spinning(map.care.spinning_disks);
-            self.pace.observe(map.care.spinning_disks);
+            let disks_spin = self.client.map().care.spinning_disks;
+            self.storage.set_spinning(disks_spin);
+            self.pace.observe(disks_spin);
             sleep(Heartbeat::PERIOD).await;
         }
     }
