@@ -46,7 +46,7 @@ impl<M: Machine> Driver<M> {
         let mut pulses = interval(PULSE);
         pulses.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let (mut pulse_is_due, gathering) = (false, self.node.next_envelope_in());
+            let (mut pulse_is_due, round_in) = (false, self.node.next_round_in());
             tokio::select! {
                 biased;
                 _ = pulses.tick() => pulse_is_due = true,
@@ -58,7 +58,7 @@ impl<M: Machine> Driver<M> {
                 },
                 Some(envelope) = envelopes.recv() => self.deliver(envelope),
                 () = std::future::ready(()), if self.node.has_work() => {}
-                () = sleep(gathering.unwrap_or_default()), if gathering.is_some() => {}
+                () = sleep(round_in.unwrap_or_default()), if round_in.is_some() => {}
             }
             // Other tasks that are ready to run may have more for this turn, which then shares its
             // packets and its write of the log.

@@ -29,7 +29,7 @@ pub struct Group<M> {
     pub contents: RwLock<Option<Contents<M>>>,
     /// The time through which the contents are sealed. It falls only when they are replaced.
     pub sealed_ns: AtomicU64,
-    /// Follows the time that readers are shown, and is nothing while the replica is blank.
+    /// Follows the time of the last command, and is nothing while the replica is blank.
     pub time: watch::Sender<Option<Time>>,
     /// What confirming a read needs to know of the replica.
     pub standing: Mutex<ReadState>,
@@ -66,8 +66,11 @@ pub struct Shared<M> {
     /// By number, so that finding one writes to no memory that threads share.
     groups: Box<[OnceLock<Arc<Group<M>>>]>,
     pub seats: watch::Sender<Seats>,
-    /// Rung whenever anything has been applied or sealed.
-    pub applied: watch::Sender<()>,
+    /// By number too, and close together, since they are read all at once.
+    safe_ns: Box<[AtomicU64]>,
+    /// Rung whenever the safe time of any group has changed, and whenever a seal has been shown.
+    pub safe_times: watch::Sender<()>,
+    pub sealed: watch::Sender<()>,
     pub bulletin: Arc<ReadVoteTable>,
     /// Whether this node or a partner has a diverged replica, as of the last pulse.
     pub knows_of_divergence: AtomicBool,
@@ -78,8 +81,31 @@ impl<M> Shared<M> {
     pub fn new() -> Shared<M> {
         let last = GroupId::Shard(ShardId(ShardCount::MAX - 1)).number();
         let groups = (0..=last).map(|_| OnceLock::new()).collect();
-        let (seats, applied, bulletin, knows_of_divergence, marks) = Default::default();
-        Shared { clock: Clock::new(), groups, seats, applied, bulletin, knows_of_divergence, marks }
+        let safe_ns = (0..=last).map(|_| AtomicU64::new(0)).collect();
+        let (seats, safe_times, sealed, bulletin, knows_of_divergence, marks) = Default::default();
+        Shared {
+            clock: Clock::new(),
+            groups,
+            seats,
+            safe_ns,
+            safe_times,
+            sealed,
+            bulletin,
+            knows_of_divergence,
+            marks,
+        }
+    }
+
+    pub fn safe_time(&self, group: GroupId) -> Time {
+        let place = self.safe_ns.get(group.number() as usize);
+        Time(place.map_or(0, |time| time.load(Ordering::Acquire)))
+    }
+
+    /// For the driver alone. Returns whether that is a change.
+    pub fn set_safe_time(&self, group: GroupId, time: Time) -> bool {
+        let is_change = self.safe_time(group) != time;
+        self.safe_ns[group.number() as usize].store(time.0, Ordering::Release);
+        is_change
     }
 
     pub fn group(&self, group: GroupId) -> Result<&Group<M>, RpcError> {

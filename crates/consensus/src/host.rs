@@ -1,7 +1,7 @@
 //! The handle through which a server uses its replicas.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -172,14 +172,31 @@ impl<M: Machine> Host<M> {
     /// Waits, without limit, until the group's log time is later than `time`, and returns it. Every
     /// command raises the log time, so given the time of a read this waits for the next change.
     pub async fn wait_past(&self, group: GroupId, time: Time) -> Result<Time, RpcError> {
-        let mut times = self.0.shared.group(group)?.time.subscribe();
-        let reached = times.wait_for(|now| now.is_none_or(|now| now > time)).await;
-        reached.ok().and_then(|now| *now).ok_or(RpcError::NotHere)
+        let shown = self.0.shared.group(group)?;
+        let (mut applied, mut sealed) = (shown.time.subscribe(), self.0.shared.sealed.subscribe());
+        loop {
+            let last_command = applied.borrow_and_update().ok_or(RpcError::NotHere)?;
+            let now = last_command.max(Time(shown.sealed_ns.load(Acquire)));
+            if now > time {
+                return Ok(now);
+            }
+            tokio::select! {
+                biased;
+                _ = applied.changed() => {}
+                _ = sealed.changed() => {}
+            }
+        }
     }
 
-    /// Changes whenever any group here has applied something.
-    pub fn applied(&self) -> watch::Receiver<()> {
-        self.0.shared.applied.subscribe()
+    /// The latest time whose state is final in this node's replica, or zero if there is none to read. It may
+    /// trail [`Host::read`] by a moment.
+    pub fn safe_time(&self, group: GroupId) -> Time {
+        self.0.shared.safe_time(group)
+    }
+
+    /// Changes whenever the safe time of any group here has.
+    pub fn safe_times(&self) -> watch::Receiver<()> {
+        self.0.shared.safe_times.subscribe()
     }
 
     /// The groups that are held here, and who leads them.
@@ -203,6 +220,11 @@ impl<M: Machine> Host<M> {
     /// nothing is logged. This does not wait for them.
     pub async fn seal(&self, at_least: Time) {
         self.tell(Request::Seal(at_least)).await;
+    }
+
+    /// Says that the next seal will be asked for after this long. Learners get their entries with that one.
+    pub async fn expect_seal_in(&self, wait: Duration) {
+        self.tell(Request::ExpectSeal(wait)).await;
     }
 
     /// Says where a node listens.

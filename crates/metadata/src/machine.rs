@@ -59,6 +59,10 @@ impl tidewater_consensus::Machine for Machine {
             it.handle_leap(state, time);
         }
     }
+
+    fn safe_time_limit(&self) -> Time {
+        if let Machine::Shard(it) = self { it.safe_time(Time::MAX) } else { Time::MAX }
+    }
 }
 
 /// A command is logged with the offset that dates it.

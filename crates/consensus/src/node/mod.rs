@@ -3,9 +3,11 @@
 //! A turn is any number of `handle_*` calls, then [`Node::turn`], then `poll_*` until nothing is
 //! left. Its work is in proportion to the groups that something happened to.
 
+mod feeding;
 mod marks;
 mod recovery;
 mod schedule;
+mod seals;
 mod serials;
 
 use std::collections::BTreeSet;
@@ -21,7 +23,9 @@ use crate::links::BEAT_PULSES;
 use crate::message::{Envelope, Message};
 use crate::replica::{Context, Proposal, Replica};
 use crate::{Machine, Placement, Status};
+use feeding::Feeding;
 use schedule::Schedule;
+use seals::Seals;
 use serials::Serials;
 pub use serials::{Serial, StoredSerials};
 
@@ -31,6 +35,7 @@ pub enum Request<M: Machine> {
     /// The group has a reader.
     Hurry(GroupId),
     Seal(Time),
+    ExpectSeal(Duration),
     Place(GroupId, Placement),
     Status(oneshot::Sender<Vec<Status>>),
     Committed(oneshot::Sender<Committed>),
@@ -48,6 +53,8 @@ pub struct Node<M: Machine> {
     /// The groups that this turn will advance.
     active: Vec<GroupId>,
     schedule: Schedule,
+    seals: Seals,
+    feeding: Feeding,
     serials: Serials,
     /// The newest setting heard of. The next write of the log stores it.
     trust: Trust,
@@ -76,7 +83,13 @@ impl<M: Machine> Node<M> {
                     replica.hurry(cx);
                 }
             }
-            Request::Seal(at_least) => self.seal(at_least),
+            Request::Seal(at_least) => {
+                self.cx.shared.clock.observe(at_least);
+                self.seals.want(at_least);
+            }
+            Request::ExpectSeal(wait) => {
+                self.feeding.expect_seal(self.cx.shared.clock.uptime() + wait);
+            }
             Request::Place(group, placement) => self.place(group, placement),
             Request::Status(reply) => {
                 let mut all: Vec<_> =
@@ -168,9 +181,10 @@ impl<M: Machine> Node<M> {
         self.schedule.note_diverged(diverged);
         self.cx.shared.knows_of_divergence.store(is_known, Relaxed);
         if self.cx.pulse % BEAT_PULSES == 1 {
-            self.cx.links.beat(&self.partners, &self.voters);
+            self.cx.links.beat(&self.partners);
             self.wake_all(Replica::announce);
         }
+        self.seals.handle_pulse();
         self.wake_all(Replica::handle_pulse);
     }
 
@@ -186,9 +200,14 @@ impl<M: Machine> Node<M> {
             replica.is_active = false;
             replica.advance(&mut self.cx);
             self.schedule.note(&self.cx, group, replica);
+            self.seals.note(&self.cx.shared, replica);
+            if replica.needs_round() && !std::mem::replace(&mut replica.is_due_a_round, true) {
+                self.feeding.add(group, || self.cx.shared.clock.uptime());
+            }
         }
-        if std::mem::take(&mut self.cx.has_applied) {
-            self.cx.shared.applied.send_replace(());
+        self.pursue_seals();
+        if self.feeding.is_due(|| self.cx.shared.clock.uptime()) {
+            self.feed_learners();
         }
         if !self.farewells.is_empty()
             && !self.replicas.values().any(|replica| replica.could_hand_over(&self.cx))
@@ -215,23 +234,18 @@ impl<M: Machine> Node<M> {
         Some((to, envelope))
     }
 
-    /// How long until an envelope that is being gathered will be due.
-    pub fn next_envelope_in(&self) -> Option<Duration> {
-        Some(self.cx.links.next_due()?.saturating_sub(self.cx.shared.clock.uptime()))
-    }
-
     /// Makes a blank replica if there is none, since a node learns from the other members that it
     /// belongs to a group.
     fn deliver(&mut self, from: NodeId, group: GroupId, message: Message) {
-        let blank = || Box::new(Replica::blank(&self.cx, group));
-        let replica = self.replicas.entry(group).or_insert_with(blank);
-        // Seals come for every group many times a second, and leave nothing for the end of the turn.
-        if !matches!(
+        if matches!(
             message,
             Message::CloseTime { .. } | Message::CloseTimeAck { .. } | Message::TimeClosed { .. }
         ) {
-            activate(&mut self.active, replica);
+            return self.seals.handle_message(from, message);
         }
+        let blank = || Box::new(Replica::blank(&self.cx, group));
+        let replica = self.replicas.entry(group).or_insert_with(blank);
+        activate(&mut self.active, replica);
         replica.handle_message(&mut self.cx, from, message);
     }
 
@@ -261,12 +275,6 @@ impl<M: Machine> Node<M> {
             tracing::warn!("{reason}");
             self.wake_all(Replica::lose_proof);
         }
-    }
-
-    fn seal(&mut self, at_least: Time) {
-        self.cx.shared.clock.observe(at_least);
-        self.cx.seal_wanted = at_least.max(self.cx.seal_wanted);
-        self.replicas.values_mut().for_each(|replica| replica.pursue_seal(&mut self.cx));
     }
 
     fn place(&mut self, group: GroupId, placement: Placement) {

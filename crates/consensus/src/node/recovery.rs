@@ -7,7 +7,7 @@ use tidewater_kv::KvError;
 use tidewater_protocol::{GroupId, HashMap, codec};
 
 use super::marks::{Verdict, judge};
-use super::{Node, Schedule, Serials};
+use super::{Feeding, Node, Schedule, Seals, Serials};
 use crate::group::Shared;
 use crate::job::Job;
 use crate::layout::{self, Applied, Checkpoint, Header, Record};
@@ -68,17 +68,18 @@ impl<M: Machine> Node<M> {
         for (group, record) in recovered.records {
             groups.entry(group).or_default().record = Record::decode(&record)?;
         }
-        let mut replicas = HashMap::default();
+        let (mut replicas, mut seals) = (HashMap::default(), Seals::default());
         for (group, remains) in groups {
             if !cx.shared.has_place_for(group) {
                 return Err(KvError(format!("the disks hold {group}, which cannot be")));
             }
             let replica = Replica::recover(&mut cx, group, remains, &*disks.log)?;
+            seals.note(&cx.shared, &replica);
             replicas.insert(group, Box::new(replica));
         }
-        header.seals.retain(|(group, seal)| {
-            replicas.get_mut(group).map(|replica| replica.trust_seal(&mut cx, *seal)).is_some()
-        });
+        header.seals.retain(|(group, _)| replicas.contains_key(group));
+        header.seals.iter().for_each(|(_, seal)| cx.shared.clock.observe(seal.time));
+        seals.handle_written(&cx.shared, &header.seals);
         let (schedule, voters, partners) =
             (Schedule::new(header), BTreeSet::new(), BTreeSet::new());
         Ok(Node {
@@ -87,6 +88,8 @@ impl<M: Machine> Node<M> {
             replicas,
             active: Vec::new(),
             schedule,
+            seals,
+            feeding: Feeding::default(),
             serials,
             trust: marks.trust,
             voters,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_kv::{Cache, Store, Writes};
 use tidewater_protocol::node::{Committed, Trust};
-use tidewater_protocol::{Date, GroupId, HashMap, NodeId, Time};
+use tidewater_protocol::{Date, GroupId, HashMap, NodeId};
 use tokio::sync::Semaphore;
 
 use super::download::MAX_DOWNLOADS;
@@ -72,8 +72,6 @@ pub struct Context<M> {
     pub lagging_until: u64,
     /// Where each group should be.
     pub wanted: HashMap<GroupId, Placement>,
-    /// Leaders seal times until they have reached this one.
-    pub seal_wanted: Time,
     pub download_slots: Arc<Semaphore>,
     pub pacing: Pacing,
 
@@ -85,13 +83,10 @@ pub struct Context<M> {
     pub garbage: VecDeque<Range<Bytes>>,
     /// Messages that wait until a write of the log has stored the clock.
     pub after_clock_is_written: Vec<(NodeId, GroupId, Message)>,
-    /// Whether a learner has heard a seal that the log's header lacks.
-    pub has_unwritten_seals: bool,
     /// The size of the changes that the next flush will take.
     pub dirty_bytes: usize,
 
-    /// News for the node, which clears them when it has acted.
-    pub has_applied: bool,
+    /// News for the node, which clears it when it has acted.
     pub members_changed: bool,
 }
 
@@ -137,16 +132,13 @@ impl<M> Context<M> {
             outreached_pulses: 0,
             lagging_until: 0,
             wanted: HashMap::default(),
-            seal_wanted: Time::ZERO,
             download_slots: Arc::new(Semaphore::new(MAX_DOWNLOADS)),
             pacing: Pacing::default(),
             fetches: VecDeque::new(),
             ready_jobs: VecDeque::new(),
             garbage: VecDeque::new(),
             after_clock_is_written: Vec::new(),
-            has_unwritten_seals: false,
             dirty_bytes: 0,
-            has_applied: false,
             members_changed: true,
         }
     }

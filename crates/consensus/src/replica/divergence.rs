@@ -40,7 +40,7 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Whether a log with `entry` cannot have all that is committed here.
-    pub(super) fn is_contradicted_by(&self, entry: Position) -> bool {
+    pub fn is_contradicted_by(&self, entry: Position) -> bool {
         let index = entry.index.min(self.committed_index()).max(self.tail().cut().index);
         self.tail().term_at(index).is_some_and(|term| entry.contradicts(Position { term, index }))
             || self.state.applied.landmarks.contradict(entry)

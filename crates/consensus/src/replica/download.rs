@@ -215,6 +215,7 @@ impl<M: Machine> Replica<M> {
         cx.garbage.push_back(state_keys(self.group, self.state.generation));
         cx.pacing.forget(self.group);
         self.state = checkpoint;
+        self.notice_own_part();
         let at = self.state.applied.position;
         tracing::debug!(group = %self.group, time = ?self.state.applied.time, "replaced the state");
         let tail = if self.is_blank() { Tail::after(at) } else { self.tail().rebased(at) };
