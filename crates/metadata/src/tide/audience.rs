@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewater_protocol::NodeId;
 
-/// The shortest time between two rounds of gossip, which grows with the number that a hub talks to.
+/// The time between two rounds of gossip in the long run, at the least. It grows with the number that a hub talks to.
 const PERIOD_PER_NODE: Duration = Duration::from_micros(200);
 const MIN_PERIOD: Duration = Duration::from_millis(3);
 const MAX_PERIOD: Duration = Duration::from_millis(20);
