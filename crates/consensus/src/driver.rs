@@ -1,5 +1,6 @@
 //! The one task that feeds a node its events, and carries out what it asks for.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
@@ -8,7 +9,7 @@ use tidewater_kv::KvError;
 use tidewater_net::{Env, Task};
 use tidewater_protocol::NodeId;
 use tokio::sync::mpsc::Receiver;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::addresses::Addresses;
 use crate::applier::Progress;
@@ -41,15 +42,27 @@ impl<M: Machine> Driver<M> {
     pub async fn run(
         mut self,
         mut requests: Receiver<Request<M>>,
+        mut patient: Receiver<(Instant, Request<M>)>,
         mut envelopes: Receiver<(NodeId, Envelope)>,
     ) -> Result<(), KvError> {
         let mut pulses = interval(PULSE);
         pulses.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // The first patient proposal is held here. The others stay in their queue, and wake nobody.
+        let (mut waiting, mut patience) = (None, pin!(sleep(PULSE)));
         loop {
             let (mut pulse_is_due, round_in) = (false, self.node.next_round_in());
             tokio::select! {
                 biased;
                 _ = pulses.tick() => pulse_is_due = true,
+                () = &mut patience, if waiting.is_some() => {
+                    let later = drain(&mut patient, TURN_REQUESTS).map(|(_, request)| request);
+                    waiting.take().into_iter().chain(later).for_each(|it| self.node.handle_request(it));
+                }
+                Some((deadline, first)) = patient.recv(), if waiting.is_none() => {
+                    waiting = Some(first);
+                    patience.as_mut().reset(deadline);
+                    continue;
+                }
                 Some(done) = self.jobs.next() => self.node.handle_done(done?)?,
                 Some(progress) = self.batches.next() => self.node.handle_applied(progress?)?,
                 request = requests.recv() => match request {

@@ -12,6 +12,7 @@ use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{GroupId, NodeId, Role, RpcError, Time};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::time::Instant;
 
 use crate::addresses::Addresses;
 use crate::driver::Driver;
@@ -45,6 +46,7 @@ struct Handles<M: Machine> {
     shared: Arc<Shared<M>>,
     addresses: Arc<Addresses>,
     requests: mpsc::Sender<Request<M>>,
+    patient: mpsc::Sender<(Instant, Request<M>)>,
     reads: Arc<Reads>,
     _confirmer: Task,
     envelopes: mpsc::Sender<(NodeId, Envelope)>,
@@ -78,11 +80,13 @@ impl<M: Machine> Host<M> {
         let node = env.blocking(recover).await?;
 
         let (requests, queued_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let (patient, queued_patient) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (envelopes, queued_envelopes) = mpsc::channel(MAX_QUEUED_ENVELOPES);
         let (report, fault) = watch::channel(None);
         let driver = Driver::new(env.clone(), node, disks, addresses.clone());
         env.spawn(async move {
-            if let Err(fault) = driver.run(queued_requests, queued_envelopes).await {
+            if let Err(fault) = driver.run(queued_requests, queued_patient, queued_envelopes).await
+            {
                 tracing::error!(%fault, "the replicas have stopped");
                 report.send_replace(Some(fault));
             }
@@ -94,6 +98,7 @@ impl<M: Machine> Host<M> {
             shared,
             addresses,
             requests,
+            patient,
             reads,
             _confirmer,
             envelopes,
@@ -129,13 +134,28 @@ impl<M: Machine> Host<M> {
         group: GroupId,
         command: Bytes,
     ) -> Result<(M::Output, Time), RpcError> {
+        self.propose_by(None, group, command).await
+    }
+
+    /// Like [`Host::propose`], but the command may wait until `deadline` for others, to share their packets and
+    /// their writes of the log.
+    pub async fn propose_by(
+        &self,
+        deadline: Option<Instant>,
+        group: GroupId,
+        command: Bytes,
+    ) -> Result<(M::Output, Time), RpcError> {
         if command.len() > MAX_COMMAND_BYTES {
             return Err(RpcError::Malformed(format!("{} bytes in one command", command.len())));
         }
         let bytes = (command.len() + PROPOSAL_OVERHEAD_BYTES) as u32;
         let room = self.0.proposal_room.clone().try_acquire_many_owned(bytes);
         let (proposal, outcome) = Proposal::new(command, room.map_err(|_| RpcError::Busy)?);
-        offer(&self.0.requests, Request::Propose(group, proposal))?;
+        let request = Request::Propose(group, proposal);
+        match deadline {
+            Some(deadline) => offer(&self.0.patient, (deadline, request))?,
+            None => offer(&self.0.requests, request)?,
+        }
         outcome.await.unwrap_or(Err(RpcError::Lost))
     }
 

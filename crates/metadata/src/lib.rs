@@ -7,7 +7,7 @@
 //! # Reading order
 //!
 //! 1. `node` and `machine`: how a handler reads a replica, and how it logs a command.
-//! 2. `writes`, unless only the `reserve` is left. One that touches several shards goes on to `transactions`, whose batches `steps`
+//! 2. `writes`, at their `pace`, unless only the `reserve` is left. One that touches several shards goes on to `transactions`, whose batches `steps`
 //!    takes to the shards, at the pace of a `window`. `routing` finds their leaders.
 //! 3. `reads`, and `paths` for a client that lacks the directory's id. `fetcher` waits for the
 //!    disk, and `detached` for slow scans. `ancestry` checks the directories above one that a user names by its id,
@@ -39,6 +39,7 @@ mod map;
 mod node;
 mod open_files;
 mod outlook;
+mod pace;
 mod pass;
 mod paths;
 mod present;

@@ -26,6 +26,7 @@ use crate::holds::Holds;
 use crate::layouts::FoundSpans;
 use crate::machine::{Group, Machine};
 use crate::open_files::OpenFiles;
+use crate::pace::Pace;
 use crate::paths::KnownPaths;
 use crate::primary::Regions;
 use crate::reserve::Reserve;
@@ -63,6 +64,7 @@ pub struct Node {
     pub regions: Regions,
     pub dates: Dates,
     pub seals: Seals,
+    pub pace: Pace,
     pub uptime: UnloggedUptime,
     pub tide: watch::Sender<Tide>,
     pub known_commits: KnownCommits,
@@ -119,6 +121,7 @@ impl Node {
             regions: Regions::new(map.regions.len()),
             dates: Dates::default(),
             seals: Seals::default(),
+            pace: Pace::default(),
             uptime: UnloggedUptime::default(),
             tide: watch::Sender::new(tide),
             known_commits: KnownCommits::default(),
@@ -258,8 +261,18 @@ impl Node {
         group: G,
         command: &G::Command,
     ) -> Result<G::Output, RpcError> {
+        self.propose_by(None, group, command).await
+    }
+
+    /// The same, but the command may wait for others until `round`.
+    pub async fn propose_by<G: Group>(
+        &self,
+        round: Option<Instant>,
+        group: G,
+        command: &G::Command,
+    ) -> Result<G::Output, RpcError> {
         let dated = codec::encode(&(self.date_offset(), command));
-        let (output, _) = self.host.propose(group.id(), dated.into()).await?;
+        let (output, _) = self.host.propose_by(round, group.id(), dated.into()).await?;
         Ok(G::output(output))
     }
 

@@ -3,7 +3,7 @@
 //! A shard can be read at a time only once it has reached it, and a tide mark is held back by the
 //! slowest shard. And a path is dated by the shard that it was looked up on, so one that stood
 //! still would give out paths too old for the others to check. So all leaders seal the time now and
-//! then, and eagerly for a while after someone has had to wait.
+//! then, and at once when someone waits. While many do, leaders are *eager*: they seal at a steady pace, unasked.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::machine::Group;
 use crate::node::Node;
+use crate::pace::until_next;
 
 /// How far the other regions may fall behind for want of seals when nobody is waiting.
 const IDLE_PERIOD: Duration = Duration::from_millis(200);
@@ -24,39 +25,76 @@ const IDLE_PERIOD: Duration = Duration::from_millis(200);
 const EAGER_PERIOD: Duration = Duration::from_millis(10);
 const EAGER_FOR: Duration = Duration::from_millis(300);
 
+/// The time between two seals while a crowd writes. That halves what seals, learners and gossip cost.
+const CROWDED_PERIOD: Duration = Duration::from_millis(20);
+
+/// How long after a round of a crowd's writes begins a seal is made. Its transactions have mostly ended by then.
+const AFTER_ROUND: Duration = Duration::from_millis(7);
+
 /// How often a node asks again while its callers go on waiting.
 const ASK_PERIOD: Duration = Duration::from_millis(200);
 
-/// Asks a node to seal the groups that it leads eagerly, from this time on.
+/// Leaders are asked to be eager once the cluster's callers come more often than this, and have for an
+/// [`ASK_PERIOD`]. A seal for each caller would then cost about as much.
+const EAGER_BELOW_GAP: Duration = Duration::from_millis(15);
+
+/// Asks a node to seal the groups that it leads, at this time or later.
 #[derive(Serialize, Deserialize)]
-struct WantSeals(Time);
+struct WantSeals {
+    time: Time,
+    is_eager: bool,
+}
 call!(WantSeals => ());
 
-/// The latest times that someone is waiting for.
+/// What callers are waiting for.
 #[derive(Default)]
 pub struct Seals {
     /// Through this node, from all shards.
-    wanted: watch::Sender<Time>,
+    wanted: watch::Sender<Wanted>,
     /// Through any node, from the shards that this one leads.
-    owed: watch::Sender<Time>,
+    owed: watch::Sender<Owed>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Wanted {
+    time: Time,
+    /// How many there have been in all.
+    callers: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Owed {
+    time: Time,
+    eager_until: Option<Instant>,
+}
+
+impl Owed {
+    fn is_eager(&self) -> bool {
+        self.eager_until.is_some_and(|until| Instant::now() < until)
+    }
 }
 
 impl Seals {
     /// Asks for every shard to reach `time`, which must come from a node.
     pub fn want(&self, time: Time) {
-        self.wanted.send_modify(|wanted| *wanted = time.max(*wanted));
+        self.wanted.send_modify(|it| {
+            *it = Wanted { time: time.max(it.time), callers: it.callers.wrapping_add(1) };
+        });
     }
 
     /// Whether anyone in the cluster has lately had to wait for time to move.
     pub fn are_awaited(&self, now: Time) -> bool {
-        now.since(*self.owed.borrow()) < EAGER_FOR
+        now.since(self.owed.borrow().time) < EAGER_FOR
     }
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     let node = node.clone();
-    router.on_notice(move |_, WantSeals(time)| {
-        node.seals.owed.send_modify(|owed| *owed = time.max(*owed));
+    router.on_notice(move |_, WantSeals { time, is_eager }| {
+        node.seals.owed.send_modify(|owed| {
+            owed.time = time.max(owed.time);
+            owed.eager_until = is_eager.then(|| Instant::now() + EAGER_FOR).or(owed.eager_until);
+        });
     });
 }
 
@@ -72,37 +110,49 @@ impl Node {
 
     pub async fn ask_for_seals(self: Arc<Self>) {
         let mut wanted = self.seals.wanted.subscribe();
+        // A leaky bucket: each caller adds its share of time, which drains as time passes.
+        let (mut counted, mut drained_at) = (0, Instant::now());
         while wanted.changed().await.is_ok() {
+            let Wanted { time, callers } = *wanted.borrow_and_update();
+            let (peers, now) = (self.peers_in(RegionId::PRIMARY), Instant::now());
+            // The other nodes are taken to have as many callers.
+            let share = EAGER_BELOW_GAP * peers.len() as u32;
+            let added = share * callers.wrapping_sub(std::mem::replace(&mut counted, callers));
+            let is_eager = drained_at.max(now) + added >= now + share + ASK_PERIOD;
+            drained_at = (drained_at.max(now) + added).min(now + 2 * ASK_PERIOD);
             // This node's time, too, keeps the clocks of the replica sets together.
-            let time = self.now().max(*wanted.borrow_and_update());
-            for (_, peer) in self.peers_in(RegionId::PRIMARY) {
-                peer.notify(&WantSeals(time));
+            let time = self.now().max(time);
+            for (_, peer) in peers {
+                peer.notify(&WantSeals { time, is_eager });
             }
-            sleep(ASK_PERIOD).await;
+            if is_eager {
+                sleep(ASK_PERIOD).await;
+            }
         }
     }
 
     pub async fn seal(self: Arc<Self>) {
-        let (mut owed, mut eager_until) = (self.seals.owed.subscribe(), Instant::now());
+        let (mut owed, mut is_eager) = (self.seals.owed.subscribe(), false);
         loop {
-            let is_eager = Instant::now() < eager_until;
-            let period = if is_eager { EAGER_PERIOD } else { IDLE_PERIOD };
+            let period = match is_eager {
+                true if self.pace.has_crowd() => CROWDED_PERIOD,
+                true => EAGER_PERIOD,
+                false => IDLE_PERIOD,
+            };
+            // All leaders seal at the same moments, since a mark waits for the last of them.
+            let wait = until_next(period, self.estimated_now() + (period - AFTER_ROUND));
+            if is_eager {
+                self.host.expect_seal_in(wait).await;
+            }
             tokio::select! {
                 biased;
-                () = sleep(self.until_next(period)) => {}
-                _ = owed.changed(), if !is_eager => owed.mark_changed(),
+                () = sleep(wait) => {}
+                _ = owed.changed(), if !is_eager => {}
             }
-            if owed.has_changed().is_ok_and(|has_changed| has_changed) {
-                self.host.clock().observe(*owed.borrow_and_update());
-                eager_until = Instant::now() + EAGER_FOR;
-            }
+            let owed = *owed.borrow_and_update();
+            self.host.clock().observe(owed.time);
             self.host.seal(self.now()).await;
+            is_eager = owed.is_eager();
         }
-    }
-
-    /// All leaders seal at the same multiples of the period, since a mark waits for the last of
-    /// them.
-    fn until_next(&self, period: Duration) -> Duration {
-        period - Duration::from_nanos(self.estimated_now().0 % period.as_nanos() as u64)
     }
 }

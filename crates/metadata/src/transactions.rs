@@ -14,7 +14,7 @@ use tidewater_namespace::coordinator::{Command, Driver, Output, Reply, Txn};
 use tidewater_protocol::write::{Mutate, Op, RequestId};
 use tidewater_protocol::{DirId, GroupId, HashMap, RpcError, codec};
 use tokio::sync::{Mutex, Notify, mpsc, oneshot};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
 use crate::machine::TheCoordinator;
 use crate::node::{Node, within};
@@ -33,7 +33,12 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// The end of a transaction is logged with the next decision, or on its own after about this long.
 const TIDY_PERIOD: Duration = Duration::from_millis(100);
 
-type Request = (Txn, oneshot::Sender<Reply>);
+struct Request {
+    txn: Txn,
+    waiter: oneshot::Sender<Reply>,
+    /// Until when it may wait for others.
+    round: Option<Instant>,
+}
 
 /// The requests on their way from their handlers to the driver.
 pub struct Requests {
@@ -58,7 +63,7 @@ impl Requests {
 
 impl Node {
     /// Hands a request to the driver, and waits for its decision.
-    pub async fn transact(&self, request: Mutate) -> Reply {
+    pub async fn transact(&self, request: Mutate, round: Option<Instant>) -> Reply {
         self.require_leader(GroupId::Coordinator)?;
         if codec::size(&request) > MAX_REQUEST_BYTES {
             return Err(RpcError::Malformed("the request is too long".into()));
@@ -66,7 +71,10 @@ impl Node {
         let new_dir = self.new_dir_id(&request.op);
         let txn = Txn::new(request, new_dir);
         let (waiter, reply) = oneshot::channel();
-        self.requests.sender.try_send((txn, waiter)).map_err(|_| RpcError::Busy)?;
+        self.requests
+            .sender
+            .try_send(Request { txn, waiter, round })
+            .map_err(|_| RpcError::Busy)?;
         within(PATIENCE, RpcError::Lost, reply.map(|it| it.unwrap_or(Err(RpcError::Lost)))).await
     }
 
@@ -114,7 +122,7 @@ impl Node {
         // A node that has just been elected leaves the requests in the queue, for the driver it is
         // about to run.
         while hint != Some(self.id)
-            && let Some((_, waiter)) = requests.recv().await
+            && let Some(Request { waiter, .. }) = requests.recv().await
         {
             drop(waiter.send(Err(RpcError::NotLeader { hint })));
         }
@@ -169,6 +177,7 @@ impl<'a> CoordinatorLeader<'a> {
             self.deliveries.send(&mut self.driver);
             let postdated = self.driver.next_decision_in().filter(|wait| !wait.is_zero());
             let room = MAX_QUEUED - self.arrived.len();
+            let round = self.round().filter(|&it| it > Instant::now() || commands.is_empty());
             let (mut logged, mut returned) = (None, None);
             tokio::select! {
                 biased;
@@ -177,6 +186,7 @@ impl<'a> CoordinatorLeader<'a> {
                 _ = requests.recv_many(&mut self.arrived, room), if room > 0 => {}
                 _ = tidy.tick() => is_time_to_tidy = true,
                 () = sleep(postdated.unwrap_or_default()), if postdated.is_some() => {}
+                () = sleep_until(round.unwrap_or_else(Instant::now)), if round.is_some() => {}
             }
             let clock = self.node.now();
             self.driver.handle_clock(clock, self.node.seals.are_awaited(clock));
@@ -210,14 +220,21 @@ impl<'a> CoordinatorLeader<'a> {
         Some(command)
     }
 
+    /// Until when the requests that have arrived wait for more. One that may not wait takes the others along.
+    fn round(&self) -> Option<Instant> {
+        self.arrived.iter().map(|request| request.round).min().flatten()
+    }
+
     fn start_transactions(&mut self) -> Result<(), RpcError> {
-        self.arrived.retain(|(_, waiter)| !waiter.is_closed());
-        if self.arrived.is_empty() && !self.driver.can_move_up() {
+        self.arrived.retain(|request| !request.waiter.is_closed());
+        let is_due = self.round().is_none_or(|round| round <= Instant::now());
+        let due = if is_due { self.arrived.len() } else { 0 };
+        if due == 0 && !self.driver.can_move_up() {
             return Ok(());
         }
         self.node.read(TheCoordinator, |coordinator, state, now| {
             self.driver.move_up(state)?;
-            self.arrived.drain(..).try_for_each(|(txn, waiter)| {
+            self.arrived.drain(..due).try_for_each(|Request { txn, waiter, .. }| {
                 self.waiters.insert(txn.request.id, waiter);
                 self.driver.handle_request(coordinator, state, now, txn)
             })

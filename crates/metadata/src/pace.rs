@@ -1,0 +1,104 @@
+//! Group commit: which writes wait for the next *round*, to be logged together.
+//!
+//! A client that writes one thing after another would be slowed by every wait, and a lone write has
+//! nobody to wait for. But when a crowd of clients each write now and then, no client can tell, and
+//! logging each write by itself would cost several times as much.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_protocol::{ClientId, HashMap, Time};
+use tokio::time::Instant;
+
+/// Rounds begin at the multiples of this in cluster time, so all leaders share their packets and their
+/// syncs. It is a fifth of a write's wait bound.
+const ROUND: Duration = Duration::from_millis(10);
+
+/// Writes are counted over this period and the last.
+const PERIOD: Duration = Duration::from_millis(50);
+
+/// A client that has made more than this many in those is *streaming*, and never waits. One that writes once
+/// in each round gets there.
+const FEW_WRITES: u32 = 3;
+
+/// There is a crowd if a period has had writes from this many other clients, which is over one for each round.
+const CROWD_WRITERS: usize = 8;
+
+/// How long it is from `now` to the next multiple of `period`.
+pub fn until_next(period: Duration, now: Time) -> Duration {
+    period - Duration::from_nanos(now.0 % period.as_nanos() as u64)
+}
+
+/// When the first round after `now` begins.
+pub fn next_round(now: Time) -> Instant {
+    Instant::now() + until_next(ROUND, now)
+}
+
+/// Who has lately written through this node.
+pub struct Pace(Mutex<Periods>);
+
+struct Periods {
+    ends: Instant,
+    current: Period,
+    last: Period,
+}
+
+#[derive(Default)]
+struct Period {
+    writes: HashMap<ClientId, u32>,
+    occasional_writers: usize,
+}
+
+impl Default for Pace {
+    fn default() -> Pace {
+        let (current, last) = Default::default();
+        Pace(Mutex::new(Periods { ends: Instant::now(), current, last }))
+    }
+}
+
+impl Pace {
+    /// Notes a write, and says whether it should wait for the next round.
+    pub fn admit(&self, client: ClientId) -> bool {
+        let mut periods = self.0.lock();
+        let Periods { current, last, .. } = periods.up_to_date();
+        let writes = current.writes.entry(client).or_default();
+        *writes += 1;
+        let is_occasional = *writes + last.writes.get(&client).unwrap_or(&0) <= FEW_WRITES;
+        current.occasional_writers += usize::from(is_occasional && *writes == 1);
+        is_occasional && last.occasional_writers >= CROWD_WRITERS
+    }
+
+    pub fn has_crowd(&self) -> bool {
+        self.0.lock().up_to_date().last.occasional_writers >= CROWD_WRITERS
+    }
+}
+
+impl Periods {
+    fn up_to_date(&mut self) -> &mut Periods {
+        let now = Instant::now();
+        if now >= self.ends {
+            let ended = std::mem::take(&mut self.current);
+            self.last = if now < self.ends + PERIOD { ended } else { Period::default() };
+            self.ends = now + PERIOD;
+        }
+        self
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_occasional_writer_in_a_crowd_waits() {
+    let (pace, streaming) = (Pace::default(), ClientId(0));
+    let mut others = (1..).map(ClientId);
+    let mut after_writes_every = async |gap_ms| {
+        for client in others.by_ref().take(200) {
+            pace.admit(client);
+            pace.admit(streaming);
+            tokio::time::advance(Duration::from_millis(gap_ms)).await;
+        }
+        [pace.admit(others.next().unwrap()), pace.admit(streaming)]
+    };
+    assert_eq!(after_writes_every(10).await, [false, false]);
+    assert_eq!(after_writes_every(1).await, [true, false]);
+    tokio::time::advance(2 * PERIOD).await;
+    assert!(!pace.admit(ClientId(u64::MAX)));
+}
