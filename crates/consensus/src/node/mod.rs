@@ -6,6 +6,7 @@
 mod feeding;
 mod marks;
 mod recovery;
+mod resting;
 mod schedule;
 mod seals;
 mod serials;
@@ -24,6 +25,7 @@ use crate::message::{Envelope, Message};
 use crate::replica::{Context, Proposal, Replica};
 use crate::{Machine, Placement, Status};
 use feeding::Feeding;
+use resting::Resting;
 use schedule::Schedule;
 use seals::Seals;
 use serials::Serials;
@@ -52,6 +54,9 @@ pub struct Node<M: Machine> {
     replicas: HashMap<GroupId, Box<Replica<M>>>,
     /// The groups that this turn will advance.
     active: Vec<GroupId>,
+    /// Whether they have had a pulse in it, after which they may rest.
+    has_pulsed: bool,
+    resting: Resting,
     schedule: Schedule,
     seals: Seals,
     feeding: Feeding,
@@ -161,7 +166,8 @@ impl<M: Machine> Node<M> {
         self.cx.pulse += 1;
         self.cx.wall = wall;
         self.cx.links.handle_pulse(&self.cx.shared.clock);
-        let batch_began = self.replicas.values().filter_map(|replica| replica.applying_since).min();
+        let awake = self.resting.due(self.cx.pulse, true);
+        let batch_began = awake.iter().filter_map(|it| self.replicas[it].applying_since).min();
         self.schedule.handle_pulse(batch_began.map_or(0, |began| self.cx.pulse - began));
         self.cx.is_disk_stalled = self.schedule.is_stalled(&self.cx, &self.voters);
         if std::mem::take(&mut self.cx.members_changed) {
@@ -175,17 +181,28 @@ impl<M: Machine> Node<M> {
             && !self.schedule.is_slowing()
             && self.cx.pulse >= self.cx.lagging_until;
         self.drive_clock(wall);
-        self.has_diverged = self.replicas.values().any(|replica| replica.has_diverged());
+        self.has_diverged = awake.iter().any(|group| self.replicas[group].has_diverged());
         let diverged = self.cx.links.diverged();
         let is_known = self.has_diverged || !diverged.is_empty();
         self.schedule.note_diverged(diverged);
         self.cx.shared.knows_of_divergence.store(is_known, Relaxed);
-        if self.cx.pulse % BEAT_PULSES == 1 {
+        let is_beat = self.cx.pulse % BEAT_PULSES == 1;
+        if is_beat {
             self.cx.links.beat(&self.partners);
-            self.wake_all(Replica::announce);
         }
+        let is_calm = !self.cx.links.take_has_mended()
+            && !self.cx.must_hand_over()
+            && self.cx.links.count_missed(&self.voters) == 0;
+        for group in if is_calm { awake } else { self.resting.due(self.cx.pulse, false) } {
+            let (replica, cx) = self.wake(group).expect("a replica is never removed");
+            if is_beat {
+                replica.announce(cx);
+            }
+            replica.handle_pulse(cx);
+        }
+        self.resting.handle_pulse(&mut self.cx.links, is_beat);
         self.seals.handle_pulse();
-        self.wake_all(Replica::handle_pulse);
+        self.has_pulsed = true;
     }
 
     /// Whether another turn would get further without any event.
@@ -195,12 +212,16 @@ impl<M: Machine> Node<M> {
 
     /// Acts on all that has been handled since the last turn.
     pub fn turn(&mut self) {
+        let has_pulsed = std::mem::take(&mut self.has_pulsed);
         for group in self.active.drain(..) {
             let replica = self.replicas.get_mut(&group).expect("a replica is never removed");
             replica.is_active = false;
             replica.advance(&mut self.cx);
             self.schedule.note(&self.cx, group, replica);
             self.seals.note(&self.cx.shared, replica);
+            if has_pulsed {
+                self.resting.replace(group, replica.rest(&self.cx));
+            }
             if replica.needs_round() && !std::mem::replace(&mut replica.is_due_a_round, true) {
                 self.feeding.add(group, || self.cx.shared.clock.uptime());
             }
@@ -243,9 +264,12 @@ impl<M: Machine> Node<M> {
         ) {
             return self.seals.handle_message(from, message);
         }
+        if self.resting.absorbs(from, group, &message) {
+            return;
+        }
         let blank = || Box::new(Replica::blank(&self.cx, group));
         let replica = self.replicas.entry(group).or_insert_with(blank);
-        activate(&mut self.active, replica);
+        activate(&mut self.active, &mut self.resting, &self.cx, replica);
         replica.handle_message(&mut self.cx, from, message);
     }
 
@@ -282,6 +306,7 @@ impl<M: Machine> Node<M> {
             tracing::warn!(%group, ?placement, "ignored an impossible placement");
         } else if self.cx.wanted.get(&group).is_none_or(|old| old.version <= placement.version) {
             self.cx.wanted.insert(group, placement);
+            self.wake(group);
         }
     }
 
@@ -319,20 +344,35 @@ impl<M: Machine> Node<M> {
     /// The group's replica, which this turn will then advance.
     fn wake(&mut self, group: GroupId) -> Option<(&mut Replica<M>, &mut Context<M>)> {
         let replica = self.replicas.get_mut(&group)?;
-        activate(&mut self.active, replica);
+        activate(&mut self.active, &mut self.resting, &self.cx, replica);
         Some((replica, &mut self.cx))
     }
 
     fn wake_all(&mut self, mut visit: impl FnMut(&mut Replica<M>, &mut Context<M>)) {
         for replica in self.replicas.values_mut() {
-            activate(&mut self.active, replica);
+            activate(&mut self.active, &mut self.resting, &self.cx, replica);
             visit(replica, &mut self.cx);
         }
     }
 }
 
-fn activate<M: Machine>(active: &mut Vec<GroupId>, replica: &mut Replica<M>) {
+fn activate<M: Machine>(
+    active: &mut Vec<GroupId>,
+    resting: &mut Resting,
+    cx: &Context<M>,
+    replica: &mut Replica<M>,
+) {
     if !std::mem::replace(&mut replica.is_active, true) {
         active.push(replica.group);
+        if let Some(rest) = resting.replace(replica.group, None) {
+            replica.end_rest(cx, rest);
+        }
     }
+}
+
+/// The place of a group that is held here, in a table by number.
+fn place_of<T>(table: &mut Vec<Option<T>>, group: GroupId) -> &mut Option<T> {
+    let number = group.number() as usize;
+    table.resize_with(table.len().max(number + 1), || None);
+    &mut table[number]
 }

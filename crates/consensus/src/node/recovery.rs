@@ -7,7 +7,7 @@ use tidewater_kv::KvError;
 use tidewater_protocol::{GroupId, HashMap, codec};
 
 use super::marks::{Verdict, judge};
-use super::{Feeding, Node, Schedule, Seals, Serials};
+use super::{Feeding, Node, Resting, Schedule, Seals, Serials};
 use crate::group::Shared;
 use crate::job::Job;
 use crate::layout::{self, Applied, Checkpoint, Header, Record};
@@ -69,12 +69,14 @@ impl<M: Machine> Node<M> {
             groups.entry(group).or_default().record = Record::decode(&record)?;
         }
         let (mut replicas, mut seals) = (HashMap::default(), Seals::default());
+        let mut resting = Resting::default();
         for (group, remains) in groups {
             if !cx.shared.has_place_for(group) {
                 return Err(KvError(format!("the disks hold {group}, which cannot be")));
             }
             let replica = Replica::recover(&mut cx, group, remains, &*disks.log)?;
             seals.note(&cx.shared, &replica);
+            resting.replace(group, None);
             replicas.insert(group, Box::new(replica));
         }
         header.seals.retain(|(group, _)| replicas.contains_key(group));
@@ -87,6 +89,8 @@ impl<M: Machine> Node<M> {
             has_diverged: replicas.values().any(|replica| replica.has_diverged()),
             replicas,
             active: Vec::new(),
+            has_pulsed: false,
+            resting,
             schedule,
             seals,
             feeding: Feeding::default(),

@@ -41,6 +41,16 @@ impl Timers {
     pub fn hear_leader(&mut self, term: u64) {
         *self = Timers::new(term);
     }
+
+    /// How long ago the leader of `term` was heard, if nothing has been heard of an election since.
+    pub fn since_leader(&self, term: u64) -> Option<u64> {
+        (self.wait_pulses == 0 && self.seen_term == term && self.led_term == term)
+            .then_some(self.silent_pulses)
+    }
+
+    pub fn resume(&mut self, silent_pulses: u64) {
+        self.silent_pulses = silent_pulses;
+    }
 }
 
 impl<M: Machine> Replica<M> {

@@ -24,7 +24,7 @@ use std::sync::atomic::Ordering::Release;
 
 use tidewater_protocol::{GroupId, NodeId, Time};
 
-use super::Node;
+use super::{Node, place_of};
 use crate::Machine;
 use crate::group::Shared;
 use crate::layout::Seal;
@@ -122,13 +122,6 @@ impl Seals {
     fn row(&mut self, group: GroupId) -> Option<&mut Row> {
         self.rows.get_mut(group.number() as usize)?.as_mut()
     }
-}
-
-/// The place of a group that is held here, in a table by number.
-fn place_of<T>(table: &mut Vec<Option<T>>, group: GroupId) -> &mut Option<T> {
-    let number = group.number() as usize;
-    table.resize_with(table.len().max(number + 1), || None);
-    &mut table[number]
 }
 
 impl<M: Machine> Node<M> {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tidewater_protocol::{GroupId, NodeId, Time};
 
-use super::place_of;
 use crate::message::Position;
+use crate::node::place_of;
 use crate::replica::{Lead, Summary};
 use crate::{Clock, Placement};
 

@@ -1,0 +1,70 @@
+//! Idle replicas *rest*, which others call quiescence: pulses and heartbeats pass them by.
+//!
+//! The node sends a resting leader's heartbeats from this table, and notes here those that tell a resting
+//! follower nothing new. So its peers see no difference. Any other event wakes the replica, whose timers are
+//! then set as if it had had every pulse. Only time depends on a pulse, so a wrong rest could cost nothing else.
+
+use tidewater_protocol::{GroupId, NodeId};
+
+use super::place_of;
+use crate::links::{BEAT_PULSES, Links};
+use crate::message::Message;
+use crate::replica::{Duty, Rest};
+
+/// A follower wakes when it has missed a beat.
+const MAX_SILENT_PULSES: u64 = 2 * BEAT_PULSES;
+
+/// Every replica has one pulse in so many. That is often enough to hear of its readers (see `replica/gathering.rs`).
+const MAX_REST_PULSES: u64 = 16;
+
+/// By the number of the group, for each replica.
+#[derive(Default)]
+pub struct Resting(Vec<Option<(GroupId, Option<Rest>)>>);
+
+impl Resting {
+    /// Begins or ends a replica's rest, and returns the one that it had.
+    pub fn replace(&mut self, group: GroupId, rest: Option<Rest>) -> Option<Rest> {
+        place_of(&mut self.0, group).replace((group, rest))?.1
+    }
+
+    /// The groups that need this pulse. All do unless the node `is_calm`.
+    pub fn due(&self, pulse: u64, is_calm: bool) -> Vec<GroupId> {
+        let is_silent = |rest: &Rest| {
+            matches!(rest.duty, Duty::Follow { silent_pulses: MAX_SILENT_PULSES.., .. })
+        };
+        let is_due = |(group, rest): &&(GroupId, Option<Rest>)| {
+            !is_calm
+                || rest.as_ref().is_none_or(is_silent)
+                || (pulse + u64::from(group.number())).is_multiple_of(MAX_REST_PULSES)
+        };
+        self.0.iter().flatten().filter(is_due).map(|(group, _)| *group).collect()
+    }
+
+    /// Stands in for all that rest through a pulse.
+    pub fn handle_pulse(&mut self, links: &mut Links, is_beat: bool) {
+        for (group, rest) in self.0.iter_mut().flatten() {
+            let Some(Rest { term, commit, needed_after, ref mut duty }) = *rest else { continue };
+            match duty {
+                Duty::Follow { silent_pulses, .. } => *silent_pulses += 1,
+                Duty::Lead(followers) if is_beat => followers.iter().for_each(|&node| {
+                    links.send(node, *group, Message::Heartbeat { term, commit, needed_after });
+                }),
+                Duty::Lead(_) => {}
+            }
+        }
+    }
+
+    /// Takes a message if it is a heartbeat that would change nothing but a resting follower's timer.
+    pub fn absorbs(&mut self, from: NodeId, group: GroupId, message: &Message) -> bool {
+        if let Message::Heartbeat { term, commit, needed_after } = *message
+            && let Some(Some((_, Some(rest)))) = self.0.get_mut(group.number() as usize)
+            && (rest.term, rest.commit, rest.needed_after) == (term, commit, needed_after)
+            && let Duty::Follow { leader, silent_pulses } = &mut rest.duty
+            && *leader == from
+        {
+            *silent_pulses = 0;
+            return true;
+        }
+        false
+    }
+}
