@@ -133,6 +133,9 @@ pub trait HighWater: Send + Sync {
     /// Replaces the durable mark, and returns once it would survive a power cut.
     fn sync(&self, mark: Mark) -> Result<(), KvError>;
 
+    /// Whether the last [`HighWater::sync`] took longer than handing work to another thread does.
+    fn is_slow(&self) -> bool;
+
     /// A time that the server keeps beside the volatile mark, on the same terms.
     fn time(&self) -> Option<Time>;
 

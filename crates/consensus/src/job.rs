@@ -16,8 +16,10 @@ use crate::{Disks, Entry, LogWrite, Mark, WalWriteId};
 const ERASE_KEYS: usize = 4096;
 
 pub enum Job {
-    /// Writes and syncs the log, and then the high-water marks.
-    WriteLog(LogWrite, MarkWrite),
+    /// Writes and syncs the log, and then the high-water marks if they are given.
+    WriteLog(LogWrite, Option<MarkWrite>),
+    /// Writes and syncs the marks of a write that came without.
+    WriteMark(MarkWrite),
     /// Reclaims the log's space, of which it may have so many bytes more than usual.
     TidyLog(u64),
     /// Reads old entries for followers that are behind.
@@ -40,6 +42,7 @@ pub enum Job {
 
 /// What is stored after a write of the log, in the order of the fields. So a sound mark has the setting of
 /// its time beside it. Whatever is not given stays as it is.
+#[derive(Clone, Copy)]
 pub struct MarkWrite {
     pub trust: Option<Trust>,
     pub volatile: Option<WalWriteId>,
@@ -48,7 +51,11 @@ pub struct MarkWrite {
 
 /// The result of a [`Job`]. The variants are in the same order.
 pub enum Done {
-    LogWritten,
+    LogSynced,
+    /// The log and its marks are both synced.
+    Marked {
+        is_slow: bool,
+    },
     /// How far groups must cut their logs, and how far they should unless a follower needs them.
     LogTidied {
         excess: Vec<(GroupId, u64)>,
@@ -80,13 +87,18 @@ pub struct Snapshot {
 }
 
 impl Job {
-    pub fn run(self, Disks { log, store, high_water }: &Disks) -> Result<Done, KvError> {
+    pub fn run(self, disks: &Disks) -> Result<Done, KvError> {
+        let Disks { log, store, high_water } = disks;
         match self {
-            Job::WriteLog(write, MarkWrite { trust, volatile, durable }) => {
+            Job::WriteLog(write, marks) => {
                 log.write(write)?;
+                marks.map_or(Ok(Done::LogSynced), |marks| Job::WriteMark(marks).run(disks))
+            }
+            Job::WriteMark(MarkWrite { trust, volatile, durable }) => {
                 trust.map_or(Ok(()), |trust| high_water.set_trust(trust))?;
                 volatile.map_or(Ok(()), |write| high_water.raise(write))?;
-                durable.map_or(Ok(()), |mark| high_water.sync(mark)).map(|()| Done::LogWritten)
+                durable.map_or(Ok(()), |mark| high_water.sync(mark))?;
+                Ok(Done::Marked { is_slow: high_water.is_slow() })
             }
             Job::TidyLog(extra_bytes) => {
                 Ok(Done::LogTidied { excess: log.tidy(extra_bytes)?, old: log.old_entries() })

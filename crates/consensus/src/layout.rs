@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, Store};
+use tidewater_protocol::codec::Added;
 use tidewater_protocol::{GroupId, NodeId, Time, codec};
 
 use crate::history::Landmarks;
@@ -56,6 +57,9 @@ pub struct Header {
     pub unused_silences: Vec<(NodeId, Duration)>,
     /// The peers that had a diverged replica when they were last heard.
     pub diverged: Vec<NodeId>,
+    /// Whether its write began before the one before had synced its high-water mark.
+    #[serde(default, with = "Added::<2200>")]
+    pub overlaps: bool,
 }
 
 /// A group's record in the log.

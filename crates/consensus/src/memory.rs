@@ -353,6 +353,10 @@ impl Store for Tenant {
 }
 
 impl HighWater for Tenant {
+    fn is_slow(&self) -> bool {
+        self.has_device()
+    }
+
     fn get(&self) -> Option<WalWriteId> {
         Some(self.lock().volatile.mark?.write)
     }

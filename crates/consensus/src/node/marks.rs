@@ -61,10 +61,14 @@ fn reaches(header: &Header, mark: WalWriteId) -> bool {
 }
 
 /// The power may have gone between a write of the log and its mark, so a sound mark can be one write behind.
+/// It can be two behind only if the last write overlapped the mark of the one before.
 fn compare(mark: Mark, header: &Header) -> MarkFound {
     let (last, serial) = (header.mark, header.serials.own());
     let (is_ahead, is_near) = match last.boot == mark.write.boot {
-        true => (mark.write.writes > last.writes, last.writes.abs_diff(mark.write.writes) <= 1),
+        true => {
+            let unmarked = 1 + u64::from(header.overlaps);
+            (mark.write.writes > last.writes, last.writes.abs_diff(mark.write.writes) <= unmarked)
+        }
         // The only write of a process that found its log whole.
         false => {
             let was_whole = last.writes == 0 && header.lineage != last.boot;

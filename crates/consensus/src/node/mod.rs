@@ -4,6 +4,7 @@
 //! left. Its work is in proportion to the groups that something happened to.
 
 mod feeding;
+mod log_writes;
 mod marks;
 mod recovery;
 mod resting;

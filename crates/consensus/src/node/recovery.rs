@@ -53,6 +53,7 @@ impl<M: Machine> Node<M> {
             serials: serials.take_write(),
             unused_silences: Vec::new(),
             diverged,
+            overlaps: false,
         };
         let mut cx = Context::new(config, &header, disks.store.clone(), shared, load);
         (cx.marked_term, cx.highest_term) = (term, term);
@@ -61,8 +62,8 @@ impl<M: Machine> Node<M> {
         // This also syncs what a killed process wrote last, which is about to be relied on.
         let write = LogWrite { header: codec::encode(&header).into(), groups: Vec::new() };
         let trust = Some(marks.trust).filter(|trust| trust.version > 0);
-        Job::WriteLog(write, cx.mark_write(&header, trust)).run(disks)?;
-        serials.handle_written();
+        Job::WriteLog(write, Some(cx.mark_write(&header, trust))).run(disks)?;
+        serials.handle_written(header.serials.own());
 
         let mut groups = remains_in_store(config, disks)?;
         for (group, record) in recovered.records {

@@ -43,8 +43,7 @@ pub struct Serials {
     latest: StoredSerials,
     /// The highest that is known of earlier processes.
     inherited: u64,
-    /// This node's, as last given to the log and as last synced.
-    given: u64,
+    /// This node's, as last synced.
     synced: u64,
     /// Whether they must be written now, and not only along with something else.
     pub is_write_due: bool,
@@ -57,14 +56,7 @@ impl Serials {
         if !is_whole {
             latest.own = inherited.max(marked).saturating_add(SKIPPED_SERIALS);
         }
-        Serials {
-            boot,
-            latest,
-            inherited,
-            given: inherited,
-            synced: inherited,
-            is_write_due: false,
-        }
+        Serials { boot, latest, inherited, synced: inherited, is_write_due: false }
     }
 
     pub fn synced(&self) -> u64 {
@@ -105,11 +97,11 @@ impl Serials {
     /// What the next write of the log stores.
     pub fn take_write(&mut self) -> StoredSerials {
         self.latest.own = self.latest.own.saturating_add(1);
-        (self.given, self.is_write_due) = (self.latest.own, false);
+        self.is_write_due = false;
         self.latest.clone()
     }
 
-    pub fn handle_written(&mut self) {
-        self.synced = self.given;
+    pub fn handle_written(&mut self, serial: u64) {
+        self.synced = serial;
     }
 }

@@ -8,6 +8,9 @@ use std::io;
 use std::marker::PhantomData;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -24,9 +27,13 @@ use crate::{HighWater, Mark, WalWriteId};
 /// not at all, and the size never changes, so a sync has no metadata to wait for.
 const SLOT_BYTES: usize = 64;
 
+/// Handing a job to a thread and hearing of its end takes about half of this.
+const SLOW_SYNC: Duration = Duration::from_micros(100);
+
 pub struct MarkFiles {
     volatile: SharedMemory,
     durable: Option<Durable>,
+    is_slow: AtomicBool,
 }
 
 struct Durable {
@@ -46,7 +53,11 @@ impl MarkFiles {
             durable.map_err(|error| OpenError::NoMark(at(directory)(error).into()))
         };
         let durable = directory.map(open).transpose()?;
-        Ok(MarkFiles { volatile: SharedMemory::open(cluster, node)?, durable })
+        Ok(MarkFiles {
+            volatile: SharedMemory::open(cluster, node)?,
+            durable,
+            is_slow: false.into(),
+        })
     }
 }
 
@@ -120,7 +131,14 @@ impl HighWater for MarkFiles {
     }
 
     fn sync(&self, mark: Mark) -> Result<(), KvError> {
-        self.durable.iter().try_for_each(|it| it.mark.write(&mark))
+        let began = Instant::now();
+        self.durable.iter().try_for_each(|it| it.mark.write(&mark))?;
+        self.is_slow.store(began.elapsed() >= SLOW_SYNC, Relaxed);
+        Ok(())
+    }
+
+    fn is_slow(&self) -> bool {
+        self.is_slow.load(Relaxed)
     }
 
     fn time(&self) -> Option<Time> {

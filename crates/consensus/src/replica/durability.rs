@@ -1,11 +1,12 @@
 //! What a replica writes to the log, and the messages that must wait until that is synced.
 //!
 //! An acknowledgement or a vote is a promise that has to survive a power cut. So it is held until the
-//! write that is due, or else the one that is running, has ended.
+//! write that is due, or else the last one that is under way, has ended.
 
 use std::mem::take;
 
 use raft::eraftpb::HardState;
+use smallvec::SmallVec;
 use tidewater_protocol::{NodeId, codec};
 
 use super::{Context, Replica};
@@ -32,12 +33,16 @@ pub struct Durability {
     pub is_record_stale: bool,
     /// The messages that wait for the next write.
     held: Vec<(NodeId, Message)>,
-    writing: Option<Writing>,
+    /// The oldest first (see `node/log_writes.rs`).
+    writing: SmallVec<[Writing; 2]>,
 }
 
-/// This group's part of the write that is running.
+/// This group's part of a write that is under way.
 struct Writing {
-    last: Position,
+    term: u64,
+    commit: u64,
+    /// Where the log ends, unless a later write is replacing some of those entries.
+    last: Option<Position>,
     /// Whether the log has all that it may have lost, once this is written.
     is_whole: bool,
     held: Vec<(NodeId, Message)>,
@@ -53,14 +58,14 @@ impl Durability {
             former_members: Placement::default(),
             is_record_stale: false,
             held: Vec::new(),
-            writing: None,
+            writing: SmallVec::new(),
         }
     }
 
     /// Drops the messages that are held for `node`.
     pub fn withdraw(&mut self, node: NodeId) {
-        let writing = self.writing.as_mut().map(|writing| &mut writing.held);
-        for held in writing.into_iter().chain([&mut self.held]) {
+        let writing = self.writing.iter_mut().map(|writing| &mut writing.held);
+        for held in writing.chain([&mut self.held]) {
             held.retain(|(to, _)| *to != node);
         }
     }
@@ -75,6 +80,7 @@ impl Durability {
     pub fn installed(&mut self, index: u64) {
         self.synced_commit = index;
         self.given_commit = index;
+        self.writing.iter_mut().for_each(|writing| writing.commit = index);
     }
 }
 
@@ -90,7 +96,7 @@ impl<M: Machine> Replica<M> {
         };
         if !promises_nothing && self.needs_write() {
             self.durability.held.push((to, message));
-        } else if !promises_nothing && let Some(writing) = &mut self.durability.writing {
+        } else if !promises_nothing && let Some(writing) = self.durability.writing.last_mut() {
             writing.held.push((to, message));
         } else {
             cx.links.send(to, self.group, message);
@@ -125,21 +131,29 @@ impl<M: Machine> Replica<M> {
         let durability = &mut self.durability;
         (durability.given, durability.given_commit) = (ballot, commit);
         (durability.is_record_stale, self.is_due_a_write) = (false, false);
-        durability.writing = Some(Writing { last, is_whole, held: take(&mut durability.held) });
         let (clear, entries) = self.raft.mut_store().take_unwritten();
+        let replaces =
+            |last: Position| clear || entries.first().is_some_and(|it| it.index <= last.index);
+        for earlier in durability.writing.iter_mut().filter(|it| it.last.is_some_and(replaces)) {
+            (earlier.last, earlier.is_whole) = (None, false);
+        }
+        let (term, held) = (ballot.term, take(&mut durability.held));
+        durability.writing.push(Writing { term, commit, last: Some(last), is_whole, held });
         let (first_index, record) = (self.tail().cut().index + 1, codec::encode_shared(&record));
         GroupWrite { group: self.group, clear, entries, first_index, record }
     }
 
+    /// The oldest of its writes has ended.
     pub fn handle_written(&mut self, cx: &mut Context<M>) {
-        let Some(Writing { last, is_whole, held }) = self.durability.writing.take() else { return };
+        let Writing { term, commit, last, is_whole, held } = self.durability.writing.remove(0);
         self.has_lost &= !is_whole;
-        self.durability.synced_term = self.durability.given.term;
-        self.durability.synced_commit = self.durability.given_commit;
+        (self.durability.synced_term, self.durability.synced_commit) = (term, commit);
         for (to, message) in held {
             cx.links.send(to, self.group, message);
         }
-        self.raft.on_persist_entries(last.index, last.term);
+        if let Some(last) = last {
+            self.raft.on_persist_entries(last.index, last.term);
+        }
         self.collect(cx);
     }
 

@@ -121,7 +121,7 @@ pub struct Process {
     reads: Arc<Reads>,
     readers: Vec<BoxFuture<'static, ()>>,
     boot: u64,
-    disks: Disks,
+    pub disks: Disks,
     inbox: Vec<Parcel>,
     jobs: Vec<(u64, Job)>,
     /// Batches that will run in the next turn, and those that have run, with when the node will hear.
@@ -276,7 +276,7 @@ impl Server {
         let Process { node, disks, inbox, jobs, batches, applied, next_pulse_ms, .. } = process;
         let wall = Date(EPOCH.0 + (now_ms as i64 + self.wall_error_s * 1000) * 1_000_000);
         let is_stuck = |job: &Job| match job {
-            Job::WriteLog(..) => self.is_log_stuck,
+            Job::WriteLog(..) | Job::WriteMark(_) => self.is_log_stuck,
             Job::Flush(_) => self.is_store_stuck,
             _ => false,
         };

@@ -5,8 +5,8 @@ use tidewater_protocol::{NodeId, RpcError, Time, codec};
 use tokio::sync::oneshot;
 
 use super::cluster::{Cluster, placement};
-use super::script::FIRST;
-use crate::layout::Record;
+use super::script::{FIRST, poll};
+use crate::layout::{Header, Record};
 use crate::memory::{Image, MemoryDisks};
 use crate::node::Request;
 use crate::payload::Payload;
@@ -108,6 +108,39 @@ fn with_trust_any_majority_serves_at_once_and_without_a_leap_wherever_the_power_
         assert_eq!(cluster.until(|it| it.read(1).ok())[0], "precious");
         assert_eq!(cluster.status(1).seat.leap, 0);
     }
+}
+
+#[test]
+fn overlapping_writes_are_answered_only_behind_their_marks_and_leave_those_sound() {
+    let mut most_behind = 0;
+    for ms in 10..50 {
+        let mut cluster = Cluster::of(1);
+        set_trust(&mut cluster, ON);
+        let header_and_mark = |cluster: &mut Cluster| {
+            let disks = &cluster.process(1).disks;
+            let found = disks.log.recover().unwrap();
+            let header: Header = codec::decode(&found.header.unwrap()).unwrap();
+            let last_index = Record::decode(&found.records[0].1).unwrap().last_index;
+            (header.mark.writes, last_index, disks.high_water.synced().unwrap().write.writes)
+        };
+        let (write, first_index, _) = header_and_mark(&mut cluster);
+        let mut entries_by_write = std::collections::BTreeMap::from([(write, 0)]);
+        let (mut pending, mut answered, mut behind) = (Vec::new(), 0, 0);
+        for line in 0..ms {
+            pending.push(cluster.propose(1, FIRST, &line.to_string()));
+            cluster.step();
+            answered += pending.extract_if(.., |it| poll(it).is_some()).count() as u64;
+            let (write, last_index, marked) = header_and_mark(&mut cluster);
+            entries_by_write.insert(write, last_index - first_index);
+            assert!(answered <= entries_by_write[&marked]);
+            behind = write - marked;
+        }
+        most_behind = most_behind.max(behind);
+        reboot(&mut cluster, &[1]);
+        assert_eq!(cluster.process(1).shared.marks.borrow().found, MarkFound::Sound);
+        assert!(cluster.until(|it| it.read(1).ok()).len() as u64 >= answered);
+    }
+    assert_eq!(most_behind, 2);
 }
 
 /// The write is in the follower's log, and its mark is one behind.
