@@ -3,9 +3,9 @@
 //! A cut is silent. Connections stay open and nothing crosses, not even their closing. What was on
 //! its way arrives after the heal, as it does when TCP retransmits.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::mem::MaybeUninit;
 use std::path::Path;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -85,9 +85,23 @@ pub async fn refresh(config: &RelayConfig) -> Result<()> {
 pub async fn run(config: &RelayConfig, dir: &Path) -> Result<()> {
     let bind = async |at| TcpListener::bind(at).await.with_context(|| format!("cannot bind {at}"));
     let cut = watch::Sender::new(Cuts::load(dir));
+    // Each dialer's links have one thread. Threads that share their tasks wake each other for every packet.
+    let mut by_dialer = BTreeMap::<_, Vec<_>>::new();
     for link in &config.links {
         let wire = Wire { link: Arc::new(link.clone()), cut: cut.subscribe() };
-        tokio::spawn(wire.serve(bind(&link.listen).await?));
+        by_dialer
+            .entry(&link.ends[0])
+            .or_default()
+            .push((wire, bind(&link.listen).await?.into_std()?));
+    }
+    for wires in by_dialer.into_values() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let handle = runtime.handle().clone();
+        std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
+        let _on_that_thread = handle.enter();
+        for (wire, listener) in wires {
+            tokio::spawn(wire.serve(TcpListener::from_std(listener)?));
+        }
     }
     let control = bind(&config.control).await?;
     loop {
@@ -193,10 +207,13 @@ impl Wire {
 
 /// Reads what has arrived, and holds no buffer while it waits.
 async fn read_chunk(from: &mut OwnedReadHalf) -> io::Result<Vec<u8>> {
+    // On the stack, each of its pages would be touched at every poll.
+    thread_local!(static SPACE: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]));
     std::future::poll_fn(|context| {
-        let mut space = [MaybeUninit::uninit(); CHUNK_BYTES];
-        let mut read = ReadBuf::uninit(&mut space);
-        Pin::new(&mut *from).poll_read(context, &mut read).map_ok(|()| read.filled().to_vec())
+        SPACE.with_borrow_mut(|space| {
+            let mut read = ReadBuf::new(space);
+            Pin::new(&mut *from).poll_read(context, &mut read).map_ok(|()| read.filled().to_vec())
+        })
     })
     .await
 }
