@@ -14,6 +14,7 @@ mod reads;
 mod real_disks;
 mod real_hosts;
 mod real_log;
+mod rounds;
 mod script;
 mod seals;
 mod slow_disks;

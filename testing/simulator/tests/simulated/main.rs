@@ -34,6 +34,7 @@ mod reboots;
 mod regions;
 mod regressions;
 mod repeats;
+mod rounds;
 mod seeds;
 mod spreading;
 mod status;
