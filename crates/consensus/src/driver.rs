@@ -51,13 +51,11 @@ impl<M: Machine> Driver<M> {
         let (mut waiting, mut patience) = (None, pin!(sleep(PULSE)));
         loop {
             let (mut pulse_is_due, round_in) = (false, self.node.next_round_in());
+            let (mut is_round_due, mut first_request) = (false, None);
             tokio::select! {
                 biased;
                 _ = pulses.tick() => pulse_is_due = true,
-                () = &mut patience, if waiting.is_some() => {
-                    let later = drain(&mut patient, TURN_REQUESTS).map(|(_, request)| request);
-                    waiting.take().into_iter().chain(later).for_each(|it| self.node.handle_request(it));
-                }
+                () = &mut patience, if waiting.is_some() => is_round_due = true,
                 Some((deadline, first)) = patient.recv(), if waiting.is_none() => {
                     waiting = Some(first);
                     patience.as_mut().reset(deadline);
@@ -66,7 +64,7 @@ impl<M: Machine> Driver<M> {
                 Some(done) = self.jobs.next() => self.node.handle_done(done?)?,
                 Some(progress) = self.batches.next() => self.node.handle_applied(progress?)?,
                 request = requests.recv() => match request {
-                    Some(request) => self.node.handle_request(request),
+                    Some(request) => first_request = Some(request),
                     None => return Ok(()),
                 },
                 Some(envelope) = envelopes.recv() => self.deliver(envelope),
@@ -83,7 +81,15 @@ impl<M: Machine> Driver<M> {
                 self.node.handle_applied(progress?)?;
             }
             drain(&mut envelopes, TURN_ENVELOPES).for_each(|envelope| self.deliver(envelope));
-            drain(&mut requests, TURN_REQUESTS).for_each(|call| self.node.handle_request(call));
+            for request in first_request.into_iter().chain(drain(&mut requests, TURN_REQUESTS)) {
+                // It takes packets and writes of the logs anyway.
+                is_round_due |= matches!(request, Request::Propose(..) | Request::Seal(_));
+                self.node.handle_request(request);
+            }
+            if is_round_due {
+                let later = drain(&mut patient, TURN_REQUESTS).map(|(_, request)| request);
+                waiting.take().into_iter().chain(later).for_each(|it| self.node.handle_request(it));
+            }
             // After the envelopes, so that nobody is thought silent whose beat was waiting here.
             if pulse_is_due {
                 self.node.handle_pulse(self.env.wall_time());

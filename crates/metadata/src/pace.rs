@@ -14,6 +14,9 @@ use tokio::time::Instant;
 /// syncs. It is a fifth of a write's wait bound.
 const ROUND: Duration = Duration::from_millis(10);
 
+/// A round begins at the coordinator. A shard's own writes wait this much longer, to be logged with its steps.
+pub const STEPS_ARRIVE: Duration = Duration::from_millis(2);
+
 /// Writes are counted over this period and the last.
 const PERIOD: Duration = Duration::from_millis(50);
 

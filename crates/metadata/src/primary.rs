@@ -34,6 +34,9 @@ const WORRYING_SILENCE: Duration = Duration::from_millis(500);
 /// After this long, the writes that need that set are refused unsent. It outlasts an election.
 const MAX_SILENCE: Duration = Duration::from_millis(1500);
 
+/// How far each report may raise the least round trip: about a millisecond a second. A guess.
+const ROUND_TRIP_DRIFT: Duration = Duration::from_micros(100);
+
 /// Tells a node of the primary how far a region has got.
 #[derive(Serialize, Deserialize)]
 struct RegionMark(RegionId, Time);
@@ -54,6 +57,7 @@ pub struct Regions {
     silence: Mutex<Silence>,
     /// Of the last report to the primary.
     round_trip: Mutex<Duration>,
+    least_round_trip: Mutex<Option<Duration>>,
 }
 
 /// For how long each set of the primary has not been said to have a leader.
@@ -90,12 +94,28 @@ impl Regions {
     pub fn new(count: usize) -> Regions {
         let silence = Silence { led_at: Vec::new(), any_led_at: None, next_round: Instant::now() };
         let marks = vec![Time::ZERO; count].into();
-        Regions { marks, silence: silence.into(), round_trip: Mutex::default() }
+        Regions {
+            marks,
+            silence: silence.into(),
+            round_trip: Mutex::default(),
+            least_round_trip: None.into(),
+        }
     }
 
     /// How long news takes from the primary to here.
     pub fn delay(&self) -> Duration {
         *self.round_trip.lock() / 2
+    }
+
+    /// About the shortest round trip to the primary of the last few seconds.
+    pub fn least_round_trip(&self) -> Duration {
+        self.least_round_trip.lock().unwrap_or_default()
+    }
+
+    fn handle_round_trip(&self, took: Duration) {
+        *self.round_trip.lock() = took;
+        let mut least = self.least_round_trip.lock();
+        *least = Some(least.map_or(took, |least| took.min(least + ROUND_TRIP_DRIFT)));
     }
 
     fn raise(&self, region: RegionId, mark: Time) {
@@ -221,7 +241,7 @@ impl Node {
             (0..=u8::MAX)
                 .zip(marks)
                 .for_each(|(region, mark)| self.regions.raise(RegionId(region), mark));
-            *self.regions.round_trip.lock() = sent.elapsed();
+            self.regions.handle_round_trip(sent.elapsed());
             let (map, mut silence) = (self.map(), self.regions.silence.lock());
             led.iter().for_each(|&it| silence.handle_leader(map.set_of(it, RegionId::PRIMARY)));
         }

@@ -91,6 +91,10 @@ impl<'a> Deliveries<'a> {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.under_way.is_empty()
+    }
+
     /// Waits until a wave or a straggler has returned.
     pub async fn next(&mut self) -> Option<Returned> {
         self.under_way.next().await

@@ -33,6 +33,9 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// The end of a transaction is logged with the next decision, or on its own after about this long.
 const TIDY_PERIOD: Duration = Duration::from_millis(100);
 
+/// How long the decisions of a round wait for the last of its votes, to be logged and settled together.
+const VOTES_ARRIVE: Duration = Duration::from_millis(4);
+
 struct Request {
     txn: Txn,
     waiter: oneshot::Sender<Reply>,
@@ -149,6 +152,10 @@ struct CoordinatorLeader<'a> {
     window: Window,
     /// The requests that the driver has yet to be given.
     arrived: Vec<Request>,
+    /// Until when decisions wait for more votes, if they do.
+    voting_until: Option<Instant>,
+    /// When a request last came that must not wait for others.
+    hurried_at: Option<Instant>,
     /// A repeat takes the place of the first.
     waiters: HashMap<RequestId, oneshot::Sender<Reply>>,
 }
@@ -162,6 +169,8 @@ impl<'a> CoordinatorLeader<'a> {
             deliveries: Deliveries::new(node),
             window,
             arrived,
+            voting_until: None,
+            hurried_at: None,
             waiters,
         }
     }
@@ -178,6 +187,7 @@ impl<'a> CoordinatorLeader<'a> {
             let postdated = self.driver.next_decision_in().filter(|wait| !wait.is_zero());
             let room = MAX_QUEUED - self.arrived.len();
             let round = self.round().filter(|&it| it > Instant::now() || commands.is_empty());
+            let round = round.into_iter().chain(self.voting_until).min();
             let (mut logged, mut returned) = (None, None);
             tokio::select! {
                 biased;
@@ -209,6 +219,10 @@ impl<'a> CoordinatorLeader<'a> {
 
     fn poll_command(&mut self, is_time_to_tidy: bool) -> Option<Command> {
         let now = Instant::now();
+        self.voting_until.take_if(|until| *until <= now || self.deliveries.is_idle());
+        if self.voting_until.is_some() {
+            return None;
+        }
         let is_wanted = is_time_to_tidy || self.driver.next_decision_in() == Some(Duration::ZERO);
         let command =
             (is_wanted && self.window.is_open(now)).then(|| self.driver.poll_command())??;
@@ -231,6 +245,13 @@ impl<'a> CoordinatorLeader<'a> {
         let due = if is_due { self.arrived.len() } else { 0 };
         if due == 0 && !self.driver.can_move_up() {
             return Ok(());
+        }
+        if due > 0 {
+            let now = Instant::now();
+            self.hurried_at = self.round().map_or(Some(now), |_| self.hurried_at);
+            let is_hurried = self.hurried_at.is_some_and(|at| now - at < TIDY_PERIOD);
+            self.voting_until =
+                (!is_hurried).then(|| self.voting_until.unwrap_or(now + VOTES_ARRIVE));
         }
         self.node.read(TheCoordinator, |coordinator, state, now| {
             self.driver.move_up(state)?;

@@ -42,6 +42,8 @@ struct Queue {
     prompt_batches: u8,
     /// How long the writer rests after a batch, unless a ping, a pong or a full packet waits.
     gap: Duration,
+    /// The next batch leaves no earlier than this.
+    held_until: Option<Instant>,
 }
 
 impl Outbox {
@@ -86,6 +88,10 @@ impl Outbox {
         {
             writer.wake_by_ref();
         }
+    }
+
+    pub fn hold_until(&self, until: Instant) {
+        self.0.lock().held_until.get_or_insert(until);
     }
 
     /// Stops a push from waking the writer, for a caller that is about to poll it anyway.
@@ -141,6 +147,11 @@ impl Outbox {
 
     async fn next_batch(&self) -> Vec<Frame> {
         self.gather().await;
+        let held_until = self.0.lock().held_until;
+        if let Some(until) = held_until {
+            Box::pin(sleep_until(until)).await;
+            self.0.lock().held_until = None;
+        }
         let mut queue = self.0.lock();
         let (mut count, mut bytes) = (0, 0);
         while count < queue.frames.len() && bytes < BATCH_BYTES {

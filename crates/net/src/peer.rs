@@ -170,6 +170,11 @@ impl Peer {
         self.link.is_connected()
     }
 
+    /// Has all that is sent from now until then leave together, unless an earlier hold is still in force.
+    pub fn hold_until(&self, until: Instant) {
+        self.link.hold_until(until);
+    }
+
     /// Queues a call at once, and returns a future for its reply. Dropping that frees its slot.
     ///
     /// Besides the server's own failures there are [`RpcError::Unreachable`], [`RpcError::Busy`] and

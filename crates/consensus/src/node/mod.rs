@@ -270,7 +270,9 @@ impl<M: Machine> Node<M> {
         }
         let blank = || Box::new(Replica::blank(&self.cx, group));
         let replica = self.replicas.entry(group).or_insert_with(blank);
-        activate(&mut self.active, &mut self.resting, &self.cx, replica);
+        if !replica.is_routine(from, &message) {
+            activate(&mut self.active, &mut self.resting, &self.cx, replica);
+        }
         replica.handle_message(&mut self.cx, from, message);
     }
 

@@ -165,6 +165,10 @@ impl Link {
         self.queue(&mut state, frame).is_ok()
     }
 
+    pub fn hold_until(&self, until: Instant) {
+        self.outbox.hold_until(until);
+    }
+
     /// Frees the slot of a call that nobody waits for any more.
     pub fn abandon(&self, id: u64) {
         self.state.lock().calls.remove(&id);
