@@ -49,7 +49,7 @@ The cost is a wait: a cluster that is upgraded with a dead voter no longer gets 
 - **The setting is not in the cluster map.** A node starts from its founding map, and its stored map is on the data disk, which is the thing in doubt. It is a last-writer-wins value beside the mark, where "off" wins a tie.
 - **One slot, written in place.** With two slots in turn, damage to the newer would yield an older mark. One sector is written whole, and if not, the checksum makes the mark missing, which is safe.
 - **Other nodes still witness.** It is the only thing that notices a whole set restored from images, and it costs one call at a start.
-- **Batches do not overlap.** The next write of the log waits for the mark. See the cost below.
+- **Batches do not overlap.** The next write of the log waits for the mark. See the cost below. (They [do now](rounds.md).)
 
 ## What we got wrong
 

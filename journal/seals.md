@@ -28,6 +28,8 @@ Two things came with it:
 - What a leader has for a learner gathers for 10 ms, or until the next seal. No commit waits for a learner, and its mark moves
   only with seals.
 
+Both have since been [replaced](rounds.md), as have the messages for each group.
+
 ## What was measured
 
 With this and [one confirmation for all groups](confirming-reads.md), `main.toml` at a tenth of its tree kept every bound at 40,000 calls a
