@@ -46,6 +46,14 @@ impl Nemesis<'_> {
         let forget = async {
             let Ok(_loss) = self.losses[0].try_acquire() else { return Ok(()) };
             let Ok(_unproven) = self.unproven.try_read() else { return Ok(()) };
+            // Those that were left out would get the envelopes that the cut has held up, which give an old disk away.
+            for node in &others[..others.len() / 2] {
+                if let Some(left_out) = self.claim(node.clone()).filter(|_| self.world.chance(0.7))
+                {
+                    left_out.node.machine.stop(Death::Kill);
+                    left_out.node.start();
+                }
+            }
             let death = self.world.pick(&[Death::Kill, Death::PowerCut, Death::PowerCut]);
             self.stop_mid_stride(&claim.node.machine, death).await;
             self.world.note(format_args!("{} gets an old {part:?}", claim.node.machine));

@@ -226,18 +226,31 @@ fn what_a_returning_voter_helps_to_confirm_outlasts_an_old_disk_and_two_storage_
 fn a_voter_that_is_restored_from_an_image_does_not_stand_in_for_a_dead_one() {
     let planted = (Bug::TrustMarkUnasked, "leads without a saved file");
     check_and_catch(planted, 0..4, shape(1, 0), async |cluster| {
-        let [dead, restored, lagging] = voters(cluster);
-        lagging.machine.stop(Death::Kill);
-        sleep(A_WHILE).await;
-        let old = image(cluster, &restored);
-        cluster.caller(EAST).await?.must("put /x 1").await?;
-        dead.machine.stop(Death::Kill);
-        reboot_with(cluster, std::slice::from_ref(&restored), [old]);
-        lagging.start();
-        expect_no_leader(cluster, &[restored, lagging]).await?;
-        dead.start();
-        cluster.caller(EAST).await?.must("get /x").await.map(drop)
+        restore_beside_a_dead_voter(cluster, MemoryDisks::restore_both).await
     });
+}
+
+#[test]
+fn nor_does_one_whose_log_misses_its_trusted_mark() {
+    let planted = (Bug::TrustOldLog, "leads without a saved file");
+    check_and_catch(planted, 0..4, shape(1, 0), async |cluster| {
+        cluster.trust_marks(true).await?;
+        restore_beside_a_dead_voter(cluster, MemoryDisks::restore).await
+    });
+}
+
+async fn restore_beside_a_dead_voter(cluster: &Cluster, restore: Restore) -> Result<(), Violation> {
+    let [dead, restored, lagging] = voters(cluster);
+    lagging.machine.stop(Death::Kill);
+    sleep(A_WHILE).await;
+    let old = image(cluster, &restored);
+    cluster.caller(EAST).await?.must("put /x 1").await?;
+    dead.machine.stop(Death::Kill);
+    reboot_by(restore, cluster, std::slice::from_ref(&restored), [old]);
+    lagging.start();
+    expect_no_leader(cluster, &[restored, lagging]).await?;
+    dead.start();
+    cluster.caller(EAST).await?.must("get /x").await.map(drop)
 }
 
 #[test]
