@@ -18,6 +18,7 @@ const CLOCK_PATIENCE: Duration = Duration::from_millis(1500);
 /// # Panics
 /// If the client's credential or configuration is wrong, which no history can express.
 pub async fn perform(client: &Client, op: &Op) -> Outcome {
+    let began = tokio::time::Instant::now();
     match ask(client, op).await {
         Ok((time, answer)) => Outcome::Answered(time, Ok(answer)),
         // The tree has no say in that, so to the model it is a write that was not taken.
@@ -26,6 +27,9 @@ pub async fn perform(client: &Client, op: &Op) -> Outcome {
         Err(Error::Refused(_)) if op.is_write() => Outcome::Refused,
         Err(Error::OutcomeUnknown(_)) if op.is_write() => Outcome::Unknown,
         Err(Error::RetryLater(_)) if !op.is_write() => Outcome::RetryLater,
+        Err(Error::InstantLost) if !op.is_write() && began.elapsed() >= client.map().retention => {
+            Outcome::RetryLater
+        }
         Err(error) => panic!("{op} ended in: {error}"),
     }
 }
