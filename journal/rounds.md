@@ -19,6 +19,23 @@ Compilers filled the machine's other 24, and with them the one cache that all co
 
 A build took 5 to 15 minutes, so the changes within a row were not timed apart. At 6,500 a second the seven cores were about nine tenths full in every row, and no row keeps the wait bounds there.
 
+Before and after all of it, in turns, two runs each:
+
+| | Before | After |
+|---|---|---|
+| The whole mix at 25,000 a second on six cores: metadata nodes, µs an operation | 155, 157 | 148, 138 |
+| `move` then, p99 ms: primary; north | 70, 86; 211, 185 | 46, 27; 157, 140 |
+| A lone `create`; `move`, median ms, tmpfs | 0.75, 0.94; 1.62, 1.91 | 0.58, 0.58; 1.21, 1.43 |
+| Eight clients with 512 in flight, thousands a second: `create`; `move` | 29, 28; 9.9, 9.8 | 31, 43; 10.7, 11.6 |
+| 64 clients with one `create` each, thousands a second | 16.3, 16.7 | 15.9, 18.6 |
+| One region on ext4, a lone `create`, median ms | 2.23, 1.63 | 3.37, 1.45 |
+| The same with 8; 64 in flight, thousands a second | 1.6, 3.5; 8.7, 16.9 | 2.7, 3.8; 14.5, 16.6 |
+
+The compilers used that disk too, and log and mark shared it. So **no gain of the overlap is shown**. That takes two quiet devices.
+
+`move`'s p99 in the crowd had been 38 ms against 11 at `06cc586`, in one pair. **We did not find why.** At 12,000 a second it was 43 and 30 ms there, and 394 and 57 before these changes, but `stat` stalled about as long in each run.
+The median had risen from 5 and 7 ms to 11 and 10. A move waits for two writes of the log in a row, each now with its mark, but the newer binary also lacked LTO.
+
 ## The changes, and why each is safe
 
 **One seal message.** The rule for each group is unchanged: a majority upholds the time in the leader's term, and the entry before the seal is committed. What changed is where the facts are read. Each replica that a turn
@@ -55,6 +72,12 @@ A lone write gains nothing, since its two syncs must follow each other. It stays
 - *That messages for each group were most of a write's cost.* Row 1 removed most of them, and gained 5%. Full cores had already forced large batches.
 - *That rounds would leave few packets between voters.* A round with moves has a prepare at each leader, a decision, and a settle at each leader, and every voter logs each. At 1,500 writes a second a voter still made 6,000 calls of the `write` family a second.
 - An assertion said that a motion's entry is the end of the log. That is false for one that is repeated, and 23 tests of the simulator said so.
+
+## Tests that changed
+
+- The seeds that roll back a voter stopped catching `TrustMarkUnasked` and `TrustOldLog`, which they had caught only by luck. Envelopes that the cut had held up gave the old disk away when it healed. The voters that were left out
+  are now mostly restarted first. `TrustOldLog` also has a scenario, which catches it on every seed.
+- Seed 350 has a retention of 1 ms, and a walk rightly ended in `InstantLost`. The simulator's driver did not know that error, which used to be "retry". It now accepts it, but only from a read that has outlasted the retention.
 
 ## Where the time goes
 
