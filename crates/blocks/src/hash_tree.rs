@@ -3,7 +3,7 @@
 //! It has three levels: pages, groups of pages, and the root, which is the block's hash in the
 //! [cross-checksum](crate::cross_checksum). Its shape follows from the block's length, which the reader knows.
 
-use tidewater_protocol::block::PAGE_BYTES;
+use crate::page_hashes::page_hashes;
 
 /// How many pages a group has. A short read fetches the hashes of its group's pages, and those of all
 /// groups. A guess, by which those are under 2 KiB for a block of 4 MiB.
@@ -21,7 +21,7 @@ pub(crate) struct HashTree {
 
 impl HashTree {
     pub fn of(block: &[u8]) -> HashTree {
-        let pages: Vec<_> = block.chunks(PAGE_BYTES).map(hash).collect();
+        let pages: Vec<_> = page_hashes(block).collect();
         HashTree { groups: groups(&pages).collect(), pages }
     }
 }

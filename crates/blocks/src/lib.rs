@@ -21,6 +21,7 @@ mod identity;
 mod layout;
 pub mod name;
 mod packs;
+mod page_hashes;
 mod pages;
 pub mod scrub_times;
 pub mod segment;

@@ -17,6 +17,7 @@ use tidewater_protocol::block::{BlockId, BlockServiceError, PAGE_BYTES};
 use crate::cross_checksum::hash_count;
 use crate::hash_tree::{self, GROUP_PAGES, Hash, HashTree};
 use crate::name;
+use crate::page_hashes::page_hashes;
 
 /// The length of one page's checksum.
 const SUM_BYTES: usize = 4;
@@ -145,11 +146,10 @@ impl Pages {
         let index = usize::from(self.id.index) % hash_count(self.id.span.geometry);
         let (hashes, first): (Vec<_>, _) =
             (rows.iter().map(hash_in).collect(), self.range.start as usize);
-        let pages = self.data.chunks(PAGE_BYTES).map(hash_tree::hash);
         let is_authentic = hash_tree::hash(summary) == self.id.span.digest.0
             && hash_tree::root(groups) == roots[index]
             && hash_tree::groups(&hashes).zip(&groups[first / GROUP_PAGES..]).all(|(a, b)| a == *b)
-            && pages.eq(self.own_rows().map(hash_in));
+            && page_hashes(&self.data).eq(self.own_rows().map(hash_in));
         if is_authentic { Ok(self) } else { Err(BlockServiceError::Damaged) }
     }
 
