@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidewater_client::{Client, Error, Result};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::Found;
-use tidewater_protocol::{Entry, Extent, FileId, GroupId, RegionId, Time, node};
+use tidewater_protocol::{Entry, FileId, GroupId, RegionId, Time, node};
 
 use crate::blocks::Visitor;
 use crate::rows::{Page, Pages};
@@ -113,7 +113,7 @@ fn file_of(row: &Row) -> Option<FileId> {
     match row {
         Row::Entry { found: Found { entry: Entry::File(file), .. }, .. } => Some(file.id),
         Row::Record { file, .. } | Row::Unrelayed(file) => Some(*file),
-        Row::Extent { extent: Extent::Stored(id, _), .. } => Some(*id),
+        Row::Extent { extent, .. } => extent.record().map(|(id, _)| id),
         _ => None,
     }
 }

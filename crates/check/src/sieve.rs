@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use tidewater_blocks::crc32c;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::{
-    Contents, Entry, Extent, FileId, HashSet, Layout, MAX_REPEATED_SPANS, Time, codec,
+    Contents, Entry, FileId, HashSet, Layout, MAX_REPEATED_SPANS, Time, codec,
 };
 
 /// The notes are in this many piles, which are sorted one at a time.
@@ -62,10 +62,12 @@ impl SuspectFilter {
                 self.note(*file, Note::Record(digest(layout.size(), repeated)));
             }
             Row::Unrelayed(file) => self.note(*file, Note::Owner),
-            Row::Extent { extent: Extent::Stored(id, stored), .. } if id.born() <= self.time => {
-                self.note(*id, Note::Stored(digest(stored.size, stored.layout.as_ref())));
+            Row::Extent { extent, .. } => {
+                if let Some((id, stored)) = extent.record().filter(|it| it.0.born() <= self.time) {
+                    self.note(id, Note::Stored(digest(stored.size, stored.layout.as_ref())));
+                }
             }
-            Row::Extent { .. } | Row::Dir { .. } | Row::Link { .. } => {}
+            Row::Dir { .. } | Row::Link { .. } => {}
         }
     }
 

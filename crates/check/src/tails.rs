@@ -68,8 +68,8 @@ impl Tails {
         if !is_garbled && seen.sound_len + extent.size() == end {
             seen.sound_len = end;
         }
-        if is_suspect && let Extent::Stored(id, stored) = extent {
-            seen.suspects.push((end, id, stored));
+        if is_suspect && let Some((id, stored)) = extent.record() {
+            seen.suspects.push((end, id, stored.clone()));
         }
     }
 

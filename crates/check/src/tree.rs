@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use tidewater_blocks::crc32c;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::{
-    Access, Contents, DirId, Entry, Extent, File, FileId, HashMap, HashSet, Layout, MAX_DEPTH,
-    Name, ShardId, Stored, Time,
+    Access, Contents, DirId, Entry, File, FileId, HashMap, HashSet, Layout, MAX_DEPTH, Name,
+    ShardId, Stored, Time,
 };
 
 use crate::tails::Tails;
@@ -64,7 +64,7 @@ impl Tree {
                 self.tails.add_purge(file);
             }
             Row::Extent { tail, branch, end, extent } => {
-                if is_suspect && let Extent::Stored(id, _) = extent {
+                if is_suspect && let Some((id, _)) = extent.record() {
                     self.owned.insert(id);
                 }
                 self.tails.add_extent(tail, branch, end, extent, is_suspect);

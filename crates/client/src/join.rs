@@ -13,11 +13,11 @@ pub(crate) async fn contents(
 ) -> Result<(Option<ShardId>, NewContents)> {
     let (mut extents, mut home) = (Vec::new(), None);
     for found in files {
-        append_extents(client, found, &mut extents).await?;
+        append_extents(client, found, &mut extents, usize::MAX).await?;
     }
     extents.retain(|extent| extent.size() > 0);
     for extent in &mut extents {
-        if let Extent::Stored(id, stored) = extent {
+        if let Some((id, stored)) = extent.record_mut() {
             (home, stored.layout) = (Some(id.home()), None);
         }
     }
@@ -29,10 +29,12 @@ pub(crate) async fn contents(
     Ok((home, contents))
 }
 
-async fn append_extents(
+/// Adds the extents of a file, in order. It stops early once there are `enough`.
+pub(crate) async fn append_extents(
     client: &Client,
     found: &Timed<Found>,
     extents: &mut Vec<Extent>,
+    enough: usize,
 ) -> Result<()> {
     let (seen, no) = (found.time, |no| Error::FsError(no, found.time));
     let Entry::File(file) = &found.value.entry else { return Err(no(FsError::IsDirectory)) };
@@ -41,7 +43,7 @@ async fn append_extents(
     }
     extents.push(Extent::new(file.id, file.contents.clone()).ok_or(no(FsError::Invalid))?);
     let mut next = Some(0);
-    while let Some((tail, offset)) = file.tail.zip(next) {
+    while let Some((tail, offset)) = file.tail.zip(next).filter(|_| extents.len() < enough) {
         let page =
             client.call_replica(tail.id.home().into(), &GetExtents { tail, offset, seen }).await?;
         let page = page.map_err(|why| no(why).after_lookup())?;

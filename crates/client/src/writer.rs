@@ -1,5 +1,7 @@
 //! Writing a file, or the next version of one. Nobody sees any of the bytes until all are saved.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::lease::Lease;
@@ -11,8 +13,9 @@ use tidewater_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::contents::Upload;
+use crate::contents::{UnsavedSpans, Upload};
 use crate::error::IsNo;
+use crate::patch::{Part, Patch, may_share_bytes};
 use crate::path::Path;
 use crate::read::LastLink;
 use crate::retry::{Purpose, deadline_after};
@@ -23,6 +26,9 @@ const SYMLINK_MODE: u16 = 0o777;
 
 /// How often a save is sent without a pause while the sites of its volumes keep changing. A guess.
 const PROMPT_SAVES: usize = 4;
+
+/// A patch shares no more than about so many extents of its base. A log can have millions. A guess.
+const MAX_BASE_EXTENTS: usize = 16_384;
 
 /// A file that is being written. Dropping it saves nothing.
 #[must_use = "a file is saved only by `close`"]
@@ -39,6 +45,7 @@ pub struct Writer {
     continues_overwrite: bool,
     lock: Option<Box<Lease>>,
     upload: Upload,
+    patch: Option<Patch>,
     /// What the upload came to, once it is finished.
     contents: Option<NewContents>,
     /// The request of a save whose outcome is unknown.
@@ -105,6 +112,7 @@ impl Client {
             continues_overwrite: onto == Onto::Nothing,
             lock: None,
             upload: Upload::new(self.clone(), id, key),
+            patch: None,
             contents: None,
             in_doubt: None,
         })
@@ -127,6 +135,7 @@ impl Client {
             continues_overwrite: file.continues_overwrite,
             lock,
             upload: Upload::new(self.clone(), file.id, file.key?),
+            patch: None,
             contents: Some(file.contents),
             in_doubt: Some(Box::new(Mutate { not_after: Time::ZERO, ..request })),
         })
@@ -325,10 +334,88 @@ impl Writer {
         self.upload.write(bytes.into()).await
     }
 
+    /// How many bytes are sent at a time. Fewer wait in memory for the rest.
+    pub async fn span_bytes(&self) -> Result<u64> {
+        self.upload.span_bytes().await
+    }
+
+    /// Waits until all that has been written is stored. More can be written, but each call ends a span, and a file can
+    /// have only [`MAX_SPANS`](tidewater_protocol::MAX_SPANS).
+    pub async fn flush(&mut self) -> Result<()> {
+        self.upload.flush().await
+    }
+
+    /// How many of the first bytes are stored by now, so that [`Writer::spans`] can read them.
+    pub fn stored_len(&mut self) -> Result<u64> {
+        self.upload.stored_len()
+    }
+
+    /// A way to read back what is stored.
+    pub fn spans(&self) -> UnsavedSpans {
+        self.upload.stored.clone()
+    }
+
+    /// Which of the written bytes are stored together with the one at `offset`.
+    pub async fn span_at(&mut self, offset: u64) -> Result<Range<u64>> {
+        self.upload.span_at(offset).await
+    }
+
+    /// Replaces all the bytes of the [span](Writer::span_at) that begins at `start`, in the background.
+    pub async fn rewrite_span(&mut self, start: u64, stretches: Vec<Bytes>) -> Result<()> {
+        self.upload.rewrite_span(start, stretches).await
+    }
+
+    /// Gives the file the home of a version that it is to [patch](Writer::patch), so [`Writer::id`] changes. Nothing may
+    /// have been written yet.
+    pub fn set_home(&mut self, home: ShardId) -> Result<&mut Writer> {
+        if self.upload.len() > 0 {
+            return Err(FsError::Invalid.into());
+        }
+        self.id = FileId::new(home, self.id.born(), self.key.id_part());
+        self.upload = Upload::new(self.client.clone(), self.id, self.key);
+        Ok(self)
+    }
+
+    /// Has the file consist of these `parts`, which follow one another from offset 0 on. Returns the ranges of it that
+    /// the caller must now write, in that order. Those include kept bytes that cannot be shared with the `base`, or
+    /// are not worth sharing. Checking the right to read that is up to the caller.
+    ///
+    /// If the base has been purged meanwhile, the save ends in [`FsError::Fenced`].
+    pub async fn patch(
+        &mut self,
+        base: Option<&Timed<Found>>,
+        parts: &[(Range<u64>, Part)],
+    ) -> Result<Vec<Range<u64>>> {
+        let follow =
+            |end, (it, _): &(Range<u64>, _)| (it.start == end && end <= it.end).then_some(it.end);
+        let written =
+            parts.iter().filter(|it| it.1 == Part::Written).map(|(it, _)| it.end - it.start);
+        if parts.iter().try_fold(0, follow).is_none() || written.sum::<u64>() != self.upload.len() {
+            return Err(FsError::Invalid.into());
+        }
+        let mut extents = Vec::new();
+        if let Some(base) = base
+            && matches!(&base.value.entry, Entry::File(file) if may_share_bytes(file.access.mode))
+        {
+            let listed =
+                crate::join::append_extents(&self.client, base, &mut extents, MAX_BASE_EXTENTS);
+            listed.await.map_err(Error::before_write)?;
+        }
+        Ok(self.patch.insert(Patch::plan(self.id, &extents, parts)).missing())
+    }
+
+    async fn finish_upload(&mut self) -> Result<NewContents> {
+        let own = self.upload.finish().await?;
+        match &self.patch {
+            Some(patch) => Ok(patch.apply(self.id, own).ok_or(FsError::Invalid)?),
+            None => Ok(own),
+        }
+    }
+
     /// Waits until all the bytes are stored, and saves nothing yet. No more can be written.
     pub async fn finish(&mut self) -> Result<()> {
         if self.contents.is_none() {
-            self.contents = Some(self.upload.finish().await?);
+            self.contents = Some(self.finish_upload().await?);
         }
         Ok(())
     }
@@ -431,7 +518,7 @@ impl Writer {
         let began = Instant::now();
         let mut contents = match self.contents.take() {
             Some(contents) => contents,
-            None => self.upload.finish().await?,
+            None => self.finish_upload().await?,
         };
         let outcome = self.confirm_and_send(&mut contents, began).await;
         match outcome {
@@ -464,9 +551,8 @@ impl Writer {
             }
         }
         loop {
-            if let NewContents::Stored(layout) = &mut *contents {
-                Box::pin(self.upload.whereabouts.confirm(since)).await?;
-                layout.spans = self.upload.whereabouts.spans();
+            if let NewContents::Stored(layout) | NewContents::Patched(layout, _) = &mut *contents {
+                layout.spans = Box::pin(self.upload.confirm(since)).await?;
             }
             let outcome = self.send(contents).await;
             if !outcome.is_no(FsError::SiteChanged) {

@@ -16,7 +16,7 @@ use tidewater_protocol::read::{GetExtents, GetLayout};
 use tidewater_protocol::reconcile::OldVersion;
 use tidewater_protocol::volume::{DiskAt, Epoch, GetVolumes, Volume};
 use tidewater_protocol::{
-    Extent, FileId, GroupId, Layout, RegionId, RegionState, RpcError, Time, VolumeId,
+    FileId, GroupId, Layout, RegionId, RegionState, RpcError, Time, VolumeId,
 };
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -117,10 +117,8 @@ impl BlockSearch<'_> {
             let page =
                 self.node.call_leader(tail.id.home().into(), &call).await?.unwrap_or_default();
             next = tail.goes_on_at(&page);
-            first = page.into_iter().find_map(|(_, extent)| match extent {
-                Extent::Stored(file, stored) => Some((file, stored.layout)),
-                Extent::Inline { .. } => None,
-            });
+            let record = page.iter().find_map(|(_, extent)| extent.record());
+            first = record.map(|(file, stored)| (file, stored.layout.clone()));
         }
         let Some((file, repeated)) = first else { return Ok(None) };
         let layout = match repeated {

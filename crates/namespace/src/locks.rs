@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::lease::{Leased, LockRequest};
 use tidewater_protocol::txn::{Lock, Question};
 use tidewater_protocol::write::{Detour, Mutate, Op};
-use tidewater_protocol::{DirId, Extent, FileId, HashMap, Name, ShardCount, Time};
+use tidewater_protocol::{DirId, Extent, FileId, HashMap, HashSet, Name, ShardCount, Time};
 
 /// The locks that a request needs whatever it finds. The coordinator adds those for directories.
 pub fn needed_by(Mutate { op, user, detours, .. }: &Mutate, shards: ShardCount) -> Vec<Lock> {
@@ -37,9 +37,12 @@ pub fn needed_by(Mutate { op, user, detours, .. }: &Mutate, shards: ShardCount) 
     };
     let shared = match op {
         Op::Save { file, .. } => file.joined().map(|extents| {
-            let records = extents.iter().filter_map(|extent| match extent {
-                Extent::Stored(id, stored) => Some((*id, stored.size)),
-                Extent::Inline { .. } => None,
+            // A file's own record is not there yet, and many slices can be of one record.
+            let (own, mut sliced) = (file.layout().map(|_| file.id), HashSet::default());
+            let records = extents.iter().filter_map(|extent| {
+                let (id, stored) = extent.record().filter(|(id, _)| Some(*id) != own)?;
+                let record = (id, stored.size);
+                (matches!(extent, Extent::Stored(..)) || sliced.insert(record)).then_some(record)
             });
             Lock::Shared(file.id.home(), records.collect())
         }),

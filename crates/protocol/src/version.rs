@@ -1,7 +1,8 @@
 //! What stays the same when a file is written again, and what changes.
 //!
 //! Stored bytes never change. A name goes from one whole *version* of a file to the next, in one of
-//! two ways. A rewrite uploads all the bytes under a new [`FileId`]. An append keeps the id, and adds
+//! two ways. A rewrite has a new [`FileId`], and may share bytes with the version before.
+//! An append keeps the id, and adds
 //! an [`Extent`] to the file's [`Tail`], so a shorter version with the same id is a prefix of a longer
 //! one. All versions of a file share its [`Inode`].
 
@@ -128,7 +129,7 @@ pub struct Branch {
     pub start: u64,
 }
 
-/// The bytes of one append.
+/// The bytes of one append, or one piece of a joined file.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Extent {
     /// Few enough bytes to live in the row.
@@ -141,6 +142,19 @@ pub enum Extent {
     /// Bytes on storage nodes. They have an id and a record of their own, so they are copied,
     /// repaired and erased just as a whole file's are.
     Stored(FileId, Stored),
+    /// Some of the bytes of a record. Only a join makes one, and the whole record lasts as long as it does.
+    Slice {
+        /// The record.
+        id: FileId,
+        /// All of its bytes.
+        stored: Stored,
+        /// Where in them the slice begins.
+        start: u64,
+        /// How long it is.
+        len: u64,
+    },
+    /// So many zeros, which are stored nowhere. Only a join makes one.
+    Hole(u64),
 }
 
 impl Extent {
@@ -158,7 +172,29 @@ impl Extent {
         match self {
             Extent::Inline { bytes, .. } => bytes.len() as u64,
             Extent::Stored(_, stored) => stored.size,
+            Extent::Slice { len, .. } | Extent::Hole(len) => *len,
         }
+    }
+
+    /// The record that has its bytes, if any does.
+    pub fn record(&self) -> Option<(FileId, &Stored)> {
+        match self {
+            Extent::Stored(id, stored) | Extent::Slice { id, stored, .. } => Some((*id, stored)),
+            Extent::Inline { .. } | Extent::Hole(_) => None,
+        }
+    }
+
+    /// The record of [`Extent::record`], to be changed.
+    pub fn record_mut(&mut self) -> Option<(FileId, &mut Stored)> {
+        match self {
+            Extent::Stored(id, stored) | Extent::Slice { id, stored, .. } => Some((*id, stored)),
+            Extent::Inline { .. } | Extent::Hole(_) => None,
+        }
+    }
+
+    /// Where in that record its bytes begin.
+    pub fn start_in_record(&self) -> u64 {
+        if let Extent::Slice { start, .. } = self { *start } else { 0 }
     }
 }
 
@@ -182,10 +218,8 @@ impl Tail {
 
     /// The ids of the records of those extents on `page` that are part of this tail.
     pub fn records_on(self, page: &[(u64, Extent)]) -> impl Iterator<Item = FileId> {
-        page.iter().filter_map(move |extent| match *extent {
-            (end, Extent::Stored(id, _)) if end <= self.len => Some(id),
-            _ => None,
-        })
+        let own = page.iter().filter(move |(end, _)| *end <= self.len);
+        own.filter_map(|(_, extent)| Some(extent.record()?.0))
     }
 }
 

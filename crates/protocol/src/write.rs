@@ -433,6 +433,8 @@ pub enum NewContents {
     /// Each stored extent names a record at the new file's home, and leaves out its layout. If one has been
     /// purged the save ends in [`FsError::Fenced`].
     Joined(Vec<Extent>),
+    /// Like `Joined`, with new bytes as well. Those are stored under the new file's own id, which at least one extent names.
+    Patched(Layout, Vec<Extent>),
 }
 
 impl NewContents {
@@ -444,7 +446,7 @@ impl NewContents {
         match self {
             NewContents::Inline { bytes, .. } => Some(bytes.len() as u64),
             NewContents::Stored(layout) => Some(layout.size()),
-            NewContents::Joined(extents) => {
+            NewContents::Joined(extents) | NewContents::Patched(_, extents) => {
                 Some(extents.iter().map(Extent::size).fold(0, u64::saturating_add))
             }
             NewContents::Symlink(_) | NewContents::Special(_) => None,
@@ -477,12 +479,18 @@ impl NewFile {
 
     /// The extents that it is [joined](NewContents::Joined) from, if it is.
     pub fn joined(&self) -> Option<&[Extent]> {
-        if let NewContents::Joined(extents) = &self.contents { Some(extents) } else { None }
+        match &self.contents {
+            NewContents::Joined(extents) | NewContents::Patched(_, extents) => Some(extents),
+            _ => None,
+        }
     }
 
     /// The file's layout, if it has blocks, and so needs a record at its home.
     pub fn layout(&self) -> Option<&Layout> {
-        if let NewContents::Stored(layout) = &self.contents { Some(layout) } else { None }
+        match &self.contents {
+            NewContents::Stored(layout) | NewContents::Patched(layout, _) => Some(layout),
+            _ => None,
+        }
     }
 }
 

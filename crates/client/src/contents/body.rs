@@ -50,18 +50,6 @@ impl Body {
         }
         Ok(())
     }
-
-    /// For a caller that reads it from start to end: the chunk at `position`.
-    pub async fn read_on(&mut self, position: u64) -> Result<Bytes> {
-        match self {
-            Body::Inline(bytes) => Ok(bytes.clone()),
-            Body::Stored(download, seen) => match download.read_on(position).await {
-                Err(error) => Err(unless_purged(download, *seen, error).await),
-                chunk => chunk,
-            },
-            Body::Unrecorded(seen) => Err(Error::FsError(FsError::NotFound, *seen)),
-        }
-    }
 }
 
 /// Blocks that cannot be read may come back, unless their file has been purged. Its home knows.

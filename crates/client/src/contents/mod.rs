@@ -12,12 +12,16 @@ mod gather;
 mod latency;
 mod open_volumes;
 mod placing;
+mod prefetch;
 mod progress;
+mod read_ahead;
+mod source;
 mod span_read;
 mod span_write;
 mod stored_file;
 mod stretches;
 mod tail;
+mod unsaved_spans;
 mod upload;
 mod volumes;
 
@@ -28,18 +32,19 @@ use tokio::sync::Semaphore;
 
 pub use block_io::{BlockError, BlockIo};
 pub(crate) use body::Body;
+pub(crate) use prefetch::{Prefetch, Text};
 pub use progress::Progress;
+pub(crate) use source::Source;
 pub use span_read::Unreadable;
 pub use span_write::Unwritten;
 pub(crate) use stretches::append;
+pub use stretches::zeros;
 pub(crate) use tail::TailReader;
+pub use unsaved_spans::UnsavedSpans;
 pub(crate) use upload::Upload;
 
 /// The most bytes of files that one client has on their way to disks. Their parity comes on top.
 const MAX_UPLOADING_BYTES: usize = 128 << 20;
-
-/// The most bytes that one client holds because a reader may want them soon.
-const MAX_READ_AHEAD_BYTES: usize = 256 << 20;
 
 /// What all the readers and writers of one client share.
 pub(crate) struct Contents {
@@ -47,7 +52,7 @@ pub(crate) struct Contents {
     volumes: volumes::Volumes,
     open: open_volumes::Open,
     uploading: Arc<Semaphore>,
-    reading_ahead: Arc<Semaphore>,
+    pub prefetches: Arc<prefetch::Prefetches>,
 }
 
 impl Contents {
@@ -57,7 +62,7 @@ impl Contents {
             volumes: Default::default(),
             open: Default::default(),
             uploading: Arc::new(Semaphore::new(MAX_UPLOADING_BYTES)),
-            reading_ahead: Arc::new(Semaphore::new(MAX_READ_AHEAD_BYTES)),
+            prefetches: prefetch::Prefetches::new(),
         }
     }
 }

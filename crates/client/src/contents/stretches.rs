@@ -1,6 +1,7 @@
 //! Bytes travel as stretches that are laid end to end, so that they need not be copied.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use bytes::{Bytes, BytesMut};
 
@@ -30,6 +31,12 @@ pub(super) fn cut(stretches: &[Bytes], range: Range<usize>) -> Vec<Bytes> {
         part
     });
     parts.filter(|part| !part.is_empty()).collect()
+}
+
+/// So many zeros, in stretches that all share their memory.
+pub fn zeros(len: u64) -> impl Iterator<Item = Bytes> {
+    static ZEROS: LazyLock<Bytes> = LazyLock::new(|| vec![0; 1 << 20].into());
+    (0..len).step_by(ZEROS.len()).map(move |at| ZEROS.slice(..ZEROS.len().min((len - at) as usize)))
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! A tail can have millions of extents, so they are fetched a page at a time, as reads reach them.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,16 +11,26 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::read::{GetExtents, GetTailAt};
 use tidewater_protocol::{Extent, File, FileId, FsError, Tail, Time, Timed};
+use tokio::sync::OnceCell;
 
 use super::body::Body;
 use super::download::mismatch;
+use super::zeros;
 use crate::{Client, Error, Result};
 
 /// How many extents one read fetches at a time. Most are short, so each costs a round trip. A guess.
 const PARALLEL_EXTENTS: usize = 32;
 
-/// Extents without a gap between them, each with the offsets that it covers.
-type Page = Vec<(Range<u64>, Extent)>;
+/// Extents without a gap between them.
+type Page = Vec<Placed>;
+
+struct Placed {
+    /// Its offsets in the tail.
+    covers: Range<u64>,
+    extent: Extent,
+    /// Opened by its first read. The slices of a record share it.
+    body: Arc<OnceCell<Body>>,
+}
 
 impl Client {
     /// Whether `later`, which was found at the time `seen`, is `earlier` or has grown from it. After a restore it may
@@ -45,8 +56,6 @@ pub(crate) struct TailReader {
     start: u64,
     /// The page that was fetched last.
     page: Mutex<Arc<Page>>,
-    /// The extent that a read last stopped in, and where it starts. It may have been read ahead.
-    current: Mutex<Option<(u64, Arc<Body>)>>,
 }
 
 impl TailReader {
@@ -61,7 +70,6 @@ impl TailReader {
             unproven: Mutex::default(),
             start,
             page: Mutex::default(),
-            current: Mutex::default(),
         })
     }
 
@@ -111,15 +119,15 @@ impl TailReader {
             range.start.saturating_sub(self.start)..range.end.saturating_sub(self.start);
         while !range.is_empty() {
             let page = self.page_at(range.start, seen).await?;
-            let first = page.partition_point(|(covers, _)| covers.end <= range.start);
-            let last = page.partition_point(|(covers, _)| covers.start < range.end) - 1;
+            let first = page.partition_point(|it| it.covers.end <= range.start);
+            let last = page.partition_point(|it| it.covers.start < range.end) - 1;
             let read = |number: usize| self.read_extent(&page[number], range.clone(), seen);
             let mut parts = stream::iter(first..=last).map(read).buffered(PARALLEL_EXTENTS);
             while let Some(chunks) = parts.try_next().await? {
                 chunks.into_iter().for_each(&mut take);
             }
             drop(parts);
-            range.start = page[last].0.end;
+            range.start = page[last].covers.end;
         }
         Ok(())
     }
@@ -128,7 +136,9 @@ impl TailReader {
     async fn page_at(&self, offset: u64, seen: Time) -> Result<Arc<Page>> {
         let covers = |page: &Page| {
             let ends = page.first().zip(page.last());
-            ends.is_some_and(|(first, last)| (first.0.start..last.0.end).contains(&offset))
+            ends.is_some_and(|(first, last)| {
+                (first.covers.start..last.covers.end).contains(&offset)
+            })
         };
         let known = self.page.lock().clone();
         if covers(&known) {
@@ -140,9 +150,15 @@ impl TailReader {
         let call = GetExtents { tail, offset, seen };
         let extents = self.client.call_replica(self.id.home().into(), &call).await?;
         let extents = extents.map_err(|no| Error::FsError(no, seen))?.into_iter();
-        let page: Option<Page> =
-            extents.map(|(end, it)| Some((end.checked_sub(it.size())?..end, it))).collect();
-        let has_no_gap = |page: &Page| page.windows(2).all(|pair| pair[0].0.end == pair[1].0.start);
+        let mut bodies = BTreeMap::<FileId, Arc<OnceCell<Body>>>::new();
+        let place = |(end, extent): (u64, Extent)| {
+            let body = extent.record().map(|(id, _)| bodies.entry(id).or_default().clone());
+            let covers = end.checked_sub(extent.size())?..end;
+            Some(Placed { covers, extent, body: body.unwrap_or_default() })
+        };
+        let page: Option<Page> = extents.map(place).collect();
+        let has_no_gap =
+            |page: &Page| page.windows(2).all(|pair| pair[0].covers.end == pair[1].covers.start);
         let page =
             Arc::new(page.filter(has_no_gap).filter(covers).ok_or_else(|| mismatch(self.id))?);
         *self.page.lock() = page.clone();
@@ -152,24 +168,24 @@ impl TailReader {
     /// Reads what one extent holds of `range`.
     async fn read_extent(
         &self,
-        (covers, extent): &(Range<u64>, Extent),
+        Placed { covers, extent, body }: &Placed,
         range: Range<u64>,
         seen: Time,
     ) -> Result<Vec<Bytes>> {
-        let current = self.current.lock().clone().filter(|(start, _)| *start == covers.start);
-        let body = match (current, extent.clone()) {
-            (Some((_, body)), _) => body,
-            (None, Extent::Inline { bytes, crc }) => Arc::new(Body::inline(self.id, bytes, crc)?),
-            (None, Extent::Stored(id, stored)) => {
-                Arc::new(Body::stored(&self.client, id, stored, seen).await?)
+        let within = |offset: u64| {
+            offset.clamp(covers.start, covers.end) - covers.start + extent.start_in_record()
+        };
+        let range = within(range.start)..within(range.end);
+        let body = match extent {
+            Extent::Hole(_) => return Ok(zeros(range.end - range.start).collect()),
+            Extent::Inline { bytes, crc } => &Body::inline(self.id, bytes.clone(), *crc)?,
+            Extent::Stored(id, stored) | Extent::Slice { id, stored, .. } => {
+                body.get_or_try_init(|| Body::stored(&self.client, *id, stored.clone(), seen))
+                    .await?
             }
         };
-        if range.end < covers.end {
-            *self.current.lock() = Some((covers.start, body.clone()));
-        }
-        let within = |offset: u64| offset.clamp(covers.start, covers.end) - covers.start;
         let mut chunks = Vec::new();
-        body.read_at(within(range.start)..within(range.end), |chunk| chunks.push(chunk)).await?;
+        body.read_at(range, |chunk| chunks.push(chunk)).await?;
         Ok(chunks)
     }
 }

@@ -1,21 +1,33 @@
 //! A draft's bytes: the start of a saved version, which stays in the cluster, and then the spool.
 //!
-//! So opening a file copies nothing, and neither does appending to it. The first write into the saved
-//! part copies that part to the spool.
+//! So opening a file copies nothing, and neither does appending to it. The first write into the saved part of a small
+//! file copies that part to the spool. That of a large one only makes the spool begin at offset 0, with gaps. The
+//! `backing` says where the bytes of its gaps are.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_client::{Client, FileId, Found, FsError, Pin, Reader, Time, Timed, User, Version};
+use rangemap::{RangeMap, RangeSet};
+use tidewater_client::contents::zeros;
+use tidewater_client::{
+    Client, FileId, Found, FsError, Part, Pin, Reader, Time, Timed, User, Version, may_share_bytes,
+};
 use tidewater_protocol::{Access, Entry};
 use tokio::sync::OnceCell;
 
+use super::backing::{Backing, Backings, Lacking};
+use super::held::{common, range_of};
 use super::spool::{Room, Spool};
 use crate::error::{Error, Result};
 use crate::inodes::Place;
 
 /// How much is copied at a time. The client does not copy pieces of this size.
 pub const PIECE_BYTES: u64 = 4 << 20;
+
+/// A shorter file is rewritten whole. It fits in memory, and its readers then need only one span.
+const MIN_PATCHED_BYTES: u64 = 4 << 20;
 
 /// A saved version, and where and when it was seen. It is opened only if its bytes are needed.
 pub struct Base {
@@ -36,52 +48,186 @@ pub struct Body {
     proxy: Option<Client>,
     room: Arc<Room>,
     base: Option<Arc<Base>>,
-    /// How many of the base's bytes are in use. The spool has all the others.
+    /// How many of the base's bytes come before the spool.
     pub kept: u64,
     pub spool: Spool,
-    /// Whether saved bytes have been written over. That tends to happen again, so the spool is then
+    pub backing: Backings,
+    /// Whether saved bytes have been copied to be written over. That tends to happen again, so the spool is then
     /// kept from one save to the next.
-    pub is_updated_in_place: bool,
+    is_updated_in_place: bool,
     /// Whether the spool has saved bytes that were read with the rights of a proxy.
     pub is_copied_by_proxy: bool,
 }
 
-/// A read that has yet to get its saved bytes.
+/// A read that has yet to get the bytes that are in the cluster.
 pub struct Fetch {
     client: Client,
     base: Option<Arc<Base>>,
-    offset: u64,
-    saved_len: u64,
-    spooled: Bytes,
+    parts: Vec<Stretch>,
+}
+
+enum Stretch {
+    Local(Bytes),
+    Remote(Range<u64>, Backing),
 }
 
 impl Fetch {
     pub async fn finish(&self) -> Result<Bytes> {
-        let spooled = self.spooled.clone();
-        if self.saved_len == 0 {
-            return Ok(spooled);
-        }
-        let base = self.base.as_ref().expect("bytes are kept only of a base");
-        let reader = base.reader.get_or_try_init(|| base.open(&self.client)).await?;
-        let saved = reader.read_at(self.offset, self.saved_len as usize).await?;
-        Ok(if spooled.is_empty() { saved } else { [saved, spooled].concat().into() })
+        let mut all = self.stretches().await?;
+        Ok(if all.len() == 1 { all.remove(0) } else { all.concat().into() })
     }
+
+    async fn stretches(&self) -> Result<Vec<Bytes>> {
+        let mut all = Vec::new();
+        for part in &self.parts {
+            self.read(part, &mut all).await?;
+        }
+        Ok(all)
+    }
+
+    async fn read(&self, part: &Stretch, all: &mut Vec<Bytes>) -> Result<()> {
+        let mut take = |stretch| all.push(stretch);
+        match part {
+            Stretch::Local(bytes) => take(bytes.clone()),
+            Stretch::Remote(Range { start, end }, Backing::Base) => {
+                let base = self.base.as_ref().expect("bytes are kept only of a base");
+                let reader = base.reader.get_or_try_init(|| base.open(&self.client)).await?;
+                reader.read_with(*start, (end - start) as usize, take).await?;
+            }
+            Stretch::Remote(Range { start, end }, Backing::Sent(from, spans)) => {
+                match Box::pin(spans.read(&self.client, start - from..end - from, take)).await {
+                    Err(error) if error.is(FsError::Fenced) => return Err(Error::GONE),
+                    read => read?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Fetch::finish`], with zeros in place of bytes that are gone or closed to the reader. `lost` is told of those.
+    pub async fn salvage(&self, mut lost: impl FnMut(Range<u64>)) -> Result<Vec<Bytes>> {
+        let mut all = Vec::new();
+        for part in &self.parts {
+            let before = all.len();
+            match (self.read(part, &mut all).await, part) {
+                (
+                    Err(Error::GONE | Error(libc::EACCES | libc::ENOENT)),
+                    Stretch::Remote(range, _),
+                ) => {
+                    all.truncate(before);
+                    all.extend(zeros(range.end - range.start));
+                    lost(range.clone());
+                }
+                (read, _) => read?,
+            }
+        }
+        Ok(all)
+    }
+}
+
+/// Whether a file of that `size` and `mode` is changed without storing it all again.
+pub fn is_patched(size: u64, mode: u16) -> bool {
+    size >= MIN_PATCHED_BYTES && may_share_bytes(mode)
 }
 
 impl Body {
     pub fn new(client: Client, room: Arc<Room>) -> Body {
-        let spool = Spool::new(room.clone());
+        let (spool, backing) = (Spool::new(room.clone()), Backings::new());
         let (proxy, base, kept, is_updated_in_place, is_copied_by_proxy) = Default::default();
-        Body { client, proxy, room, base, kept, spool, is_updated_in_place, is_copied_by_proxy }
+        Body {
+            client,
+            proxy,
+            room,
+            base,
+            kept,
+            spool,
+            backing,
+            is_updated_in_place,
+            is_copied_by_proxy,
+        }
     }
 
     /// Makes it the whole of `base`, or empty.
     pub fn reset(&mut self, base: Option<Base>) {
         base.iter().for_each(|base| base.pin_if_found(&self.client));
-        (self.kept, self.is_updated_in_place) =
-            (base.as_ref().map_or(0, |it| it.version.size), false);
-        (self.base, self.spool) = (base.map(Arc::new), Spool::new(self.room.clone()));
-        (self.proxy, self.is_copied_by_proxy) = (None, false);
+        let empty = Body::new(self.client.clone(), self.room.clone());
+        let kept = base.as_ref().map_or(0, |it| it.version.size);
+        std::mem::replace(self, Body { kept, base: base.map(Arc::new), ..empty }).spool.discard();
+    }
+
+    /// Whether it is to keep its spool once all of that has been saved as a file of that `size` and `mode`.
+    pub fn stays_local(&self, size: u64, mode: u16) -> bool {
+        self.is_updated_in_place && self.backing.is_empty() && !is_patched(size, mode)
+    }
+
+    /// The ranges beyond the first `kept` bytes that only the cluster has.
+    fn unspooled(&self) -> Backings {
+        let mut backing = self.backing.clone();
+        if !backing.is_empty() {
+            self.spooled().for_each(|range| backing.remove(range));
+        }
+        backing
+    }
+
+    fn spooled(&self) -> impl Iterator<Item = Range<u64>> + use<> {
+        let kept = self.kept;
+        self.spool.ranges().into_iter().map(move |it| kept + it.start..kept + it.end)
+    }
+
+    /// What a note must say for another mount to make this body of its spool.
+    pub fn lacking(&self) -> Lacking {
+        let base = self.base_seen().map(|(version, at, time)| (version, (at.dir, at.name), time));
+        Lacking::new(base, self.unspooled().into_iter())
+    }
+
+    /// Takes a `spool` that was left with a note. Beyond `size`, its file may have bytes that were written later.
+    pub fn take_up(&mut self, spool: Spool, size: u64, lacking: &Lacking) {
+        if let Some(((version, (dir, name), time), _)) = lacking.base.clone() {
+            self.base = Some(Base::saved(version, Place { dir, name }, time).into());
+        }
+        (self.spool, self.backing) = (spool, lacking.backings());
+        self.spool.forget(size - self.kept..u64::MAX);
+        for (range, _) in self.backing.iter() {
+            self.spool.forget(range.start - self.kept..range.end - self.kept);
+        }
+    }
+
+    /// When the oldest upload began that has the only copy of any of its bytes.
+    pub fn oldest_needed_upload(&self) -> Option<Time> {
+        let born = |(_, backing)| match backing {
+            Backing::Sent(_, spans) => Some(spans.file().born()),
+            Backing::Base => None,
+        };
+        self.unspooled().into_iter().filter_map(born).min()
+    }
+
+    pub fn needs_base(&self) -> bool {
+        self.kept > 0 || self.backing.iter().any(|(_, it)| *it == Backing::Base)
+    }
+
+    /// The version with which a rewrite may share bytes.
+    pub fn base_to_share(&self) -> Option<Version> {
+        let version = self.base.as_ref().map(|it| it.version);
+        version
+            .filter(|it| it.size >= MIN_PATCHED_BYTES && self.proxy.is_none() && self.needs_base())
+    }
+
+    /// The entry of that version, if the opener may read it.
+    pub async fn base_entry(&self) -> Result<&Timed<Found>> {
+        self.base.as_ref().ok_or(Error::GONE)?.readable_entry(&self.client).await
+    }
+
+    /// What a rewrite of `size` bytes is made of, and whether it `shares` any with the base.
+    pub fn parts(&self, size: u64, shares: bool) -> RangeMap<u64, Part> {
+        let kept = if shares { Part::Kept } else { Part::New };
+        let hole = if size >= MIN_PATCHED_BYTES { Part::Hole } else { Part::New };
+        let part = |it: &Backing| if *it == Backing::Base { kept } else { Part::New };
+        let backed = self.backing.iter().map(|(range, it)| (range.clone(), part(it)));
+        let spooled = self.spooled().map(|range| (range, Part::New));
+        let layers =
+            [(0..size, hole), (0..self.kept, kept)].into_iter().chain(backed).chain(spooled);
+        let within = layers.map(|(range, part)| (common(&range, &(0..size)), part));
+        within.filter(|(range, _)| !range.is_empty()).collect()
     }
 
     /// Its base, and where and when that was seen.
@@ -107,30 +253,48 @@ impl Body {
         self.begin_read(offset, len).await?.finish().await
     }
 
+    /// The same, without joining the pieces in which it has them.
+    pub async fn stretches(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
+        self.begin_read(range.start, range.end - range.start).await?.stretches().await
+    }
+
     /// Reads what is local of those bytes. The rest never changes, so it can be fetched while the body does.
     pub async fn begin_read(&self, offset: u64, len: u64) -> Result<Fetch> {
-        let saved_len = self.kept.saturating_sub(offset).min(len);
-        let spooled_from = (offset + saved_len).saturating_sub(self.kept);
-        let spooled = self.spool.read(spooled_from, (len - saved_len) as usize).await?;
-        Ok(Fetch {
-            client: self.base_client(),
-            base: self.base.clone(),
-            offset,
-            saved_len,
-            spooled,
-        })
+        let (kept, end, mut parts) = (self.kept, offset + len, Vec::new());
+        let mut reached = kept.clamp(offset, end);
+        parts.extend((offset < reached).then_some(Stretch::Remote(offset..reached, Backing::Base)));
+        if reached < end {
+            for (at, bytes) in self.spool.read(reached - kept..end - kept).await? {
+                self.fill_gap(reached..kept + at, &mut parts);
+                reached = range_of(kept + at, &bytes).end;
+                parts.push(Stretch::Local(bytes));
+            }
+            self.fill_gap(reached..end, &mut parts);
+        }
+        Ok(Fetch { client: self.base_client(), base: self.base.clone(), parts })
+    }
+
+    fn fill_gap(&self, gap: Range<u64>, parts: &mut Vec<Stretch>) {
+        let mut reached = gap.start;
+        for (range, backing) in self.backing.overlapping(&gap).filter(|_| !gap.is_empty()) {
+            let range = common(range, &gap);
+            parts.extend(zeros(range.start - reached).map(Stretch::Local));
+            reached = range.end;
+            parts.push(Stretch::Remote(range, backing.clone()));
+        }
+        parts.extend(zeros(gap.end - reached).map(Stretch::Local));
     }
 
     /// The same for the bytes of a version that is not its base.
-    pub fn fetch_from(&self, version: Arc<Base>, offset: u64, saved_len: u64) -> Fetch {
-        let (client, spooled) = (self.client.clone(), Bytes::new());
-        Fetch { client, base: Some(version), offset, saved_len, spooled }
+    pub fn fetch_from(&self, version: Arc<Base>, offset: u64, len: u64) -> Fetch {
+        let part = (len > 0).then_some(Stretch::Remote(offset..offset + len, Backing::Base));
+        Fetch { client: self.client.clone(), base: Some(version), parts: Vec::from_iter(part) }
     }
 
     /// Finds the base's entry, if that is yet to be done. Once the file has been moved and the retention has passed,
     /// nothing leads there.
     pub fn find_base(&self) -> Option<impl Future<Output = ()> + use<>> {
-        let base = self.base.clone().filter(|it| self.kept > 0 && !it.found.initialized())?;
+        let base = self.base.clone().filter(|it| !it.found.initialized() && self.needs_base())?;
         let client = self.base_client();
         Some(async move { _ = base.entry(&client).await })
     }
@@ -145,14 +309,68 @@ impl Body {
         Ok(Body { is_updated_in_place: true, is_copied_by_proxy, ..copy })
     }
 
+    /// Lets any of its `size` bytes be written over, and leaves the saved ones in the cluster.
+    pub async fn overlay(&mut self, size: u64) -> Result<()> {
+        let (mut spool, uid) = (Spool::new(self.room.clone()), self.client.user().uid);
+        self.spool.settle_copies(0).await;
+        for Range { start, end } in self.spool.ranges() {
+            for start in (start..end).step_by(PIECE_BYTES as usize) {
+                for (at, bytes) in self.spool.read(start..end.min(start + PIECE_BYTES)).await? {
+                    spool.write(uid, self.kept + at, bytes).await?;
+                }
+            }
+        }
+        spool.extend_to(size);
+        self.backing.insert(0..std::mem::take(&mut self.kept), Backing::Base);
+        std::mem::replace(&mut self.spool, spool).discard();
+        Ok(())
+    }
+
     pub async fn write(&mut self, offset: u64, bytes: Bytes) -> Result<()> {
-        assert!(offset >= self.kept, "saved bytes are copied before they are written over");
-        Ok(self.spool.write(self.client.user().uid, offset - self.kept, bytes).await?)
+        let range = range_of(offset, &bytes);
+        self.spool.write(self.client.user().uid, self.in_spool(offset), bytes).await?;
+        self.note_written(range);
+        Ok(())
+    }
+
+    /// Writes bytes that are soon to be sent. They wait for memory with that `patience`, and evict nothing.
+    pub async fn write_to_send(
+        &mut self,
+        offset: u64,
+        bytes: Bytes,
+        patience: Duration,
+    ) -> Result<()> {
+        let range = range_of(offset, &bytes);
+        self.spool.try_to_write(self.in_spool(offset), bytes, Some(patience)).await?;
+        self.note_written(range);
+        Ok(())
+    }
+
+    fn note_written(&mut self, range: Range<u64>) {
+        if !range.is_empty() {
+            self.backing.remove(range);
+        }
+    }
+
+    fn in_spool(&self, offset: u64) -> u64 {
+        offset.checked_sub(self.kept).expect("the spool begins before any byte that is written")
+    }
+
+    /// Notes that an upload has stored a `range` as it is now, so that the spool can let go of it.
+    pub async fn release(&mut self, range: Range<u64>, sent: Backing) {
+        let resent = self.backing.overlapping(&range).filter(|(_, it)| **it != Backing::Base);
+        let own: RangeSet<_> = resent.map(|(it, _)| it.clone()).chain(self.spooled()).collect();
+        for range in own.overlapping(&range).map(|it| common(it, &range)) {
+            self.backing.insert(range.clone(), sent.clone());
+            self.spool.release(self.in_spool(range.start)..self.in_spool(range.end)).await;
+        }
     }
 
     pub async fn resize(&mut self, size: u64) -> Result<()> {
         self.kept = self.kept.min(size);
-        Ok(self.spool.resize(size - self.kept).await?)
+        self.spool.resize(size - self.kept).await?;
+        self.backing.remove(size..u64::MAX);
+        Ok(())
     }
 }
 
@@ -212,16 +430,17 @@ impl Base {
         }
     }
 
-    async fn open(&self, client: &Client) -> Result<Reader> {
+    async fn readable_entry(&self, client: &Client) -> Result<&Timed<Found>> {
         let (found, user) = (self.entry(client).await?, client.user());
         match &found.value.entry {
             Entry::File(file) if file.size() >= self.version.size => {
-                if !may_read(user, file.access) {
-                    return Err(FsError::AccessDenied.into());
-                }
-                Ok(client.open_found(found.clone()).await?)
+                may_read(user, file.access).then_some(found).ok_or(FsError::AccessDenied.into())
             }
             _ => Err(Error::GONE),
         }
+    }
+
+    async fn open(&self, client: &Client) -> Result<Reader> {
+        Ok(client.open_found(self.readable_entry(client).await?.clone()).await?)
     }
 }

@@ -3,16 +3,18 @@
 //! A draft has a kernel inode of its own, which bypasses the page cache, so no reader of a saved version ever
 //! sees it. Only its writers and their descendants find it by name.
 //!
-//! `outline` is what is known of it and `body` its bytes, of which `spool` keeps those that are local.
+//! `outline` is what is known of it and `body` its bytes, of which `spool` and `held` keep those that are local, and `backing` finds the others.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
 //! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream.
 //! `foresight` fails the writes that could not be saved. `occupancy` keeps the directory of a new file, and `creation` confirms its path. `unfinished` and `waiting` take the bytes that end up unsaved.
 
 mod attributes;
+mod backing;
 mod body;
 mod creation;
 mod following;
 mod foresight;
+mod held;
 mod locking;
 mod long_write;
 mod merge;
@@ -75,6 +77,8 @@ pub struct Draft {
     long_writes: LongWrites,
     /// Whether a periodic save is under way.
     is_ticking: AtomicBool,
+    /// Held by [`Draft::tend_upload`].
+    tending: tokio::sync::Mutex<()>,
 }
 
 struct Work {
@@ -190,6 +194,7 @@ impl Draft {
             readers: Mutex::default(),
             long_writes: LongWrites::default(),
             is_ticking: AtomicBool::new(false),
+            tending: Default::default(),
         });
         desk.drafts.lock().insert(place.expect("a draft begins with a name"), draft.clone());
         Hold { draft, is_released: AtomicBool::new(false) }
@@ -326,11 +331,15 @@ impl Draft {
         self.foresee(&mut work, offset, len, may_wait).await?;
         let written = async {
             require_seen(thread).and(admitted)?;
-            if offset < work.body.kept {
-                self.prepare_rewrite(&mut work.body);
-                work.body = self.copy_in_time(thread, &work.body).await?;
+            let Work { upload, body, .. } = &mut *work;
+            let mode = self.outline.lock().stat.access.mode;
+            if offset < body.kept && body::is_patched(body.kept, mode) {
+                body.overlay(size).await?;
+            } else if offset < body.kept {
+                self.prepare_rewrite(body);
+                *body = self.copy_in_time(thread, body).await?;
             }
-            work.body.write(offset, bytes).await
+            upload.write(self, body, offset, bytes).await
         };
         let written = written.await;
         self.outline.lock().modified(
@@ -342,7 +351,7 @@ impl Draft {
         // Not every program checks its writes, and none wants a file with a piece missing.
         written.map_err(|error| self.fail(&mut work, error))?;
         let Work { upload, body, .. } = &mut *work;
-        upload.follow(self, body, offset, len).await;
+        upload.follow(self, body, offset..offset + len).await;
         self.long_writes.pause(long, len);
         Ok(())
     }

@@ -252,7 +252,7 @@ impl Frozen<'_> {
     pub fn unlink(&mut self) {
         self.draft.leave_table();
         self.draft.outline.lock().place = None;
-        self.work.upload.restart(u64::MAX);
+        self.work.upload.stop();
         self.work.body.spool.unname();
         self.work.claim = None;
     }

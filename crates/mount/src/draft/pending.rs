@@ -11,10 +11,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Change, DirId, Name, Opened, Timed, User, Version, Writer, Xattrs};
-use tidewater_protocol::codec::Added;
+use tidewater_protocol::codec::{Added, Required};
 use tidewater_protocol::write::Mutate;
 use tidewater_protocol::{Access, ClusterId, codec};
 
+use super::backing::Lacking;
 use super::outline::Unsaved;
 use super::save::{Attempt, Unsettled};
 use super::spool::{Outlives, Spool};
@@ -55,6 +56,8 @@ struct Note {
     /// The path of its open, if the primary has yet to confirm that.
     #[serde(default, with = "Added::<2400>")]
     route: Option<Route>,
+    #[serde(default, with = "Required::<2500>")]
+    lacking: Lacking,
 }
 
 impl Note {
@@ -64,8 +67,9 @@ impl Note {
         if let Some(format) = bytes.first().filter(|&&it| u32::from(it) != FORMAT) {
             return Err(format!("its note has format {format}"));
         }
-        let is_whole = |Note { spooled, .. }: &Note| {
-            spooled.end.checked_sub(spooled.start).is_some_and(|it| it <= len)
+        let is_whole = |Note { spooled, lacking, .. }: &Note| {
+            lacking.fits(spooled)
+                && spooled.end.checked_sub(spooled.start).is_some_and(|it| it <= len)
         };
         match codec::decode(bytes).ok().filter(is_whole) {
             Some(note) if note.refused.is_empty() => Ok(note),
@@ -198,6 +202,7 @@ impl Draft {
                 .map(|others| others.into_iter().map(|it| (it.dir, it.name)).collect()),
             is_output: !is_log,
             route: self.creation().map(|it| it.route.clone()),
+            lacking: work.body.lacking(),
         }
     }
 }
@@ -253,7 +258,8 @@ impl Desk {
         });
         let draft = Draft::begin_with(self, 0, outline, base, None, |outline, work| {
             outline.stat.size = note.spooled.end;
-            (work.body.spool, work.unsettled) = (spool, unsettled);
+            work.body.take_up(spool, note.spooled.end, &note.lacking);
+            work.unsettled = unsettled;
             work.body.spool.adopt();
             work.last_failure = Some(Error(libc::EROFS));
         });

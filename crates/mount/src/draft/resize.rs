@@ -6,6 +6,7 @@
 
 use tidewater_client::{Located, RegionId, Version};
 
+use super::backing::Backings;
 use super::following::version_of;
 use super::outline::Unsaved;
 use super::spool::Spool;
@@ -20,7 +21,7 @@ pub struct Undo {
     size: u64,
     unsaved: Option<Unsaved>,
     /// How many saved bytes it kept, and its spool, if the truncation leaves nothing of that.
-    cut_off: Option<(u64, Spool)>,
+    cut_off: Option<(u64, Spool, Backings)>,
 }
 
 impl Draft {
@@ -53,8 +54,13 @@ impl Draft {
             (outline.unsaved, outline.only_grows() || outline.may_yield())
         };
         let (body, empty) = (&mut work.body, Spool::new(self.desk.room.clone()));
-        let cut_off =
-            (size <= body.kept).then(|| (body.kept, std::mem::replace(&mut body.spool, empty)));
+        let cut_off = (size <= body.kept).then(|| {
+            (
+                body.kept,
+                std::mem::replace(&mut body.spool, empty),
+                std::mem::take(&mut body.backing),
+            )
+        });
         work.undo = Some(Undo { size: self.size(), unsaved, cut_off });
         self.set_size(caller, work, size).await?;
         self.outline.lock().let_yield(has_only_lines);
@@ -105,7 +111,7 @@ impl Draft {
                 self.prepare_rewrite(&mut work.body);
             }
             work.body.resize(size).await?;
-            work.upload.touch(size);
+            work.upload.resized(size);
             self.outline.lock().modified(caller, size.min(old), size, false);
         }
         Ok(())
@@ -122,11 +128,11 @@ impl Draft {
                 .zip(outline.place.clone())
                 .map(|(it, at)| Base::saved(it, at, outline.stat.as_of))
         };
-        work.upload.touch(size);
+        work.upload.resized(size);
         let undone = async {
             if let Some(cut_off) = cut_off {
                 work.body.spool.drop_note().await?;
-                (work.body.kept, work.body.spool) = cut_off;
+                (work.body.kept, work.body.spool, work.body.backing) = cut_off;
                 return Ok(());
             }
             self.renew_note(work).await?;

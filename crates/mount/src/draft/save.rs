@@ -230,12 +230,8 @@ impl Draft {
             let Some((onto, from)) = self.outline.lock().plan() else { return Ok(()) };
             self.confirm_name(work).await?;
             let Some(place) = self.place() else { return Ok(()) };
-            let streamed = work.upload.finish(self, &work.body, from).await;
-            let was_streamed = streamed.is_some();
-            let mut sending = match streamed {
-                Some(sending) => sending,
-                None => work.upload.send_all(self, &work.body, from).await?,
-            };
+            let mut sending = work.upload.send(self, &mut work.body, (onto, from)).await?;
+            let was_shortcut = sending.is_shortcut;
             let onto = match self.carry((&place, onto), &mut sending.writer, &mut carrying).await {
                 Ok(Some(onto)) if hops.is_some() => without_replacing(onto),
                 Ok(Some(onto)) => onto,
@@ -285,9 +281,12 @@ impl Draft {
             let may_overwrite_claim = self.outline.lock().may_overwrite_claim();
             match error {
                 // What was sent long ago may have been given up or lost since.
-                ClientError::FsError(FsError::Fenced, _)
+                ClientError::FsError(FsError::Fenced | FsError::TooLarge, _)
                 | ClientError::Refused(RpcError::Unreadable)
-                    if was_streamed => {}
+                    if was_shortcut =>
+                {
+                    work.upload.distrust()
+                }
                 ClientError::FsError(FsError::LeaseLost, _)
                     if fence.is_some_and(|it| it.is_lifted()) => {}
                 ClientError::FsError(FsError::LeaseLost, _)
@@ -425,7 +424,10 @@ impl Draft {
             }
             (outline.pending, outline.has_pending_xattrs, outline.is_reopened) = Default::default();
             outline.opened.access_changes = None;
-            if !work.body.is_updated_in_place || from != 0 || version.size != size {
+            if !work.body.stays_local(size, outline.stat.access.mode)
+                || from != 0
+                || version.size != size
+            {
                 work.body.reset(Some(Base::saved(version, place, time)));
             }
             work.upload.restart(version.size);
@@ -486,6 +488,7 @@ impl Draft {
         self.outline.lock().is_left = false;
         let why = work.failure.or(work.last_failure).unwrap_or(Error::WRITER_KILLED);
         if self.is_dirty() && is_in_use {
+            work.upload.drain_if_short(self, &mut work.body).await;
             self.keep_unsaved(&mut work.body, self.size(), why).await;
         } else if let Some(place) = self.place().filter(|_| !self.is_dirty()) {
             let stat = self.outline.lock().stat;

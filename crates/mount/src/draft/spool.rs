@@ -1,10 +1,14 @@
-//! Where a draft's unsaved bytes are kept. A few that are written in order stay in memory. Any others go
-//! to a local file without a name, which vanishes with the mount. It gets a name only if the draft ends unsaved,
-//! or is a log that is being saved or has to wait for the end of an outage.
+//! Where a draft's unsaved bytes are kept. Those that are written in order stay in memory, until they are sent. Any
+//! others go to a sparse local file without a name, which vanishes with the mount. It gets a name only if the draft ends
+//! unsaved, or is a log that is being saved or has to wait for the end of an outage.
+//!
+//! Bytes that the cluster has stored are *spare*. The file gets a copy of them in the background while there is plenty
+//! of room, since the cluster does not keep an unsaved file through every failure, or for ever.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::fs::{File, Permissions};
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -13,22 +17,37 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, RenameFlags, linkat, renameat_with};
+use rangemap::RangeSet;
+use rustix::fs::{
+    AtFlags, CWD, FallocateFlags, RenameFlags, fallocate, linkat, renameat_with, statvfs,
+};
 use rustix::process::{Resource, getrlimit};
+use tidewater_buffers::BufferPool;
 use tidewater_client::Env;
+use tidewater_net::Task;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::held::{Held, common, range_of, within};
 use super::waiting::{Waiting, note_of};
 
 /// Copying fewer bytes than this takes less time than handing the work to another thread.
 const BRIEF_BYTES: usize = 64 << 10;
 
-/// The most that one draft keeps in memory, and in how many pieces.
-const MAX_HELD_BYTES: usize = 4 << 20;
-const MAX_HELD_PIECES: usize = 256;
-
-/// The most that all of a mount's drafts keep in memory.
+/// The first so many bytes of a draft stay in memory, up to a sum for all of a mount's drafts.
+const FIRST_BYTES: u64 = 4 << 20;
 const MEMORY_BYTES: usize = 128 << 20;
+
+/// The memory for later bytes that are being sent or copied: twice what a client has on its way to disks.
+const STREAMING_BYTES: usize = 256 << 20;
+
+/// How many buffers of the kernel's writes are kept for the next. A guess: a few spans.
+const POOLED_BYTES: usize = 64 << 20;
+
+/// How many copies of spare bytes one spool has under way. Each is of about a span.
+const MAX_COPIES: usize = 3;
+
+/// Spare bytes leave this much of the file system free, and as much again as their draft has of them. A guess.
+const LEFT_FREE_BYTES: u64 = 64 << 20;
 
 /// Spools leave one in so many of the mount's descriptors for its connections, and for looking at `/proc`. A guess.
 const RESERVED_SHARE: u64 = 4;
@@ -68,6 +87,8 @@ pub struct Room {
     env: Env,
     directory: PathBuf,
     memory: Arc<Semaphore>,
+    streaming: Arc<Semaphore>,
+    buffers: BufferPool,
     /// The logs that have been reported for their notes.
     unreadable: Mutex<HashSet<PathBuf>>,
     pub(super) waiting: Waiting,
@@ -75,9 +96,23 @@ pub struct Room {
 
 impl Room {
     pub fn new(env: Env, directory: PathBuf) -> Room {
-        let memory = Arc::new(Semaphore::new(MEMORY_BYTES));
+        let [memory, streaming] = [MEMORY_BYTES, STREAMING_BYTES].map(Semaphore::new).map(Arc::new);
+        let buffers = BufferPool::new(POOLED_BYTES);
         let waiting = Waiting::new(env.clone(), directory.clone());
-        Room { env, directory, memory, unreadable: Mutex::default(), waiting }
+        Room { env, directory, memory, streaming, buffers, unreadable: Mutex::default(), waiting }
+    }
+
+    /// Copies the bytes of a write out of the kernel's request.
+    pub fn copy(&self, bytes: &[u8]) -> Bytes {
+        let mut buffer = self.buffers.take(bytes.len());
+        buffer.extend_from_slice(bytes);
+        self.buffers.lend(buffer)
+    }
+
+    /// Whether a draft may keep so many bytes in its file that it could do without.
+    fn can_spare(&self, bytes: u64) -> bool {
+        statvfs(&self.directory)
+            .is_ok_and(|it| it.f_bavail * it.f_frsize >= LEFT_FREE_BYTES + bytes)
     }
 
     /// Removes the unsaved files that have no note and have been kept for long enough, those of earlier mounts too.
@@ -139,11 +174,9 @@ impl Room {
                 }
             };
             let value = read(&note, len).inspect_err(report).ok()??;
-            let mut spool = Spool::new(room.clone());
             let name =
                 Name { path, outlives: Some(Outlives::APowerCut), note: Vec::new(), is_left: true };
-            (spool.file, spool.name) = (Some(file.into()), Some(name));
-            Some((value, spool))
+            Some((value, Spool { name: Some(name), ..Spool::of_file(room.clone(), file, len) }))
         };
         let directory = self.directory.clone();
         let entries = move || directory.read_dir().into_iter().flatten().flatten();
@@ -161,8 +194,14 @@ impl Room {
 
 pub struct Spool {
     room: Arc<Room>,
-    /// The bytes, until there is a file. Each piece comes with its share of the memory.
-    held: Vec<(Bytes, OwnedSemaphorePermit)>,
+    len: u64,
+    held: Held,
+    /// What the file has. Nothing is both here and held.
+    filed: RangeSet<u64>,
+    spare: RangeSet<u64>,
+    /// Spare bytes on their way from memory to the file, oldest first. Until then the spool lacks them.
+    copies: VecDeque<(RangeSet<u64>, Task<io::Result<()>>)>,
+    is_idle: bool,
     /// It is dropped before the file, whose lock keeps other mounts from it.
     name: Option<Name>,
     file: Option<Arc<File>>,
@@ -224,20 +263,23 @@ pub fn write_note(path: &Path, bytes: &File, note: &[u8], outlives: Outlives) ->
 
 impl Spool {
     pub fn new(room: Arc<Room>) -> Spool {
-        Spool { room, held: Vec::new(), file: None, name: None }
+        let (len, held, filed, spare, copies, is_idle, name, file) = Default::default();
+        Spool { room, len, held, filed, spare, copies, is_idle, name, file }
     }
 
-    pub fn of_file(room: Arc<Room>, file: File) -> Spool {
-        Spool { file: Some(file.into()), ..Spool::new(room) }
+    pub fn of_file(room: Arc<Room>, file: File, len: u64) -> Spool {
+        let filed = (len > 0).then_some(0..len).into_iter().collect();
+        Spool { file: Some(file.into()), len, filed, ..Spool::new(room) }
     }
 
     /// Bytes that a user is writing come before those of the same user's unsaved files.
     pub async fn write(&mut self, uid: u32, offset: u64, bytes: Bytes) -> io::Result<()> {
         let mut has_cleaned = false;
         loop {
-            match self.try_to_write(offset, bytes.clone()).await {
+            match self.try_to_write(offset, bytes.clone(), None).await {
                 Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
                 Err(_) if !has_cleaned => {
+                    self.shed().await;
                     self.room.drop_kept(NOTE_FOLLOWS_WITHIN).await;
                     has_cleaned = true;
                 }
@@ -247,38 +289,183 @@ impl Spool {
         }
     }
 
-    async fn try_to_write(&mut self, offset: u64, bytes: Bytes) -> io::Result<()> {
-        if let Some(share) = self.memory_for(offset, bytes.len()) {
-            self.held.push((bytes, share));
+    /// Evicts nothing. Bytes that are soon to be sent come with the `patience` for which they wait for memory.
+    pub async fn try_to_write(
+        &mut self,
+        offset: u64,
+        bytes: Bytes,
+        patience: Option<Duration>,
+    ) -> io::Result<()> {
+        let range = range_of(offset, &bytes);
+        if range.is_empty() {
             return Ok(());
+        } else if self.spare.overlaps(&range) {
+            self.settle_copies(0).await;
+            self.spare.remove(range.clone());
         }
-        let file = self.file().await?;
-        self.room.run(bytes.len(), move || file.write_all_at(&bytes, offset)).await
+        let mut rest = RangeSet::from([range.clone()]);
+        self.held.parts(range.clone()).for_each(|(at, part)| rest.remove(range_of(at, &part)));
+        self.held.patch(offset, &bytes);
+        for gap in rest {
+            let (at, part) = (gap.start, bytes.slice(within(offset, &gap)));
+            if let Some(memory) = self.memory_for(&gap, patience).await {
+                self.held.push(at, part, memory);
+                self.filed.remove(gap);
+            } else {
+                let file = self.file()?;
+                self.room.run(part.len(), move || file.write_all_at(&part, at)).await?;
+                self.filed.insert(gap);
+            }
+        }
+        (self.len, self.is_idle) = (self.len.max(range.end), false);
+        Ok(())
     }
 
-    /// Reads exactly `len` bytes.
-    pub async fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
-        let Some(file) = self.file.clone() else { return Ok(self.read_held(offset as usize, len)) };
-        let read = move || {
-            let mut bytes = vec![0; len];
-            file.read_exact_at(&mut bytes, offset).map(|()| bytes.into())
-        };
-        self.room.run(len, read).await
+    async fn memory_for(
+        &self,
+        range: &Range<u64>,
+        patience: Option<Duration>,
+    ) -> Option<OwnedSemaphorePermit> {
+        let cost = self.held.cost(range.start, (range.end - range.start) as usize);
+        let is_last = range.start >= self.held.end();
+        if is_last
+            && range.end <= FIRST_BYTES
+            && self.file.is_none()
+            && let Ok(memory) = self.room.memory.clone().try_acquire_many_owned(cost)
+        {
+            return Some(memory);
+        }
+        let (patience, streaming) = (patience.filter(|_| is_last)?, self.room.streaming.clone());
+        if patience.is_zero() {
+            return streaming.try_acquire_many_owned(cost).ok();
+        }
+        tokio::time::timeout(patience, streaming.acquire_many_owned(cost)).await.ok()?.ok()
+    }
+
+    /// The ranges that it has.
+    pub fn ranges(&self) -> RangeSet<u64> {
+        let held = self.held.parts(0..self.len).map(|(at, part)| range_of(at, &part));
+        self.filed.iter().cloned().chain(held).collect()
+    }
+
+    /// What it has of `range`, in order, each part with its offset.
+    pub async fn read(&self, range: Range<u64>) -> io::Result<Vec<(u64, Bytes)>> {
+        let mut parts: Vec<_> = self.held.parts(range.clone()).collect();
+        for Range { start, end } in self.filed.overlapping(&range).map(|it| common(it, &range)) {
+            let (file, len) = (self.file.clone().expect("it has bytes"), (end - start) as usize);
+            let read = move || {
+                let mut bytes = vec![0; len];
+                file.read_exact_at(&mut bytes, start).map(|()| (start, bytes.into()))
+            };
+            parts.push(self.room.run(len, read).await?);
+        }
+        parts.sort_by_key(|(at, _)| *at);
+        Ok(parts)
     }
 
     pub async fn resize(&mut self, size: u64) -> io::Result<()> {
-        if size == 0 && self.file.is_none() {
-            self.held.clear();
-            return Ok(());
+        self.settle_copies(0).await;
+        if size > self.len || self.file.is_some() {
+            let file = self.file()?;
+            self.room.env.blocking(move || file.set_len(size)).await?;
         }
-        let file = self.file().await?;
-        self.room.env.blocking(move || file.set_len(size)).await
+        self.len = size;
+        self.held.truncate(size);
+        self.forget(size..u64::MAX);
+        Ok(())
+    }
+
+    /// Makes it at least that long, by a gap.
+    pub fn extend_to(&mut self, len: u64) {
+        self.len = self.len.max(len);
+    }
+
+    /// Its file does not have that range, which is not empty.
+    pub fn forget(&mut self, range: Range<u64>) {
+        self.filed.remove(range.clone());
+        self.spare.remove(range);
+    }
+
+    /// Makes a range spare. It leaves memory, and is kept in the file only if there is plenty of room.
+    pub async fn release(&mut self, range: Range<u64>) {
+        self.spare.insert(range);
+        let pieces = self.held.take(|piece| self.spare.gaps(&piece).next().is_none());
+        if !self.room.can_spare(self.spare.iter().map(|it| it.end - it.start).sum()) {
+            drop(pieces);
+            return self.shed().await;
+        }
+        self.settle_copies(MAX_COPIES - 1).await;
+        if let Ok(file) = self.file() {
+            let ranges = pieces.iter().map(|(at, it)| range_of(*at, &it.bytes)).collect();
+            let copy = move || {
+                pieces.into_iter().try_for_each(|(at, it)| file.write_all_at(&it.bytes, at))
+            };
+            self.copies.push_back((ranges, self.room.env.blocking(copy)));
+        }
+    }
+
+    /// Waits until no more than so many copies are under way.
+    pub async fn settle_copies(&mut self, left: usize) {
+        while self.copies.len() > left {
+            let copied = (&mut self.copies[0].1).await;
+            let ranges = self.copies.pop_front().map(|(ranges, _)| ranges);
+            self.filed.extend(ranges.filter(|_| copied.is_ok()).into_iter().flatten());
+        }
+    }
+
+    /// Gives the room of its spare bytes back to the file system.
+    async fn shed(&mut self) {
+        self.settle_copies(0).await;
+        let Some(file) = self.file.clone() else { return };
+        // A note says which bytes the file has, and another mount would take the holes for zeros.
+        let is_noted = self.note_outlives().is_some();
+        let ranges: Vec<_> = self.spare.intersection(&self.filed).filter(|_| !is_noted).collect();
+        ranges.iter().for_each(|range| self.filed.remove(range.clone()));
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let punch = move |it: Range<u64>| _ = fallocate(&file, flags, it.start, it.end - it.start);
+        self.room.env.blocking(move || ranges.into_iter().for_each(punch)).await;
+    }
+
+    /// Frees the memory that it has for streaming, if nothing has been written since the last call.
+    pub async fn spill_if_idle(&mut self) {
+        if std::mem::replace(&mut self.is_idle, true)
+            && self.held.end() > FIRST_BYTES
+            && self.room.can_spare(0)
+            && let Ok(file) = self.file()
+        {
+            drop(self.spill(file).await);
+        }
+    }
+
+    /// Moves all that is in memory to its `file`, and gives that its whole length.
+    async fn spill(&mut self, file: Arc<File>) -> io::Result<()> {
+        self.settle_copies(0).await;
+        let (parts, len): (Vec<_>, _) = (self.held.parts(0..self.len).collect(), self.len);
+        let is_short = self.ranges().last().map_or(0, |it| it.end) < len;
+        let bytes = parts.iter().map(|(_, part)| part.len()).sum();
+        let write = move || {
+            parts.iter().try_for_each(|(at, part)| file.write_all_at(part, *at))?;
+            if is_short { file.set_len(len) } else { Ok(()) }
+        };
+        self.room.run(bytes, write).await?;
+        (self.filed, self.held) = (self.ranges(), Held::default());
+        Ok(())
+    }
+
+    /// Drops it. Freeing a long file takes a while, and nobody need wait for room that was spare.
+    pub fn discard(self) {
+        let Spool { room, name, file, spare, .. } = self;
+        drop(name);
+        if !spare.is_empty() {
+            room.env.spawn(room.env.blocking(move || drop(file)));
+        }
     }
 
     /// Gives the bytes a name, of a file that only the mount's own user can read.
     pub async fn keep(&mut self) -> io::Result<PathBuf> {
         // This file is closed at once, so it may take any descriptor.
-        let file = self.file_below(u64::MAX).await?;
+        let file = self.file_below(u64::MAX)?;
+        self.spill(file.clone()).await?;
         // No mount takes up a file that has two names.
         self.link(&file, KEPT_PREFIX).inspect(|_| self.unname())
     }
@@ -286,7 +473,8 @@ impl Spool {
     /// Has the bytes outlive this process at least, along with `note`. It replaces the last note atomically, and
     /// outlives all that that would have.
     pub async fn keep_note(&mut self, note: Vec<u8>, outlives: Outlives) -> io::Result<()> {
-        let file = self.file().await?;
+        let file = self.file()?;
+        self.spill(file.clone()).await?;
         if self.name.is_none() {
             file.try_lock()?;
             let path = self.link(&file, PENDING_PREFIX)?;
@@ -355,50 +543,21 @@ impl Spool {
         Ok(path)
     }
 
-    fn held_len(&self) -> usize {
-        self.held.iter().map(|(piece, _)| piece.len()).sum()
-    }
-
-    fn memory_for(&self, offset: u64, len: usize) -> Option<OwnedSemaphorePermit> {
-        let held_len = self.held_len();
-        let appends = self.file.is_none() && offset == held_len as u64;
-        let fits = held_len + len <= MAX_HELD_BYTES && self.held.len() < MAX_HELD_PIECES;
-        (appends && fits)
-            .then(|| self.room.memory.clone().try_acquire_many_owned(len as u32).ok())?
-    }
-
-    fn read_held(&self, mut skip: usize, len: usize) -> Bytes {
-        let mut bytes = Vec::with_capacity(len);
-        for (piece, _) in &self.held {
-            let rest = piece.get(skip..).unwrap_or_default();
-            bytes.extend_from_slice(&rest[..rest.len().min(len - bytes.len())]);
-            skip = skip.saturating_sub(piece.len());
-        }
-        bytes.into()
-    }
-
-    /// Moves the bytes to a file, unless they are there already.
-    async fn file(&mut self) -> io::Result<Arc<File>> {
+    /// Its file, which is made if there is none yet.
+    fn file(&mut self) -> io::Result<Arc<File>> {
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        self.file_below(limit - limit / RESERVED_SHARE).await
+        self.file_below(limit - limit / RESERVED_SHARE)
     }
 
     /// The lowest free descriptor is given out, so a high one means that few are left.
-    async fn file_below(&mut self, max_descriptor: u64) -> io::Result<Arc<File>> {
+    fn file_below(&mut self, max_descriptor: u64) -> io::Result<Arc<File>> {
         if let Some(file) = &self.file {
             return Ok(file.clone());
         }
-        let (room, bytes) = (self.room.clone(), self.read_held(0, self.held_len()));
-        let len = bytes.len();
-        let make = move || {
-            let file = tempfile::tempfile_in(&room.directory)?;
-            if file.as_raw_fd() as u64 >= max_descriptor {
-                return Err(io::Error::from_raw_os_error(libc::ENFILE));
-            }
-            file.write_all_at(&bytes, 0).map(|()| Arc::new(file))
-        };
-        let file = self.room.run(len, make).await?;
-        self.held.clear();
-        Ok(self.file.insert(file).clone())
+        let file = tempfile::tempfile_in(&self.room.directory)?;
+        if file.as_raw_fd() as u64 >= max_descriptor {
+            return Err(io::Error::from_raw_os_error(libc::ENFILE));
+        }
+        Ok(self.file.insert(file.into()).clone())
     }
 }

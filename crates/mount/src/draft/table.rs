@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_client::{Client, DirId, Forecast, FsError, Inode, Located, Name, Time, Version};
@@ -235,7 +236,8 @@ impl Desk {
         }
         for draft in drafts {
             draft.writers.lock().forget_ended();
-            self.runtime.spawn(draft.clone().find_base());
+            let tending = draft.clone().tend_upload();
+            self.runtime.spawn(draft.clone().find_base().then(|()| tending));
             self.runtime.spawn(draft.save_if_growing());
         }
     }

@@ -4,16 +4,20 @@
 //! background. They leave the spool only once the cluster has them. The note has the key of the version's id, so one
 //! that is sent again after a crash is stored once.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::TryFutureExt;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Client, DirId, FsError, Name, Onto, Opened, Time, User, Version, WriteKey};
+use tidewater_protocol::codec::Required;
 use tidewater_protocol::unfinished::has_room_for;
 use tidewater_protocol::volume::Health;
 use tidewater_protocol::{Access, ClusterId, Entry, GroupId, MAX_INLINE_BYTES, codec};
 
+use super::backing::Lacking;
 use super::body::{Base, Body, PIECE_BYTES, may_read};
 use super::spool::Spool;
 use super::waiting::{Setback, Ticket};
@@ -46,7 +50,22 @@ pub struct Note {
     /// The saved version that the draft began with, where and when that was seen, and how many of its bytes.
     base: Option<(Version, (DirId, Name), Time, u64)>,
     /// How many bytes of the spool follow those.
-    pub len: u64,
+    len: u64,
+    #[serde(default, with = "Required::<2501>")]
+    lacking: Lacking,
+}
+
+impl Note {
+    /// Where the spool's bytes lie in the file.
+    fn spooled(&self) -> Range<u64> {
+        let kept = self.base.as_ref().map_or(0, |&(.., kept)| kept);
+        kept..kept.saturating_add(self.len)
+    }
+
+    /// How many bytes it has in the spool, at most.
+    pub fn local_len(&self) -> u64 {
+        self.len.saturating_sub(self.lacking.bytes())
+    }
 }
 
 impl Draft {
@@ -54,6 +73,7 @@ impl Draft {
     pub(super) async fn keep_unsaved(&self, body: &mut Body, size: u64, why: Error) {
         let (desk, path) = (&self.desk, self.path());
         desk.stats.count_unsaved_file();
+        body.spool.settle_copies(0).await;
         let Some(note) = self.note_unfinished(body, size, path.clone()) else {
             return tracing::warn!(path, %why, "a file was not saved");
         };
@@ -99,6 +119,7 @@ impl Draft {
             key: client.new_key(),
             base: base.map(|(version, at, time)| (version, (at.dir, at.name), time, body.kept)),
             len,
+            lacking: body.lacking(),
         })
     }
 }
@@ -122,8 +143,10 @@ impl Desk {
         let identity = self.identity();
         let read = move |bytes: &[u8]| match bytes.first() {
             Some(&FORMAT) => match codec::decode::<Note>(bytes) {
-                Ok(note) => Ok((note.left_by == identity).then_some(note)),
-                Err(_) => Err("its note is damaged"),
+                Ok(note) if note.lacking.fits(&note.spooled()) => {
+                    Ok((note.left_by == identity).then_some(note))
+                }
+                _ => Err("its note is damaged"),
             },
             _ => Err("its note has another format"),
         };
@@ -146,7 +169,7 @@ impl Desk {
             // If it is gone, another mount has sent it, or it was evicted.
             let file = waiting.begin_upload(&ticket).map_err(Setback::before_upload)?;
             let Some(file) = file else { return Ok(()) };
-            self.store(note, Spool::of_file(self.room.clone(), file))
+            self.store(note, Spool::of_file(self.room.clone(), file, note.len))
                 .await
                 .map_err(Setback::in_upload)
         };
@@ -159,7 +182,7 @@ impl Desk {
     /// This is asked again and again in an outage, so its errors are not logged.
     async fn require_welcome(&self, note: &Note) -> Result<()> {
         let (client, (dir, name)) = (self.client.as_user(note.user.clone()), &note.place);
-        let size = note.base.as_ref().map_or(0, |&(.., kept)| kept) + note.len;
+        let size = note.spooled().end;
         let ask = async {
             client.require_writes(*dir).await?;
             if size <= MAX_INLINE_BYTES as u64 {
@@ -184,7 +207,7 @@ impl Desk {
             body.reset(Some(Base::saved(version, Place { dir, name }, time)));
             body.kept = kept;
         }
-        body.spool = spool;
+        body.take_up(spool, note.spooled().end, &note.lacking);
         let mut stored = upload(&client, note, &body, 0).await;
         if body.kept > 0 && matches!(stored, Ok(false)) {
             let (path, from) = (&note.path, body.kept);
@@ -210,20 +233,30 @@ impl Desk {
     }
 }
 
-/// Stores the bytes `from` that offset on. It returns false if the saved ones are gone, or closed to the writer.
+/// Stores the bytes `from` that offset on. It returns false if the saved ones at the start are gone, or closed to the
+/// writer. Any others that the cluster no longer gives are stored as zeros, so that the rest keep their offsets.
 async fn upload(client: &Client, note: &Note, body: &Body, from: u64) -> Result<bool> {
     let (dir, name) = &note.place;
     let mut writer =
         client.writer_with((*dir, name), Onto::Unfinished, note.key, Time::ZERO).await?;
     writer.set_mode(note.mode).set_opened(note.opened);
-    let size = body.kept + note.len;
+    let (size, mut lost) = (note.spooled().end, RangeSet::new());
     for offset in (from..size).step_by(PIECE_BYTES as usize) {
-        match body.read(offset, PIECE_BYTES.min(size - offset)).await {
-            Err(Error::GONE | Error(libc::EACCES | libc::ENOENT)) if offset < body.kept => {
-                return Ok(false);
-            }
-            piece => writer.write(piece?).await?,
+        let fetch = body.begin_read(offset, PIECE_BYTES.min(size - offset)).await?;
+        let stretches = fetch.salvage(|range| lost.insert(range)).await?;
+        if lost.first().is_some_and(|it| it.start < body.kept) {
+            return Ok(false);
         }
+        for stretch in stretches {
+            writer.write(stretch).await?;
+        }
+    }
+    if !lost.is_empty() {
+        tracing::warn!(
+            path = note.path,
+            ?lost,
+            "an unfinished version has zeros for bytes that are gone"
+        );
     }
     writer.close().await?;
     Ok(true)

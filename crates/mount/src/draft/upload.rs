@@ -1,20 +1,29 @@
 //! Takes a draft's bytes to the cluster.
 //!
-//! A file that is written from start to end is sent as it grows, so that its save has little left
-//! to wait for. If its writer then goes back on bytes that were sent, all is sent again by the save.
+//! Bytes that are written in order are sent as they come, a span at a time, so that the save has little left to wait
+//! for, and the spool can let go of them. If the writer goes back on some, the save stores their spans again.
+//! What is unchanged of a large saved file is not sent at all, and neither are holes.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::{Onto, Time, Writer};
+use bytes::Bytes;
+use rangemap::{RangeMap, RangeSet};
+use tidewater_client::{Onto, Part, Time, Writer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::backing::Backing;
 use super::body::{Body, PIECE_BYTES};
-use super::{Draft, Origin};
+use super::held::{common, range_of};
+use super::{Draft, Origin, Work};
 use crate::error::{Error, Result};
 
 /// Fewer bytes than this do not fill a span, so there is nothing to send before the save.
 const STREAM_FROM_BYTES: u64 = 16 << 20;
+
+/// Once this much has been written elsewhere since a run last grew, its writer has moved on. A guess, above any header.
+const STRAY_BYTES: u64 = 1 << 20;
 
 /// How many growing files, and how many large closed ones, are sent at a time. Each may hold a span
 /// in memory.
@@ -23,44 +32,80 @@ const MAX_LARGE_UPLOADS: usize = 8;
 /// How many small files are sent at a time.
 const MAX_SMALL_UPLOADS: usize = 128;
 
-/// The turns that a mount's drafts take at uploading. Growing files have their own, since they may
-/// keep one for days.
+/// The turns that a mount's drafts take at uploading. A growing file takes one for each span.
 pub struct Turns {
-    growing: Arc<Semaphore>,
+    growing: Semaphore,
     large: Arc<Semaphore>,
     small: Arc<Semaphore>,
 }
 
 impl Turns {
     pub fn new() -> Turns {
-        let [growing, large, small] = [MAX_LARGE_UPLOADS, MAX_LARGE_UPLOADS, MAX_SMALL_UPLOADS]
-            .map(|turns| Arc::new(Semaphore::new(turns)));
-        Turns { growing, large, small }
+        let [growing, large, small] =
+            [MAX_LARGE_UPLOADS, MAX_LARGE_UPLOADS, MAX_SMALL_UPLOADS].map(Semaphore::new);
+        Turns { growing, large: large.into(), small: small.into() }
     }
 }
 
 #[derive(Default)]
 pub struct Upload {
-    /// Where the writes since the last save began and have got to, while they come in order. Nothing
-    /// once bytes that were sent have changed.
-    in_order: Option<(u64, u64)>,
-    stream: Option<Box<Sending>>,
+    /// Nothing once a stream has failed or a save has begun.
+    run: Option<Run>,
+    stream: Option<Box<Stream>>,
+    /// Whether the next save is to share nothing with the last.
+    is_wary: bool,
     /// A new file keeps its key from one upload to the next, so each must be born later for its id to differ.
     not_before: Time,
 }
 
+/// The writes that have come in order, give or take short gaps.
+struct Run {
+    range: Range<u64>,
+    stray_bytes: u64,
+}
+
 /// A version in the client, which has been given the draft's bytes `from` one offset until `sent`.
-pub struct Sending {
-    pub writer: Writer,
+struct Stream {
+    writer: Writer,
     from: u64,
     sent: u64,
+    /// Up to here the body knows that they are stored.
+    released: u64,
+    span_bytes: u64,
+    /// Those that have changed since they were given.
+    stale: RangeSet<u64>,
+}
+
+/// A writer that has been given all that a save needs.
+pub struct Sending {
+    pub writer: Writer,
+    /// Whether it relies on bytes that were stored before the save began.
+    pub is_shortcut: bool,
     _turn: OwnedSemaphorePermit,
+}
+
+impl Run {
+    fn is_extended_by(&self, write: &Range<u64>) -> bool {
+        let Range { start, end } = self.range;
+        write.end > end && (start..=end + (write.end - write.start)).contains(&write.start)
+    }
 }
 
 impl Upload {
     /// Forgets what was sent. The draft is `size` bytes long.
     pub fn restart(&mut self, size: u64) {
-        (self.in_order, self.stream) = (Some((size, size)), None);
+        let run = Run { range: size..size, stray_bytes: 0 };
+        (self.run, self.stream, self.is_wary) = (Some(run), None, false);
+    }
+
+    /// Sends no more before the next save, if there is one.
+    pub fn stop(&mut self) {
+        (self.run, self.stream) = (None, None);
+    }
+
+    /// A [shortcut](Sending::is_shortcut) has failed, and is not to be taken again.
+    pub fn distrust(&mut self) {
+        self.is_wary = true;
     }
 
     /// How far the draft has been sent, if it is being sent as it grows.
@@ -68,74 +113,220 @@ impl Upload {
         self.stream.as_ref().map(|stream| stream.sent)
     }
 
-    /// Notes that the bytes from `offset` on may have changed.
-    pub fn touch(&mut self, offset: u64) {
-        if self.stream.take_if(|stream| offset < stream.sent).is_some() {
-            self.in_order = None;
-        }
-    }
-
-    /// Notes a write, and sends what it completes. A failure here only leaves the work to the save.
-    pub async fn follow(&mut self, draft: &Draft, body: &Body, offset: u64, len: u64) {
-        self.touch(offset);
-        let Some((start, end)) = &mut self.in_order else { return };
-        if offset <= *end {
-            *end = (*end).max(offset + len).min(draft.size());
-        }
-        let (written, end) = (end.saturating_sub(*start), *end);
-        if self.stream.is_none()
-            && written >= STREAM_FROM_BYTES
-            && let Ok(turn) = draft.desk.turns.growing.clone().try_acquire_owned()
+    /// Notes that the draft has been made `size` bytes long.
+    pub fn resized(&mut self, size: u64) {
+        self.stream.take_if(|stream| size < stream.sent);
+        if let Some(Run { range, .. }) = &mut self.run
+            && size < range.end
         {
-            self.stream = self.begin(draft, turn).await.ok().map(Box::new);
-            self.in_order = self.in_order.filter(|_| self.stream.is_some());
-        }
-        if let Some(stream) = &mut self.stream
-            && stream.send(body, end - end.saturating_sub(stream.from) % PIECE_BYTES).await.is_err()
-        {
-            (self.in_order, self.stream) = (None, None);
+            *range = if self.stream.is_some() { range.start.min(size)..size } else { size..size };
         }
     }
 
-    /// Sends the rest of what was sent as it grew, if that began `from` the right offset and is still good.
-    pub async fn finish(&mut self, draft: &Draft, body: &Body, from: u64) -> Option<Sending> {
-        self.in_order = None;
-        let mut stream = *self.stream.take().filter(|stream| stream.from == from)?;
-        stream.send(body, draft.size()).await.ok().map(|()| stream)
+    /// Writes to the `body`. Bytes that are soon to be sent need no room in the spool: they can wait for memory.
+    pub async fn write(
+        &mut self,
+        draft: &Draft,
+        body: &mut Body,
+        offset: u64,
+        bytes: Bytes,
+    ) -> Result<()> {
+        let range = range_of(offset, &bytes);
+        let Some(run) = self.run.as_ref().filter(|run| run.is_extended_by(&range)) else {
+            return body.write(offset, bytes).await;
+        };
+        let written = run.range.clone();
+        match body.write_to_send(offset, bytes.clone(), Duration::ZERO).await {
+            Err(Error(libc::ENOSPC)) => {}
+            outcome => return outcome,
+        }
+        if !written.is_empty() {
+            self.advance(draft, body, true).await;
+        }
+        let patience = self.run.as_ref().map_or(Duration::ZERO, |_| draft.desk.client.timeout());
+        match body.write_to_send(offset, bytes.clone(), patience).await {
+            Err(Error(libc::ENOSPC)) => body.write(offset, bytes).await,
+            outcome => outcome,
+        }
     }
 
-    /// Sends all that the next save needs, from the offset `from` on.
-    pub async fn send_all(&mut self, draft: &Draft, body: &Body, from: u64) -> Result<Sending> {
+    /// Notes a write that has been made, and sends what it completes.
+    pub async fn follow(&mut self, draft: &Draft, body: &mut Body, write: Range<u64>) {
+        if let Some(Stream { from, sent, stale, .. }) = self.stream.as_deref_mut() {
+            stale.extend(Some(common(&write, &(*from..*sent))).filter(|it| !it.is_empty()));
+        }
+        let Some(run) = &mut self.run else { return };
+        if run.is_extended_by(&write) {
+            (run.range.end, run.stray_bytes) = (write.end, 0);
+        } else if self.stream.is_none() && !run.range.contains(&write.start) {
+            run.stray_bytes += write.end - write.start;
+            if run.stray_bytes >= STRAY_BYTES {
+                *run = Run { range: write, stray_bytes: 0 };
+            }
+        }
+        if self.stream.is_some() || run.range.end - run.range.start >= STREAM_FROM_BYTES {
+            self.advance(draft, body, false).await;
+        }
+    }
+
+    /// The draft ends unsaved. If its spool has had no room for all that is stored, it has none for the rest either.
+    pub async fn drain_if_short(&mut self, draft: &Draft, body: &mut Body) {
+        body.spool.settle_copies(0).await;
+        if self.stream.is_some() && body.oldest_needed_upload().is_some() {
+            self.advance(draft, body, true).await;
+        }
+    }
+
+    /// Sends the run's whole spans, or if it `drains`, all of it, and waits until that is stored. A failure only leaves
+    /// the work to the save.
+    async fn advance(&mut self, draft: &Draft, body: &mut Body, drains: bool) {
+        let Some(Range { start, end }) = self.run.as_ref().map(|it| it.range.clone()) else {
+            return;
+        };
+        let advance = async {
+            if self.stream.is_none() {
+                let (onto, from) = draft.outline.lock().plan().ok_or(Error::GONE)?;
+                let skips =
+                    !onto.appends() && start >= STREAM_FROM_BYTES && body.base_to_share().is_some();
+                let from = if skips { start } else { from };
+                self.stream = Some(self.begin(draft, body, (onto, from)).await?.into());
+            }
+            let stream = self.stream.as_mut().expect("it has begun");
+            while stream.sent + if drains { 1 } else { stream.span_bytes } <= end {
+                let _turn = draft.desk.turns.growing.acquire().await;
+                stream.span_bytes = stream.writer.span_bytes().await?;
+                let next = stream.sent + stream.span_bytes;
+                if drains || next <= end {
+                    stream.send_until(body, next.min(end)).await?;
+                }
+            }
+            if drains {
+                stream.writer.flush().await?;
+            }
+            stream.release(body).await
+        };
+        if advance.await.is_err() {
+            self.stop();
+        }
+    }
+
+    /// Gives a writer all that a save `onto` that needs, `from` an offset on.
+    pub async fn send(
+        &mut self,
+        draft: &Draft,
+        body: &mut Body,
+        plan: (Onto, u64),
+    ) -> Result<Sending> {
+        let ((onto, from), size) = (plan, draft.size());
+        let may_patch = !onto.appends();
+        let shares = may_patch && !self.is_wary && body.base_to_share().is_some();
+        let parts = may_patch.then(|| body.parts(size, shares));
+        let stream = self.stream.take().filter(|it| it.from == from || shares);
+        self.run = None;
         let Turns { large, small, .. } = &draft.desk.turns;
-        let turns = if draft.size() - from > PIECE_BYTES { large } else { small };
-        let turn = turns.clone().acquire_owned().await.expect("the turns are never closed");
-        let mut sending = self.begin(draft, turn).await?;
-        sending.send(body, draft.size()).await.map(|()| sending)
+        let left = size - stream.as_ref().map_or(from, |it| it.sent);
+        let turns = if left > PIECE_BYTES { large } else { small };
+        let _turn = turns.clone().acquire_owned().await.expect("the turns are never closed");
+        if let Some(stream) = stream
+            && let Ok(writer) = stream.finish(body, size, parts.clone()).await
+        {
+            return Ok(Sending { writer, is_shortcut: true, _turn });
+        }
+        body.spool.settle_copies(0).await;
+        let writer = self.begin(draft, body, plan).await?.finish(body, size, parts).await?;
+        Ok(Sending { writer, is_shortcut: shares, _turn })
     }
 
-    async fn begin(&mut self, draft: &Draft, turn: OwnedSemaphorePermit) -> Result<Sending> {
-        let (client, place, plan, key) = {
+    async fn begin(&mut self, draft: &Draft, body: &Body, plan: (Onto, u64)) -> Result<Stream> {
+        let (client, place, key) = {
             let outline = draft.outline.lock();
             let key = Some(outline.key).filter(|_| outline.origin == Origin::Free);
-            (outline.client.clone(), outline.place.clone(), outline.plan(), key)
+            (outline.client.clone(), outline.place.clone(), key)
         };
-        let (place, (onto, from)): (_, (Onto, _)) = place.zip(plan).ok_or(Error::GONE)?;
-        let writer = match key {
+        let (place, (onto, from)) = (place.ok_or(Error::GONE)?, plan);
+        let mut writer = match key {
             Some(key) => client.writer_with(&place, onto, key, self.not_before).await?,
             None => client.writer(&place, onto).await?,
         };
+        if let Some(base) = body.base_to_share().filter(|_| !onto.appends()) {
+            writer.set_home(base.home)?;
+        }
         self.not_before = writer.id().born() + Duration::from_secs(1);
-        Ok(Sending { writer, from, sent: from, _turn: turn })
+        let stale = RangeSet::new();
+        Ok(Stream { writer, from, sent: from, released: from, span_bytes: 1, stale })
     }
 }
 
-impl Sending {
-    async fn send(&mut self, body: &Body, end: u64) -> Result<()> {
-        while self.sent < end {
-            let len = PIECE_BYTES.min(end - self.sent);
-            self.writer.write(body.read(self.sent, len).await?).await?;
-            self.sent += len;
+impl Stream {
+    async fn send_until(&mut self, body: &Body, end: u64) -> Result<()> {
+        send(&mut self.writer, body, self.sent..end).await.map(|()| self.sent = end)
+    }
+
+    /// Tells the body which more of its bytes are stored.
+    async fn release(&mut self, body: &mut Body) -> Result<()> {
+        let stored = self.released..self.from + self.writer.stored_len()?;
+        if !stored.is_empty() {
+            for range in self.stale.gaps(&stored) {
+                body.release(range, Backing::Sent(self.from, self.writer.spans())).await;
+            }
+            self.released = stored.end;
         }
         Ok(())
+    }
+
+    /// Gives the writer what it lacks of a draft of that `size`. A rewrite comes with its `parts`.
+    async fn finish(
+        mut self,
+        body: &Body,
+        size: u64,
+        parts: Option<RangeMap<u64, Part>>,
+    ) -> Result<Writer> {
+        while let Some(offset) = self.stale.first().map(|it| it.start - self.from) {
+            let span = self.writer.span_at(offset).await?;
+            let range = self.from + span.start..self.from + span.end;
+            self.writer.rewrite_span(span.start, body.stretches(range.clone()).await?).await?;
+            self.stale.remove(range);
+        }
+        let (has_skipped, mut parts) =
+            (parts.is_some() && self.from > 0, parts.unwrap_or_default());
+        parts.extend((self.from < self.sent).then_some((self.from..self.sent, Part::Written)));
+        let has = |part| parts.iter().any(|(_, it)| *it == part);
+        if !(has(Part::Kept) || has(Part::Hole) || has_skipped) {
+            return self.send_until(body, size).await.map(|()| self.writer);
+        }
+        let base = if has(Part::Kept) { Some(body.base_entry().await?) } else { None };
+        for range in Box::pin(self.writer.patch(base, &Vec::from_iter(parts))).await? {
+            send(&mut self.writer, body, range).await?;
+        }
+        Ok(self.writer)
+    }
+}
+
+async fn send(writer: &mut Writer, body: &Body, range: Range<u64>) -> Result<()> {
+    for start in range.clone().step_by(PIECE_BYTES as usize) {
+        for stretch in body.stretches(start..range.end.min(start + PIECE_BYTES)).await? {
+            writer.write(stretch).await?;
+        }
+    }
+    Ok(())
+}
+
+impl Draft {
+    /// Frees the memory of a writer that has paused. And the cluster erases the spans of a file that stays unsaved, so
+    /// those of which the spool has no copy are stored anew in good time.
+    pub async fn tend_upload(self: Arc<Draft>) {
+        let Ok(_alone) = self.tending.try_lock() else { return };
+        let Work { upload, body, failure: None, .. } = &mut *self.work.lock().await else { return };
+        body.spool.settle_copies(0).await;
+        let client = &self.desk.client;
+        let is_old = |born: Time| client.now().since(born) >= client.map().care.abandon_after / 2;
+        if body.oldest_needed_upload().is_some_and(is_old) {
+            let run = Run { range: 0..self.size(), stray_bytes: 0 };
+            (upload.run, upload.stream) = (Some(run), None);
+            upload.advance(&self, body, true).await;
+        } else if upload.stream.is_some() {
+            upload.advance(&self, body, false).await;
+        }
+        body.spool.spill_if_idle().await;
     }
 }

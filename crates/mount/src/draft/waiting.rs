@@ -114,7 +114,7 @@ impl Ticket {
     }
 
     fn evict(&self, why: &str) {
-        let Note { path, user, len, .. } = &*self.note;
+        let (Note { path, user, .. }, len) = (&*self.note, self.note.local_len());
         tracing::warn!(
             path,
             uid = user.uid,
@@ -229,7 +229,7 @@ impl Waiting {
             let counts = *stage != Stage::Uploading && (*has_failed || since.elapsed() >= GRACE);
             if counts && refused_since.is_some_and(|it| it.elapsed() >= retention.max(GRACE)) {
                 evicted.push((entries.remove(at), "it has been refused for the retention period"));
-            } else if counts && !shares.admit(note.user.uid, &note.place, note.len) {
+            } else if counts && !shares.admit(note.user.uid, &note.place, note.local_len()) {
                 evicted.push((entries.remove(at), "its user's share is full"));
             }
         }

@@ -3,10 +3,14 @@
 //! Blocks are named by their file's id, so a new file cannot take over another's spans. But an extent of a tail has
 //! an id and a record of its own. So a joined file is an empty one with a tail, whose extents are records that are
 //! there already. Reading, copying and repair know no difference. `shard/files/shares.rs` keeps those records.
+//!
+//! A *patched* file is joined from slices of its last version's records, and of one new record with the bytes that changed.
 
 use tidewater_protocol::txn::Effect;
 use tidewater_protocol::write::NewFile;
-use tidewater_protocol::{Branch, Extent, File, FileId, FsError, MAX_INLINE_BYTES, Place, Tail};
+use tidewater_protocol::{
+    Branch, Extent, File, FileId, FsError, Layout, MAX_INLINE_BYTES, Place, Tail,
+};
 
 use super::OpContext;
 
@@ -16,16 +20,33 @@ const MAX_EXTENTS: usize = 10_000;
 /// It keeps the request far below the limit of a log entry.
 const MAX_ALL_INLINE_BYTES: u64 = 256 << 10;
 
-pub(super) fn validate(file: FileId, extents: &[Extent]) -> Result<(), FsError> {
+/// Holes cost nothing to make, but are read like any bytes. This is the longest file at 4+2.
+const MAX_ALL_HOLE_BYTES: u64 = 1 << 40;
+
+pub(super) fn validate(file: &NewFile) -> Result<(), FsError> {
+    let Some(extents) = file.joined() else { return Ok(()) };
     let is_valid = |extent: &Extent| match extent {
         Extent::Inline { bytes, .. } => (1..=MAX_INLINE_BYTES).contains(&bytes.len()),
-        Extent::Stored(id, stored) => id.home() == file.home() && stored.layout.is_none(),
+        Extent::Stored(..) => true,
+        Extent::Slice { stored, start, len, .. } => {
+            (1..=stored.size.saturating_sub(*start)).contains(len)
+        }
+        Extent::Hole(len) => *len > 0,
     };
+    let records = || extents.iter().filter_map(Extent::record);
+    let are_at_home = records().all(|(id, it)| id.home() == file.id.home() && it.layout.is_none());
+    // Its own record is purged with the last extent that names it, so there must be one.
+    let uses_own = file.layout().map(Layout::size).is_none_or(|size| {
+        let mut own = records().filter(|(id, _)| *id == file.id).peekable();
+        own.peek().is_some() && own.all(|(_, stored)| stored.size == size)
+    });
     let inline = extents.iter().filter(|it| matches!(it, Extent::Inline { .. }));
-    if extents.is_empty() || !extents.iter().all(is_valid) {
+    let holes = extents.iter().filter(|it| matches!(it, Extent::Hole(_)));
+    if extents.is_empty() || !extents.iter().all(is_valid) || !are_at_home || !uses_own {
         Err(FsError::Invalid)
     } else if extents.len() > MAX_EXTENTS
         || inline.map(Extent::size).sum::<u64>() > MAX_ALL_INLINE_BYTES
+        || holes.map(Extent::size).fold(0, u64::saturating_add) > MAX_ALL_HOLE_BYTES
     {
         Err(FsError::TooLarge)
     } else {

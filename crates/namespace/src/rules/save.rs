@@ -289,7 +289,9 @@ impl OpContext<'_> {
                 size: layout.size(),
                 layout: (layout.spans.len() <= MAX_REPEATED_SPANS).then_some(layout),
             }),
-            NewContents::Joined(_) => Contents::Inline { bytes: Bytes::new(), crc: 0 },
+            NewContents::Joined(_) | NewContents::Patched(..) => {
+                Contents::Inline { bytes: Bytes::new(), crc: 0 }
+            }
             NewContents::Symlink(target) => Contents::Symlink(target),
             NewContents::Special(Special::CharDevice(_) | Special::BlockDevice(_))
                 if !self.user.is_root() =>

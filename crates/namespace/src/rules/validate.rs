@@ -64,18 +64,22 @@ fn require(is_valid: bool) -> Result<(), FsError> {
 fn validate_file(file: &NewFile, map: &ClusterMap) -> Result<(), FsError> {
     require(map.shards.contains(file.id.home()))?;
     file.xattrs.iter().try_for_each(Xattrs::validate)?;
+    super::join::validate(file)?;
     match &file.contents {
         NewContents::Inline { bytes, .. } if bytes.len() > MAX_INLINE_BYTES => {
             Err(FsError::TooLarge)
         }
-        NewContents::Joined(extents) => super::join::validate(file.id, extents),
         NewContents::Symlink(target) if target.is_empty() => Err(FsError::NotFound),
         NewContents::Symlink(target) if target.len() > MAX_SYMLINK_BYTES => {
             Err(FsError::NameTooLong)
         }
         NewContents::Symlink(target) if target.contains(&0) => Err(FsError::Invalid),
-        NewContents::Stored(layout) if layout.spans.len() > MAX_SPANS => Err(FsError::TooLarge),
-        NewContents::Stored(layout)
+        NewContents::Stored(layout) | NewContents::Patched(layout, _)
+            if layout.spans.len() > MAX_SPANS =>
+        {
+            Err(FsError::TooLarge)
+        }
+        NewContents::Stored(layout) | NewContents::Patched(layout, _)
             if layout.spans.is_empty()
                 || layout
                     .spans

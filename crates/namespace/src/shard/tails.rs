@@ -251,7 +251,7 @@ pub fn prune(state: &mut dyn State) -> Result<Vec<(FileId, bool)>, KvError> {
         room -= batch.len().max(1);
         for (key, row) in batch {
             EXTENTS.delete(state, &key);
-            if let Extent::Stored(id, _) = row.extent {
+            if let Some((id, _)) = row.extent.record() {
                 stored.push((id, row.is_shared));
             }
         }

@@ -85,3 +85,53 @@ fn only_records_that_are_there_with_their_true_size_can_be_joined() {
     world.run(Op::Remove { at: at(A, "part") }).unwrap();
     assert_eq!(kept(&mut world), [false, false]);
 }
+
+/// Saves file 2 with a record of its own, as these extents.
+fn patch(dir: DirId, extents: Vec<Extent>) -> Op {
+    let mut op = save(at(dir, "patched"), file(2));
+    let Op::Save { file, .. } = &mut op else { unreachable!() };
+    file.contents = NewContents::Patched(file.layout().unwrap().clone(), extents);
+    op
+}
+
+fn slice(number: u64, size: u64, start: u64, len: u64) -> Extent {
+    Extent::Slice { id: file(number), stored: Stored { size, layout: None }, start, len }
+}
+
+#[test]
+fn a_patched_file_keeps_its_own_record_and_the_earlier_one_until_it_goes() {
+    for dir in [A, B] {
+        let mut world = World::new();
+        world.run(save(at(A, "base"), file(1))).unwrap();
+        let extents = [1, 2, 1, 2].map(|number| slice(number, SIZE, 10, 100));
+        world.run(patch(dir, extents.into())).unwrap();
+        world.run(Op::Remove { at: at(A, "base") }).unwrap();
+        assert_eq!(kept(&mut world), [true, true]);
+        world.run(Op::Remove { at: at(dir, "patched") }).unwrap();
+        assert_eq!(kept(&mut world), [false, false]);
+    }
+}
+
+#[test]
+fn slices_must_lie_within_their_records_and_holes_are_bounded() {
+    let mut world = World::new();
+    world.run(save(at(A, "base"), file(1))).unwrap();
+    let own = || slice(2, SIZE, 0, SIZE);
+    for (extents, refusal) in [
+        (vec![slice(1, SIZE, 0, 1)], FsError::Invalid),
+        (vec![slice(2, SIZE + 1, 0, SIZE + 1)], FsError::Invalid),
+        (vec![own(), slice(1, SIZE, 1, SIZE)], FsError::Invalid),
+        (vec![own(), slice(1, SIZE, u64::MAX, 2)], FsError::Invalid),
+        (vec![own(), slice(1, SIZE, 0, 0)], FsError::Invalid),
+        (vec![own(), slice(1, SIZE, 0, 1), slice(1, u64::MAX, 0, u64::MAX)], FsError::Invalid),
+        (vec![own(), slice(3, SIZE, 0, 1)], FsError::Fenced),
+        (vec![own(), Extent::Hole(0)], FsError::Invalid),
+        (vec![own(), Extent::Hole(u64::MAX), Extent::Hole(2)], FsError::TooLarge),
+    ] {
+        for dir in [A, B] {
+            let request = world.request(patch(dir, extents.clone()));
+            let valid = tidewater_namespace::validate(&request, &world.map);
+            assert_eq!(valid.and_then(|()| world.run(request.op)), Err(refusal), "{extents:?}");
+        }
+    }
+}

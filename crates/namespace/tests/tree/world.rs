@@ -68,7 +68,7 @@ pub struct RowsRead {
 }
 
 pub struct World {
-    map: ClusterMap,
+    pub map: ClusterMap,
     pub shards: [Replica; 2],
     pub coordinator: Replica,
     pub leader: Leader,

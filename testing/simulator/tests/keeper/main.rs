@@ -19,6 +19,7 @@ mod mirrors;
 mod narrow_links;
 mod open_files;
 mod passes;
+mod patches;
 mod racks;
 mod reaping;
 mod replacements;

@@ -11,7 +11,7 @@ use super::{Machine, ONE_REGION, is_root};
 /// Runs a script with mounts of its own, so that it can change `/dev` and `/sbin` for itself alone.
 /// It is the first process of a pid namespace too, so nothing that it starts outlives it.
 #[track_caller]
-fn in_private(machine: &Machine, script: &str) {
+pub(super) fn in_private(machine: &Machine, script: &str) {
     let script = format!("{}{script}", super::SHELL_PRELUDE);
     machine.run(&["unshare", "--mount-proc", "--pid", "--kill-child", "bash", "-c", &script]);
 }
@@ -57,7 +57,7 @@ fn a_mount_that_is_killed_as_it_starts_does_not_hang() {
 #[test]
 fn root_widens_the_read_ahead() {
     if is_root() {
-        Machine::new().bash("holds /sys/class/bdi/$(mountpoint -d a)/read_ahead_kb 4096");
+        Machine::new().bash("holds /sys/class/bdi/$(mountpoint -d a)/read_ahead_kb 248");
     }
 }
 
@@ -159,7 +159,20 @@ fn a_full_spool_fails_the_write_and_the_close() {
         mkdir c spool; mount -t tmpfs -o size=1m none spool; mkfifo ready
         "$TIDEWATER" mount c --spool spool > ready & read line < ready
         echo old > c/f
-        fails 'No space' dd if=/dev/zero of=c/f bs=64k count=100; holds c/f old
+        # Bytes that are written in order need no spool.
+        python3 - <<'END'
+import errno, os
+def fails(call) -> bool:
+    try:
+        call()
+    except OSError as error:
+        return error.errno == errno.ENOSPC
+    return False
+fd = os.open("c/f", os.O_WRONLY | os.O_TRUNC)
+assert fails(lambda: [os.pwrite(fd, bytes(1 << 16), n << 16) for n in reversed(range(100))])
+assert fails(lambda: os.close(fd))
+END
+        holds c/f old
         echo new > c/f; holds c/f new
     "#;
     in_private(&Machine::up(super::ONE_REGION, &[]), script);

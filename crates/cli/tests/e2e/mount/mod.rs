@@ -6,6 +6,7 @@ mod afar;
 mod close;
 mod corpus;
 mod faults;
+mod large_files;
 mod lifetime;
 mod locks;
 mod logs;

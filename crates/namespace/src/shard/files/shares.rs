@@ -5,6 +5,8 @@
 //! very step that writes or drops it, and the count is exact even after the shard has gone back to a backup.
 //! A record is purged once its owner has let go and it has no share.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::{Extent, FileId, FsError, MAX_REPEATED_SPANS, MAX_SPANS, Tail};
@@ -52,14 +54,24 @@ impl Files {
         extents: Vec<Extent>,
     ) -> Result<(), KvError> {
         tails::begin(state, file, tail, None);
+        let mut counts = BTreeMap::<FileId, u64>::new();
+        for (id, _) in extents.iter().filter_map(Extent::record) {
+            *counts.entry(id).or_default() += 1;
+        }
+        let mut repeated = BTreeMap::new();
+        for (id, count) in counts {
+            let layout =
+                self.layout(state, id)?.expect("a record that is being shared is not purged");
+            repeated.extend((layout.spans.len() <= MAX_REPEATED_SPANS).then_some((id, layout)));
+            let shares = SHARES.get(state, &id)?.unwrap_or_default();
+            // A patched file's own record has only shares, and no owner.
+            let is_purge_due = shares.is_purge_due || id == file;
+            SHARES.put(state, &id, &Shares { count: shares.count + count, is_purge_due });
+        }
         let mut len = 0;
         for mut extent in extents {
-            if let Extent::Stored(id, stored) = &mut extent {
-                let layout =
-                    self.layout(state, *id)?.expect("a record that is being shared is not purged");
-                stored.layout = Some(layout).filter(|it| it.spans.len() <= MAX_REPEATED_SPANS);
-                let shares = SHARES.get(state, id)?.unwrap_or_default();
-                SHARES.put(state, id, &Shares { count: shares.count + 1, ..shares });
+            if let Some((id, stored)) = extent.record_mut() {
+                stored.layout = repeated.get(&id).cloned();
             }
             len += extent.size();
             tails::extend_shared(state, Tail { len, ..tail }, extent);

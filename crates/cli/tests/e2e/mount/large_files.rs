@@ -1,0 +1,189 @@
+//! What large files cost: the bytes that reads fetch, the bytes that changes store, and the room in the spool.
+
+use super::lifetime::in_private;
+use super::{Machine, ONE_REGION, is_root};
+
+const HELPERS: &str = r#"
+from pathlib import Path
+MIB = 1 << 20
+
+def stored() -> int:
+    return sum(it.stat().st_blocks * 512 for it in Path("tw/data").glob("*/disk-*/**/*"))
+
+def fetched() -> int:
+    """How many bytes the storage nodes have read from their disks."""
+    return sum(int(read(f"/proc/{it['pid']}/io").split()[1]) for it in nodes() if it["role"] == "storage")
+"#;
+
+#[test]
+fn reads_fetch_at_most_twice_what_they_need() {
+    let script = r#"
+        data, rng = noise(1, 64 * MIB), random.Random(2)
+        write("a/f", data)
+
+        def check(needed: int, *ranges: list[tuple[int, int]], is_mapped: bool = False) -> None:
+            def reader(own: list[tuple[int, int]]) -> None:
+                with open("b/f", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapped:
+                    for at, size in own:
+                        found = mapped[at:at + size] if is_mapped else os.pread(file.fileno(), size, at)
+                        assert found == data[at:at + size]
+            with open("b/f", "rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            before = fetched()
+            together(*[lambda own=own: reader(own) for own in ranges])
+            assert needed / 2 < fetched() - before <= 2 * needed, (needed, fetched() - before)
+
+        # A fault reads 128 KiB on a local disk too.
+        check(100 << 17, [(rng.randrange(63 * MIB), 8) for _ in range(100)], is_mapped=True)
+        check(10 * MIB, [(rng.randrange(63 * MIB), MIB // 2) for _ in range(20)])
+        check(2 * MIB, [(n * 16 * MIB + 3_500_000, MIB // 2) for n in range(4)], is_mapped=True)
+        check(64 * MIB, *[[(n * 16 * MIB, 16 * MIB)] for n in range(4)])
+        check(64 * MIB, *[[(n * MIB, MIB) for n in range(64)]] * 4)
+    "#;
+    Machine::new().python_with(HELPERS, script);
+}
+
+#[test]
+fn changes_to_a_saved_file_and_holes_store_next_to_nothing_wherever_it_is_moved() {
+    let script = r#"
+        os.umask(0o022)
+        data, path = bytearray(noise(1, 20 * MIB)), "f"
+        write("a/f", data)
+        before = stored()
+        for number in range(10):
+            os.mkdir(f"a/{number}"), os.rename(f"a/{path}", f"a/{(path := f'{number}/f')}")
+            with open(f"{'ab'[number % 2]}/{path}", "r+b") as file:
+                for at in 8, number * MIB + 5, len(data):
+                    data[at:at + 100 * number + 1] = piece = noise(number, 100 * number + 1)
+                    file.seek(at), file.write(piece)
+            assert read(f"a/{path}") == read(f"b/{path}") == data
+        with open("a/sparse", "wb") as file:
+            file.seek(50 * MIB), file.write(b"end")
+        assert tidewater("cat", "/sparse") == bytes(50 * MIB) + b"end" and tidewater("cat", f"/{path}") == data
+        assert stored() - before < 2 * MIB, stored() - before
+
+        # Whoever is let in later must not find the bytes that were overwritten while it was closed.
+        os.chmod(f"a/{path}", 0o600)
+        with open(f"a/{path}", "r+b") as file:
+            file.write(b"redacted")
+        assert stored() - before > 20 * MIB and read(f"b/{path}") == b"redacted" + data[8:]
+        tidewater("check", "--contents")
+    "#;
+    Machine::new().python_with(HELPERS, script);
+}
+
+/// Runs Python beside a mount `c`, whose spool has that `size`. `remount` kills that mount and starts the next.
+fn with_spool(size: &str, cluster: &str, script: &str) {
+    if !is_root() {
+        return;
+    }
+    let mounting = r#"
+def remount(*options: str) -> None:
+    for old in mounts:
+        old.kill(), old.wait(), subprocess.run(["umount", "-l", "c"])
+    words = [os.environ["TIDEWATER"], "mount", "c", "--spool", "spool", *options]
+    mounts[:] = [subprocess.Popen(words, stdout=subprocess.PIPE)]
+    assert mounts[0].stdout.readline()
+mounts = []
+os.umask(0o022)
+"#;
+    let (machine, prelude) = (Machine::up(cluster, &[]), include_str!("prelude.py"));
+    let script = format!("{prelude}{HELPERS}{mounting}if True:{script}");
+    std::fs::write(machine.cluster.local("script.py"), script).unwrap();
+    let mount = format!("mkdir c spool; mount -t tmpfs -o size={size} none spool");
+    in_private(&machine, &format!("{mount}; python3 script.py"));
+}
+
+#[test]
+fn files_of_ten_times_the_spool_are_saved_with_their_headers_and_can_be_read_meanwhile() {
+    let script = r#"
+        remount()
+        data = bytearray(noise(1, 80 * MIB))
+        fd = create("c/f")
+        os.write(fd, data)
+        for at in 3, 32 * MIB - 2, 80 * MIB - 6:
+            data[at:at + 6] = b"header"
+            os.pwrite(fd, b"header", at)
+        assert os.pread(fd, 40 * MIB, 1) == data[1:40 * MIB + 1]
+        os.close(fd)
+        assert tidewater("cat", "/f") == data
+        subprocess.run("cat > c/stream", shell=True, input=data, check=True)
+        assert tidewater("cat", "/stream") == data
+        tidewater("check", "--contents")
+    "#;
+    with_spool("8m", ONE_REGION, script);
+}
+
+#[test]
+fn a_killed_writer_of_ten_times_the_spool_keeps_its_bytes_through_a_cut_and_a_restart() {
+    let script = r#"
+        remount("--region", "west", "--timeout", "5s")
+        writer, data = Process(), b"header" + noise(1, 80 * MIB + 5)[6:]
+        writer("fd = create('c/f'); os.write(fd, noise(1, 80 * MIB + 5)); os.pwrite(fd, b'header', 0)")
+        tidewater("dev", "cut", "tw", "east")
+        writer.kill()
+        eventually(lambda: list(Path("spool").glob("tidewater-note-*")))
+        remount("--region", "west")
+        tidewater("dev", "heal", "tw")
+        eventually(lambda: not os.listdir("spool"), 120)
+        assert tidewater("--region", "west", "cat", "--unfinished", "/f") == data and not exists("c/f")
+    "#;
+    with_spool("8m", "--regions 2 --storage-nodes 6 --shards 4 --rtt 10", script);
+}
+
+#[test]
+fn a_file_that_outgrows_the_spool_may_stay_open_for_longer_than_its_spans_are_kept() {
+    let script = r#"
+        tidewater("admin", "set", "--abandon-after", "20s")
+        remount()
+        blocks = lambda: set(Path("tw/data").glob("*/disk-*/blocks/*/*"))
+        fd, data = create("c/f"), noise(1, 20 * MIB)
+        os.write(fd, data)
+        eventually(lambda: len([it for it in blocks() if it.suffix != ".part"]) >= 6)
+        first = blocks()
+        eventually(lambda: not first & blocks(), 120)
+        os.close(fd)
+        assert tidewater("cat", "/f") == data
+    "#;
+    with_spool("2m", ONE_REGION, script);
+}
+
+/// Writes, truncations, reads and saves of any length, beside the same on bytes in memory.
+const AT_RANDOM: &str = r#"
+        remount()
+        pool = noise(0, 40 * MIB)
+        def play(seed: int) -> None:
+            rng, data, fd = random.Random(seed), bytearray(), create(f"c/{seed}")
+            for step in range(60):
+                size = rng.randrange(1, rng.choice([100, 5000, 300_000, 3 * MIB]))
+                at, action = rng.choice([0, len(data), rng.randrange(len(data) + MIB)]), rng.randrange(10)
+                if action == 0 and len(data) < 40 * MIB:
+                    size = rng.randrange(17 * MIB, 36 * MIB)
+                if action < 5:
+                    start = rng.randrange(len(pool) - size)
+                    data.extend(bytes(max(0, at - len(data))))
+                    data[at:at + size] = pool[start:start + size]
+                    assert os.pwrite(fd, pool[start:start + size], at) == size
+                elif action == 5:
+                    size = rng.randrange(len(data) // 2, len(data) + 6 * MIB)
+                    data[size:] = bytes(max(0, size - len(data)))
+                    os.ftruncate(fd, size)
+                elif action < 9:
+                    assert os.pread(fd, 8 * size, at) == data[at:at + 8 * size], (seed, step)
+                else:
+                    os.fsync(fd)
+                    assert tidewater("cat", f"/{seed}") == data, (seed, step)
+            os.close(fd)
+            assert read(f"c/{seed}") == data, (seed, step)
+        for seed in range(4):
+            play(seed)
+        tidewater("check", "--contents")
+"#;
+
+#[test]
+fn changes_at_random_give_the_same_bytes_as_in_memory() {
+    // The first has no room for copies of what is stored, and the second has.
+    for size in ["60m", "1g"] {
+        with_spool(size, ONE_REGION, AT_RANDOM);
+    }
+}
