@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -27,6 +28,8 @@ pub struct Client {
     file: Arc<ClusterFile>,
     region: Option<String>,
     timeout: Duration,
+    cache_dir: Option<PathBuf>,
+    cache_size: Option<u64>,
     connected: Arc<PerProcess<OnceLock<Connected>>>,
     plain_names: usize,
 }
@@ -34,12 +37,20 @@ pub struct Client {
 #[pymethods]
 impl Client {
     #[new]
-    fn new(cluster: PathBuf, region: Option<String>, timeout: Duration) -> PyResult<Client> {
+    fn new(
+        cluster: PathBuf,
+        region: Option<String>,
+        timeout: Duration,
+        cache_dir: Option<PathBuf>,
+        cache_size: Option<&str>,
+    ) -> PyResult<Client> {
+        let cache_size = cache_size.map(str::parse).transpose().map_err(PyValueError::new_err)?;
+        let cache_size = cache_size.map(|ByteSize(size)| size);
         let file = ClusterFile::load(&cluster)
             .and_then(|file| file.region(region.as_deref()).map(drop).map(|()| file))
             .map_err(|error| PyValueError::new_err(error.to_string()))?;
         let (file, connected) = (Arc::new(file), Arc::new(PerProcess::new()));
-        Ok(Client { file, region, timeout, connected, plain_names: 0 })
+        Ok(Client { file, region, timeout, cache_dir, cache_size, connected, plain_names: 0 })
     }
 
     fn without_links_in_last(&self, names: usize) -> Client {
@@ -203,6 +214,10 @@ impl Client {
             return Ok(Ok(client.without_links_in_last(self.plain_names)));
         }
         let new = wait(py, Connected::from_file(&self.file, self.region.as_deref(), self.timeout))?;
+        let new = new.and_then(|new| match self.cache_dir.clone() {
+            Some(directory) => new.cache_on_disk(directory, self.cache_size).map(|_| new),
+            None => Ok(new),
+        });
         Ok(new.map(|new| connected.get_or_init(|| new).without_links_in_last(self.plain_names)))
     }
 }

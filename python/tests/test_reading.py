@@ -5,6 +5,7 @@ import itertools
 import pickle
 import random
 
+import fsspec
 import pytest
 
 
@@ -88,3 +89,15 @@ def test_lines_and_pickles(fs, path):
         pickle.dump(lines, file)
     with fs.open(path) as file:
         assert pickle.load(file) == lines
+
+
+def test_what_is_in_the_disk_cache_needs_no_storage_node(cluster, long_file, tmp_path):
+    (path, data), options = long_file, {"cache_dir": tmp_path, "cache_size": "64MiB"}
+    assert fsspec.filesystem("tidewater", **options).cat_file(path) == data
+    # Another timeout makes it another client.
+    later = fsspec.filesystem("tidewater", timeout=29, **options)
+    with cluster.paused("storage"):
+        assert later.cat_file(path) == data
+        assert later.cat_file(path, 20_000_001, 20_100_000) == data[20_000_001:20_100_000]
+    with pytest.raises(ValueError):
+        fsspec.filesystem("tidewater", cache_dir=tmp_path, cache_size="plenty")

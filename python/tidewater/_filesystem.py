@@ -41,12 +41,14 @@ _caught_up: ContextVar[_native.Client | None] = ContextVar("caught_up", default=
 
 
 @lru_cache(MAX_SHARED_CLIENTS)
-def _shared_client(cluster: str, region: str | None, timeout: float, _: int) -> _native.Client:
+def _shared_client(
+    cluster: str, region: str | None, timeout: float, cache: tuple[str | None, str | None], _: int
+) -> _native.Client:
     """fsspec makes a file system for each thread, and they should share connections and caches.
 
     The last argument is the cluster file's time, so that a new credential gets a new client.
     """
-    return _native.Client(cluster, region, timedelta(seconds=timeout))
+    return _native.Client(cluster, region, timedelta(seconds=timeout), *cache)
 
 
 class TidewaterFileSystem(AbstractFileSystem):
@@ -62,6 +64,12 @@ class TidewaterFileSystem(AbstractFileSystem):
         For how many seconds each call goes on trying.
     auto_mkdir:
         Whether writing a file makes the directories above it.
+    cache_dir:
+        A local directory that keeps what is read, for all of this Unix user's processes. By default
+        `$TIDEWATER_CACHE_DIR`, or else none.
+    cache_size:
+        The most that it takes, in bytes or as in `"100GiB"`. By default `$TIDEWATER_CACHE_SIZE`, or
+        else as it is, and 10 GiB for a new one. Changing it empties the cache.
     """
 
     protocol = "tidewater"
@@ -73,6 +81,8 @@ class TidewaterFileSystem(AbstractFileSystem):
         region: str | None = None,
         timeout: float = 30,
         auto_mkdir: bool = True,
+        cache_dir: Path | None = None,
+        cache_size: int | str | None = None,
         **options: Any,
     ) -> None:
         super().__init__(**options)
@@ -81,7 +91,13 @@ class TidewaterFileSystem(AbstractFileSystem):
             raise ValueError("no cluster file: pass `cluster`, or set TIDEWATER_CLUSTER")
         cluster = os.path.abspath(cluster)
         region = region or os.environ.get("TIDEWATER_REGION") or None
-        self._client = _shared_client(cluster, region, timeout, os.stat(cluster).st_mtime_ns)
+        cache_dir = cache_dir or os.environ.get("TIDEWATER_CACHE_DIR")
+        cache_size = cache_size or os.environ.get("TIDEWATER_CACHE_SIZE")
+        cache = (
+            os.path.abspath(cache_dir) if cache_dir else None,
+            str(cache_size) if cache_size else None,
+        )
+        self._client = _shared_client(cluster, region, timeout, cache, os.stat(cluster).st_mtime_ns)
         self.auto_mkdir = auto_mkdir
 
     @classmethod

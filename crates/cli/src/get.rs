@@ -17,6 +17,7 @@ use tidewater_client::{Client, Error, FsError, Kind, Listed, Reader, bits_for_co
 use tidewater_protocol::read::FileStat;
 use tidewater_protocol::{Access, Special};
 
+use crate::cache::CacheOptions;
 use crate::exit::Exit;
 use crate::history;
 use crate::options::Options;
@@ -45,6 +46,8 @@ pub struct Get {
     /// Copy the newest unfinished version: see `history`
     #[arg(long, conflicts_with_all = ["at", "recursive"])]
     unfinished: bool,
+    #[command(flatten)]
+    disk_cache: CacheOptions,
     /// What to copy, then LOCAL: the copy, or - for stdout. A single file or several paths go into it if it is a directory
     #[arg(required = true, value_name = "PATH")]
     operands: Vec<PathBuf>,
@@ -54,6 +57,7 @@ impl Get {
     pub async fn run(self, options: &Options) -> Result<()> {
         sources_and_target(&self.operands)?;
         let client = options.reader_at(self.at).await?;
+        self.disk_cache.apply(&client)?;
         let (stopped, env) = (stop_signal()?, client.env().clone());
         // Ending the task removes the drafts of the files that are not whole yet.
         tokio::select! {
@@ -94,6 +98,8 @@ pub struct Cat {
     /// Print the newest unfinished version: see `history`
     #[arg(long, conflicts_with = "at")]
     unfinished: bool,
+    #[command(flatten)]
+    disk_cache: CacheOptions,
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
 }
@@ -101,6 +107,7 @@ pub struct Cat {
 impl Cat {
     pub async fn run(self, options: &Options) -> Result<()> {
         let (client, bar) = (options.reader_at(self.at).await?, ProgressBar::hidden());
+        self.disk_cache.apply(&client)?;
         let print = async |path: &Path| {
             stream(history::open(&client, path, self.unfinished).await?, stdout()?, &bar).await
         };

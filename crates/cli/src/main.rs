@@ -5,6 +5,7 @@
 
 mod admin;
 mod bench;
+mod cache;
 mod change;
 mod check;
 mod completions;
@@ -80,6 +81,7 @@ enum Command {
     Import(import::Import),
     Get(get::Get),
     Cat(get::Cat),
+    Warm(cache::Warm),
     Ls(ls::Ls),
     Stat(stat::Stat),
     Du(du::Du),
@@ -121,6 +123,7 @@ impl Command {
             Command::Ls(command) => block_on(command.run(options)),
             Command::Stat(command) => block_on(command.run(options)),
             Command::Cat(command) => block_on(command.run(options)),
+            Command::Warm(command) => block_on(command.run(options)),
             Command::Du(command) => block_on(command.run(options)),
             Command::Df(command) => block_on(command.run(options)),
             Command::Mkdir(command) => block_on(command.run(options)),

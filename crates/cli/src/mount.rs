@@ -9,6 +9,7 @@ use tidewater_client::Snapshots;
 use tidewater_mount as mount;
 use tokio::net::TcpListener;
 
+use crate::cache::CacheOptions;
 use crate::exit::Exit;
 use crate::mount_metrics;
 use crate::options::Options;
@@ -31,7 +32,7 @@ In /etc/fstab, once /sbin/mount.tidewater is a link to this program:
 pub struct Mount {
     /// Where to mount it
     dir: PathBuf,
-    /// A local directory for what has been written and not yet saved, with room for all of it at once
+    /// A local directory for what has been written and not yet saved. A file that is written in order need not fit
     #[arg(long, value_name = "DIR", env = "TMPDIR", default_value = "/var/tmp")]
     spool: PathBuf,
     /// Refuse every change
@@ -52,6 +53,8 @@ pub struct Mount {
     /// Serve Prometheus metrics at http://ADDRESS/metrics
     #[arg(long, value_name = "ADDRESS")]
     metrics: Option<String>,
+    #[command(flatten)]
+    disk_cache: CacheOptions,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -69,8 +72,17 @@ impl Mount {
     }
 
     async fn serve(self, options: &Options) -> Result<()> {
-        let Mount { dir, spool, read_only, no_exec, allow_other, no_prefetch, locks, metrics } =
-            self;
+        let Mount {
+            disk_cache,
+            dir,
+            spool,
+            read_only,
+            no_exec,
+            allow_other,
+            no_prefetch,
+            locks,
+            metrics,
+        } = self;
         let listener = match metrics {
             Some(address) => {
                 let listener = TcpListener::bind(&address).await;
@@ -82,6 +94,7 @@ impl Mount {
             None => None,
         };
         let (role, client) = (options.cluster_file()?.role()?, options.reader().await?);
+        disk_cache.apply(&client)?;
         let source = std::path::absolute(options.cluster_path()?)?.display().to_string();
         let how = mount::Options {
             source,

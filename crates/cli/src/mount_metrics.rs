@@ -34,5 +34,9 @@ fn page(dir: &Path, stats: impl Fn() -> Stats) -> String {
         .is(stats.read_retries);
     page.counter("mount_lost_locks_total", "Exclusive locks that were lost while they were held.")
         .is(stats.lost_locks);
+    page.counter("mount_disk_cache_hit_bytes_total", "Bytes that were read from --cache-dir.")
+        .is(stats.disk_cache.hit_bytes);
+    page.counter("mount_disk_cache_failures_total", "Times that --cache-dir could not be used.")
+        .is(stats.disk_cache.failures);
     page.finish()
 }

@@ -179,7 +179,12 @@ impl Client {
 
     /// How many requests the client has sent, repeats included.
     pub fn requests(&self) -> u64 {
-        self.shared.requests.load(Ordering::Relaxed) + self.shared.contents.io.requests()
+        self.shared.requests.load(Ordering::Relaxed) + self.block_requests()
+    }
+
+    /// How many of those went to storage nodes.
+    pub fn block_requests(&self) -> u64 {
+        self.shared.contents.io.requests()
     }
 
     /// A hint that a call is coming, for a thread with thousands of clients. It starts to load this one's state into the

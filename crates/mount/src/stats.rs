@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use nix::errno::Errno;
 use parking_lot::Mutex;
+use tidewater_client::CacheStats;
 
 use crate::error::Error;
 
@@ -13,7 +14,7 @@ use crate::error::Error;
 pub struct Stats {
     /// Versions saved.
     pub saves: u64,
-    /// The bytes that those saves sent.
+    /// The bytes that those saves added, or for a rewrite its whole length.
     pub saved_bytes: u64,
     /// Saves that failed, by the name of the errno. A later one may have succeeded.
     pub failed_saves: BTreeMap<String, u64>,
@@ -23,6 +24,8 @@ pub struct Stats {
     pub read_retries: u64,
     /// Exclusive locks that were found to be lost when they were given up.
     pub lost_locks: u64,
+    /// What it has done with the cache on this machine's disk.
+    pub disk_cache: CacheStats,
 }
 
 #[derive(Default)]

@@ -12,6 +12,7 @@ mod contents;
 mod demo;
 mod deployment;
 mod dev;
+mod disk_cache;
 mod formats;
 mod harness;
 mod import;

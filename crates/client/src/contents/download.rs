@@ -43,12 +43,20 @@ impl Download {
             return Ok(());
         }
         let numbers = self.number_at(range.start)..=self.number_at(range.end - 1);
-        let read = |number| self.file.read_span(number, self.within(number, range.clone()));
+        let read = |number| self.read_span(number, self.within(number, range.clone()));
         let mut parts = stream::iter(numbers).map(read).buffered(PARALLEL_SPANS);
         while let Some(stretches) = parts.try_next().await? {
             stretches.into_iter().for_each(&mut take);
         }
         Ok(())
+    }
+
+    /// The cache is given only what has been checked against the span's digest.
+    async fn read_span(&self, number: usize, range: Range<usize>) -> Result<Vec<Bytes>> {
+        let StoredFile { client, id, layout } = &self.file;
+        let fetch = |range| self.file.read_span(number, range);
+        let Some(cache) = client.disk_cache() else { return fetch(range).await };
+        Box::pin(cache.read_through((*id, number, layout.spans[number]), range, fetch)).await
     }
 
     /// Fails unless the checksums of the spans add up to that of the file.

@@ -7,6 +7,7 @@
 mod block_io;
 mod body;
 mod confirming;
+mod disk_cache;
 mod download;
 mod gather;
 mod latency;
@@ -25,13 +26,14 @@ mod unsaved_spans;
 mod upload;
 mod volumes;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tidewater_net::{Env, Peers};
 use tokio::sync::Semaphore;
 
 pub use block_io::{BlockError, BlockIo};
 pub(crate) use body::Body;
+pub use disk_cache::{CacheStats, DiskCache};
 pub(crate) use prefetch::{Prefetch, Text};
 pub use progress::Progress;
 pub(crate) use source::Source;
@@ -52,6 +54,7 @@ pub(crate) struct Contents {
     volumes: volumes::Volumes,
     open: open_volumes::Open,
     uploading: Arc<Semaphore>,
+    disk_cache: OnceLock<DiskCache>,
     pub prefetches: Arc<prefetch::Prefetches>,
 }
 
@@ -62,6 +65,7 @@ impl Contents {
             volumes: Default::default(),
             open: Default::default(),
             uploading: Arc::new(Semaphore::new(MAX_UPLOADING_BYTES)),
+            disk_cache: OnceLock::new(),
             prefetches: prefetch::Prefetches::new(),
         }
     }

@@ -187,3 +187,27 @@ fn changes_at_random_give_the_same_bytes_as_in_memory() {
         with_spool(size, ONE_REGION, AT_RANDOM);
     }
 }
+
+#[test]
+fn a_cache_on_disk_outlives_its_mount_and_opens_no_closed_file() {
+    let mut machine = Machine::up(ONE_REGION, &["a --cache-dir cache"]);
+    machine.python(
+        r#"
+        write("a/f", noise(1, 20 << 20)), os.chmod("a/f", 0o600)
+        assert read("a/f") == noise(1, 20 << 20)
+    "#,
+    );
+    machine.mounts.clear();
+    machine.mount("b --cache-dir cache");
+    (0..6).for_each(|number| machine.cluster.kill(&format!("east-storage-{number}")));
+    machine.python(
+        r#"
+        assert read("b/f") == noise(1, 20 << 20)
+        if os.geteuid() == 0:
+            os.setgroups([]), os.setgid(1001), os.setuid(1001)
+            for path in "b/f", "cache/0/contents":
+                with raises(errno.EACCES):
+                    read(path)
+    "#,
+    );
+}
