@@ -148,7 +148,8 @@ impl Prefetch {
             state.policy.expect_all();
         }
         let end_of_span = |offset| source.end_of_span(offset);
-        while let Some(next) = state.policy.next_fetch(size, self.all.room(), end_of_span) {
+        let room = || self.all.room().min(MAX_AHEAD_BYTES).saturating_sub(read.end - read.start);
+        while let Some(next) = state.policy.next_fetch(size, room(), end_of_span) {
             // A file that is fetched whole costs each of its disks one read.
             let range = if bets && next.start == read.end { 0..next.end } else { next.clone() };
             let Some(fetch) = self.begin(source, range) else { break };
