@@ -83,7 +83,8 @@ fn an_append_whose_close_has_failed_arrives_once_and_first() {
 /// Without storage nodes only a few bytes can be saved, which stay with their name.
 #[test]
 fn a_redirection_outlasts_an_outage_and_its_mount_and_is_not_renamed_meanwhile() {
-    let mut machine = Machine::up(ONE_REGION, &["a", "b --timeout 3s"]);
+    // If `a` had the same spool, it might take up the streams before the next `b` does.
+    let mut machine = Machine::up(ONE_REGION, &["a --spool .", "b --timeout 3s"]);
     machine.python(
         r#"
         write("a/final", b"good")
