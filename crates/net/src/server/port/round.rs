@@ -2,11 +2,13 @@
 //!
 //! It never waits. Its driver gives it the packets, and is told how to rest.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidewater_protocol::vitals::PortCounts;
-use tidewater_protocol::{Method, PrimaryEpoch, Role, RpcError};
+use tidewater_protocol::{Method, PrimaryEpoch, Role, RpcError, Serial};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::handover::hand_over;
@@ -53,6 +55,7 @@ pub struct Round<F: FastPath> {
     waiting: Vec<Waiting<F::Call>>,
     /// Those that have begun to wait in this round.
     arrivals: Vec<Waiting<F::Call>>,
+    revoked: watch::Receiver<BTreeSet<Serial>>,
     /// The last reading of the clock.
     now: Instant,
     /// Both of this round, and added to the server's counts at its end.
@@ -75,6 +78,7 @@ impl<F: FastPath> Round<F> {
         let (incoming, outgoing, waiting, arrivals, answered, counts) = Default::default();
         let (intake, peers) = (Intake::new(now), PeerPorts::new(shared.env.clone(), nodes.clone()));
         Round {
+            revoked: shared.env.revocations().subscribe(),
             shared,
             nodes,
             fast_path,
@@ -236,6 +240,11 @@ impl<F: FastPath> Round<F> {
     fn poll_waiting(&mut self) {
         self.tell_time();
         let mut waiting = std::mem::take(&mut self.waiting);
+        // A connection would have been closed, and its open calls with it.
+        if self.revoked.has_changed().unwrap_or(false) {
+            self.revoked.mark_unchanged();
+            waiting.retain(|it| !self.shared.tickets.is_revoked(&it.to.caller));
+        }
         // The calls of one packet lie together, and their replies share one too.
         let mut unsealed: Option<ReplyTo> = None;
         waiting.retain_mut(|Waiting { call, to, arrival, epoch, message }| {
