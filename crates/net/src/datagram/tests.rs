@@ -141,7 +141,7 @@ async fn a_packet_holds_several_calls_and_hides_them() {
     let mut packet = pair.seal(&[4, 5]);
     assert!(!packet.windows(6).any(|bytes| bytes == b"secret"));
     let (caller, calls) = pair.tickets.open(&mut packet, HOME, Instant::now()).unwrap();
-    assert_eq!((&**caller.role(), calls.collect()), (&Role::Host, vec![call(4), call(5)]));
+    assert_eq!((caller.role(), calls.collect()), (&Role::Host, vec![call(4), call(5)]));
     let fits = |len| CallPacket::default().push(CallRef { message: &vec![0; len], ..call(1) });
     assert!(fits(CallPacket::MAX_MESSAGE_BYTES) && !fits(CallPacket::MAX_MESSAGE_BYTES + 1));
 }

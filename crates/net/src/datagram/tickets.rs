@@ -68,7 +68,7 @@ pub struct Caller(Arc<Holder>);
 
 struct Holder {
     id: u64,
-    role: Arc<Role>,
+    role: Role,
     serial: Serial,
     /// The ticket is good from here only, so that its holder cannot aim replies at another machine.
     machine: IpAddr,
@@ -121,7 +121,7 @@ impl Tickets {
         let secret = secret.to_le_bytes();
         let caller = Caller(Arc::new(Holder {
             id,
-            role: Arc::new(role.clone()),
+            role: role.clone(),
             serial: origin.serial,
             machine: machine_of(origin.address.ip()),
             expires,
@@ -130,13 +130,6 @@ impl Tickets {
             key: Key::new(&secret),
         }));
         self.table.write().add(caller).then(|| Grant { id, secret, port, lifetime: expires - now })
-    }
-
-    /// Starts to load what opening these packets will need. A quiet client's key is never in the processor's cache.
-    pub(crate) fn prefetch<'a>(&self, packets: impl Iterator<Item = &'a [u8]>) {
-        let table = self.table.read();
-        let callers = packets.filter_map(|it| table.by_id.get(&Header::read(it)?.ticket));
-        callers.for_each(|caller| tidewater_buffers::prefetch::<Holder>(&caller.0));
     }
 
     /// Decrypts a packet where it lies. Each packet is opened at most once.
@@ -193,7 +186,7 @@ impl Table {
 
 impl Caller {
     /// What it has proven itself to be.
-    pub fn role(&self) -> &Arc<Role> {
+    pub fn role(&self) -> &Role {
         &self.0.role
     }
 

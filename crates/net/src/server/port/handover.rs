@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_protocol::{Method, PrimaryEpoch, Role, RpcError};
+use tidewater_protocol::{Method, PrimaryEpoch, RpcError};
 
 use super::Shared;
 use super::outgoing::ReplyTo;
@@ -30,7 +30,7 @@ pub fn hand_over(
     let frame = Frame { method, epoch, message, ..Frame::empty(FrameKind::Call, id) };
     let (env, shared) = (&shared.env, shared.clone());
     env.spawn(async move {
-        let (role, _charge) = (Arc::new(Role::clone(to.caller.role())), charge);
+        let (role, _charge) = (Arc::new(to.caller.role().clone()), charge);
         let handled = match (shared.router.call(&role, &Line::default(), &budget, frame), turns) {
             (Ok(handling), Some(turns)) => turns.pace(handling).await,
             (Ok(handling), None) => handling.await,

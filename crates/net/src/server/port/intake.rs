@@ -14,7 +14,7 @@ use tidewater_protocol::HashMap;
 use tokio::time::Instant;
 
 /// The time from one round to the next in a crowd. journal/read-port.md compares others.
-const GATHER_PERIOD: Duration = Duration::from_micros(500);
+const GATHER_PERIOD: Duration = Duration::from_millis(1);
 
 /// A crowd is at least this many callers in one window, who make fewer than two calls each on average. Guesses.
 const CROWD_CALLERS: usize = 32;

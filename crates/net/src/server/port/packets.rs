@@ -21,13 +21,8 @@ impl Packets {
         self.items.iter().map(|(other_end, range)| (*other_end, &self.bytes[range.clone()]))
     }
 
-    /// Gives `take` each item, and leaves the batch empty.
-    pub fn drain(&mut self, mut take: impl FnMut(&mut [u8], Source)) {
-        self.items.drain(..).for_each(|(other_end, range)| take(&mut self.bytes[range], other_end));
-        self.bytes.clear();
-    }
-
     pub fn clear(&mut self) {
-        self.drain(|_, _| ());
+        self.items.clear();
+        self.bytes.clear();
     }
 }

@@ -14,7 +14,6 @@ use tokio::time::Instant;
 use super::handover::hand_over;
 use super::intake::{Admission, Intake};
 use super::outgoing::{Outgoing, ReplyTo};
-use super::packets::Packets;
 use super::peers::PeerPorts;
 use super::{FastPath, Progress, Shared};
 use crate::datagram::{CallRef, Calls, DatagramSocket, PacketKind, Rejection, Source, Take, peek};
@@ -26,7 +25,7 @@ const FULL_BATCH_PACKETS: usize = 32;
 /// A round receives no more once it has this many calls or packets, so that peers wait about a millisecond at most.
 const ROUND_CALLS: usize = 96;
 
-/// Further calls wait in their handlers, where each user has a budget. This is 50 ms of a full thread's calls.
+/// Further calls wait in their handlers, where each user has a budget. This is over 100 ms of a crowd's calls to one thread.
 const MAX_WAITING_CALLS: usize = 8192;
 
 /// Which of its two sockets a round wants packets from.
@@ -50,7 +49,6 @@ pub struct Round<F: FastPath> {
     fast_path: F,
     intake: Intake,
     peers: PeerPorts,
-    incoming: Packets,
     outgoing: Outgoing,
     waiting: Vec<Waiting<F::Call>>,
     /// Those that have begun to wait in this round.
@@ -75,7 +73,7 @@ struct Waiting<C> {
 impl<F: FastPath> Round<F> {
     pub fn new(shared: Arc<Shared>, nodes: Arc<dyn DatagramSocket>, fast_path: F) -> Round<F> {
         let now = Instant::now();
-        let (incoming, outgoing, waiting, arrivals, answered, counts) = Default::default();
+        let (outgoing, waiting, arrivals, answered, counts) = Default::default();
         let (intake, peers) = (Intake::new(now), PeerPorts::new(shared.env.clone(), nodes.clone()));
         Round {
             revoked: shared.env.revocations().subscribe(),
@@ -84,7 +82,6 @@ impl<F: FastPath> Round<F> {
             fast_path,
             intake,
             peers,
-            incoming,
             outgoing,
             waiting,
             arrivals,
@@ -99,7 +96,7 @@ impl<F: FastPath> Round<F> {
         [self.shared.clients.clone(), self.nodes.clone()]
     }
 
-    /// `receive` passes on one batch of packets, and counts them.
+    /// `receive` passes on one batch of packets, all of which had arrived before it passed on the first, and counts them.
     pub fn run(&mut self, now: Instant, mut receive: impl FnMut(Side, Take) -> usize) -> Rest {
         self.now = now;
         self.take_batch(Side::Nodes, &mut receive);
@@ -136,20 +133,18 @@ impl<F: FastPath> Round<F> {
     }
 
     fn take_batch(&mut self, side: Side, receive: &mut impl FnMut(Side, Take) -> usize) -> usize {
-        let count = receive(side, &mut |packet, source| self.incoming.push(source, packet));
-        if count > 0 {
-            // What the fast path now learns of the present must be no older than any of these calls.
-            self.now = Instant::now();
-            self.tell_time();
-            let mut batch = std::mem::take(&mut self.incoming);
-            self.shared.tickets.prefetch(batch.iter().map(|(_, packet)| packet));
-            batch.drain(|packet, source| match side {
+        let mut is_first = true;
+        receive(side, &mut |packet, source| {
+            // What the fast path learns of the present must be no older than any call of the batch.
+            if std::mem::take(&mut is_first) {
+                self.now = Instant::now();
+                self.tell_time();
+            }
+            match side {
                 Side::Clients => self.handle_client_packet(packet, source),
                 Side::Nodes => self.handle_node_packet(packet, source),
-            });
-            self.incoming = batch;
-        }
-        count
+            }
+        })
     }
 
     fn tell_time(&mut self) {

@@ -15,11 +15,11 @@ use tokio::time::Instant;
 use super::FastPath;
 use super::round::{Round, Side};
 
-/// A thread answers about 100,000 calls a second, and one socket is unlikely to feed more than this many.
+/// One socket is unlikely to feed more than this many. A guess.
 const MAX_THREADS: usize = 12;
 
 /// A round that takes this long, as when it reads rows from a fast disk, is behind however few calls it had. A guess.
-const SLOW_ROUND: Duration = Duration::from_millis(1);
+const SLOW_ROUND: Duration = Duration::from_millis(2);
 
 /// The threads end when this is dropped.
 pub struct Threads(Arc<Signals>);
