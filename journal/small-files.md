@@ -43,3 +43,5 @@ Arithmetic, not measurement. In `main.toml` 22% of files are within 1 KiB and ha
 But its sizes are scaled down. With the real median of 2 MB and mean of 150 MB, log-normal, 0.5% of files are within 1 KiB, 1.8% within 4 KiB
 and 5% within 16 KiB. So 4 KiB would spare 1.3% of files their blocks and add 30 bytes to the metadata of the average file, of 200 that
 it may have; 16 KiB would add 300. Those bytes would also travel with every move, and sit in the cache beside the names.
+
+Calls that carry many spans [were added later](small-files-in-batches.md).
