@@ -59,6 +59,7 @@ In the last row each client sends 96 calls as datagrams and the rest over TLS, w
   Repeats now come when an ask's age has doubled, and the period follows the round trip. Clients' repeats had a part in it too.
 - **Prefetching** the keys of a batch gained nothing that we could measure, and needed a copy of each packet. It is in the commit "Send a round's replies in one system call, and prefetch a batch's keys", and was removed.
 - **`sendmmsg`** gained nothing measurable either: a system call takes 0.2 µs here. It stays for machines whose mitigations make one dearer.
+- A read that was handed over counted twice among its shard's reads, which a test of the metrics caught.
 - We expected a lone call to get faster. It still takes four wake-ups, and takes as long as before.
 - The first test of sharing an ask assumed that 30 calls sent together arrive together. The simulated network spreads them out, and 6 asks left where it allowed 4. It now lets them gather at a paused node, with the same bound.
 

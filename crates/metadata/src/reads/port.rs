@@ -135,14 +135,17 @@ impl PortReads {
                 Step::NotYet(_) => return Ok(Progress::LeftToHandler),
             }
         };
-        Ok(match way.take() {
-            Some(way) if way.is_outdated_by(&answer) => Progress::LeftToHandler,
+        let progress = match way.take() {
+            Some(way) if way.is_outdated_by(&answer) => return Ok(Progress::LeftToHandler),
             Some(way) => reply.send(&Walked { dirs: way.dirs, answer: Some(answer) }),
             None => match self.node.user_in_doubt(role, query.scope().dir.id, &answer)? {
-                Some(_) => Progress::LeftToHandler,
+                Some(_) => return Ok(Progress::LeftToHandler),
                 None => reply.send(&answer),
             },
-        })
+        };
+        // Only now, since a handler counts the reads that are left to it.
+        self.node.reads.count(read.shard);
+        Ok(progress)
     }
 
     /// A layout never changes, so only its absence needs the replica to be up to date.

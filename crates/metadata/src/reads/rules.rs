@@ -83,7 +83,6 @@ impl<Q: PastRead> Read<Q> {
         let scope = query.scope();
         permit(role.speaks_for(&scope.user))?;
         let shard = node.shards.of(scope.dir.id);
-        node.reads.count(shard);
         let when = present.resolve(scope.when)?;
         let (reading, is_prepared) = (Reading::new(when), !node.is_primary());
         Ok(Read { shard, when, reading, is_prepared, waits_for_disk: false })
