@@ -9,6 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidewater_client::{self as client, Client};
+use tidewater_protocol::NodeKind;
+use tidewater_protocol::node::FindMetadata;
 
 use crate::Plan;
 use crate::crew::{Hand, share_out};
@@ -65,8 +67,12 @@ pub(crate) async fn prepare(
     let jobs_at_once = (STOCK_IN_FLIGHT * jobs.len() / plan.clients).div_ceil(in_flight).max(1);
     let stock = |(hand, job): (&Hand, &Arc<Job>)| {
         let (hand, job, stock) = (hand.clone(), job.clone(), stock_of(plan));
+        let connected = plan.connected;
         async move {
             let client = hand.client.clone();
+            if connected {
+                hand.home.spawn(dial_storage_nodes(client.clone())).await;
+            }
             hand.home.spawn(async move { client.connect_ahead().await }).await?;
             let make = move |_, pool| job.clone().stock(pool);
             share_out(&[hand], in_flight, stock.into_iter(), make).await
@@ -75,6 +81,18 @@ pub(crate) async fn prepare(
     let stocked: Vec<_> = hands.iter().zip(&jobs).map(stock).collect();
     stream::iter(stocked).buffer_unordered(jobs_at_once).try_collect::<()>().await?;
     Ok(jobs)
+}
+
+/// Makes the connections that a client has once it has run for long. One that fails is made when it is needed.
+async fn dial_storage_nodes(client: Client) {
+    let map = client.map();
+    for (id, node) in map.nodes_in(client.region(), NodeKind::Storage) {
+        _ = client
+            .peers()
+            .node(id, &node.address)
+            .call_within(client.timeout(), &FindMetadata)
+            .await;
+    }
 }
 
 /// Lets every client see all that has been made, in whichever region it is.

@@ -55,6 +55,8 @@ pub struct Plan {
     pub start: Start,
     /// Whether each client connects only then, within one second, and so begins with nothing cached.
     pub cold_start: bool,
+    /// Whether each client connects to all storage nodes of its region before the load, and not as it meets them.
+    pub connected: bool,
 }
 
 /// The stages of a run. One that has several parts needs all set up before any is loaded.
@@ -126,6 +128,7 @@ impl Plan {
             only: None,
             start: Start::AtOnce,
             cold_start: false,
+            connected: false,
         }
     }
 

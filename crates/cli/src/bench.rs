@@ -125,6 +125,9 @@ struct Stress {
     /// Have all clients connect in the load's first second, with nothing cached
     #[arg(long, requires = "rate")]
     cold_start: bool,
+    /// Have each client connect to its region's storage nodes before the load, as if it had run for long
+    #[arg(long, conflicts_with = "cold_start")]
+    connected: bool,
 }
 
 #[derive(clap::Args)]
@@ -215,6 +218,7 @@ impl Load {
             }),
             start: spread.start_at.unwrap_or(Start::AtOnce),
             cold_start: stress.cold_start,
+            connected: stress.connected,
         }
     }
 }
