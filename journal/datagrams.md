@@ -33,7 +33,7 @@ no control messages. A client has one connected socket for each node that it rea
 
 Every reply has the node's map version and leap. So a client that has rested need not greet the node, which was 0.06 `Hello`s a call. A mount still does, since it wants the node's posts about room.
 
-## When to repeat a call: three wrong guesses
+## When to repeat a call: four wrong guesses
 
 A lost packet should cost a few round trips, and the earlier attempt had found that quick repeats feed overloads. The judge was `simulated/overload.rs`: 4,000 clients make 1,000 calls a second, each machine takes
 in 2,000 packets a second, and a leader dies. At least 90% must be served in seconds 20 to 25. We counted packets by kind, with switches for each variant, in the commit
@@ -46,14 +46,30 @@ in 2,000 packets a second, and a leader dies. At least 90% must be served in sec
 | Two early repeats at most, one saved at the start; late ones only after a sign of life; asks back off | 57 | 1,400 to 1,850 datagrams for 1,000 calls, before any fault |
 | No early repeats | 67 | |
 | None saved at the start; a late pong sends reads to the connection | 93, 85, 94 | |
-| **And a read that fails over waits 900 ms for the node that it dials** | 95, 96, 91 | 1,020 datagrams for 1,000 calls |
+| And a read that fails over waits 900 ms for the node that it dials | 95, 96, 91 | 1,020 datagrams for 1,000 calls |
 | The same without the rule of the late pong | 84, 78, 79 | |
-| The chosen one, and a greeting every 60 s instead of 15 | 94, 94 | not kept |
+| Both rules, and a greeting every 60 s instead of 15 | 94, 94 | not kept |
+
+Then the same with a fifth more load, where 90% must be served in seconds 50 to 55. One seed each:
+
+| Variant | Served at the end |
+|---|---|
+| No datagrams | 100, from second 23 on |
+| No datagrams, but the wait of 900 ms | 89 |
+| A late pong counts for 15 s, with that wait; without | 72; 54 |
+| Without it, and a quiet client confirms only its first slow pong by a second ping | 89 |
+| **And a late pong counts for 60 s** | 100, from second 41 on |
+| And an open call stays with its datagram at a late pong | 84 |
+| Or no slow pong is ever confirmed | 100, from second 39 on. Not kept: one stall would pass for congestion |
 
 - **That a budget of an eighth makes repeats harmless.** It does in the long run. But a quiet client lives on what it starts with, and 4,000 of them spent that together.
-- **That the datagram's own backoff could replace TCP's.** Where packets are short, the connection gathers calls, and its rules were tuned for this case. A pong that is 200 ms late now sends reads there for 15 s.
+- **That the datagram's own backoff could replace TCP's.** Where packets are short, the connection gathers calls, and its rules were tuned for this case. A pong that is 200 ms late now sends reads there for a minute.
   A port that only sheds says so in its replies, and its clients stay with datagrams, since TLS would cost it more.
+- **That patience with the second node would spare the third its dials.** It helped under the lighter load and hurt under the heavier, even with no datagrams. It was removed in
+  "Confirm only a quiet client's first slow pong, and time only datagrams that were sent once".
 - **That RFC 6298 would do with a low floor.** Answers that share a packet have the same round trip, so the deviation would fall to nothing, and the next call be repeated for no reason. As in Linux, the floor is on the slack.
+  We also timed repeated calls, so that needless repeats would lengthen the timeout. With 1% loss each way, one read in 200 then took over four times the median. Karn's rule mended that.
 
-**Left:** with datagrams, the voters of that simulation stumble for ten seconds on each of the three seeds, and without on one. Once a read takes 200 ms, clients ping, and pings are then half of all packets.
-Dials are most of the rest. That is the failure detector's doing, over either transport. A client with nothing saved pays 300 ms for a lost packet, as in its first eight calls.
+**Left:** where packets are short, datagrams still do worse than TLS alone. Under the lighter load the voters stumbled on each of three seeds, against one, and the heavier takes some 35 s to get over, against 18.
+Once a read takes 200 ms clients ping, and pings are then half of all packets. The failure detector needs a budget. And a client with nothing saved pays 300 ms for a lost packet, as in its first eight calls.
+Loss was only simulated, and no real link with an MTU of 1,500 was tried.
