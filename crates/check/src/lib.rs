@@ -1,36 +1,42 @@
 //! Checks one region of a running cluster. It changes nothing, and needs an admin's credential.
 //!
-//! It reads the rows of every shard and of the coordinator, judges the tree of one instant, and visits
-//! every block on the way. Much may change meanwhile: a file is purged, or a volume is repaired. So
-//! whatever looks wrong is looked for again in a second pass, and only what both find is a problem.
+//! It reads the rows of every shard and of the coordinator, and judges the tree of one instant. Then it visits
+//! every block, and walks through the snapshots. Much may change meanwhile: a file is purged, or a volume is
+//! repaired. So whatever looks wrong is looked for again in a second round, and only what both find is a problem.
 //!
-//! The first pass keeps a few bytes of each file, enough to suspect it. The second keeps the suspects whole.
+//! `stages` has that order, and `pass` reads the rows. `tree` takes notes of them, which go to `piles` on a local
+//! disk: a few bytes of each file in the first round, enough for the `sieve` to suspect it, and the suspects whole in the second.
 
 mod blocks;
+mod dirs;
 mod pass;
+mod piles;
 mod problem;
 mod rows;
 mod sieve;
 mod snapshots;
 mod sole_copies;
+mod stages;
 mod tails;
 mod tree;
+mod workspace;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tidewater_client::{Client, DirId, FileId, Name, Result};
 use tidewater_protocol::RegionId;
-use tokio::time::sleep;
 
 pub use problem::{Damage, Problem};
 pub use sole_copies::whole_in_none;
+pub use stages::{Check, Progress, Stage};
+pub use workspace::Workspace;
 
 /// A name in a directory.
 type Place = (DirId, Name);
 
-/// Long enough for a transaction to settle, and for a change to reach another region.
-const PAUSE_BETWEEN_PASSES: Duration = Duration::from_secs(1);
+/// The most files that get a closer look, and the most problems of the tree that are kept. They take some hundred bytes each.
+const MAX_SUSPECTS: usize = 1 << 20;
 
 /// How closely blocks are looked at.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -60,7 +66,7 @@ impl From<Depth> for Scope<'_> {
 }
 
 /// What a check saw.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Findings {
     /// How many directories there are.
     pub directories: u64,
@@ -76,25 +82,8 @@ pub struct Findings {
     pub paths: BTreeMap<FileId, String>,
 }
 
-/// Checks the region of `client`.
+/// Checks the region of `client`, with no checkpoints and no word of its progress.
 pub async fn check(client: &Client, scope: impl Into<Scope<'_>>) -> Result<Findings> {
-    let scope = scope.into();
-    let (mut findings, suspects) = pass::run(client, scope, None).await?;
-    findings.problems.extend(diverged(client).await?);
-    if findings.problems.is_empty() && suspects.is_empty() {
-        return Ok(findings);
-    }
-    sleep(PAUSE_BETWEEN_PASSES).await;
-    let (mut second, _) = pass::run(client, scope, Some(&suspects)).await?;
-    second.problems.extend(diverged(client).await?);
-    second.problems.retain(|it| it.follows_suspicion() || it.was_among(&findings.problems));
-    second.problems.extend(findings.problems.take(&Problem::TooMany));
-    Ok(Findings { blocks: findings.blocks, ..second })
-}
-
-async fn diverged(client: &Client) -> Result<Vec<Problem>> {
-    let status = client.status().await?;
-    let diverged = status.diverged.keys().map(|id| &status.map.nodes[id]);
-    let here = diverged.filter(|node| node.region == client.region());
-    Ok(here.map(|node| Problem::Diverged { node: node.name.clone() }).collect())
+    let check = Check { client, scope: scope.into(), on_progress: &drop };
+    check.run(&mut Workspace::temporary(std::env::temp_dir())).await
 }

@@ -1,20 +1,21 @@
-//! One reading of every row, and of the blocks that they lead to.
+//! One reading of every row, shard by shard. All that it has seen is in a [`Pass`], which can be saved after any page.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
 use tidewater_client::{Client, Error, Result};
-use tidewater_protocol::inspect::Row;
-use tidewater_protocol::read::Found;
-use tidewater_protocol::{Entry, FileId, GroupId, RegionId, Time, node};
+use tidewater_protocol::inspect::{Inspect, Row};
+use tidewater_protocol::{GroupId, RegionId, ShardId, Time, node};
 
 use crate::blocks::Visitor;
 use crate::rows::{Page, Pages};
-use crate::sieve::{SuspectFilter, Suspects};
-use crate::tree::Tree;
-use crate::{Findings, Problem, Scope, snapshots};
+use crate::sieve::Suspects;
+use crate::tree::{Tree, file_of};
+use crate::workspace::Workspace;
+use crate::{Problem, Scope};
 
 pub const GROUPS_AT_ONCE: usize = 16;
 
@@ -24,42 +25,36 @@ const MAX_DAMAGED_BLOCKS: usize = 100_000;
 /// It outlasts an election and a trip to the primary.
 const COORDINATOR_PATIENCE: Duration = Duration::from_secs(3);
 
-struct Pass<'a> {
-    client: &'a Client,
-    time: Time,
-    visitor: Visitor<'a>,
-    /// What the first pass suspected, if this is the second.
-    suspects: Option<&'a Suspects>,
-    seen: Mutex<Seen>,
+#[derive(Serialize, Deserialize)]
+pub struct Pass {
+    pub time: Time,
+    pub has_coordinator: bool,
+    /// The call for the next page of each group that has one.
+    pub unread: BTreeMap<GroupId, Inspect>,
+    pub stranded: Vec<ShardId>,
+    /// None if it only visits blocks.
+    pub tree: Option<Tree>,
+    pub blocks: u64,
+    pub damage: BTreeSet<Problem>,
 }
 
-struct Seen {
-    tree: Tree,
-    sieve: SuspectFilter,
-    blocks: u64,
-    damage: BTreeSet<Problem>,
+/// The latest time that the client's region can be read at.
+pub async fn instant(client: &Client) -> Result<Time> {
+    client.call_replica(GroupId::Coordinator, &node::Instant { seen: client.seen() }).await
 }
 
-/// Without `suspects`, sieves every file. With them, looks closely at those alone.
-pub async fn run(
-    client: &Client,
-    scope: Scope<'_>,
-    suspects: Option<&Suspects>,
-) -> Result<(Findings, Suspects)> {
-    let instant = node::Instant { seen: client.seen() };
-    let time = client.call_replica(GroupId::Coordinator, &instant).await?;
-    let (tree, sieve) = (Tree::at(time), SuspectFilter::at(time));
-    let seen = Mutex::new(Seen { tree, sieve, blocks: 0, damage: BTreeSet::new() });
-    let pass = Pass { client, time, visitor: Visitor::new(client, scope), suspects, seen };
-    let has_coordinator = will_coordinator_reach(client, time).await;
-    let shards = client.map().shards.all().map(GroupId::from);
-    let groups = shards.chain(has_coordinator.then_some(GroupId::Coordinator));
-    let reads = stream::iter(groups).map(|group| pass.read(group));
-    reads.buffer_unordered(GROUPS_AT_ONCE).try_collect::<()>().await?;
-    let (mut findings, new_suspects) = pass.seen.into_inner().conclude();
-    snapshots::check(client, suspects.unwrap_or(&Suspects::default()), &mut findings).await?;
-    findings.problems.retain(|it| has_coordinator || !matches!(it, Problem::Disagreement { .. }));
-    Ok((findings, new_suspects))
+impl Pass {
+    pub async fn begin(client: &Client, takes_notes: bool) -> Result<Pass> {
+        let time = instant(client).await?;
+        let has_coordinator = takes_notes && will_coordinator_reach(client, time).await;
+        let shards = client.map().shards.all().map(GroupId::from);
+        let groups = shards.chain(has_coordinator.then_some(GroupId::Coordinator));
+        let unread =
+            groups.filter_map(|it| Some((it, Pages::of(client, it, time).next?))).collect();
+        let (tree, (stranded, blocks, damage)) =
+            (takes_notes.then(|| Tree::at(time)), Default::default());
+        Ok(Pass { time, has_coordinator, unread, stranded, tree, blocks, damage })
+    }
 }
 
 /// The tide mark waits for the shards alone. So a region that has lost the primary may have a coordinator that stops just
@@ -73,60 +68,75 @@ async fn will_coordinator_reach(client: &Client, time: Time) -> bool {
     !matches!(page, Err(Error::RetryLater(_))) || hasty.sync().await.is_ok()
 }
 
-impl Pass<'_> {
-    async fn read(&self, group: GroupId) -> Result<()> {
-        let mut pages = Pages::of(self.client, group, self.time);
+/// What takes a pass on.
+pub struct Reader<'a> {
+    client: &'a Client,
+    visitor: Visitor<'a>,
+    /// What the first round suspected, if this is the second.
+    suspects: Option<&'a Suspects>,
+}
+
+/// A page whose blocks have been visited.
+struct Visited {
+    group: GroupId,
+    page: Page,
+    next: Option<Inspect>,
+    blocks: u64,
+    damage: Vec<Problem>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(client: &'a Client, scope: Scope<'a>, suspects: Option<&'a Suspects>) -> Reader<'a> {
+        Reader { client, visitor: Visitor::new(client, scope), suspects }
+    }
+
+    /// Reads all that `pass` has not, and shows it to `after_page` whenever it has taken in a page.
+    pub async fn finish(
+        &self,
+        pass: &mut Pass,
+        workspace: &mut Workspace,
+        mut after_page: impl FnMut(&mut Pass, &mut Workspace) -> Result<()>,
+    ) -> Result<()> {
+        let mut waiting: Vec<_> = pass.unread.values().rev().cloned().collect();
+        let mut reading = FuturesUnordered::new();
         loop {
-            match (pages.next().await?, group) {
-                (Page::Rows(rows), _) => self.take(rows).await?,
-                (Page::Stranded, GroupId::Shard(shard)) => {
-                    self.seen.lock().tree.stranded.push(shard);
-                    return Ok(());
+            while reading.len() < GROUPS_AT_ONCE
+                && let Some(call) = waiting.pop()
+            {
+                reading.push(self.read(call, pass.time, pass.damage.len() < MAX_DAMAGED_BLOCKS));
+            }
+            let Some(visited) = reading.next().await else { return Ok(()) };
+            let Visited { group, page, next, blocks, damage } = visited?;
+            match (page, &mut pass.tree, group) {
+                (Page::Rows(rows), Some(tree), _) => {
+                    let add = |row| tree.add(&mut workspace.spill, self.suspects, row);
+                    rows.into_iter().try_for_each(add).map_err(|it| workspace.failure(it))?;
                 }
-                (Page::Stranded | Page::End, _) => return Ok(()),
+                (Page::Stranded, _, GroupId::Shard(shard)) => pass.stranded.push(shard),
+                _ => {}
             }
-        }
-    }
-
-    async fn take(&self, rows: Vec<Row>) -> Result<()> {
-        let is_suspect =
-            |row: &Row| self.suspects.zip(file_of(row)).is_some_and(|(all, it)| all.contains(&it));
-        if self.seen.lock().damage.len() < MAX_DAMAGED_BLOCKS {
-            let wanted = rows.iter().filter(|row| self.suspects.is_none() || is_suspect(row));
-            let (blocks, damage) = self.visitor.visit(wanted.collect()).await?;
-            let mut seen = self.seen.lock();
-            seen.blocks += blocks;
-            seen.damage.extend(damage);
-        }
-        let mut seen = self.seen.lock();
-        for row in rows {
-            if self.suspects.is_none() {
-                seen.sieve.add(&row);
+            pass.blocks += blocks;
+            pass.damage.extend(damage);
+            if pass.damage.len() >= MAX_DAMAGED_BLOCKS {
+                pass.damage.insert(Problem::TooMany);
             }
-            seen.tree.add(is_suspect(&row), row);
+            pass.unread.remove(&group);
+            pass.unread.extend(next.clone().map(|call| (group, call)));
+            waiting.extend(next);
+            after_page(pass, workspace)?;
         }
-        Ok(())
     }
-}
 
-fn file_of(row: &Row) -> Option<FileId> {
-    match row {
-        Row::Entry { found: Found { entry: Entry::File(file), .. }, .. } => Some(file.id),
-        Row::Record { file, .. } | Row::Unrelayed(file) => Some(*file),
-        Row::Extent { extent, .. } => extent.record().map(|(id, _)| id),
-        _ => None,
-    }
-}
-
-impl Seen {
-    fn conclude(mut self) -> (Findings, Suspects) {
-        let mut files = self.sieve.suspects();
-        files.extend(self.damage.iter().filter_map(Problem::damaged_file));
-        if self.damage.len() >= MAX_DAMAGED_BLOCKS {
-            self.damage.insert(Problem::TooMany);
-        }
-        let mut findings = Findings { blocks: self.blocks, ..self.tree.findings() };
-        findings.problems.append(&mut self.damage);
-        (findings, files)
+    async fn read(&self, call: Inspect, time: Time, visits: bool) -> Result<Visited> {
+        let (group, mut pages) = (call.group, Pages::of(self.client, call.group, time));
+        pages.next = Some(call);
+        let page = pages.next().await?;
+        let is_wanted = |row: &&Row| {
+            visits
+                && self.suspects.is_none_or(|all| file_of(row).is_some_and(|it| all.contains(&it)))
+        };
+        let rows = if let Page::Rows(rows) = &page { &rows[..] } else { &[] };
+        let (blocks, damage) = self.visitor.visit(rows.iter().filter(is_wanted).collect()).await?;
+        Ok(Visited { group, page, next: pages.next, blocks, damage })
     }
 }

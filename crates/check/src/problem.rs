@@ -2,10 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
 use tidewater_protocol::{DirId, FileId, ShardId, VolumeId};
 
+use crate::Place;
+
 /// One thing that is wrong. A `path` starts with an id where it does not reach the root.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[derive(
+    Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Problem {
     #[error("shard {shard} has an intent that is not being settled, so the tree cannot be checked")]
@@ -36,14 +41,16 @@ pub enum Problem {
     Unheld { path: String },
     #[error("{node} has applied writes that the primary has lost, so their trees differ")]
     Diverged { node: String },
-    #[error("so many blocks are missing or damaged that the rest were not visited")]
+    #[error("so much is missing or damaged that the rest was not visited")]
     TooMany,
     #[error("span {span} of file {file}, in volume {volume}: {damage}")]
     Span { file: FileId, span: usize, volume: VolumeId, damage: Damage },
 }
 
 /// What is wrong with a span.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Damage {
     #[error("the volume has no disks in this region")]
@@ -120,6 +127,36 @@ impl Problem {
             Problem::Span { damage: Damage::Damaged(_), .. } => "damaged-block",
             Problem::Span { damage: Damage::Silent(_), .. } => "unreachable-block",
             Problem::Span { damage: Damage::Inconsistent, .. } => "inconsistent-span",
+        }
+    }
+}
+
+/// A problem whose paths have yet to be worked out.
+pub(crate) enum Flaw {
+    Whole(Problem),
+    At(Place, fn(String) -> Problem),
+    /// Those are the same entry.
+    Twice([Place; 2]),
+}
+
+impl Flaw {
+    pub fn places(&self) -> &[Place] {
+        match self {
+            Flaw::Whole(_) => &[],
+            Flaw::At(place, _) => std::slice::from_ref(place),
+            Flaw::Twice(places) => places,
+        }
+    }
+
+    pub fn with_paths(self, path_to: impl Fn(&Place) -> String) -> Problem {
+        match self {
+            Flaw::Whole(problem) => problem,
+            Flaw::At(place, problem) => problem(path_to(&place)),
+            Flaw::Twice(places) => {
+                let mut paths = places.each_ref().map(path_to);
+                paths.sort();
+                Problem::ListedTwice { paths }
+            }
         }
     }
 }

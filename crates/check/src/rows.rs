@@ -22,7 +22,8 @@ pub enum Page {
 pub struct Pages<'a> {
     client: &'a Client,
     time: Time,
-    next: Option<Inspect>,
+    /// The call for the next page, unless the last has been read.
+    pub next: Option<Inspect>,
 }
 
 impl<'a> Pages<'a> {

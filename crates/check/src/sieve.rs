@@ -1,26 +1,24 @@
-//! Finding the files that are worth a closer look, in a few bytes for each.
+//! Finding the files that are worth a closer look, in a few bytes of disk for each.
 //!
 //! Each row that mentions a file leaves a short note. Once the notes are sorted, those of one file lie
 //! together, and must add up.
 
-use std::collections::BTreeMap;
+use std::io;
 
+use serde::{Deserialize, Serialize};
 use tidewater_blocks::crc32c;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::{
     Contents, Entry, FileId, HashSet, Layout, MAX_REPEATED_SPANS, Time, codec,
 };
 
-/// The notes are in this many piles, which are sorted one at a time.
-const PILES: u64 = 256;
-
-/// A pile grows by this many notes. One that doubled would take up to twice the room that it needs.
-const SHEAF_NOTES: usize = 768;
+use crate::MAX_SUSPECTS;
+use crate::piles::{Piles, Spill};
 
 /// A checksum of what an entry and a record must agree on. It is bytes, so that a note has no padding.
 type Digest = [u8; 4];
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Note {
     /// An entry of the instant that needs no record.
     Whole,
@@ -35,60 +33,54 @@ enum Note {
 
 pub type Suspects = HashSet<FileId>;
 
-pub struct SuspectFilter {
-    time: Time,
-    piles: BTreeMap<u64, Vec<Vec<(FileId, Note)>>>,
-}
+#[derive(Default, Serialize, Deserialize)]
+pub struct SuspectFilter(Piles<(FileId, Note)>);
 
 impl SuspectFilter {
-    pub fn at(time: Time) -> SuspectFilter {
-        SuspectFilter { time, piles: BTreeMap::new() }
+    /// Takes a row for the tree of the instant `time`.
+    pub fn add(&mut self, spill: &mut Spill, time: Time, row: &Row) -> io::Result<()> {
+        note_of(row, time).map_or(Ok(()), |note| self.0.add(spill, note.0.random(), note))
     }
 
-    pub fn add(&mut self, row: &Row) {
-        match row {
-            Row::Entry { found, until, .. } => {
-                let Entry::File(file) = &found.entry else { return };
-                if (found.since..*until).contains(&self.time) {
-                    self.note(file.id, Note::of(&file.contents));
-                } else if matches!(file.contents, Contents::Stored(_)) {
-                    self.note(file.id, Note::Owner);
-                }
-            }
-            // The entry of so young a file may be on a shard that was read before it was saved.
-            Row::Record { file, .. } if file.born() > self.time => {}
-            Row::Record { file, layout, .. } => {
-                let repeated = Some(layout).filter(|it| it.spans.len() <= MAX_REPEATED_SPANS);
-                self.note(*file, Note::Record(digest(layout.size(), repeated)));
-            }
-            Row::Unrelayed(file) => self.note(*file, Note::Owner),
-            Row::Extent { extent, .. } => {
-                if let Some((id, stored)) = extent.record().filter(|it| it.0.born() <= self.time) {
-                    self.note(id, Note::Stored(digest(stored.size, stored.layout.as_ref())));
-                }
-            }
-            Row::Dir { .. } | Row::Link { .. } => {}
-        }
+    pub fn flush(&mut self, spill: &mut Spill) -> io::Result<()> {
+        self.0.flush(spill)
     }
 
-    fn note(&mut self, file: FileId, note: Note) {
-        let pile = self.piles.entry(file.random() % PILES).or_default();
-        if pile.last().is_none_or(|sheaf| sheaf.len() == SHEAF_NOTES) {
-            pile.push(Vec::with_capacity(SHEAF_NOTES));
+    /// The files whose notes do not add up, or [`MAX_SUSPECTS`] of them.
+    pub async fn suspects(&self, spill: &Spill) -> io::Result<Suspects> {
+        let (mut suspects, mut notes) = (HashSet::default(), Vec::new());
+        for pile in self.0.all() {
+            notes.clear();
+            pile.read(spill, |note| notes.push(note)).await?;
+            notes.sort_unstable();
+            let odd = notes.chunk_by(|a, b| a.0 == b.0).filter(|notes| !add_up(notes));
+            suspects.extend(odd.map(|notes| notes[0].0).take(MAX_SUSPECTS - suspects.len()));
         }
-        let last = pile.len() - 1;
-        pile[last].push((file, note));
+        Ok(suspects)
     }
+}
 
-    /// The files whose notes do not add up.
-    pub fn suspects(self) -> Suspects {
-        let mut suspects = HashSet::default();
-        for mut pile in self.piles.into_values().map(|sheaves| sheaves.concat()) {
-            pile.sort_unstable();
-            let files = pile.chunk_by(|a, b| a.0 == b.0);
-            suspects.extend(files.filter(|notes| !add_up(notes)).map(|notes| notes[0].0));
+fn note_of(row: &Row, time: Time) -> Option<(FileId, Note)> {
+    match row {
+        Row::Entry { found, until, .. } => {
+            let Entry::File(file) = &found.entry else { return None };
+            match (found.since..*until).contains(&time) {
+                true => Some((file.id, Note::of(&file.contents))),
+                false => Some((file.whole_record()?, Note::Owner)),
+            }
         }
-        suspects
+        // The entry of so young a file may be on a shard that was read before it was saved.
+        Row::Record { file, .. } if file.born() > time => None,
+        Row::Record { file, layout, .. } => {
+            let repeated = Some(layout).filter(|it| it.spans.len() <= MAX_REPEATED_SPANS);
+            Some((*file, Note::Record(digest(layout.size(), repeated))))
+        }
+        Row::Unrelayed(file) => Some((*file, Note::Owner)),
+        Row::Extent { extent, .. } => {
+            let (id, stored) = extent.record().filter(|(id, _)| id.born() <= time)?;
+            Some((id, Note::Stored(digest(stored.size, stored.layout.as_ref()))))
+        }
+        Row::Dir { .. } | Row::Link { .. } => None,
     }
 }
 

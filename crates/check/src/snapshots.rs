@@ -3,29 +3,32 @@
 use std::collections::BTreeMap;
 
 use tidewater_blocks::crc32c;
-use tidewater_client::{Client, DirId, Error, Listed, Result, Snapshot, Snapshots, User};
+use tidewater_client::{Client, DirId, Error, Listed, Result, Snapshot, Snapshots};
 use tidewater_protocol::inspect::FindUnheld;
 use tidewater_protocol::{Contents, Entry, File, FileId, ShardId};
 
 use crate::sieve::Suspects;
 use crate::{Findings, Problem};
 
-/// Adds what is wrong with snapshots, and the paths of the `suspects` that only snapshots list.
-pub async fn check(client: &Client, suspects: &Suspects, findings: &mut Findings) -> Result<()> {
-    let client = &client.as_user(User::ROOT);
-    for snapshot in Snapshots::of(client).list().await?.value {
-        let (unchecked, problems) = Default::default();
-        let mut visit = Visit { client, suspects, paths: &mut findings.paths, unchecked, problems };
-        visit.tree(&snapshot).await?;
-        let problems = visit.problems;
-        let is_listed = async || {
-            let all = Snapshots::of(client).list().await;
-            all.map(|all| all.value.iter().any(|it| it.id == snapshot.id))
-        };
-        if !problems.is_empty() && is_listed().await? {
-            findings.problems.extend(problems);
-        }
-        findings.snapshots += 1;
+/// The walk through a snapshot ends once it has found so many.
+const MAX_PROBLEMS: usize = 10_000;
+
+/// Adds what is wrong with `snapshot`, unless it is deleted meanwhile, and the paths of the `suspects` that have no other.
+pub async fn check(
+    client: &Client,
+    snapshot: &Snapshot,
+    suspects: &Suspects,
+    findings: &mut Findings,
+) -> Result<()> {
+    let (unchecked, problems) = Default::default();
+    let mut visit = Visit { client, suspects, paths: &mut findings.paths, unchecked, problems };
+    visit.tree(snapshot).await?;
+    let problems = visit.problems;
+    if !problems.is_empty()
+        && Snapshots::of(client).list().await?.value.iter().any(|it| it.id == snapshot.id)
+    {
+        findings.problems.extend((problems.len() >= MAX_PROBLEMS).then_some(Problem::TooMany));
+        findings.problems.extend(problems);
     }
     Ok(())
 }
@@ -43,7 +46,8 @@ struct Visit<'a> {
 impl Visit<'_> {
     async fn tree(&mut self, snapshot: &Snapshot) -> Result<()> {
         let mut unvisited = vec![(format!("/.snapshots/{}", snapshot.name), snapshot.top())];
-        while let Some((path, dir)) = unvisited.pop() {
+        while let Some((path, dir)) = unvisited.pop().filter(|_| self.problems.len() < MAX_PROBLEMS)
+        {
             match self.directory(&path, dir).await {
                 Ok(below) => unvisited.extend(below),
                 Err(Error::FsError(..)) => self.problems.push(Problem::BrokenSnapshot { path }),
@@ -59,7 +63,7 @@ impl Visit<'_> {
     /// Returns its subdirectories.
     async fn directory(&mut self, path: &str, dir: DirId) -> Result<Vec<(String, DirId)>> {
         let (mut below, mut next) = (Vec::new(), Some(self.client.list_page(dir, None).await?));
-        while let Some(page) = next {
+        while let Some(page) = next.filter(|_| self.problems.len() < MAX_PROBLEMS) {
             for (name, listed) in &page.entries {
                 let path = format!("{path}/{name}");
                 if let Listed::Directory(child) = listed {

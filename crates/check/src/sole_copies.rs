@@ -8,10 +8,11 @@ use tidewater_client::{Client, Error, Result};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::{FileId, GroupId, RpcError, Time};
 
-use crate::pass::{self, GROUPS_AT_ONCE};
+use crate::pass::GROUPS_AT_ONCE;
 use crate::rows::{Page, Pages};
 use crate::sieve::Suspects;
-use crate::{Depth, Problem, Scope};
+use crate::stages::State;
+use crate::{Check, Depth, Problem, Scope, Workspace};
 
 /// The files that are whole in none of the regions of `clients`, each with its path unless it has
 /// been removed. Without visiting blocks, this goes only by what each region has copied.
@@ -24,7 +25,9 @@ pub async fn whole_in_none(
     let Some(client) = clients.first().filter(|_| !files.is_empty()) else {
         return Ok(BTreeMap::new());
     };
-    let mut paths = pass::run(client, Depth::Tree.into(), Some(&files)).await?.0.paths;
+    let check = Check { client, scope: Depth::Tree.into(), on_progress: &drop };
+    let workspace = &mut Workspace::temporary(std::env::temp_dir());
+    let mut paths = check.run_from(State::suspecting(files.clone()), None, workspace).await?.paths;
     Ok(files.into_iter().map(|file| (file, paths.remove(&file))).collect())
 }
 

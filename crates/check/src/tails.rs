@@ -1,10 +1,23 @@
 //! Whether what was appended to files is all there, and belongs to something.
 
+use serde::{Deserialize, Serialize};
 use tidewater_blocks::crc32c;
 use tidewater_protocol::{Branch, Extent, FileId, HashMap, Stored, Tail, Time};
 
-use crate::{Place, Problem};
+use crate::Place;
 
+/// What one row says of a tail.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum TailNote {
+    /// An entry has this version of it, and was listed there at the instant.
+    Entry(Tail, Option<Place>),
+    /// Its purge is under way.
+    Purge,
+    /// A branch has an extent that ends there.
+    Extent { branch: Branch, end: u64, extent: Extent, is_suspect: bool },
+}
+
+/// The tails of one pile of notes.
 #[derive(Default)]
 pub struct Tails(HashMap<FileId, Seen>);
 
@@ -44,17 +57,21 @@ impl Seen {
 }
 
 impl Tails {
-    pub fn add_entry(&mut self, tail: Tail, listed_at: Option<&Place>) {
-        let seen = self.0.entry(tail.id).or_default();
-        seen.is_owned = true;
-        seen.listed.extend(listed_at.map(|place| (place.clone(), tail)));
+    pub fn add(&mut self, id: FileId, note: TailNote) {
+        match note {
+            TailNote::Entry(tail, listed_at) => {
+                let seen = self.0.entry(id).or_default();
+                seen.is_owned = true;
+                seen.listed.extend(listed_at.map(|place| (place, tail)));
+            }
+            TailNote::Purge => self.0.entry(id).or_default().is_owned = true,
+            TailNote::Extent { branch, end, extent, is_suspect } => {
+                self.add_extent(id, branch, end, extent, is_suspect)
+            }
+        }
     }
 
-    pub fn add_purge(&mut self, id: FileId) {
-        self.0.entry(id).or_default().is_owned = true;
-    }
-
-    pub fn add_extent(
+    fn add_extent(
         &mut self,
         tail: FileId,
         branch: Branch,
@@ -87,17 +104,14 @@ impl Tails {
         })
     }
 
-    /// What is wrong with the tails of the instant `time`.
-    pub fn problems(
-        &self,
-        time: Time,
-        path_to: impl Fn(&Place) -> String,
-    ) -> impl Iterator<Item = Problem> {
-        let broken = self.listed().filter(|(seen, _, tail)| !seen.is_sound(*tail));
-        let unlisted =
-            self.0.iter().filter(move |(tail, seen)| !seen.is_owned && tail.born() < time);
-        broken
-            .map(move |(_, at, _)| Problem::BrokenTail { path: path_to(at) })
-            .chain(unlisted.map(|(&tail, _)| Problem::UnlistedTail { tail }))
+    /// Where a file is listed whose tail is not all there.
+    pub fn broken(&self) -> impl Iterator<Item = &Place> {
+        self.listed().filter(|(seen, _, tail)| !seen.is_sound(*tail)).map(|(_, at, _)| at)
+    }
+
+    /// The tails from before the instant `time` that nothing owns.
+    pub fn unlisted(&self, time: Time) -> impl Iterator<Item = FileId> {
+        let unowned = self.0.iter().filter(|(_, seen)| !seen.is_owned).map(|(&tail, _)| tail);
+        unowned.filter(move |tail| tail.born() < time)
     }
 }

@@ -1,36 +1,46 @@
-//! The tree of one instant, put together from rows, and what is wrong with it.
-//!
-//! It holds every directory, but of the files only the suspects.
+//! The tree of one instant, as notes taken from rows, and what is wrong with it.
 
-use std::collections::BTreeSet;
+use std::io;
 
+use serde::{Deserialize, Serialize};
 use tidewater_blocks::crc32c;
 use tidewater_protocol::inspect::Row;
+use tidewater_protocol::read::Found;
 use tidewater_protocol::{
-    Access, Contents, DirId, Entry, File, FileId, HashMap, HashSet, Layout, MAX_DEPTH, Name,
-    ShardId, Stored, Time,
+    Contents, DirId, Entry, FileId, HashMap, HashSet, Layout, ShardId, Stored, Time,
 };
 
-use crate::tails::Tails;
-use crate::{Findings, Place, Problem};
+use crate::dirs::{DirNote, Dirs};
+use crate::piles::{Piles, Spill};
+use crate::problem::Flaw;
+use crate::sieve::{SuspectFilter, Suspects};
+use crate::tails::{TailNote, Tails};
+use crate::{Findings, MAX_SUSPECTS, Place, Problem};
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Tree {
     time: Time,
     files: u64,
-    pub stranded: Vec<ShardId>,
-    /// Each directory's permissions, and whether they are still the newest.
-    dirs: HashMap<DirId, (Access, bool)>,
-    subdirectories: HashMap<Place, DirId>,
-    /// One file of each directory that has any. It stands for all, if the directory does not exist.
-    first_files: HashMap<DirId, Name>,
-    suspects: HashMap<Place, File>,
-    /// Each directory that the coordinator has, and where, unless that has changed since.
-    links: HashMap<DirId, Option<(Place, Access)>>,
-    records: HashMap<FileId, Layout>,
-    /// The suspects that anything mentions, at any time.
-    owned: HashSet<FileId>,
-    tails: Tails,
+    sieve: SuspectFilter,
+    dirs: Dirs,
+    tails: Piles<(FileId, TailNote)>,
+    /// The rows of the files that an earlier pass suspected.
+    suspects: Piles<Row>,
+    /// The directory of the last entry that was listed, and whether that was a file.
+    last_listed: Option<(DirId, bool)>,
+}
+
+/// Where the suspects are listed, each with what its entry or extent says of its bytes.
+type Listed = HashMap<FileId, Vec<(Place, Stored)>>;
+
+/// The file that `row` is about.
+pub fn file_of(row: &Row) -> Option<FileId> {
+    match row {
+        Row::Entry { found: Found { entry: Entry::File(file), .. }, .. } => Some(file.id),
+        Row::Record { file, .. } | Row::Unrelayed(file) => Some(*file),
+        Row::Extent { extent, .. } => extent.record().map(|(id, _)| id),
+        _ => None,
+    }
 }
 
 impl Tree {
@@ -38,172 +48,195 @@ impl Tree {
         Tree { time, ..Tree::default() }
     }
 
-    pub fn add(&mut self, is_suspect: bool, row: Row) {
+    /// How many files it has so far.
+    pub fn files(&self) -> u64 {
+        self.files
+    }
+
+    /// Without `suspects`, sieves every file. With them, keeps the rows of those alone.
+    pub fn add(
+        &mut self,
+        spill: &mut Spill,
+        suspects: Option<&Suspects>,
+        row: Row,
+    ) -> io::Result<()> {
+        let suspect = suspects.and_then(|all| file_of(&row).filter(|file| all.contains(file)));
+        match suspect {
+            Some(file) => self.suspects.add(spill, file.random(), row.clone())?,
+            None if suspects.is_none() => self.sieve.add(spill, self.time, &row)?,
+            None => {}
+        }
         match row {
             Row::Dir { id, access, since, until } if (since..until).contains(&self.time) => {
-                self.dirs.insert(id, (access, until == Time::MAX));
+                self.dirs.add(spill, id, DirNote::Exists { access, is_live: until == Time::MAX })
             }
-            Row::Dir { .. } => {}
+            Row::Dir { .. } | Row::Record { .. } => Ok(()),
             Row::Entry { dir, name, found, until } => {
                 let is_listed = (found.since..until).contains(&self.time);
-                match found.entry {
-                    Entry::File(file) => self.add_file((dir, name), file, is_listed, is_suspect),
-                    Entry::Directory(id) if is_listed => {
-                        self.subdirectories.insert((dir, name), id);
-                    }
-                    Entry::Directory(_) => {}
-                }
+                self.add_entry(spill, is_listed.then_some((dir, name)), found.entry)
             }
             Row::Link { id, parent, name, access, since } => {
-                self.links.insert(id, (since <= self.time).then_some(((parent, name), access)));
+                let link = (since <= self.time).then_some(((parent, name), access));
+                self.dirs.add(spill, id, DirNote::Link(link))
             }
-            Row::Record { .. } if !is_suspect => {}
-            Row::Record { file, layout, .. } => drop(self.records.insert(file, layout)),
-            Row::Unrelayed(file) => {
-                self.owned.extend(is_suspect.then_some(file));
-                self.tails.add_purge(file);
-            }
+            Row::Unrelayed(id) => self.tails.add(spill, id.random(), (id, TailNote::Purge)),
             Row::Extent { tail, branch, end, extent } => {
-                if is_suspect && let Some((id, _)) = extent.record() {
-                    self.owned.insert(id);
+                let note = TailNote::Extent { branch, end, extent, is_suspect: suspect.is_some() };
+                self.tails.add(spill, tail.random(), (tail, note))
+            }
+        }
+    }
+
+    fn add_entry(
+        &mut self,
+        spill: &mut Spill,
+        listed_at: Option<Place>,
+        entry: Entry,
+    ) -> io::Result<()> {
+        if let Entry::File(file) = &entry
+            && let Some(tail) = file.tail
+        {
+            let note = (tail.id, TailNote::Entry(tail, listed_at.clone()));
+            self.tails.add(spill, tail.id.random(), note)?;
+        }
+        let Some((dir, name)) = listed_at else { return Ok(()) };
+        let (is_file, note) = match entry {
+            Entry::File(_) => (true, DirNote::HasFile(name)),
+            Entry::Directory(id) => {
+                self.dirs.add(spill, id, DirNote::Listed((dir, name.clone())))?;
+                (false, DirNote::HasDir(name))
+            }
+        };
+        self.files += u64::from(is_file);
+        let is_first = self.last_listed.replace((dir, is_file)) != Some((dir, is_file));
+        if is_first { self.dirs.add(spill, dir, note) } else { Ok(()) }
+    }
+
+    pub fn flush(&mut self, spill: &mut Spill) -> io::Result<()> {
+        self.sieve.flush(spill)?;
+        self.dirs.flush(spill)?;
+        self.tails.flush(spill)?;
+        self.suspects.flush(spill)
+    }
+
+    /// Adds what is wrong to `findings`, and returns the files that are worth a closer look.
+    pub async fn judge(
+        &self,
+        spill: &Spill,
+        stranded: &[ShardId],
+        findings: &mut Findings,
+    ) -> io::Result<Suspects> {
+        let mut flaws = Vec::new();
+        (findings.directories, findings.files) =
+            (self.dirs.judge(spill, &mut flaws).await?, self.files);
+        let extents = self.judge_tails(spill, &mut flaws).await?;
+        let places = self.judge_suspects(spill, extents, &mut flaws).await?;
+        if !stranded.is_empty() {
+            flaws = stranded
+                .iter()
+                .map(|&shard| Flaw::Whole(Problem::StrandedIntent { shard }))
+                .collect();
+        }
+        let suspects = self.sieve.suspects(spill).await?;
+        if flaws.len().max(suspects.len()) >= MAX_SUSPECTS {
+            findings.problems.insert(Problem::TooMany);
+        }
+        let named = flaws.iter().flat_map(Flaw::places).chain(places.values());
+        let named = named.map(|place| place.0).collect();
+        let paths = self.dirs.paths(spill, named).await?;
+        findings.problems.extend(flaws.into_iter().map(|flaw| flaw.with_paths(|at| paths.to(at))));
+        findings.paths.extend(places.iter().map(|(&file, at)| (file, paths.to(at))));
+        Ok(suspects)
+    }
+
+    /// Returns the suspects among the extents of listed files.
+    async fn judge_tails(&self, spill: &Spill, flaws: &mut Vec<Flaw>) -> io::Result<Listed> {
+        let mut extents = Listed::default();
+        for pile in self.tails.all() {
+            let mut tails = Tails::default();
+            pile.read(spill, |(id, note)| tails.add(id, note)).await?;
+            flaws.extend(
+                tails.broken().map(|at| Flaw::At(at.clone(), |path| Problem::BrokenTail { path })),
+            );
+            flaws.extend(
+                tails.unlisted(self.time).map(|tail| Flaw::Whole(Problem::UnlistedTail { tail })),
+            );
+            flaws.truncate(MAX_SUSPECTS);
+            for (at, id, stored) in tails.suspects() {
+                extents.entry(id).or_default().push((at.clone(), stored.clone()));
+            }
+        }
+        Ok(extents)
+    }
+
+    /// Returns where the suspects are listed.
+    async fn judge_suspects(
+        &self,
+        spill: &Spill,
+        mut unrecorded: Listed,
+        flaws: &mut Vec<Flaw>,
+    ) -> io::Result<HashMap<FileId, Place>> {
+        let mut places: HashMap<_, _> =
+            unrecorded.iter().map(|(&id, at)| (id, at[0].0.clone())).collect();
+        for pile in self.suspects.all() {
+            let mut rows = SuspectRows::default();
+            pile.read(spill, |row| rows.add(self.time, row)).await?;
+            let mut first_places = HashMap::default();
+            for (at, (id, contents)) in rows.listed {
+                let earlier = first_places.insert(id, at.clone());
+                flaws.extend(earlier.map(|other| Flaw::Twice([other, at.clone()])));
+                match contents {
+                    Contents::Inline { bytes, crc } if crc32c(&bytes) != crc => {
+                        flaws.push(Flaw::At(at, |path| Problem::Garbled { path }))
+                    }
+                    Contents::Stored(stored) => {
+                        unrecorded.entry(id).or_default().push((at, stored))
+                    }
+                    _ => {}
                 }
-                self.tails.add_extent(tail, branch, end, extent, is_suspect);
+            }
+            places.extend(first_places);
+            for (file, layout) in rows.records {
+                let fits = |it: &Stored| {
+                    it.size == layout.size() && it.layout.iter().all(|it| *it == layout)
+                };
+                unrecorded.entry(file).and_modify(|listed| listed.retain(|(_, it)| !fits(it)));
+                if !rows.owned.contains(&file) {
+                    flaws.push(Flaw::Whole(Problem::Unlisted { file }));
+                }
             }
         }
-    }
-
-    fn add_file(&mut self, place: Place, file: File, is_listed: bool, is_suspect: bool) {
-        if is_suspect && matches!(file.contents, Contents::Stored(_)) {
-            self.owned.insert(file.id);
-        }
-        if let Some(tail) = file.tail {
-            self.tails.add_entry(tail, is_listed.then_some(&place));
-        }
-        if is_listed {
-            self.files += 1;
-            self.first_files.entry(place.0).or_insert_with(|| place.1.clone());
-            if is_suspect {
-                self.suspects.insert(place, file);
-            }
-        }
-    }
-
-    fn exists(&self, dir: DirId) -> bool {
-        dir == DirId::ROOT || self.dirs.contains_key(&dir)
-    }
-
-    pub fn findings(&self) -> Findings {
-        let stranded = self.stranded.iter().map(|&shard| Problem::StrandedIntent { shard });
-        let mut problems: BTreeSet<_> = stranded.collect();
-        let paths = &Paths::of(&self.subdirectories);
-        if problems.is_empty() {
-            problems.extend(self.listed_twice(paths));
-            let subdirectories = self.subdirectories.iter();
-            problems.extend(subdirectories.filter_map(|(at, &it)| self.check_name(paths, at, it)));
-            problems
-                .extend(self.suspects.iter().filter_map(|(at, it)| self.check_file(paths, at, it)));
-            problems.extend(self.tails.problems(self.time, |at| paths.to(at)));
-            let extents = self.tails.suspects().filter(|(_, id, it)| !self.is_recorded(*id, it));
-            problems.extend(extents.map(|(at, ..)| Problem::BadRecord { path: paths.to(at) }));
-            problems.extend(self.check_dirs(paths));
-            let orphans = self.first_files.iter().filter(|(dir, _)| !self.exists(**dir));
-            let orphans = orphans.map(|(&dir, name)| paths.to(&(dir, name.clone())));
-            problems.extend(orphans.map(|path| Problem::Orphan { path }));
-            let unlisted = self.records.keys().filter(|file| !self.owned.contains(file));
-            problems.extend(unlisted.map(|&file| Problem::Unlisted { file }));
-        }
-        let (directories, files) = (paths.0.len() as u64, self.files);
-        let suspects = self.suspects.iter().map(|(at, file)| (at, file.id));
-        let suspects = suspects.chain(self.tails.suspects().map(|(at, id, _)| (at, id)));
-        let paths = suspects.map(|(at, id)| (id, paths.to(at))).collect();
-        Findings { directories, files, snapshots: 0, blocks: 0, problems, paths }
-    }
-
-    fn listed_twice(&self, paths: &Paths) -> Vec<Problem> {
-        let mut seen = HashMap::default();
-        let files =
-            self.suspects.iter().filter_map(|(at, file)| Some([at, seen.insert(file.id, at)?]));
-        let dirs = self.subdirectories.iter().map(|(at, dir)| [at, paths.0[dir]]);
-        let twice = files.chain(dirs.filter(|[a, b]| a != b)).map(|places| {
-            let mut paths = places.map(|place| paths.to(place));
-            paths.sort();
-            Problem::ListedTwice { paths }
-        });
-        twice.collect()
-    }
-
-    fn check_name(&self, paths: &Paths, place: &Place, dir: DirId) -> Option<Problem> {
-        if !self.exists(place.0) {
-            return Some(Problem::Orphan { path: paths.to(place) });
-        }
-        (!self.dirs.contains_key(&dir)).then(|| Problem::Dangling { path: paths.to(place) })
-    }
-
-    fn check_file(&self, paths: &Paths, place: &Place, file: &File) -> Option<Problem> {
-        let path = || paths.to(place);
-        match &file.contents {
-            Contents::Inline { bytes, crc } => {
-                (crc32c(bytes) != *crc).then(|| Problem::Garbled { path: path() })
-            }
-            Contents::Stored(stored) => {
-                (!self.is_recorded(file.id, stored)).then(|| Problem::BadRecord { path: path() })
-            }
-            Contents::Symlink(_) | Contents::Special(_) => None,
-        }
-    }
-
-    fn is_recorded(&self, id: FileId, stored: &Stored) -> bool {
-        self.records.get(&id).is_some_and(|layout| {
-            layout.size() == stored.size && stored.layout.iter().all(|it| it == layout)
-        })
-    }
-
-    fn check_dirs<'a>(&'a self, paths: &'a Paths) -> impl Iterator<Item = Problem> {
-        let dirs = self.dirs.iter().filter(|(dir, _)| **dir != DirId::ROOT);
-        let known = dirs.filter_map(|(&dir, &(access, is_live))| {
-            let agrees = match self.links.get(&dir) {
-                Some(Some(link)) => paths.0.get(&dir) == Some(&&link.0) && access == link.1,
-                Some(None) => true,
-                None => !is_live,
-            };
-            if paths.ancestors(dir).last() != Some(DirId::ROOT) {
-                return Some(Problem::Unreachable { dir });
-            }
-            (!agrees).then_some(Problem::Disagreement { dir })
-        });
-        let unknown =
-            self.links.iter().filter(|(dir, link)| link.is_some() && !self.dirs.contains_key(dir));
-        known.chain(unknown.map(|(&dir, _)| Problem::Disagreement { dir }))
+        let unrecorded = unrecorded.into_values().flatten();
+        flaws.extend(unrecorded.map(|(at, _)| Flaw::At(at, |path| Problem::BadRecord { path })));
+        Ok(places)
     }
 }
 
-/// Where each directory is listed. Of two places, the one that sorts first, so that passes agree.
-struct Paths<'a>(HashMap<DirId, &'a Place>);
+/// What the rows of one pile say of suspects.
+#[derive(Default)]
+struct SuspectRows {
+    listed: HashMap<Place, (FileId, Contents)>,
+    records: HashMap<FileId, Layout>,
+    /// Those that anything mentions, at any time.
+    owned: HashSet<FileId>,
+}
 
-impl<'a> Paths<'a> {
-    fn of(subdirectories: &'a HashMap<Place, DirId>) -> Paths<'a> {
-        let mut places = HashMap::default();
-        for (place, dir) in subdirectories {
-            let first = places.entry(*dir).or_insert(place);
-            *first = place.min(first);
+impl SuspectRows {
+    fn add(&mut self, time: Time, row: Row) {
+        match row {
+            Row::Entry {
+                dir,
+                name,
+                found: Found { entry: Entry::File(file), since, .. },
+                until,
+            } => {
+                self.owned.extend(file.whole_record());
+                if (since..until).contains(&time) {
+                    self.listed.insert((dir, name), (file.id, file.contents));
+                }
+            }
+            Row::Record { file, layout, .. } => _ = self.records.insert(file, layout),
+            other => self.owned.extend(file_of(&other)),
         }
-        Paths(places)
-    }
-
-    /// `dir` and what is above it. A cycle ends once it is longer than any true path.
-    fn ancestors(&self, dir: DirId) -> impl Iterator<Item = DirId> {
-        std::iter::successors(Some(dir), |dir| self.0.get(dir).map(|place| place.0))
-            .take(self.0.len() + 1)
-    }
-
-    fn to(&self, (dir, name): &Place) -> String {
-        let step = |dir| match self.0.get(&dir) {
-            Some((_, name)) => name.to_string(),
-            None if dir == DirId::ROOT => String::new(),
-            None => format!("<{dir}>"),
-        };
-        let mut steps: Vec<_> = self.ancestors(*dir).take(MAX_DEPTH).map(step).collect();
-        steps.reverse();
-        format!("{}/{name}", steps.join("/"))
     }
 }

@@ -1,21 +1,31 @@
 //! `check`.
 
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use serde::Serialize;
-use tidewater_check::{Depth, Findings, Scope};
+use tidewater_check::{Depth, Findings, Progress, Scope, Stage, Workspace};
 use tidewater_client::Client;
 use tidewater_protocol::RegionId;
 
 use crate::exit::Exit;
 use crate::options::Options;
-use crate::output;
+use crate::{output, version};
+
+/// How often each region's progress goes to stderr. A check that is quicker says nothing there.
+const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 
 /// Check, while the cluster runs, that the tree is whole and that every span has its blocks
 ///
 /// Every region is checked, unless one is named. What that one has yet to copy must be readable from another. The exit code is 1 if there are problems.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater check --contents")]
+#[command(
+    after_help = "Examples:\n  tidewater check --contents\n  tidewater check --state /var/tmp/check"
+)]
 pub struct Check {
     /// Read every block, and compare it with its checksums and its parity
     #[arg(long)]
@@ -23,6 +33,11 @@ pub struct Check {
     /// Check only the tree, and visit no blocks, which is far quicker
     #[arg(long, conflicts_with = "contents")]
     tree_only: bool,
+    /// Keep checkpoints in this local directory, and go on from them if the same check was interrupted
+    ///
+    /// It also takes the notes on the tree, about 50 bytes for each file in each region. Without it they go to $TMPDIR, or else to /var/tmp.
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
     /// Print one JSON value
     #[arg(long)]
     json: bool,
@@ -65,7 +80,7 @@ impl Check {
             (_, true) => Depth::Contents,
             _ => Depth::Presence,
         };
-        let regions = &regions;
+        let (regions, this) = (&regions, &self);
         let checks = regions.iter().map(|region| async move {
             let client = Client::from_file(file, Some(&region.name), options.timeout).await;
             let findings = async {
@@ -74,12 +89,14 @@ impl Check {
                 let is_checked =
                     |id: &RegionId| regions.iter().any(|it| it.name == map.region_name(*id));
                 let also_checked = &Vec::from_iter(map.region_ids().filter(is_checked));
-                tidewater_check::check(&client, Scope { depth, also_checked }).await
+                this.check_region(&client, &region.name, Scope { depth, also_checked }).await
             };
             findings.await.with_context(|| format!("cannot check {}", region.name))
         });
         let mut report = Report::default();
-        for (region, findings) in regions.iter().zip(try_join_all(checks).await?) {
+        let (findings, workspaces): (Vec<_>, Vec<_>) =
+            try_join_all(checks).await?.into_iter().unzip();
+        for (region, findings) in regions.iter().zip(findings) {
             report.add(&region.name, findings);
         }
         if self.json {
@@ -87,10 +104,47 @@ impl Check {
         } else {
             report.print()?
         }
+        workspaces.into_iter().try_for_each(Workspace::remove)?;
         match report.problems.len() {
             0 => Ok(()),
             count => bail!(Exit::no(format!("problems found: {count}"))),
         }
+    }
+
+    async fn check_region(
+        &self,
+        client: &Client,
+        name: &str,
+        scope: Scope<'_>,
+    ) -> tidewater_client::Result<(Findings, Workspace)> {
+        let label = format!("{} {scope:?} {}", client.map().cluster, version::LONG.as_str());
+        let mut workspace = match &self.state {
+            Some(dir) => Workspace::lasting(dir.join(name), &label)?,
+            None => {
+                Workspace::temporary(std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()).into())
+            }
+        };
+        let last_said = Mutex::new(Instant::now());
+        let on_progress = &|progress| {
+            if let Ok(mut said) = last_said.lock()
+                && said.elapsed() >= PROGRESS_PERIOD
+            {
+                *said = Instant::now();
+                drop(writeln!(std::io::stderr(), "{name}: {}", describe(progress)));
+            }
+        };
+        let findings =
+            tidewater_check::Check { client, scope, on_progress }.run(&mut workspace).await?;
+        Ok((findings, workspace))
+    }
+}
+
+fn describe(Progress { stage, is_second_round, done, total, seen }: Progress) -> String {
+    let again = if is_second_round { " again" } else { "" };
+    match stage {
+        Stage::Tree => format!("reading the tree{again}: {done} of {total} shards, {seen} files"),
+        Stage::Blocks => format!("visiting blocks: {done} of {total} shards, {seen} blocks"),
+        Stage::Snapshots | Stage::Done => format!("reading snapshots{again}: {done} of {total}"),
     }
 }
 

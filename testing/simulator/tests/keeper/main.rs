@@ -11,6 +11,7 @@ mod copying;
 mod given_up_disks;
 mod healing;
 mod hostile_writers;
+mod interrupted_checks;
 mod last_copies;
 mod lending;
 mod long_walks;
