@@ -1,8 +1,9 @@
 //! `tidewater mount`.
 
+use std::ffi::OsString;
 use std::io::Write;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use tidewater_client::Snapshots;
@@ -35,6 +36,9 @@ pub struct Mount {
     /// A local directory for what has been written and not yet saved. A file that is written in order need not fit
     #[arg(long, value_name = "DIR", env = "TMPDIR", default_value = "/var/tmp")]
     spool: PathBuf,
+    /// Mount only this snapshot, read-only. The kernel caches all of it, so a warm program asks nobody
+    #[arg(long, value_name = "NAME", conflicts_with = "metrics")]
+    snapshot: Option<OsString>,
     /// Refuse every change
     #[arg(long)]
     read_only: bool,
@@ -76,6 +80,7 @@ impl Mount {
             disk_cache,
             dir,
             spool,
+            snapshot,
             read_only,
             no_exec,
             allow_other,
@@ -109,9 +114,17 @@ impl Mount {
         let stop = stop_signal()?;
         // Other users' unsaved files must not go with the terminal of whoever mounted.
         outlive_hangups()?;
+        let cannot_mount = |e| Exit::usage(format!("cannot mount {}: {e}", dir.display()));
+        if let Some(name) = snapshot {
+            let found = Snapshots::of(&client).find(name.as_encoded_bytes()).await;
+            let found = found.with_context(|| format!("snapshot {}", name.display()))?;
+            let mounted =
+                mount::SnapshotMount::new(client, found, &dir, how).await.map_err(cannot_mount)?;
+            announce(&dir);
+            return mounted.serve(async { drop(stop.await) }).await.context("the mount failed");
+        }
         let mounted = mount::Mount::new(Snapshots::of(&client).left_out(), &dir, how).await;
-        let mounted =
-            mounted.map_err(|e| Exit::usage(format!("cannot mount {}: {e}", dir.display())))?;
+        let mounted = mounted.map_err(cannot_mount)?;
         if let Some(listener) = listener {
             tokio::spawn(mount_metrics::serve(
                 listener,
@@ -119,9 +132,13 @@ impl Mount {
                 mounted.stats(),
             ));
         }
-        // Whoever started it may be waiting for this line, or may have stopped listening.
-        drop(writeln!(std::io::stdout(), "mounted at {}", dir.display()));
-        notify_ready();
+        announce(&dir);
         mounted.serve(async { drop(stop.await) }).await.context("the mount failed")
     }
+}
+
+fn announce(dir: &Path) {
+    // Whoever started it may be waiting for this line, or may have stopped listening.
+    drop(writeln!(std::io::stdout(), "mounted at {}", dir.display()));
+    notify_ready();
 }

@@ -43,7 +43,7 @@ pub struct Helper {
     cluster: PathBuf,
     /// Where to mount it
     dir: PathBuf,
-    /// region=NAME, timeout=30s, spool=DIR, cache-dir=DIR, cache-size=100GiB, locks=local, metrics=ADDRESS, log=FILE, ro, noexec, allow_other, noprefetch
+    /// region=NAME, timeout=30s, spool=DIR, cache-dir=DIR, cache-size=100GiB, locks=local, metrics=ADDRESS, snapshot=NAME, log=FILE, ro, noexec, allow_other, noprefetch
     #[arg(short, value_delimiter = ',')]
     options: Vec<String>,
     /// Ignore unknown options
@@ -86,7 +86,7 @@ impl Helper {
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
         for option in &self.options {
             match option.split_once('=').unwrap_or((option, "")) {
-                ("region" | "timeout" | "spool" | "locks" | "metrics", _) => {
+                ("region" | "timeout" | "spool" | "locks" | "metrics" | "snapshot", _) => {
                     command.arg(format!("--{option}"))
                 }
                 ("cache-dir" | "cache-size", _) => command.arg(format!("--{option}")),

@@ -8,6 +8,7 @@
 //! * `locks` exclude between processes and between mounts, and `procfs` is all that looks into other processes.
 //!
 //! `fuse` translates the kernel's requests into calls of `fs`, where they get their meaning.
+//! A mount of one `snapshot` needs none of that, and is a server of its own.
 
 mod attributes;
 mod caller;
@@ -34,6 +35,7 @@ mod reply;
 mod route;
 mod scout;
 mod sightings;
+mod snapshot;
 mod stats;
 mod steps;
 mod trim;
@@ -41,4 +43,5 @@ mod visits;
 mod walks;
 
 pub use mount::{Mount, Options};
+pub use snapshot::SnapshotMount;
 pub use stats::Stats;

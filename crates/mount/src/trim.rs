@@ -82,7 +82,7 @@ pub struct Kernel {
 
 impl Kernel {
     /// Drops those of the inodes that nothing holds. It locks no directory, and spares a working directory.
-    fn prune(&self, inodes: &[Ino]) -> io::Result<()> {
+    pub fn prune(&self, inodes: &[Ino]) -> io::Result<()> {
         let len = (PRUNE_HEADER_BYTES + size_of_val(inodes)) as u32;
         let headers = [len, PRUNE, 0, 0, inodes.len() as u32, 0, 0, 0].map(u32::to_ne_bytes);
         let mut message = headers.concat();
@@ -91,7 +91,7 @@ impl Kernel {
     }
 
     /// A remount that changes nothing drops all that nothing holds, in any kernel. Only root may do that.
-    fn remount(&self) -> io::Result<()> {
+    pub fn remount(&self) -> io::Result<()> {
         let root = open(&self.directory, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         let cached = statx(&root, "", flags, StatxFlags::empty())?;
@@ -104,7 +104,7 @@ impl Kernel {
     }
 
     /// This is for files only. It would take its path from a working directory, and unmount what is mounted on one.
-    fn drop_names(&self, names: &[(Ino, Name)]) {
+    pub fn drop_names(&self, names: &[(Ino, Name)]) {
         for (parent, name) in names {
             // It fails if the kernel has dropped the name already.
             drop(self.notifier.inval_entry(INodeNo(*parent), OsStr::from_bytes(name.as_bytes())));

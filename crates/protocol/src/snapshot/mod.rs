@@ -162,6 +162,21 @@ impl Ancestors {
         self.0.iter().all(|access| access.allows(user, Access::SEARCH))
     }
 
+    /// Permissions for a directory that stands for `top` and all above it. They give nobody a right that
+    /// those did not, and may give fewer, since they can name only one owner and one group.
+    pub fn folded_into(&self, top: Access) -> Access {
+        let Some(&Access { uid, gid, .. }) = self.0.last() else { return top };
+        // The bits that `other` gives to every member of each class of the result.
+        let assured = |other: &Access| {
+            let [owner, group, rest] = [6, 3, 0].map(|shift| other.mode >> shift & 0o7);
+            let (own, others) = if other.uid == uid { (owner, 0o7) } else { (group & rest, owner) };
+            let [group, rest] = if other.gid == gid { [group, rest] } else { [group & rest; 2] };
+            own << 6 | (group & others) << 3 | rest & others
+        };
+        let may_search = self.0.iter().map(assured).fold(0o111, |all, bits| all & bits);
+        Access { uid, gid, mode: assured(&top) & (may_search * 0o7) }
+    }
+
     /// How many of them may stop somebody.
     pub fn restrictions(&self) -> usize {
         self.0.len()
@@ -219,4 +234,33 @@ fn the_ids_of_new_directories_and_of_snapshots_never_meet() {
             assert_eq!(dir.unreserved().lineage(), dir.lineage());
         }
     }
+}
+
+#[test]
+fn folded_permissions_give_nobody_more_than_the_whole_path_did() {
+    let modes = [0o700, 0o750, 0o705, 0o055, 0o711, 0o755];
+    let ids = [(1, 1), (1, 2), (2, 1), (2, 2)];
+    let all: Vec<_> =
+        modes.iter().flat_map(|&mode| ids.map(|(uid, gid)| Access { mode, uid, gid })).collect();
+    let groups = [vec![], vec![1], vec![2], vec![1, 2]];
+    let users: Vec<_> =
+        (1..4).flat_map(|uid| groups.clone().map(|groups| User { uid, gid: 9, groups })).collect();
+    for number in 0..all.len().pow(3) {
+        let [first, second, top] =
+            [0, 1, 2].map(|digit| all[number / all.len().pow(digit) % all.len()]);
+        let mut ancestors = Ancestors::default();
+        ancestors.push(first);
+        ancestors.push(second);
+        for (user, wanted) in users.iter().flat_map(|it| [(it, Access::READ), (it, Access::SEARCH)])
+        {
+            let was_allowed = ancestors.admit(user) && top.allows(user, wanted);
+            assert!(
+                was_allowed || !ancestors.folded_into(top).allows(user, wanted),
+                "{ancestors:?} {top:?} {user:?}"
+            );
+        }
+    }
+    let (home, top) =
+        (Access { mode: 0o750, uid: 1, gid: 1 }, Access { mode: 0o755, uid: 1, gid: 1 });
+    assert_eq!(Ancestors(vec![home]).folded_into(top), home);
 }

@@ -1,0 +1,119 @@
+//! A read-only mount of one snapshot.
+//!
+//! Nothing in a snapshot changes, so the kernel keeps its names, absences, attributes, listings and contents for good,
+//! checks permissions and grants locks itself, and opens files without asking. A warm program reaches neither the
+//! cluster nor this process. `fuse` takes the requests, `tree` answers them, and `inodes` is what the kernel has been given.
+
+mod fuse;
+mod inodes;
+mod tree;
+
+use std::io;
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::{MountOption, Session, SessionUnmounter};
+use tidewater_client::{Client, Snapshot, User};
+use tidewater_net::Task;
+use tokio::runtime::Handle as Runtime;
+use tokio::time::{sleep, timeout};
+
+use self::fuse::Fuse;
+use self::tree::Tree;
+use crate::guard::Guard;
+use crate::mount::{
+    GRACE, Options, clear_dead_mount, device_of, require_outside, widen_read_ahead,
+};
+use crate::trim::Kernel;
+
+/// How often idle files are closed, and the inodes counted. A guess.
+const TIDY_PERIOD: Duration = Duration::from_secs(1);
+
+/// The kernel is asked to forget its inodes once it has got this many more. They take some 50 MB here.
+const MAX_NEW_INODES: usize = 400_000;
+
+/// A mounted snapshot.
+pub struct SnapshotMount {
+    tree: Arc<Tree>,
+    kernel: Arc<Kernel>,
+    unmounter: SessionUnmounter,
+    session: Task<io::Result<()>>,
+    _guard: Option<Guard>,
+}
+
+impl SnapshotMount {
+    /// Mounts `snapshot`, which `client` has found, at `directory`, to be served by the current tokio runtime.
+    pub async fn new(
+        client: Client,
+        snapshot: Arc<Snapshot>,
+        directory: &Path,
+        options: Options,
+    ) -> io::Result<SnapshotMount> {
+        clear_dead_mount(directory)?;
+        let (env, directory) = (client.env().clone(), directory.canonicalize()?);
+        client.disk_cache().map_or(Ok(()), |cache| require_outside(cache, &directory))?;
+        // With one user's credential all callers act as that user, which the kernel cannot check.
+        let kernel_checks = options.speaks_for_anyone();
+        let mut config = Options { read_only: true, ..options }.config();
+        config.mount_options.extend(kernel_checks.then_some(MountOption::DefaultPermissions));
+        let client = if kernel_checks { client.as_user(User::ROOT) } else { client };
+        let tree = Arc::new(Tree::new(client, snapshot, kernel_checks));
+        let (fuse, at) =
+            (Fuse { tree: tree.clone(), runtime: Runtime::current() }, directory.clone());
+        let mut session = env.blocking(move || Session::new(fuse, at, &config)).await?;
+        let (device, connection) = (device_of(&directory)?, session.as_fd().try_clone_to_owned()?);
+        let kernel =
+            Kernel { notifier: session.notifier(), connection, directory, procfs: Arc::default() };
+        let device = kernel.procfs.device.get_or_init(|| device);
+        if let Err(error) = widen_read_ahead(device) {
+            tracing::debug!(%error, "the kernel's read-ahead stays as it is");
+        }
+        Ok(SnapshotMount {
+            tree,
+            _guard: Guard::start(device, session.as_fd(), Arc::default()).ok(),
+            kernel: Arc::new(kernel),
+            unmounter: session.unmount_callable(),
+            session: env.blocking(move || session.run()),
+        })
+    }
+
+    /// Serves until someone unmounts it, or until `stop`, and then unmounts it.
+    pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
+        let SnapshotMount { tree, kernel, mut unmounter, mut session, _guard } = self;
+        tokio::select! {
+            ended = &mut session => return ended,
+            () = tidy(&tree, &kernel) => {}
+            () = stop => {}
+        }
+        // Unmounting goes by path, and after `umount -l` another mount may have taken that.
+        let unmount = move || match device_of(&kernel.directory) {
+            Ok(found) if kernel.procfs.device.get() == Some(&found) => unmounter.unmount(),
+            _ => Ok(()),
+        };
+        tree.client.env().blocking(unmount).await?;
+        timeout(GRACE, session).await.unwrap_or(Ok(()))
+    }
+}
+
+async fn tidy(tree: &Tree, kernel: &Arc<Kernel>) {
+    // The kernel keeps what programs hold, which may be any number.
+    let mut fewest = 0;
+    loop {
+        sleep(TIDY_PERIOD).await;
+        tree.close_idle_files();
+        let count = tree.inodes.lock().count();
+        fewest = count.min(fewest);
+        if count > fewest + MAX_NEW_INODES {
+            let (kernel, (inodes, names)) = (kernel.clone(), tree.inodes.lock().files());
+            let trim = move || {
+                if kernel.remount().or_else(|_| kernel.prune(&inodes)).is_err() {
+                    kernel.drop_names(&names);
+                }
+            };
+            tree.client.env().blocking(trim).await;
+            fewest = count;
+        }
+    }
+}
