@@ -2,16 +2,21 @@
 
 use std::collections::BTreeMap;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_blocks::crc32c;
 use tidewater_client::{Client, DirId, Error, Listed, Result, Snapshot, Snapshots};
 use tidewater_protocol::inspect::FindUnheld;
 use tidewater_protocol::{Contents, Entry, File, FileId, ShardId};
 
+use crate::pass::GROUPS_AT_ONCE;
 use crate::sieve::Suspects;
 use crate::{Findings, Problem};
 
 /// The walk through a snapshot ends once it has found so many.
 const MAX_PROBLEMS: usize = 10_000;
+
+/// The homes are asked once so many files have been gathered, which take a few megabytes.
+const FILES_AT_ONCE: usize = 32_768;
 
 /// Adds what is wrong with `snapshot`, unless it is deleted meanwhile, and the paths of the `suspects` that have no other.
 pub async fn check(
@@ -38,8 +43,8 @@ struct Visit<'a> {
     client: &'a Client,
     suspects: &'a Suspects,
     paths: &'a mut BTreeMap<FileId, String>,
-    /// For each home, the records and tails that it has yet to be asked about.
-    unchecked: BTreeMap<ShardId, BTreeMap<FileId, String>>,
+    /// The paths of the records and tails that their homes have yet to be asked about.
+    unchecked: BTreeMap<(ShardId, FileId), String>,
     problems: Vec<Problem>,
 }
 
@@ -54,10 +59,7 @@ impl Visit<'_> {
                 Err(error) => return Err(error),
             }
         }
-        while let Some((&home, _)) = self.unchecked.first_key_value() {
-            self.ask(home).await?;
-        }
-        Ok(())
+        self.ask_homes().await
     }
 
     /// Returns its subdirectories.
@@ -82,12 +84,9 @@ impl Visit<'_> {
         if self.suspects.contains(&file.id) {
             self.paths.entry(file.id).or_insert_with(|| path.clone());
         }
-        for id in file.records() {
-            let unchecked = self.unchecked.entry(id.home()).or_default();
-            unchecked.insert(id, path.clone());
-            if unchecked.len() == FindUnheld::MAX_IDS {
-                self.ask(id.home()).await?;
-            }
+        self.unchecked.extend(file.records().map(|id| ((id.home(), id), path.clone())));
+        if self.unchecked.len() >= FILES_AT_ONCE {
+            self.ask_homes().await?;
         }
         if matches!(&file.contents, Contents::Inline { bytes, crc } if crc32c(bytes) != *crc) {
             self.problems.push(Problem::Garbled { path });
@@ -95,13 +94,21 @@ impl Visit<'_> {
         Ok(())
     }
 
-    async fn ask(&mut self, shard: ShardId) -> Result<()> {
-        let mut files = self.unchecked.remove(&shard).unwrap_or_default();
-        let call =
-            FindUnheld { shard, seen: self.client.seen(), ids: files.keys().copied().collect() };
-        let unheld = self.client.call_replica(shard.into(), &call).await?;
-        let paths = unheld.iter().filter_map(|id| files.remove(id));
-        self.problems.extend(paths.map(|path| Problem::Unheld { path }));
+    async fn ask_homes(&mut self) -> Result<()> {
+        let (client, mut paths) = (self.client, std::mem::take(&mut self.unchecked));
+        let ids = Vec::from_iter(paths.keys().copied());
+        let batches = ids.chunk_by(|a, b| a.0 == b.0).flat_map(|it| it.chunks(FindUnheld::MAX_IDS));
+        let calls = Vec::from_iter(batches.map(|batch| FindUnheld {
+            shard: batch[0].0,
+            seen: client.seen(),
+            ids: batch.iter().map(|it| it.1).collect(),
+        }));
+        let ask =
+            |call: FindUnheld| async move { client.call_replica(call.shard.into(), &call).await };
+        let unheld: Vec<_> =
+            stream::iter(calls).map(ask).buffer_unordered(GROUPS_AT_ONCE).try_concat().await?;
+        let unheld = unheld.into_iter().filter_map(|id| paths.remove(&(id.home(), id)));
+        self.problems.extend(unheld.map(|path| Problem::Unheld { path }));
         Ok(())
     }
 }

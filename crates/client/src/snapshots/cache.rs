@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::read::Found;
-use tidewater_protocol::snapshot::Snapshot;
 use tidewater_protocol::snapshot::manifest::{Position, Stretch};
+use tidewater_protocol::snapshot::{Snapshot, Totals};
 use tidewater_protocol::{DirId, HashMap, Name, SnapshotId, Time};
 use tokio::time::Instant;
 
@@ -22,18 +22,16 @@ const NAME_KEPT_FOR: Duration = Duration::from_secs(1);
 /// With more names than this, the client starts again with none. A guess.
 const MAX_NAMES: usize = 4096;
 
-/// How many pages a client fetches at once, and how many directories with consecutive numbers take
-/// turns, since they are likely to be on one page. Guesses.
+/// How many pages a client fetches at once. A guess.
 const PARALLEL_FETCHES: usize = 16;
-const NEIGHBOURS: u64 = 256;
 
 #[derive(Default)]
 pub(crate) struct SnapshotCache {
     names: Mutex<Names>,
     /// Held while a name is asked for, so that a busy client asks once.
     pub finding: tokio::sync::Mutex<()>,
-    /// Where the ids of each snapshot's directories begin and end. A caller may keep such an id, so none is dropped.
-    dirs: RwLock<BTreeMap<DirId, (DirId, SnapshotId)>>,
+    /// Each snapshot by the first of its directories' ids. A caller may keep such an id, so none is dropped.
+    dirs: RwLock<BTreeMap<DirId, (SnapshotId, Totals)>>,
     stretches: Mutex<Generations>,
     fetching: [tokio::sync::Mutex<()>; PARALLEL_FETCHES],
 }
@@ -62,9 +60,9 @@ type Generation = BTreeMap<(DirId, Position), (Arc<Stretch>, usize)>;
 
 impl SnapshotCache {
     /// The snapshot that `dir` is in, if it is in one that this client has found.
-    pub fn snapshot_of(&self, dir: DirId) -> Option<SnapshotId> {
-        let (_, &(end, id)) = self.dirs.read().range(..=dir).next_back()?;
-        (dir < end).then_some(id)
+    pub fn snapshot_of(&self, dir: DirId) -> Option<(SnapshotId, Totals)> {
+        let (_, &(id, totals)) = self.dirs.read().range(..=dir).next_back()?;
+        (dir < id.dir(totals.directories)).then_some((id, totals))
     }
 
     /// Whether `dir` is `/.snapshots`, or below that. For nearly all live directories this is one comparison.
@@ -80,7 +78,7 @@ impl SnapshotCache {
 
     /// Takes in a snapshot from the answer to a request that was sent at the time `asked`.
     pub fn add(&self, snapshot: &Arc<Snapshot>, asked: Instant) {
-        self.dirs.write().insert(snapshot.top(), (snapshot.dirs().end, snapshot.id));
+        self.dirs.write().insert(snapshot.top(), (snapshot.id, snapshot.totals));
         let mut names = self.names.lock();
         if names.found.len() == MAX_NAMES {
             names.found.clear();
@@ -130,8 +128,10 @@ impl SnapshotCache {
     }
 
     /// To be held while a page of `dir` is fetched, so that those who need the same page wait for it.
-    pub fn turn_to_fetch(&self, dir: DirId) -> &tokio::sync::Mutex<()> {
-        &self.fetching[(dir.0 / NEIGHBOURS) as usize % PARALLEL_FETCHES]
+    /// As many directories with consecutive numbers take turns as an average page has.
+    pub fn turn_to_fetch(&self, dir: DirId, totals: Totals) -> &tokio::sync::Mutex<()> {
+        let neighbours = 1 + totals.directories / u64::from(totals.pages.max(1));
+        &self.fetching[(dir.0 / neighbours) as usize % PARALLEL_FETCHES]
     }
 }
 
@@ -148,7 +148,7 @@ impl Generations {
 #[test]
 fn a_live_directory_whose_id_looks_like_a_snapshots_stays_live() {
     let (cache, id) = (SnapshotCache::default(), SnapshotId::new(1000));
-    cache.dirs.write().insert(id.dir(0), (id.dir(3), id));
+    cache.dirs.write().insert(id.dir(0), (id, Totals { directories: 3, ..Totals::default() }));
     let dirs = [DirId(id.0 - 1), id.dir(0), id.dir(2), id.dir(3)];
     assert!(dirs.iter().all(|dir| dir.is_reserved()));
     assert_eq!(dirs.map(|dir| cache.has_dir(dir)), [false, true, true, false]);

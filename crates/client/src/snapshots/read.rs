@@ -164,11 +164,12 @@ impl<'a> SnapshotWalk<'a> {
     }
 
     async fn fetch_page(self, dir: DirId, position: &Position) -> Result<Arc<Stretch>> {
-        let _turn = self.take_turn(self.cache.turn_to_fetch(dir)).await?;
+        let (snapshot, totals) =
+            self.cache.snapshot_of(dir).expect("no snapshot's ids are forgotten");
+        let _turn = self.take_turn(self.cache.turn_to_fetch(dir, totals)).await?;
         if let Some(stretch) = self.cache.stretch(dir, position) {
             return Ok(stretch);
         }
-        let snapshot = self.cache.snapshot_of(dir).expect("no snapshot's ids are forgotten");
         let call =
             ReadSnapshot { snapshot, dir, position: position.clone(), seen: self.client.seen() };
         let page = self.walk.send(self.any_group(), &call).await?;
