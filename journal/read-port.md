@@ -71,5 +71,5 @@ A fixed port for asks, which firewalls would like: a connected socket for each p
 ## Tests
 
 `testing/simulator/tests/simulated/read_port.rs` compares the port's answers with a connection's, and cuts off, pauses and restarts voters and learners. It catches the planted `JoinEarlierBatch`, in which a call counts an ask that left before it came.
-The seeds use the port too, since clients do. `fuzz/targets/port.rs` sends it damaged calls and packets.
+The seeds use the port too, since clients do. `fuzz/targets/port.rs` sends it damaged calls and packets; it compiles, and has yet to be run.
 In `paths/known.rs`, links of different times can no longer be mixed, so the test of mixing them became `links_from_different_times_never_make_a_path`, and the test of dropping a link now drops a path.
