@@ -53,6 +53,7 @@ As for any joined file, if its home goes back to a backup from before the save, 
 ## What went wrong
 
 - Pruning a tail gave up the shares only of whole records, so a patched file's blocks would never have been erased. The first test of the shard found it. All such places now go through `Extent::record`.
+- A stream with more in memory than its spool had room for got no note, so in a cut it would have died with its mount although its writes had succeeded. Those bytes are now stored before the note is written.
 - The first sketch marked all of a stored span as being in the cluster, the 2 KB gap after HDF5's header too. A file that was wholly in the spool would then have depended on that span.
 
 ## Tests that were changed

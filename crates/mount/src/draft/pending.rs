@@ -114,7 +114,9 @@ impl Draft {
 
     /// Comes before a wait for the cluster. Without room for a note a log is saved all the same.
     pub(super) async fn note_ahead(&self, work: &mut Work) {
-        if let Some(note) = self.place_to_note(work).map(|place| self.note(work, place)) {
+        if let Some(place) = self.place_to_note(work) {
+            Box::pin(work.upload.drain_if_short(self, &mut work.body)).await;
+            let note = self.note(work, place);
             self.try_to_note(work, note).await;
         }
     }

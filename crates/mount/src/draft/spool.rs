@@ -426,6 +426,11 @@ impl Spool {
         self.room.env.blocking(move || ranges.into_iter().for_each(punch)).await;
     }
 
+    /// Whether it is long, and its file system has little room beside it.
+    pub fn is_short_of_room(&self) -> bool {
+        self.len > FIRST_BYTES && self.held.end() > 0 && !self.room.can_spare(self.len)
+    }
+
     /// Frees the memory that it has for streaming, if nothing has been written since the last call.
     pub async fn spill_if_idle(&mut self) {
         if std::mem::replace(&mut self.is_idle, true)

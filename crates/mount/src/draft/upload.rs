@@ -169,10 +169,11 @@ impl Upload {
         }
     }
 
-    /// The draft ends unsaved. If its spool has had no room for all that is stored, it has none for the rest either.
+    /// Comes before a note, which needs each byte in the spool's file or in the cluster. If the spool is short of room,
+    /// this stores those that are in memory.
     pub async fn drain_if_short(&mut self, draft: &Draft, body: &mut Body) {
-        body.spool.settle_copies(0).await;
-        if self.stream.is_some() && body.oldest_needed_upload().is_some() {
+        let is_long = |run: &Run| run.range.end - run.range.start >= STRAY_BYTES;
+        if self.run.as_ref().is_some_and(is_long) && body.spool.is_short_of_room() {
             self.advance(draft, body, true).await;
         }
     }

@@ -1,6 +1,5 @@
 //! What large files cost: the bytes that reads fetch, the bytes that changes store, and the room in the spool.
 
-use super::lifetime::in_private;
 use super::{Machine, ONE_REGION, is_root};
 
 const HELPERS: &str = r#"
@@ -84,6 +83,10 @@ def remount(*options: str) -> None:
     words = [os.environ["TIDEWATER"], "mount", "c", "--spool", "spool", *options]
     mounts[:] = [subprocess.Popen(words, stdout=subprocess.PIPE)]
     assert mounts[0].stdout.readline()
+def cut() -> None:
+    tidewater("dev", "cut", "tw", "east")
+    refused = subprocess.run([os.environ["TIDEWATER"], "--region", "west", "--timeout", "1s", "mkdir", "/cut"])
+    assert refused.returncode != 0
 mounts = []
 os.umask(0o022)
 "#;
@@ -91,7 +94,8 @@ os.umask(0o022)
     let script = format!("{prelude}{HELPERS}{mounting}if True:{script}");
     std::fs::write(machine.cluster.local("script.py"), script).unwrap();
     let mount = format!("mkdir c spool; mount -t tmpfs -o size={size} none spool");
-    in_private(&machine, &format!("{mount}; python3 script.py"));
+    // In a pid namespace of its own, `dev cut` would not find the relay.
+    machine.run(&["unshare", "--mount", "bash", "-ec", &format!("{mount}; python3 script.py")]);
 }
 
 #[test]
@@ -120,13 +124,31 @@ fn a_killed_writer_of_ten_times_the_spool_keeps_its_bytes_through_a_cut_and_a_re
         remount("--region", "west", "--timeout", "5s")
         writer, data = Process(), b"header" + noise(1, 80 * MIB + 5)[6:]
         writer("fd = create('c/f'); os.write(fd, noise(1, 80 * MIB + 5)); os.pwrite(fd, b'header', 0)")
-        tidewater("dev", "cut", "tw", "east")
+        cut()
         writer.kill()
         eventually(lambda: list(Path("spool").glob("tidewater-note-*")))
         remount("--region", "west")
         tidewater("dev", "heal", "tw")
         eventually(lambda: not os.listdir("spool"), 120)
         assert tidewater("--region", "west", "cat", "--unfinished", "/f") == data and not exists("c/f")
+    "#;
+    with_spool("8m", "--regions 2 --storage-nodes 6 --shards 4 --rtt 10", script);
+}
+
+#[test]
+fn so_does_a_stream() {
+    let script = r#"
+        remount("--region", "west", "--timeout", "5s")
+        fd, data = os.open("c/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), noise(1, 80 * MIB + 12_000_000)
+        os.write(fd, b"first"), os.fsync(fd)
+        cut()
+        assert os.write(fd, data) == len(data)
+        with raises(errno.ETIMEDOUT):
+            os.close(fd)
+        remount("--region", "west")
+        tidewater("dev", "heal", "tw")
+        eventually(lambda: not os.listdir("spool"), 120)
+        assert tidewater("--region", "west", "cat", "/log") == b"first" + data
     "#;
     with_spool("8m", "--regions 2 --storage-nodes 6 --shards 4 --rtt 10", script);
 }

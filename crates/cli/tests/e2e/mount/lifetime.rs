@@ -11,7 +11,7 @@ use super::{Machine, ONE_REGION, is_root};
 /// Runs a script with mounts of its own, so that it can change `/dev` and `/sbin` for itself alone.
 /// It is the first process of a pid namespace too, so nothing that it starts outlives it.
 #[track_caller]
-pub(super) fn in_private(machine: &Machine, script: &str) {
+fn in_private(machine: &Machine, script: &str) {
     let script = format!("{}{script}", super::SHELL_PRELUDE);
     machine.run(&["unshare", "--mount-proc", "--pid", "--kill-child", "bash", "-c", &script]);
 }

@@ -24,7 +24,7 @@ def run_here(module, report):
     if os.getuid() == 0:
         nobody = pwd.getpwnam("nobody")
         os.chown(".", nobody.pw_uid, nobody.pw_gid), os.setgroups([]), os.setgid(nobody.pw_gid), os.setuid(nobody.pw_uid)
-    # These make the tests of sparse files of many gigabytes skip themselves. A mount would store every zero.
+    # These make the tests of sparse files of many gigabytes skip themselves. A mount may store every zero.
     test.support.use_resources = []
     resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 28, 1 << 28))
 
