@@ -87,9 +87,20 @@ fn strike_off(world: &World, ledger: &Ledger, present: &mut Present) -> Vec<Chec
 
 fn check(world: &World, item: &Item, found: Option<(String, Listed)>) -> Checked {
     match found {
-        Some((path, Listed::File(file))) => item.check(&Stat::of_file(file, Time::ZERO), &path),
+        Some((path, Listed::File(file))) => {
+            let stat = Stat::of_file(file, Time::ZERO);
+            item.check(&Stat { id: unveiled(stat.id, item.id), ..stat }, &path)
+        }
         Some((path, Listed::Directory(id))) => item.check_id(Id::Directory(id), &path),
         None => Err(Fault::Wrong(format!("{}: is lost", world.path(item.spot)))),
+    }
+}
+
+/// With a user's credential, a listing at an instant shows only a hash of each file's id.
+fn unveiled(listed: Id, made: Id) -> Id {
+    match made {
+        Id::File(id) if listed == Id::File(id.veiled()) => made,
+        _ => listed,
     }
 }
 
@@ -105,4 +116,14 @@ async fn read_back(world: &World, snapshot: &Client, item: Item) -> Checked {
     let (path, Some(mark)) = (world.path(item.spot), item.mark) else { return Ok(()) };
     let reader = snapshot.open(&path).await.map_err(|error| Fault::of(error, &path))?;
     read_whole(&world.pattern, reader, (&path, mark), drop).await
+}
+
+#[test]
+fn a_veiled_id_stands_for_its_own_file_only() {
+    let [made, other] = [1, 2].map(|byte| tidewater_client::FileId([byte; 16]));
+    let is_accepted = |listed| unveiled(Id::File(listed), Id::File(made)) == Id::File(made);
+    assert_eq!(
+        [made, made.veiled(), other, other.veiled()].map(is_accepted),
+        [true, true, false, false]
+    );
 }
