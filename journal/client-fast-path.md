@@ -38,6 +38,9 @@ A few clients, with `bench op lookup` in one region, old and new in turn, twice:
 | 8 clients, 512 at a time | 397,000; 412,000 | 437,000; 526,000 |
 | `tidewater stat /`, ms | 15.3; 10.6 | 11.9; 14.7 |
 
+Six clients with 256 calls open each fell from 539,000 and 605,000 to 489,000 and 444,000: each had 96 calls by datagram and the rest over TLS. A channel that overflows now rests for a second.
+The machine was too busy to measure that.
+
 ## Where the 38 µs go
 
 | | Share |

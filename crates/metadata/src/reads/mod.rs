@@ -69,7 +69,9 @@ impl Node {
     ) -> Result<Answer<Q::Value>, RpcError> {
         let role = &*context.role;
         let mut read = Read::begin(self, role, Present::of(self), query)?;
-        self.reads.count(read.shard);
+        if !context.line.is_repeat() {
+            self.reads.count(read.shard);
+        }
         loop {
             match read.step(self, role, query)? {
                 Step::Ready(answer) => return Ok(answer),

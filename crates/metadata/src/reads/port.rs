@@ -103,7 +103,7 @@ impl PortReads {
         waited: Duration,
         reply: Reply<'_>,
     ) -> Result<Progress, RpcError> {
-        let group = read.shard.into();
+        let (group, is_repeat) = (read.shard.into(), reply.is_repeat);
         let answer = loop {
             if let Some(pending) = confirmation {
                 match self.confirmer.poll(group, pending)? {
@@ -144,7 +144,9 @@ impl PortReads {
             },
         };
         // Only now, since a handler counts the reads that are left to it.
-        self.node.reads.count(read.shard);
+        if !is_repeat {
+            self.node.reads.count(read.shard);
+        }
         Ok(progress)
     }
 

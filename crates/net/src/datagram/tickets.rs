@@ -74,6 +74,7 @@ struct Holder {
     machine: IpAddr,
     expires: Instant,
     calls: Mutex<ReplayWindow>,
+    call_ids: Mutex<ReplayWindow>,
     replies: AtomicU64,
     key: Key,
 }
@@ -126,6 +127,7 @@ impl Tickets {
             machine: machine_of(origin.address.ip()),
             expires,
             calls: Mutex::default(),
+            call_ids: Mutex::default(),
             replies: AtomicU64::new(0),
             key: Key::new(&secret),
         }));
@@ -193,6 +195,11 @@ impl Caller {
     /// The id of its ticket.
     pub fn ticket(&self) -> u64 {
         self.0.id
+    }
+
+    /// Notes that the call `id` is being served, and says whether it has been before.
+    pub(crate) fn is_repeat(&self, id: u64) -> bool {
+        !self.0.call_ids.lock().is_new(id)
     }
 
     fn share(&self) -> Share {

@@ -17,11 +17,21 @@ pub struct Line(Arc<State>);
 struct State {
     has_hung_up: AtomicBool,
     origin: Option<Origin>,
+    is_repeat: bool,
 }
 
 impl Line {
     pub(super) fn new(origin: Option<Origin>) -> Line {
         Line(Arc::new(State { origin, ..State::default() }))
+    }
+
+    pub(super) fn of_datagram(is_repeat: bool) -> Line {
+        Line(Arc::new(State { is_repeat, ..State::default() }))
+    }
+
+    /// Whether the call is a datagram that has come before, and so should not be counted again.
+    pub fn is_repeat(&self) -> bool {
+        self.0.is_repeat
     }
 
     pub(crate) fn origin(&self) -> Option<Origin> {

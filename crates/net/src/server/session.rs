@@ -199,7 +199,7 @@ impl Session<'_> {
     }
 
     fn start(&mut self, frame: Frame, arrived: Instant) {
-        let arrival = Arrival { id: frame.id, method: frame.method, arrived };
+        let arrival = Arrival { id: frame.id, method: frame.method, arrived, is_repeat: false };
         let growth = if self.role.user().is_some() { DECODED_GROWTH - 1 } else { 0 };
         let is_long = frame.size_bytes() >= INLINE_BYTES;
         let bytes = frame.size_bytes() + growth * frame.message.len();

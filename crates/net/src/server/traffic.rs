@@ -26,6 +26,8 @@ pub(crate) struct Arrival {
     pub id: u64,
     pub method: u8,
     pub arrived: Instant,
+    /// A call that comes again as a datagram is answered again, but counted once.
+    pub is_repeat: bool,
 }
 
 /// A call that has been answered, and has yet to be counted.
@@ -86,7 +88,9 @@ impl Traffic {
             return;
         }
         let (now, mut tallies) = (Instant::now(), self.tallies.get_or_default().lock());
-        for Answered { arrival, has_failed, was_busy } in answered.drain(..) {
+        for Answered { arrival, has_failed, was_busy } in
+            answered.drain(..).filter(|it| !it.arrival.is_repeat)
+        {
             let method = usize::from(arrival.method);
             if method >= tallies.len() {
                 tallies.resize(method + 1, Tally::default());

@@ -116,3 +116,26 @@ fn a_reply_by_datagram_spares_a_client_that_has_rested_its_greeting() {
         Ok(())
     });
 }
+
+#[test]
+fn a_read_that_is_repeated_is_counted_once() {
+    check(0..2, Shape::default(), async |cluster| {
+        let (client, voters) = (reader(cluster).await?, cluster.voters(GroupId::Coordinator));
+        let counted = async || {
+            let vitals = voters.iter().map(|it| cluster.observer.call(it.machine.name(), &Vitals));
+            try_join_all(vitals).await.unwrap().iter().fold([0, 0], |[calls, of_shards], vitals| {
+                let RoleStats::Meta { reads, .. } = &vitals.duties else {
+                    unreachable!("it is a voter")
+                };
+                let lookups = vitals.calls.get(&(Method::Lookup as u8)).map_or(0, |it| it.calls());
+                [calls + lookups, of_shards + reads.iter().sum::<u64>()]
+            })
+        };
+        let before = counted().await;
+        let loss = cluster.world.afflict(Route::around(Side::Clients), Trouble::DatagramLoss(0.02));
+        waits(&client, 500).await;
+        cluster.world.mend(loss);
+        assert_eq!(counted().await, before.map(|count| count + 500));
+        Ok(())
+    });
+}

@@ -31,7 +31,8 @@ pub fn hand_over(
     let (env, shared) = (&shared.env, shared.clone());
     env.spawn(async move {
         let (role, _charge) = (Arc::new(to.caller.role().clone()), charge);
-        let handled = match (shared.router.call(&role, &Line::default(), &budget, frame), turns) {
+        let line = Line::of_datagram(arrival.is_repeat);
+        let handled = match (shared.router.call(&role, &line, &budget, frame), turns) {
             (Ok(handling), Some(turns)) => turns.pace(handling).await,
             (Ok(handling), None) => handling.await,
             (Err(failure), _) => Err(failure),

@@ -26,6 +26,8 @@ impl ReplyTo {
 pub struct Reply<'a> {
     replies: &'a mut Replies,
     id: u64,
+    /// Whether the call has come before, and so should not be counted again.
+    pub is_repeat: bool,
 }
 
 impl Reply<'_> {
@@ -50,8 +52,8 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
-    pub fn reply(&mut self, id: u64) -> Reply<'_> {
-        Reply { replies: &mut self.replies, id }
+    pub fn reply(&mut self, id: u64, is_repeat: bool) -> Reply<'_> {
+        Reply { replies: &mut self.replies, id, is_repeat }
     }
 
     /// All replies since the last seal must be for this caller.

@@ -173,7 +173,7 @@ impl<F: FastPath> Round<F> {
         let opened = self.open(packet, source).filter(|(to, _)| to.caller.role().node().is_some());
         let Some((to, calls)) = opened else { return };
         for call in calls {
-            match self.start(to.caller.role(), call) {
+            match self.start(to.caller.role(), call, false) {
                 Ok((Progress::Answered(_), _)) => {
                     self.answered.push(Answered::new(self.arrival_of(call), None));
                 }
@@ -188,7 +188,9 @@ impl<F: FastPath> Round<F> {
         for call in calls {
             let method = Method::from_number(call.method).filter(|it| it.may_go_by_datagram());
             let is_costly = method.is_some_and(Method::is_costly);
-            let started = match self.intake.admit(to.caller.ticket(), to.uid, is_costly) {
+            let admission = self.intake.admit(to.caller.ticket(), to.uid, is_costly);
+            let is_repeat = admission != Admission::Drop && to.caller.is_repeat(call.id);
+            let started = match admission {
                 Admission::Drop => {
                     self.counts.dropped += 1;
                     continue;
@@ -198,10 +200,11 @@ impl<F: FastPath> Round<F> {
                     continue;
                 }
                 Admission::LeaveToHandler => Ok((Progress::LeftToHandler, None)),
-                Admission::Serve => self.start(to.caller.role(), call),
+                Admission::Serve => self.start(to.caller.role(), call, is_repeat),
             };
             let has_room = self.waiting.len() + self.arrivals.len() < MAX_WAITING_CALLS;
-            let (arrival, CallRef { epoch, message, .. }) = (self.arrival_of(call), call);
+            let arrival = Arrival { is_repeat, ..self.arrival_of(call) };
+            let CallRef { epoch, message, .. } = call;
             match started {
                 Ok((Progress::Waiting, Some(call))) if has_room => {
                     let (to, message) = (to.clone(), SmallVec::from_slice(message));
@@ -214,13 +217,14 @@ impl<F: FastPath> Round<F> {
     }
 
     fn arrival_of(&self, CallRef { id, method, .. }: CallRef) -> Arrival {
-        Arrival { id, method, arrived: self.now }
+        Arrival { id, method, arrived: self.now, is_repeat: false }
     }
 
     fn start(
         &mut self,
         role: &Role,
         CallRef { id, method, message, .. }: CallRef,
+        is_repeat: bool,
     ) -> Result<(Progress, Option<F::Call>), RpcError> {
         // This comes first, so that a client's bytes never reach the decoders meant for nodes.
         let method = Method::from_number(method).filter(|method| method.allows(role));
@@ -228,7 +232,7 @@ impl<F: FastPath> Round<F> {
         let Some(mut call) = self.fast_path.begin(role, method, message)? else {
             return Ok((Progress::LeftToHandler, None));
         };
-        let reply = self.outgoing.reply(id);
+        let reply = self.outgoing.reply(id, is_repeat);
         Ok((self.fast_path.poll(role, &mut call, Default::default(), reply)?, Some(call)))
     }
 
@@ -244,7 +248,8 @@ impl<F: FastPath> Round<F> {
         let mut unsealed: Option<ReplyTo> = None;
         waiting.retain_mut(|Waiting { call, to, arrival, epoch, message }| {
             unsealed.take_if(|it| !it.is(to)).inspect(|it| self.outgoing.seal(it));
-            let (waited, reply) = (self.now - arrival.arrived, self.outgoing.reply(arrival.id));
+            let (waited, reply) =
+                (self.now - arrival.arrived, self.outgoing.reply(arrival.id, arrival.is_repeat));
             let is_costly = || Method::from_number(arrival.method).is_some_and(Method::is_costly);
             let polled = match self.intake.has_had_its_share(to.uid) && is_costly() {
                 true => Ok(Progress::LeftToHandler),
