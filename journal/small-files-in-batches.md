@@ -68,6 +68,12 @@ So as many blocks are confirmed as before, but in 0.4 calls, and each is a looku
 | Files of | Seconds | Of the link |
 |---|---|---|
 | 20 KB, before batches | 75 | 99% |
-| 20 KB | 106 | 91% |
+| 20 KB, first batches | 106 | 91% |
+| the same twice more, on a busier machine | did not drain | about 60% |
+| 20 KB, one source for a batch: two runs at once, on a busy machine | 8 and 21 s of writing were left at 102 s, when they were stopped | 88%, 82%; 100% in the last 35 s |
 | 2 MB | 87 | 93% |
 | 20 MB | 135 | 81% |
+
+The first batches could leave the link idle, though in a fourth run they filled it for the 42 s that it lasted. Each read from all eight nodes of the origin, over four times as many connections as single reads
+had used, and the link dropped half of all packets. We take it that every batch waited for the most starved connection. So in a backlog a batch now has one source, and reads use one connection.
+The runs are too few and too noisy to prove that cause, or that batches are as good here as single reads were.

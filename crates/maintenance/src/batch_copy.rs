@@ -124,7 +124,7 @@ impl Batch<'_> {
                 block,
             };
             let call = ConfirmBlocks(items.iter().map(confirm).collect());
-            keeper.ask_for_many(node, 0, call, Bytes::new()).await.unwrap_or_default().0
+            keeper.ask_for_many(node, call, Bytes::new()).await.unwrap_or_default().0
         };
         let answers = self.ask_each_node(|it| it.here.holders().collect(), ask).await;
         self.members.iter_mut().for_each(|member| member.lacking.clear());
@@ -145,8 +145,7 @@ impl Batch<'_> {
         let keeper = self.keeper;
         let ask = |node, items: Vec<Item>| async move {
             let call = ReadBlocks(items.iter().map(|it| (it.at.disk, it.block)).collect());
-            let bytes = items.iter().map(|it| it.block.span.block_bytes()).sum();
-            let reply = keeper.ask_for_many(node, bytes, call, Bytes::new()).await;
+            let reply = keeper.ask_for_many(node, call, Bytes::new()).await;
             let (outcomes, mut payload) = reply.unwrap_or_default();
             let cut = |(outcome, item): (Result<(), _>, Item)| {
                 outcome.map(|()| payload.split_to(payload.len().min(item.block.span.block_bytes())))
@@ -185,7 +184,7 @@ impl Batch<'_> {
                 data.push(&coded.data()[..]);
             }
             let payload = Bytes::from(data.concat());
-            let reply = keeper.ask_for_many(node, payload.len(), WriteBlocks(writes), payload);
+            let reply = keeper.ask_for_many(node, WriteBlocks(writes), payload);
             reply.await.unwrap_or_default().0
         };
         for (item, answer) in self.ask_each_node(|it| it.lacking.clone(), ask).await {

@@ -118,11 +118,10 @@ impl Maintenance {
         self.patiently(at.node, || self.background.replace_block(&map, at, Epoch::ANY, block)).await
     }
 
-    /// Makes a call about many blocks, which moves that many `bytes`. Returns an answer for each, and the payload.
+    /// Makes a call about many blocks. Returns an answer for each, and the payload.
     pub async fn ask_for_many<T, C>(
         &self,
         node: NodeId,
-        bytes: usize,
         call: C,
         payload: Bytes,
     ) -> Result<(Vec<T>, Bytes), TaskError>
@@ -130,7 +129,7 @@ impl Maintenance {
         C: Call<Reply = Result<Vec<T>, BlockServiceError>>,
     {
         let map = self.client.map();
-        let call = || self.background.call_for_many(&map, node, bytes, &call, payload.clone());
+        let call = || self.background.call_for_many(&map, node, &call, payload.clone());
         self.patiently(node, call).await
     }
 

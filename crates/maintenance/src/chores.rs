@@ -387,16 +387,39 @@ impl Follower {
                 group.push(Begun { shard, suspected, chore });
             }
         }
-        for (grouping, mut group) in groups {
-            // The oldest go first, whatever their shards.
-            group.sort_by_key(|begun| Reverse(begun.chore.since));
-            while !group.is_empty() {
-                let batch = group.split_off(group.len() - grouping.batch_len(&group));
-                let turn = allowance.clone().acquire_many_owned(batch.len() as u32).await;
-                let turn = turn.expect("an allowance is never closed");
-                self.keeper.client.env().spawn(self.clone().work(grouping, batch, turn));
+        let mut batches = Vec::new();
+        for (grouping, group) in groups {
+            for mut part in self.split_by_source(grouping, group) {
+                part.sort_by_key(|begun| Reverse(begun.chore.since));
+                while !part.is_empty() {
+                    batches
+                        .push((grouping, part.split_off(part.len() - grouping.batch_len(&part))));
+                }
             }
         }
+        // The oldest go first, whatever their shards.
+        batches.sort_by_key(|(_, batch)| batch.last().map(|begun| begun.chore.since));
+        for (grouping, batch) in batches {
+            let turn = allowance.clone().acquire_many_owned(batch.len() as u32).await;
+            let turn = turn.expect("an allowance is never closed");
+            self.keeper.client.env().spawn(self.clone().work(grouping, batch, turn));
+        }
+    }
+
+    /// In a backlog each batch reads from one node. On a full link TCP starves some connections, and batches that
+    /// each waited for all of them would leave the link idle.
+    fn split_by_source(&self, grouping: Grouping, group: Vec<Begun>) -> Vec<Vec<Begun>> {
+        let is_backlog = grouping.batch_len(&group) < group.len();
+        let (Grouping::ShortCopies(origin), true) = (grouping, is_backlog) else {
+            return vec![group];
+        };
+        let mut parts = BTreeMap::<_, Vec<Begun>>::new();
+        for begun in group {
+            let site = self.keeper.mirror.site(begun.chore.layout.spans[0].volume, origin).ok();
+            let source = site.and_then(|(_, site)| site.disks.first().map(|at| at.node));
+            parts.entry(source).or_default().push(begun);
+        }
+        parts.into_values().collect()
     }
 
     /// Each chore holds one of the `turns` until it ends, so one that is slow keeps no others from starting.

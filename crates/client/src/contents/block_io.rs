@@ -194,16 +194,16 @@ impl BlockIo {
         self.put(map, at, epoch, block, None, ReplaceBlock).await
     }
 
-    /// Makes a call about many blocks of one node, which moves that many `bytes` either way.
+    /// Makes a call about many blocks of one node. Reads share one connection, as they would one by one: more
+    /// connections only starve each other on a full link.
     pub async fn call_for_many<T, C: Call<Reply = Result<T, BlockServiceError>>>(
         &self,
         map: &ClusterMap,
         node: NodeId,
-        bytes: usize,
         call: &C,
         payload: Bytes,
     ) -> Result<(T, Bytes), BlockError> {
-        self.call(&self.peer(map, node, bytes)?, call, payload).await
+        self.call(&self.peer(map, node, payload.len())?, call, payload).await
     }
 
     /// Succeeds if the disk durably holds the block.
