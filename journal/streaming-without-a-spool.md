@@ -46,7 +46,8 @@ A record stays whole while any slice uses it. So `client/src/patch.rs` stores ag
 In its test, 1,000 saves of two pages each of a file of 100 MiB send less than a hundredth of the file each.
 
 **Whoever can read a slice can read its record**, with a client of their own. Overwriting a secret and then running `chmod` would show it. So only a version that everyone may read by its mode lends its bytes, and any other is rewritten whole as before.
-That leaves a file that only its directory had hidden. Closing that needs a key for each version to stand in for the file's id at `GetLayout` and at the storage nodes.
+The first version stopped there, and leaked a file that only its directory had hidden, once that was redacted and moved out. Now the save also checks that everyone may list and search each directory above it, so only bytes that were public are ever left behind.
+The price is high: **a file in a private directory is still rewritten whole**, and is now also fetched at each save. To patch those too, a key for each version would have to stand in for the file's id at `GetLayout` and at the storage nodes.
 
 As for any joined file, if its home goes back to a backup from before the save, and its directory's shard does not, the file loses its tail.
 

@@ -62,10 +62,12 @@ fn changes_to_a_saved_file_and_holes_store_next_to_nothing_wherever_it_is_moved(
         assert stored() - before < 2 * MIB, stored() - before
 
         # Whoever is let in later must not find the bytes that were overwritten while it was closed.
-        os.chmod(f"a/{path}", 0o600)
-        with open(f"a/{path}", "r+b") as file:
-            file.write(b"redacted")
-        assert stored() - before > 20 * MIB and read(f"b/{path}") == b"redacted" + data[8:]
+        for closed, mode in ("9", 0o700), ("", 0o750), (path, 0o600):
+            os.chmod("a", 0o755), os.chmod("a/9", 0o755), os.chmod(f"a/{closed}", mode)
+            before = stored()
+            with open(f"a/{path}", "r+b") as file:
+                file.write(b"redacted")
+            assert stored() - before > 20 * MIB and read(f"b/{path}") == b"redacted" + data[8:], closed
         tidewater("check", "--contents")
     "#;
     Machine::new().python_with(HELPERS, script);
