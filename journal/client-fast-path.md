@@ -39,7 +39,7 @@ A few clients, with `bench op lookup` in one region, old and new in turn, twice:
 | `tidewater stat /`, ms | 15.3; 10.6 | 11.9; 14.7 |
 
 Six clients with 256 calls open each fell from 539,000 and 605,000 to 489,000 and 444,000: each had 96 calls by datagram and the rest over TLS. A channel that overflows now rests for a second.
-The machine was too busy to measure that.
+That did not mend it: on a busy machine the old binary then served 420,000 and 359,000, and the new one 336,000 and 316,000. The cause is not known.
 
 ## Where the 38 µs go
 

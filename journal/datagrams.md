@@ -70,6 +70,6 @@ Then the same with a fifth more load, where 90% must be served in seconds 50 to 
 - **That RFC 6298 would do with a low floor.** Answers that share a packet have the same round trip, so the deviation would fall to nothing, and the next call be repeated for no reason. As in Linux, the floor is on the slack.
   We also timed repeated calls, so that needless repeats would lengthen the timeout. With 1% loss each way, one read in 200 then took over four times the median. Karn's rule mended that.
 
-**Left:** where packets are short, datagrams still do worse than TLS alone. Under the lighter load the voters stumbled on each of three seeds, against one, and the heavier takes some 35 s to get over, against 18.
+**Left:** where packets are short, datagrams still do worse than TLS alone. Under the lighter load the voters stumbled on each of three seeds, against one, and the heavier takes 30 to 40 s to get over, against 18.
 Once a read takes 200 ms clients ping, and pings are then half of all packets. The failure detector needs a budget. And a client with nothing saved pays 300 ms for a lost packet, as in its first eight calls.
 Loss was only simulated, and no real link with an MTU of 1,500 was tried.

@@ -114,7 +114,8 @@ async fn load(
     }
     meters.values().for_each(|meter| progress.watch(meter.clone()));
 
-    let requests = || clients.lock().iter().map(Client::requests).sum::<u64>();
+    let sent_by = |client: &Client| client.requests() + client.peers().repeated_datagrams();
+    let requests = || clients.lock().iter().map(sent_by).sum::<u64>();
     sleep_until(begin).await;
     progress.begin(Phase::WarmingUp, 0);
     sleep_until(window.start).await;

@@ -63,6 +63,11 @@ impl Peers {
         self.get(address, Expected::Node(id))
     }
 
+    /// How often a call has been sent again as a datagram, since its answer was late.
+    pub fn repeated_datagrams(&self) -> u64 {
+        self.by_address.read().values().flatten().map(|peer| peer.link.repeats()).sum()
+    }
+
     fn get(&self, address: &str, expected: Expected) -> Peer {
         let find = |peers: &Vec<Peer>| peers.iter().find(|p| p.lanes.expected == expected).cloned();
         if let Some(peer) = self.by_address.read().get(address).and_then(find) {

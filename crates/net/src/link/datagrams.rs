@@ -152,16 +152,21 @@ impl Link {
             if let Some(ending) = wait.await {
                 return ending;
             }
-            match schedule.handle_timeout(self.signs_of_life(channel, open.sent, last_sent)?) {
-                Step::Wait => {}
+            let step = schedule.handle_timeout(self.signs_of_life(channel, open.sent, last_sent)?);
+            let is_repeated = match step {
+                Step::Wait => false,
                 Step::RepeatEarly => open.repeat(true),
                 Step::Repeat => {
-                    open.repeat(false);
                     last_sent = Instant::now();
+                    open.repeat(false)
                 }
                 Step::UseConnection => return None,
-                Step::Close => channel.close(),
-            }
+                Step::Close => {
+                    channel.close();
+                    return None;
+                }
+            };
+            self.state.lock().repeats += u64::from(is_repeated);
             timer.as_mut().reset(Instant::now() + schedule.next_wait());
         }
     }

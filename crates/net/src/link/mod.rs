@@ -107,6 +107,8 @@ struct State {
     /// The server of the latest connection.
     origin: Option<Origin>,
     datagrams: Datagrams,
+    /// How often a call has been sent again as a datagram.
+    repeats: u64,
 }
 
 /// Why calls are being turned away, and when the last one was.
@@ -209,6 +211,10 @@ impl Link {
 
     pub fn is_connected(&self) -> bool {
         self.state.lock().is_connected
+    }
+
+    pub fn repeats(&self) -> u64 {
+        self.state.lock().repeats
     }
 
     pub fn set_near(&self) {
