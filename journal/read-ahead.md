@@ -52,6 +52,24 @@ Not built: threads that page a file in for its reader, which make the mount its 
 BLAKE3 was a quarter of a reader's CPU. A page of 4 KiB is four of its chunks, so it used 4 lanes of 16. `blocks/src/page_hashes.rs` gives each lane a page: 500 KB take 89 µs in place of 245 (the best of 300, with AVX-512), and the hashes are the same.
 Writers and storage nodes gain as much for each byte. The price is a function that the library does not call stable, so its version is pinned and a test compares the two ways.
 
+## All together
+
+Three runs in turn with the release build of 06cc586, on the same 8 cores, with the others at a load near 30. The new build has no LTO, and has the cheaper lookups too. Times are medians of 250 files at depth 6.
+
+| | 06cc586 | new | ratio of the medians |
+|---|---|---|---|
+| a cold stream, MB/s | 1,364; 1,223; 1,166 | 1,255; 1,389; 1,372 | 1.12 |
+| in reads of 4 KiB | 863; 695; 832 | 748; 801; 753 | **0.91** |
+| mapped | 1,139; 961; 1,045 | 1,104; 1,122; 1,016 | 1.06 |
+| four readers, a quarter each | 1,350; 1,427; 1,430 | 2,087; 2,200; 2,156 | 1.5 |
+| four readers, each of all of it | 713; 680; 747 | 4,749; 4,218; 3,711 | 5.9 |
+| scattered reads of 512 KiB | 166; 122; 172 | 207; 233; 145 | 1.2 |
+| scattered reads of 16 MiB | 395; 335; 375 | 820; 759; 779 | 2.1 |
+| open, read and close of a cold 4 KB, µs | 2,776; 2,271; 2,384 | 2,396; 1,387; 1,374 | **1.7**, for a goal of 2 |
+| of 2 MB | 7,024; 6,270; 8,331 | 7,306; 4,688; 5,090 | **1.4**, for a goal of 1.5 |
+
+Of those 5 ms, 1.9 go to the read that fills the kernel's cache from the mount's memory, and about as much to the fetch, whose four blocks are checked on one thread. Checking them side by side was not tried.
+
 ## Tests that were changed
 
 `root_widens_the_read_ahead` expects 248 in place of 4096.

@@ -23,6 +23,16 @@ If memory and the spool are both full, the writer sends what it has as a short s
 `put` varied too much to tell the last two apart, and the copy may cost a fifth. It was kept, because a file that fits then has every guarantee that it had. The other way is `Room::can_spare` returning false.
 A spool on a slow disk still holds its writer back. Skipping the copy whenever it lags was rejected: what survives a failure would then depend on timing.
 
+Later, with the faster hashing, in three runs in turn with 06cc586 on a quieter machine:
+
+| | 06cc586 | new |
+|---|---|---|
+| a stream, MB/s | 372; 311; 399 | 727; 918; 752 |
+| `put` | 770; 859; 757 | 933; 1,098; 1,247 |
+| create, write and close of 2 MB, µs | 10,855; 9,840; 11,439 | 13,208; 6,470; 7,452 |
+
+So a stream is twice as fast, but has **78, 84 and 60% of the library's rate, for a goal of 85**. The one run with no copy had 99%. A file of 2 MB is 1.46 times as fast by the medians, for a goal of 1.5.
+
 For a file that does not fit:
 
 - **Notes name the spans.** So a killed writer's bytes, or a stream's, wait through a cut and a restart. The field is `Required`, since an earlier release would save the gaps as zeros.
