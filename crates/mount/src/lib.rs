@@ -14,6 +14,7 @@ mod attributes;
 mod caller;
 mod changes;
 mod close;
+mod dormant;
 mod draft;
 mod error;
 mod fs;

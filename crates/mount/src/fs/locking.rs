@@ -139,9 +139,8 @@ impl FileSystem {
         {
             prepared = Ok(Attempt::Taken);
         }
-        // Its lookups may have waited for the end of the outage. Then there is no cut, and the primary has the answer.
+        // Its lookups may have waited for the end of the outage. Only a request shows that: a node's word may be old.
         if let (Ok(Attempt::Granted), Some(file)) = (&prepared, unasked)
-            && !self.client.suspects_outage().await
             && !matches!(locks.widen(caller.client(), file, &wanted).await, Ok(Answer::Unasked))
         {
             prepared = Ok(Attempt::Taken);
