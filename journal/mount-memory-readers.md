@@ -1,5 +1,7 @@
 # A user's paths are read by threads that are kept
 
+The pool is now only the fallback: see [looking-at-callers.md](looking-at-callers.md).
+
 **The problem.** The mount reads a caller's path from its memory at each name, to see that it is still the same call. A user can make that read wait for ever, so the fix of
 [413](bugs/413-one-user-hangs-the-mount.md) did each read on a new thread. Nobody measured that, since the benchmarks ran as root. Fifty `stat` calls at depth 6 made 300 `clone3`.
 

@@ -5,6 +5,17 @@
 A write from another region may take one round trip and 50 ms. Through a mount, `open("w")`, `write` and `close` took three: `CheckPath` for the path, a `CatchUp` so that the truncation saw the newest version, and the save.
 Linux keeps the directory locked through a create, so the first two also made all writers of a directory take turns, and held up its listings.
 
+## Figures
+
+An ordinary user, 100 ms from the primary, with files of 4 KiB at depth 6. Old and new took turns three times, for two seconds each, on 8 cores.
+
+| | 06cc586 | now | the trips alone |
+|---|---|---|---|
+| Open, write, close and move, ms | 485 | 241 | 200 |
+| 16 processes into one directory, files a second | 6 (6-6) | 131 (131-133) | 160 |
+
+The two steps below were timed together. By count, the first saves one trip of three, and the second another and the directory's lock.
+
 ## What was built
 
 **The second trip was not needed.** The answer to any write is held until the region shows its time, and the path's check goes to the shard that has the name. So a truncation only looks its name up again. An open that has no path to check catches up instead.

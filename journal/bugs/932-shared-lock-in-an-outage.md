@@ -7,6 +7,9 @@
 **Fix.** Only a reader's lock is granted unasked: one through a descriptor that only reads, or on the bytes that SQLite locks, since it opens to write even for a query. Any other waits, or gives `EAGAIN`.
 After its lookups an unasked grant asks again, unless its region still does not hear the primary. And a lease that is near the end of its term no longer covers a further lock on its mount.
 
+**Again.** The second script failed once at a load of 300. An unasked grant skipped its second request if a node had said that it did not hear the primary, and that word stands when a fresh one takes over 250 ms.
+I found that by reading, and have no test that forces it. The grant now always asks again. In a known cut the answer comes at once.
+
 **Not chosen.** To read the lease at the tide mark takes a new call, and misses each lock that is taken after the cut began.
 
 **Test.** Both scripts, and `a_shared_lock_through_a_descriptor_that_can_write_excludes_in_a_cut_too`.

@@ -14,7 +14,6 @@ mod attributes;
 mod caller;
 mod changes;
 mod close;
-mod dormant;
 mod draft;
 mod error;
 mod fs;

@@ -47,7 +47,7 @@ replies! {
     ReplyData: |reply, bytes: Bytes| reply.data(&bytes),
     ReplyWrite: |reply, len: u32| reply.written(len),
     ReplyAttr: |reply, found: Attributes| reply.attr(&NO_TIME, &found.shown()),
-    ReplyEntry: |reply, found: Attributes| reply.entry_with_ttls(&Duration::from_millis(4 * u64::from(crate::linger::trial("attrs") && found.stat.kind == tidewater_client::Kind::File)), &NO_TIME, &found.into(), Generation(0)),
+    ReplyEntry: |reply, found: Attributes| reply.entry(&NO_TIME, &found.into(), Generation(0)),
     ReplyOpen: |reply, (handle, flags): (FileHandle, FopenFlags)| reply.opened(handle, flags),
     ReplyCreate: |reply, (made, (handle, flags)): (Attributes, (FileHandle, FopenFlags))| {
         reply.created(&NO_TIME, &made.into(), Generation(0), handle, flags)

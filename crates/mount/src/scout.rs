@@ -36,7 +36,7 @@ const LIFETIME: Duration = Duration::from_secs(10);
 pub type Answer = Result<Timed<Found>, FsError>;
 
 pub struct PathPrefetcher {
-    pub trails: Mutex<HashMap<Pid, Trail>>,
+    trails: Mutex<HashMap<Pid, Trail>>,
     /// Whether the memory of callers may be read.
     pub is_on: bool,
 }
@@ -90,8 +90,7 @@ impl PathPrefetcher {
 
     async fn goes_on(&self, caller: &Caller, trail: &Trail, place: &Place) -> bool {
         trail.steps.front().is_some_and(|(next, _)| next == place)
-            && (crate::linger::trial("unchecked")
-                || self.call_of(caller).await.is_some_and(|call| call == trail.call))
+            && self.call_of(caller).await.is_some_and(|call| call == trail.call)
     }
 
     /// The system call that the caller is in, if that can be read now.
