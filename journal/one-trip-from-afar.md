@@ -33,7 +33,8 @@ A stream that waits in the spool has its route in its note, so the next mount ca
   The mount compares the system calls that it has seen. If it sees none, it goes by a pause of 25 ms. Within that, a move is taken to have come before the lookup, which was the rule for unseen calls already.
 - **Links.** The mount follows only relative links that stay below the start and belong to the caller or root. The kernel has rules for the others (`protected_symlinks`, other file systems, `chroot`) that we did not want to copy.
 - **A truncation that finds appends.** The east creates `f` by `>>` within a trip of the west's `> f`. If the append came first it must go, and if second it must stay, and no clock can tell. I first meant to count it as first, since on real machines
-  nobody can observe the other order. But that drops a confirmed line if the guess is wrong. It is now an ordinary conflict, which loses nothing.
+  nobody can observe the other order. But that drops a confirmed line if the guess is wrong. It is now an ordinary conflict, which loses nothing: the writer gets `ESTALE`, and a log's lines go on the end.
+  So a log keeps a line that the old mount, which waited, would have taken away.
 - **`O_WRONLY | O_CREAT` alone** keeps the bytes of a file that turns out to be there. Writes from the start on go ahead, and the rest of that file is copied behind them. Any other call waits for the answer: after `SEEK_END` on a length of 0, a write would land on another's bytes.
 - **This mount's own rename** of a directory could overtake the check of a file that it had just opened there. Renames and removals wait for the checks whose paths have their name.
 

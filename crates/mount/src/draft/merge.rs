@@ -79,7 +79,10 @@ impl Draft {
     }
 
     async fn truncate_again(&self, place: &Place, carrying: &mut Carrying) -> Result<bool> {
-        if !self.is_loose() && self.outline.lock().truncates_exactly {
+        // A create that would empty nothing says so, if anyone is left to hear it.
+        let is_left = self.outline.lock().is_left;
+        let may_give_way = self.is_log() || (self.size() == 0 && (self.is_listed() || is_left));
+        if !may_give_way && self.outline.lock().truncates_exactly {
             return Ok(false);
         }
         carrying.tries += 1;

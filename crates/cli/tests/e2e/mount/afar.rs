@@ -155,8 +155,19 @@ fn a_new_file_stays_with_its_directory_unless_its_own_path_was_stale() {
             os.lseek(fd, 0, os.SEEK_END), os.write(fd, b" second"), os.close(fd)
             assert read("east/c/g") == b"first second"
 
+        def emptying_lines_that_the_region_lacks():
+            for name, contents in ("empty", b""), ("full", b"new"):
+                shell(f"printf line >> east/c/{name}")
+                try:
+                    write(f"west/c/{name}", contents)
+                except OSError as error:
+                    assert error.errno == errno.ESTALE
+                    contents = b"line"
+                assert read(f"east/c/{name}") == contents
+
         os.mkdir("east/a"), os.mkdir("east/b"), os.mkdir("east/c"), tidewater("--region", "west", "sync")
         moved_by_this_mount(), by_a_descriptor(), removed_at_once(), after_bytes_that_the_region_lacks()
+        emptying_lines_that_the_region_lacks()
         "#,
     );
 }
