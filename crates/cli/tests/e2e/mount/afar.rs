@@ -96,9 +96,13 @@ fn a_create_by_a_stale_path_goes_where_that_leads_or_fails_late() {
             east, west = (f"{mount}/{number}" for mount in ("east", "west"))
             os.makedirs(f"{east}/d"), os.mkdir(f"{east}/next"), tidewater("--region", "west", "sync")
             shell(f"cd {east}; {change}")
-            fd = None
+            fd, deadline = None, time.monotonic() + 60
             with raises(error) if error else contextlib.nullcontext():
-                fd = os.open(f"{west}/d/f", O_WRONLY | O_CREAT | flags, 0o644)
+                while fd is None:
+                    # An unseen call may be told no by the moment between two changes, when there was no `d`.
+                    may_miss = is_unseen and "mv d old;" in change and time.monotonic() < deadline
+                    with contextlib.suppress(*[FileNotFoundError] * may_miss):
+                        fd = os.open(f"{west}/d/f", O_WRONLY | O_CREAT | flags, 0o644)
                 os.write(fd, b"new"), time.sleep(pause), os.close(fd)
             found = {f"{top[len(east) + 1:]}/{it}": read(f"{top}/{it}") for top, _, names in os.walk(east) for it in names}
             assert found == files, (change, flags, pause, found)
@@ -124,7 +128,7 @@ fn a_create_by_a_stale_path_goes_where_that_leads_or_fails_late() {
             join(child)
         "#;
     for options in ["", "--no-prefetch"] {
-        run(&far_machine(options), script);
+        run(&far_machine(options), &format!("\n        is_unseen = bool('{options}'){script}"));
     }
 }
 
