@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_blocks::Block;
+use tidewater_blocks::{Block, CodedSpan};
+use tidewater_client::contents::BlockIo;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::block::{
     BlockId, BlockServiceError, ConfirmBlock, FetchBlock, ReadBlock, TryReadBlock, WriteBlock,
@@ -32,10 +33,7 @@ impl Blocks {
     }
 
     fn read(&self, id: BlockId, pages: Range<u32>) -> Pages {
-        match self.get(id).and_then(|block| block.slice(pages)) {
-            Ok(pages) => (Ok(pages.sums().clone()), pages.data().clone()),
-            Err(refusal) => (Err(refusal), Bytes::new()),
-        }
+        reply(self.get(id), pages)
     }
 }
 
@@ -54,12 +52,22 @@ pub fn routes(node: &Arc<StandIn>, router: &mut Router) {
         .on_with(node, fetch);
 }
 
+/// The whole span is read and coded again, since the block that is asked for may be in a rack that is lost.
 async fn fetch(node: Arc<StandIn>, _: Context, call: FetchBlock) -> Result<Pages, RpcError> {
-    let (FetchBlock { origin, block, pages }, map) = (call, node.client.map());
-    let source = node.table.get(block.span.volume).and_then(|volume| {
-        let at = *volume.sites.get(&origin)?.disks.get(usize::from(block.index))?;
-        Some((at.disk, node.client.peers().node(at.node, &map.nodes.get(&at.node)?.address)))
-    });
-    let (disk, peer) = source.ok_or(RpcError::Busy)?;
-    peer.call_with(&ReadBlock { disk, block, pages }, Bytes::new()).await
+    let (FetchBlock { origin, block, pages }, client) = (call, &node.client);
+    let (span, map) = (block.span, client.map());
+    let volume = node.table.get(span.volume).ok_or(RpcError::Busy)?;
+    let site = volume.sites.get(&origin).filter(|_| block.is_valid()).ok_or(RpcError::Busy)?;
+    let io = BlockIo::new(client.env().clone(), client.peers().clone()).unhurried();
+    let text = io.read_span(&map, &site.disks, span, 0..span.len as usize).await;
+    let text = text.map_err(|_| RpcError::Unreadable)?;
+    let coded = CodedSpan::new(span.volume, span.geometry, span.file, span.number, &text);
+    Ok(reply(coded.map(|it| it.blocks()[usize::from(block.index)].clone()), pages))
+}
+
+fn reply(block: Result<Block, BlockServiceError>, pages: Range<u32>) -> Pages {
+    match block.and_then(|block| block.slice(pages)) {
+        Ok(pages) => (Ok(pages.sums().clone()), pages.data().clone()),
+        Err(refusal) => (Err(refusal), Bytes::new()),
+    }
 }
