@@ -9,7 +9,7 @@ That happened in 3 of about 55 replacements, and in none of 24 with disks of 128
 **Fix.** In a region with a disk over 90% full, the registry reserves, for each volume with a missing disk, the emptiest disk that could take that place. A reserved disk takes rebuilds and drains, but no move that can wait.
 So a disk that replaces a dead one of its size still has room for what that one held. Not all such moves wait, since they are what makes room for a rebuild when the new disk is on a machine that the volume already has.
 
-**Tests.** Two in `registry/tests.rs`, which fail without the fix: `a_disk_that_replaces_a_dead_one_in_a_full_region_keeps_its_room_for_the_repair`, in which volumes have sizes, and
+**Tests.** Two in `registry/tests/mod.rs`, which fail without the fix: `a_disk_that_replaces_a_dead_one_in_a_full_region_keeps_its_room_for_the_repair`, in which volumes have sizes, and
 `crowded_disks_shed_to_a_new_one_only_once_the_repair_is_over`. They replace a script that showed the bug in one run of three. The audit still replaces a disk of a full cluster on real processes.
 With that script's workload, 1 of 25 replacements stuck before the fix and none of 48 after it, which alone would prove little. The slowest took 103 s, of which 20 s were grace.
 

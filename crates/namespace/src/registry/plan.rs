@@ -20,7 +20,7 @@ use super::{CatalogChange, StorageView};
 /// A plan stops growing at this many amendments, so that what is urgent never waits long for the next plan.
 const MAX_AMENDMENTS: usize = 8192;
 
-/// A log entry ends after this many amendments, which are applied in about a millisecond. Saves wait meanwhile.
+/// A log entry ends after this many amendments, which are applied in about 3 ms at 60,000 disks. Saves wait meanwhile.
 const ENTRY_AMENDMENTS: usize = 128;
 
 /// A plan is made at least once in a tick for each so many disks, so its cost at rest does not grow with them.
