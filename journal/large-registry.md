@@ -48,13 +48,15 @@ replica sends long pages one at a time, with a pause.
 
 [docs/scaling.md](../docs/scaling.md#a-fleet-of-60000-disks) has the figures of `scripts/bench-fleet`. **The bounds were missed while the fleet grew and while it lost a rack**, though no call failed. The cause has not been
 isolated. The machine was shared, 375 new nodes were reading 23 GB of tables, and a metadata node's use rose from 0.7 cores to 1.2. Pages for mirrors are still encoded and encrypted on runtime threads, and an entry takes
-2.7 ms to apply where 1 was guessed. Those are the first things to try. The old binary cannot run this benchmark, so there are no alternating runs.
+2.7 ms to apply where 1 was guessed. The busiest node, presumably the leader, used a core more than the others: while moves keep ending, no plan is empty, and the next follows with no pause. Those are the first things to try. The old binary cannot run this benchmark, so there are no alternating runs.
 
 ## What failed
 
 - With 3 cores for the stand-ins and a `status` every 2 s, one region's nodes flickered. `status` dialled 1,500 nodes at once, and called those absent whose handshakes were last in its queue. It now dials them 2 ms apart.
 - With about 3 cores for everything, on a machine full of compilers, founding never ended: 13,500 TLS handshakes timed out and were begun again. One machine plays 1,509 here, but a real metadata node also meets 1,500 at its start.
 - The stand-ins' courier read only the block that was asked for, so 10 reads failed when its rack was lost. It now reads the span, as a real one does.
+- At about a tenth of a core, one script of bug 125 found 16 of 200 files unreadable within its one second each, and the other never saw its cluster healthy. Two repeats of the first that also ran `check --contents` found
+  no file missing, and both scripts held in the full tests. Timeouts are the likely cause, but that was not shown.
 - Stand-ins took ports without looking whether they were free, and one was not.
 
 ## Left
