@@ -3,7 +3,7 @@
 ## The problem
 
 At 500,000 operations a second the main job has 6,500 writes, and each cost the nine metadata nodes 1,000 µs. Twenty writes a second took over two cores, because one write from afar had
-256 shards sealed every 10 ms for 300 ms, each with its own messages. The goals were 300 µs and one core. **The second is nearly met. The first is missed by far.**
+256 shards sealed every 10 ms for 300 ms, each with its own messages. The goals were 300 µs and one core. **The second is about met. The first is missed by far.**
 
 ## What each change gained
 
@@ -35,6 +35,18 @@ The compilers used that disk too, and log and mark shared it. So **no gain of th
 
 `move`'s p99 in the crowd had been 38 ms against 11 at `06cc586`, in one pair. **We did not find why.** At 12,000 a second it was 43 and 30 ms there, and 394 and 57 before these changes, but `stat` stalled about as long in each run.
 The median had risen from 5 and 7 ms to 11 and 10. A move waits for two writes of the log in a row, each now with its mark, but the newer binary also lacked LTO.
+
+Later, on a quieter machine, and together with the store's hashed layer and the read port, in runs of 4 s. Twenty writes a second then took 0.77 cores in all.
+The old binary had far shorter waits here too, so **the first table's waits overstate the gain**. The variants were constants changed in a scratch build, and none stands clear of the noise.
+
+| 6,500 a second | µs a write | `move`, p99 ms: primary; north (bounds 50; 200) |
+|---|---|---|
+| Before | 931 | 49; 197 |
+| **As it is** | 756, 775 | 35, 28; 205, 166 |
+| Rounds of 20 ms | 716, 762 | 35, 36; 172, 184 |
+| The driver applies everything itself | 726 | 43; 180 |
+| Batches of 512 entries | 744 | 90; 229 |
+| One thread for each node's tasks | 696 | 42; 178 |
 
 ## The changes, and why each is safe
 
@@ -77,6 +89,7 @@ A lone write gains nothing, since its two syncs must follow each other. It stays
 
 - The seeds that roll back a voter stopped catching `TrustMarkUnasked` and `TrustOldLog`, which they had caught only by luck. Envelopes that the cut had held up gave the old disk away when it healed. The voters that were left out
   are now mostly restarted first. `TrustOldLog` also has a scenario, which catches it on every seed.
+- `they_get_over_it_under_a_fifth_more_load` failed once, with 87% served where it wants 90%, and was not changed. It passed on the next build, which had no fix for it, and again with the clients' later cut in pings.
 - Seed 350 has a retention of 1 ms, and a walk rightly ended in `InstantLost`. The simulator's driver did not know that error, which used to be "retry". It now accepts it, but only from a read that has outlasted the retention.
 
 ## Where the time goes
