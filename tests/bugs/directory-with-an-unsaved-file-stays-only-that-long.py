@@ -14,9 +14,9 @@ def begin(path, flags):
     path.parent.mkdir()
     writer = subprocess.Popen([sys.executable, "-c", WRITER, path, str(flags)], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     writer.stdout.readline()
-    # That open may have returned before the primary heard of it. One that can read waits for the same lease.
-    other = os.open(path.with_name("other"), os.O_RDWR | os.O_CREAT | os.O_APPEND)
-    path.with_name("other").unlink(), os.close(other)
+    # That open may have returned before the primary heard of it. These wait for that, and take no lease themselves.
+    promise(is_refused(os.rmdir, path.parent), "the writer's own mount has removed its directory")
+    c.run("sync", region="west")
     return writer
 
 

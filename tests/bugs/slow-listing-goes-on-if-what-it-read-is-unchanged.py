@@ -28,7 +28,8 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 1) as c:
     c.run("touch", "/mark")
     then = c.json("stat", "/mark")["ctime"]
     c.run("mv", "/ahead/f2499", "/ahead/z"), c.run("mv", "/behind/f0000", "/behind/z"), c.run("touch", "/behind/f0000")
-    given(within(120, is_pruned), "nothing was pruned")
+    # Each command asks any replica, and one that has yet to prune rightly serves the old instant.
+    given(within(120, lambda: all(is_pruned() for _ in range(20))), "nothing was pruned")
     c.mounts[mount].send_signal(signal.SIGCONT)
     names += [entry.name for entry in ahead]
     promise(names == NAMES[:-1] + ["z"], f"the listing has {len(names)} names, and ends with {names[-2:]}")

@@ -7,6 +7,7 @@
 //! The note is synced only once a save has failed. Until then a power cut ends the writer too, before its close returns.
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -212,6 +213,29 @@ impl Draft {
 impl Desk {
     pub(super) fn identity(&self) -> (ClusterId, User) {
         (self.client.map().cluster, self.client.user().clone())
+    }
+
+    /// At a mount's start, takes up what is left, and remembers the output that other mounts of this spool hold instead.
+    pub async fn take_up_at_start(self: &Arc<Desk>) {
+        let notes = self.room.notes_of_failed().await;
+        self.take_up_logs().await;
+        let others = notes.into_iter().filter_map(|(note, path)| {
+            let note = Note::read(&note, u64::MAX).ok()?;
+            let place = Place { dir: note.place.0, name: note.place.1 };
+            let is_alike = note.is_output && note.left_by == self.identity();
+            (is_alike && self.drafts.lock().at(&place).is_empty()).then_some((place, path))
+        });
+        *self.pending_elsewhere.lock() = others.collect();
+    }
+
+    /// A file that another mount has yet to complete is only a prefix, and must not be published.
+    pub fn require_not_pending_elsewhere(&self, place: &Place) -> Result<(), Error> {
+        let is_pending = |(at, note): &(Place, PathBuf)| at == place && note.exists();
+        if self.pending_elsewhere.lock().iter().any(is_pending) {
+            Err(Error(libc::EROFS))
+        } else {
+            Ok(())
+        }
     }
 
     /// Takes up the logs that earlier mounts have left in the spool. They are saved like any other.

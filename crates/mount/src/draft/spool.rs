@@ -183,6 +183,19 @@ impl Room {
         self.env.blocking(move || entries().map(|it| it.path()).filter_map(take).collect()).await
     }
 
+    /// The notes of streams whose save has failed, whichever mount holds them, each with its path.
+    pub async fn notes_of_failed(&self) -> Vec<(Vec<u8>, PathBuf)> {
+        let read = |path: PathBuf| {
+            path.file_name()?.to_str()?.strip_prefix(PENDING_PREFIX)?;
+            let mut text = Vec::new();
+            (path.extension()? == NOTE).then(|| open_own(&path))??.read_to_end(&mut text).ok()?;
+            Some((text.strip_prefix(ANY_BOOT)?.to_vec(), path))
+        };
+        let directory = self.directory.clone();
+        let entries = move || directory.read_dir().into_iter().flatten().flatten();
+        self.env.blocking(move || entries().map(|it| it.path()).filter_map(read).collect()).await
+    }
+
     async fn run<T: Send + 'static>(
         &self,
         len: usize,

@@ -40,6 +40,8 @@ pub struct Desk {
     /// Those that are still open but can never be saved. No name leads to them.
     pub(super) failed: Mutex<Drafts>,
     outdated: Mutex<HashMap<Place, Outdated>>,
+    /// Unsaved output that other mounts of the same spool held at this one's start, with its notes.
+    pub(super) pending_elsewhere: Mutex<Vec<(Place, std::path::PathBuf)>>,
     pub inodes: Mutex<Inodes>,
     pub changes: Arc<Changes>,
     pub locks: Arc<Locks>,
@@ -91,6 +93,7 @@ impl Desk {
             client,
             drafts: Mutex::default(),
             failed: Mutex::default(),
+            pending_elsewhere: Mutex::default(),
             outdated: Mutex::default(),
             inodes: Mutex::new(Inodes::new(changes.clone())),
             changes,
