@@ -46,6 +46,11 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [metadata-reserve](metadata-reserve.md): refusing growth before the metadata disks are full
 - [added-fields](added-fields.md): opening an earlier release's data without rewriting it
 - [unfinished-versions](unfinished-versions.md): keeping what a mount could not save
+- [read-port](read-port.md): reads that run to completion, in batches
+- [rounds](rounds.md): consensus, seals and the tide mark in rounds for a whole node
+- [listing-past-tombstones](listing-past-tombstones.md): listing a directory that has lost many names, and encoded pages
+- [spreading-directories](spreading-directories.md): directories that are published from one name
+- [snapshots](snapshots.md): pictures of a subtree, and a `check` in bounded memory
 
 ## Contents
 
@@ -64,6 +69,10 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [returning-disks](returning-disks.md): disks that come back older than they were, or in other machines
 - [last-copies](last-copies.md): disks that return after they were given up, lost spans, and a `status` that tells the truth
 - [shared-bytes](shared-bytes.md): a file made of other files' stored bytes, for multipart uploads
+- [large-registry](large-registry.md): the registry at 60,000 disks
+- [racks](racks.md): placing blocks so that a rack can fail
+- [small-files-in-batches](small-files-in-batches.md): copying and confirming many short spans in one call
+- [seeks](seeks.md): layouts and pacing for spinning disks
 
 ## Clients and the network
 
@@ -92,6 +101,13 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [growing-the-wire](growing-the-wire.md): additions that an older peer ignores or refuses, and the primary's epoch
 - [s3-gateway](s3-gateway.md): a stateless gateway, its keys, and why it is on an older `s3s`
 - [import](import.md): resuming with no state, and what becomes of an ACL
+- [datagrams](datagrams.md): tickets, sealed packets and repeats
+- [client-fast-path](client-fast-path.md): what a call costs a quiet client
+- [one-trip-from-afar](one-trip-from-afar.md): a create that returns before the primary answers
+- [looking-at-callers](looking-at-callers.md): one look at a mount's caller for each request
+- [read-ahead](read-ahead.md): fetching at most twice what is read
+- [streaming-without-a-spool](streaming-without-a-spool.md): large files in bounded memory, and storing only what changed
+- [disk-cache](disk-cache.md): a cache on the compute node's disk
 
 ## Testing and measuring
 
@@ -115,6 +131,8 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [audit-of-the-new-rules](audit-of-the-new-rules.md): the audit after the rules for saves and reboots changed
 - [figures-of-06cc586](figures-of-06cc586.md): the figures of 06cc586, with the ported benchmarks
 - [review-of-changed-tests](review-of-changed-tests.md): a review of the changed tests, and the save rules in everyday use
+- [the-crowd-after-datagrams](the-crowd-after-datagrams.md): 40,000 clients at 200,000 calls a second, and a collapse
+- [second-review-of-changed-tests](second-review-of-changed-tests.md): the tests that the speed work changed
 
 ## The shelved work
 

@@ -37,7 +37,7 @@ Every reply has the node's map version and leap. So a client that has rested nee
 
 A lost packet should cost a few round trips, and the earlier attempt had found that quick repeats feed overloads. The judge was `simulated/overload.rs`: 4,000 clients make 1,000 calls a second, each machine takes
 in 2,000 packets a second, and a leader dies. At least 90% must be served in seconds 20 to 25. We counted packets by kind, with switches for each variant, in the commit
-"Experiment: count packets by kind in the overload simulation, with switches", which is not on main.
+"Experiment: count packets by kind in the overload simulation, with switches" (`27f5a48f`).
 
 | Variant, each on top of the last | Served at the end, by seed | What the counts showed |
 |---|---|---|

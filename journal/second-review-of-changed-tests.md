@@ -35,3 +35,11 @@ One gap: a datagram that tells of a higher leap only starts a greeting, which ma
 
 No fault was found in the overlap of log and mark, seals, resting, fronts and first pages, the port's confirmation, batch copies, the census, readers' volumes, or holds against shares and purges.
 Not read: the datagrams' channel, tickets and replay window, `reads/asks.rs`, the node's scheduling of writes, the building of snapshots, and the client's side of patches.
+
+## What was done about it
+
+- The prefix is [1403](bugs/1403-restarted-mount-publishes-a-prefix.md), fixed, with a script on a shared spool.
+- The script of the unsaved file's directory now waits by a refused `rmdir` on its own mount and a `sync`, which take no lease.
+- A reply with a higher leap empties the client's caches at once. No test forces that.
+- The two loose checks are as they were.
+- `slow-listing-goes-on-if-what-it-read-is-unchanged.py` failed once with a whole listing of the old instant, which is a right answer. We think that a replica had yet to prune. The script now waits until twenty reads in a row find that instant pruned.
