@@ -5,14 +5,15 @@ import errno
 import itertools
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from rig import Cluster, given, promise, within
 
 SIZES = [2_000_000, 1_600_000, 1_200_000, 900_000, 600_000, 300_000]
 
 
-def save(path: str, size: int) -> str:
-    file, left, end = os.open(path, os.O_WRONLY | os.O_CREAT), os.urandom(size), "saved"
+def save(path: str, data: bytes) -> str:
+    file, left, end = os.open(path, os.O_WRONLY | os.O_CREAT), data, "saved"
     try:
         while left:
             left = left[os.write(file, left) :]
@@ -32,9 +33,9 @@ def is_still(c: Cluster) -> bool:
     return c.json("admin", "disks") == before
 
 
-with Cluster("--regions", 1, "--storage-nodes", 8, "--shards", 4, "--disk-size", "16MiB") as c:
+def fill_and_write(c: Cluster, filling: list[int]) -> None:
     mount, refusals = c.mount("east", "--spool", c.root), 0
-    for number, size in zip(range(400), itertools.cycle([2_000_000, 300_000, 2_000_000, 20_000])):
+    for number, size in zip(range(400), itertools.cycle(filling)):
         done = c.attempt("put", "-", f"/f{number}", data=os.urandom(SIZES[0] if refusals else size))
         if (refusals := refusals + (b"no space" in done.stderr)) == 4:
             break
@@ -42,7 +43,15 @@ with Cluster("--regions", 1, "--storage-nodes", 8, "--shards", 4, "--disk-size",
     ends = []
     for size in SIZES:
         given(within(120, lambda: is_still(c)), "blocks go on moving")
-        ends.append(save(f"{mount}/careless-{size}", size))
+        data = os.urandom(size)
+        ends.append(save(f"{mount}/careless-{size}", data))
         promise(ends[-1] in ("saved", "ENOSPC"), f"a file of {size} bytes was {ends[-1]}")
+        if ends[-1] == "saved":
+            promise(c.attempt("cat", f"/careless-{size}").stdout == data, f"a file of {size} bytes only seemed saved")
     given("ENOSPC" in ends, "every file had room")
+
+
+FLAGS = "--regions", 1, "--storage-nodes", 8, "--shards", 4, "--disk-size", "16MiB"
+with Cluster(*FLAGS) as even, Cluster(*FLAGS) as mixed, ThreadPoolExecutor() as pool:
+    list(pool.map(fill_and_write, [even, mixed], [[2_000_000], [2_000_000, 300_000, 2_000_000, 20_000]]))
     print("ok")
