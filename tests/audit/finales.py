@@ -72,6 +72,8 @@ def lost_spans(n):
 
     used = lambda: [space["used_bytes"] for space in n.cluster.json("df")]
     n.cluster.run("admin", "set", "--retention", "2s", "--abandon-after", "10s")  # what killed writers have sent is no file's
+    for snapshot in n.cluster.json("snapshot", "list"):
+        succeeds(n, "N6", "snapshot-not-deleted", "snapshot", "delete", snapshot["name"])
     n.cluster.run("rm", "-r", TOP, "/bench", "/.s3", *files)
     n.record.duty("H5", "room-not-freed", within(2 * PATIENCE, lambda: max(used()) < 24_000_000 or time.sleep(2)), str(used()))
 

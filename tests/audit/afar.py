@@ -1,0 +1,47 @@
+"""Creates whose open returns before the primary has answered."""
+
+import os
+import time
+
+from clients import Failed, Process
+from rounds import Round, arrived, story
+
+
+@story
+def afar(r: Round) -> None:
+    """Mounts outside the primary create files in a directory that is being moved away and made anew, and begin one log.
+
+    A file goes with its directory from some moment between its open and its close. So the whole is one call, and
+    nobody looks until all are over.
+    """
+    mover = r.set_up(["d", "d/in"], ["d/in/ready"])
+    creators = [r.process(mount) for mount in r.mounts if mount.region != "east"]
+    for client in creators:
+        arrived(client, "d/in/ready")
+
+    def save(client: Process, op: str, path: str, flag: int) -> dict:
+        with client.call(op, path, pieces=[r.piece(60_000)], creates=True) as call:
+            fd = client.open(path, os.O_WRONLY | os.O_CREAT | flag)
+            time.sleep(r.random.choice([0, 0, 0.05, 0.3]))
+            try:
+                client.put(fd, call["pieces"])
+            except Failed:
+                if op == "append":  # a stream is saved when its writer is killed
+                    with client.call(op, path, pieces=[], creates=True, end="maybe") as empty:
+                        empty["t0"] = call["t0"]
+                raise
+            client.sys("close", fd)
+        return call
+
+    def step(client: Process) -> dict:
+        number = next(r.record.numbers)
+        if client is not mover:
+            return save(client, "replace", f"{r.random.choice(['d', 'd', 'd/in'])}/n{number}", os.O_TRUNC)
+        moved = client.rename("d", f"e{number}")
+        time.sleep(r.random.choice([0, 0, 0.1]))
+        return client.mkdir("d") if moved["end"] == "ok" else moved
+
+    r.together([mover, *creators], step, 3, 0.3)
+    r.together(creators, lambda client: save(client, "append", "log", os.O_APPEND), 1)
+    r.commands("east")[0].tree()
+    mover.read("log")
