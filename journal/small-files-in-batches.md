@@ -77,3 +77,7 @@ So as many blocks are confirmed as before, but in 0.4 calls, and each is a looku
 The first batches could leave the link idle, though in a fourth run they filled it for the 42 s that it lasted. Each read from all eight nodes of the origin, over four times as many connections as single reads
 had used, and the link dropped half of all packets. We take it that every batch waited for the most starved connection. So in a backlog a batch now has one source, and reads use one connection.
 The runs are too few and too noisy to prove that cause, or that batches are as good here as single reads were.
+
+## A crash that the simulator found
+
+Writing a disk's batch in one call took the place of its first block, and a segment with a damaged table can have none to evacuate. The storage node then panicked, in seed 1000000060. An empty batch now writes nothing.

@@ -229,6 +229,8 @@ impl Packs {
     }
 
     fn append(&self, segments: &mut Segments, records: &[Record]) -> io::Result<()> {
+        // A segment whose table is damaged may have nothing to evacuate.
+        let Some(&(first_block, _)) = records.first() else { return Ok(()) };
         let next = segments.next.take().filter(|next| next.spot.slots_left() >= records.len());
         let reopened =
             next.and_then(|next| Some((next, self.files.edit(&path_of(next.segment)).ok()?)));
@@ -240,7 +242,7 @@ impl Packs {
             end = end.after(block);
         }
         let mut write = || {
-            let (start, mut all) = (first.bytes(records[0].0).start, Vec::new());
+            let (start, mut all) = (first.bytes(first_block).start, Vec::new());
             let mut written = start;
             for (&(block, spot), (_, stretches)) in placed.iter().zip(records) {
                 all.push(&[0; PAGE_BYTES][..spot.bytes(block).start - written]);
