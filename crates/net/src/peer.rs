@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use tidewater_protocol::{Call, HashMap, NodeId, RpcError, codec};
 use tokio::time::Instant;
 
+use crate::datagram::{GetTicket, Ticket};
 use crate::link::{Expected, Link, PING_INTERVAL, Place, PushHandler, SILENCE, STARVED_SILENCE};
 use crate::{Env, Frame, FrameKind, Task};
 
@@ -199,6 +200,20 @@ impl Peer {
             let if_newer = RpcError::LaterRelease { may_have_applied: true, is_transient: false };
             Ok((read_answer(&frame.message, if_newer)?, frame.payload))
         }
+    }
+
+    /// Asks for leave to send datagrams, for a caller with a socket of its own. The server may give none.
+    pub async fn ticket(&self) -> Result<Option<Ticket>, RpcError> {
+        // Only a connection tells which port was dialed, so without one the first call just makes it.
+        for _ in 0..2 {
+            let server = self.link.origin();
+            let dialed_port = server.map_or(0, |server| server.address.port());
+            let grant = self.call(&GetTicket { dialed_port }).await?;
+            if let Some(server) = server.filter(|&server| Some(server) == self.link.origin()) {
+                return Ok(grant.map(|grant| Ticket::new(&self.lanes.env, grant, server)));
+            }
+        }
+        Ok(None)
     }
 
     /// Sends a message that gets no answer. Those that arrive on one connection do so in order.

@@ -1,10 +1,15 @@
 //! What a machine, real or simulated, has to provide.
 
 use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tidewater_protocol::{Date, PrimaryEpoch, Role, RpcError};
+use tidewater_protocol::{Date, PrimaryEpoch, Role, RpcError, Serial};
+use tokio::time::Instant;
+
+use crate::datagram::DatagramSocket;
 
 /// The largest encoded call or reply.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -25,7 +30,7 @@ pub trait Platform: Send + Sync + 'static {
     /// This machine's wall clock, which may jump either way.
     fn wall_time(&self) -> Date;
 
-    /// A uniformly random number.
+    /// A uniformly random number. On a real machine it is good enough for a key.
     fn random(&self) -> u64;
 
     /// Takes connections at `address` until the listener is dropped.
@@ -36,6 +41,21 @@ pub trait Platform: Send + Sync + 'static {
     /// It fails with [`RpcError::Untrusted`] if trying again is pointless, and otherwise with
     /// [`RpcError::Unreachable`].
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Connection, RpcError>>;
+
+    /// Opens a socket for datagrams at a listener's `address`, or at another `port` there, where 0 means any.
+    /// Sockets with the same port share what arrives.
+    fn bind_datagrams(
+        &self,
+        _address: &str,
+        _port: Option<u16>,
+    ) -> io::Result<Arc<dyn DatagramSocket>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Opens a socket for datagrams to and from one server.
+    fn dial_datagrams(&self, _server: SocketAddr) -> io::Result<Arc<dyn DatagramSocket>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 
     /// When the credentials that callers have shown expire, the soonest first, and for which roles.
     fn expiries(&self) -> Vec<(Date, String)> {
@@ -56,10 +76,25 @@ pub trait Listener: Send {
 pub struct Connection {
     /// What the other end has proven itself to be.
     pub role: Role,
+    /// Where the other end is. Without that, there are no datagrams beside this connection.
+    pub origin: Option<Origin>,
     /// The half that carries frames to the other end.
     pub sender: Box<dyn FrameSender>,
     /// The half that carries frames from the other end.
     pub receiver: Box<dyn FrameReceiver>,
+}
+
+/// The other end of a [`Connection`], as far as a ticket is tied to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// Its address.
+    pub address: SocketAddr,
+    /// The port at this end.
+    pub own_port: u16,
+    /// Its credential.
+    pub serial: Serial,
+    /// When that expires. Only a server keeps track.
+    pub expires: Option<Instant>,
 }
 
 /// The sending half of a [`Connection`].

@@ -102,6 +102,9 @@ methods! {
     8 TakeNumber: Reader | Storage,
     9 Vitals: Admin | Storage,
 
+    // Leave to send datagrams, from any metadata node.
+    106 GetTicket: Reader,
+
     // The tree.
     10 Resolve: Reader,
     11 Lookup: Reader,
@@ -220,6 +223,15 @@ impl Method {
             || matches!(self, Hello | Status | GetCalendar | AreReplicated | ListDoubts)
             || matches!(self, GetTailAt | Pin | FindMetadata | ListUnfinished)
             || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)
+    }
+
+    /// Whether this call may be sent as a datagram. It changes nothing, so it may run twice, and it is answered promptly.
+    pub fn may_go_by_datagram(self) -> bool {
+        use Method::*;
+        matches!(
+            self,
+            Resolve | Lookup | StatDir | List | GetLayout | LookupByPath | ListByPath | Ask
+        )
     }
 
     /// Whether a holder of `role` may make this call.

@@ -24,7 +24,7 @@ use tokio::time::Instant;
 
 use crate::exchange::{End, exchange};
 use crate::outbox::Outbox;
-use crate::{Connection, Env, Frame, FrameKind};
+use crate::{Connection, Env, Frame, FrameKind, Origin};
 use flow::Flow;
 pub use flow::Place;
 use lag::Lag;
@@ -100,6 +100,8 @@ struct State {
     is_near: bool,
     /// Whether the server is a metadata node. No other's news is believed.
     is_meta: bool,
+    /// The server of the latest connection.
+    origin: Option<Origin>,
 }
 
 /// Why calls are being turned away, and when the last one was.
@@ -200,6 +202,10 @@ impl Link {
         self.state.lock().is_connected
     }
 
+    pub fn origin(&self) -> Option<Origin> {
+        self.state.lock().origin
+    }
+
     pub fn set_near(&self) {
         self.state.lock().is_near = true;
     }
@@ -245,7 +251,7 @@ impl Link {
             let mut state = self.state.lock();
             (state.down, state.is_connected) = (None, true);
             state.silent_since = None;
-            state.lag = Lag::default();
+            (state.lag, state.origin) = (Lag::default(), connection.origin);
             state.is_meta = matches!(connection.role, Role::Meta(_));
             self.outbox.set_gap(Duration::ZERO);
         }

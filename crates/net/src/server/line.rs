@@ -7,20 +7,36 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use crate::Origin;
+
 /// The connection that a call came on.
 #[derive(Clone, Default)]
-pub struct Line(Arc<AtomicBool>);
+pub struct Line(Arc<State>);
+
+#[derive(Default)]
+struct State {
+    has_hung_up: AtomicBool,
+    origin: Option<Origin>,
+}
 
 impl Line {
+    pub(super) fn new(origin: Option<Origin>) -> Line {
+        Line(Arc::new(State { origin, ..State::default() }))
+    }
+
+    pub(crate) fn origin(&self) -> Option<Origin> {
+        self.0.origin
+    }
+
     /// Whether the caller has closed it. One that timed out, or that this server closed for being idle, says nothing.
     pub fn has_hung_up(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.0.has_hung_up.load(Ordering::Relaxed)
     }
 
     pub(super) fn handle_end(&self, error: &io::Error) {
         use ErrorKind::{HostUnreachable, NetworkDown, NetworkUnreachable, TimedOut};
         let is_out_of_reach =
             matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown);
-        self.0.store(!is_out_of_reach, Ordering::Relaxed);
+        self.0.has_hung_up.store(!is_out_of_reach, Ordering::Relaxed);
     }
 }

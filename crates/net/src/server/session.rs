@@ -69,7 +69,7 @@ pub async fn converse(
         env,
         router,
         role,
-        line: Line::default(),
+        line: Line::new(connection.origin),
         outbox: &outbox,
         is_used: &is_used,
         repeats: Repeats::default(),

@@ -52,7 +52,12 @@ where
     let (reader, writer) = tokio::io::split(stream);
     let rooms = rooms.into_iter().collect();
     let receiver = Receiver { reader, rooms, spares, buffer: BytesMut::new(), long: None };
-    Connection { role, sender: Box::new(Sender(writer)), receiver: Box::new(receiver) }
+    Connection {
+        role,
+        origin: None,
+        sender: Box::new(Sender(writer)),
+        receiver: Box::new(receiver),
+    }
 }
 
 struct Header {

@@ -12,13 +12,14 @@ use rustls::{AlertDescription, CertificateError, ClientConfig, RootCertStore, Se
 use tidewater_protocol::{ClusterId, Role, Serial};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::authority::{NODE_NAME, holder_of};
 use super::expiries::{Expiries, expiry};
 use super::socket::Socket;
 use crate::revocations::Revocable;
-use crate::{ClusterFile, ConfigError, Revocations};
+use crate::{ClusterFile, ConfigError, Origin, Revocations};
 
 /// The version of the frames and of the messages in them, agreed by ALPN.
 /// Messages do not describe themselves, so any change to the encoding of one must raise it.
@@ -112,10 +113,11 @@ impl Identity {
     }
 
     /// The dialer's side of the handshake.
-    pub async fn connect(&self, tcp: TcpStream) -> io::Result<(Stream, Role)> {
+    pub async fn connect(&self, tcp: TcpStream) -> io::Result<(Stream, Role, Origin)> {
         let name = ServerName::try_from(NODE_NAME).map_err(io::Error::other)?;
         // Once a connection is given up, the kernel must not go on sending the calls that were left in it.
         socket2::SockRef::from(&tcp).set_linger(Some(std::time::Duration::ZERO))?;
+        let (address, own_port) = (tcp.peer_addr()?, tcp.local_addr()?.port());
         let mut stream = self.connector.connect(name, Socket::new(tcp)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let (role, serial) = self.other_end(stream.get_ref().1)?;
@@ -123,16 +125,17 @@ impl Identity {
         let mut stream = admitted.map_err(|_| io::Error::other(Revoked::Theirs(serial)))?;
         match stream.read_u8().await? {
             REVOKED => Err(io::Error::other(Revoked::Ours(self.serial))),
-            _ => Ok((stream, role)),
+            _ => Ok((stream, role, Origin { address, own_port, serial, expires: None })),
         }
     }
 
     /// The server's side of the handshake.
-    pub async fn accept(&self, tcp: TcpStream) -> io::Result<(Stream, Role)> {
+    pub async fn accept(&self, tcp: TcpStream) -> io::Result<(Stream, Role, Origin)> {
         // No other node talks to this one any more, so it would lead new clients by a map that lacks its own revocation.
         if self.revocations.contains(self.serial) {
             return Err(io::Error::other("this node's own credential has been revoked"));
         }
+        let (address, own_port) = (tcp.peer_addr()?, tcp.local_addr()?.port());
         let mut stream = self.acceptor.accept(Socket::new(tcp)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
         let (role, serial) = self.other_end(stream.get_ref().1)?;
@@ -142,12 +145,15 @@ impl Identity {
             Ok(mut stream) => {
                 stream.write_u8(WELCOME).await?;
                 stream.flush().await?;
+                let mut origin = Origin { address, own_port, serial, expires: None };
                 if let Some(expiry) = expiry {
                     let now = super::wall_time();
                     self.expiries.note(expiry, &role, now);
-                    stream.expire_after(expiry.since(now) + EXPIRY_SLACK);
+                    let lifetime = expiry.since(now) + EXPIRY_SLACK;
+                    stream.expire_after(lifetime);
+                    origin.expires = Instant::now().checked_add(lifetime);
                 }
-                Ok((stream, role))
+                Ok((stream, role, origin))
             }
             Err(mut stream) => {
                 stream.write_u8(REVOKED).await?;

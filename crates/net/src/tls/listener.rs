@@ -93,9 +93,10 @@ impl TlsListener {
 impl Acceptor {
     async fn greet(&self, tcp: TcpStream) -> io::Result<Connection> {
         let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.identity.accept(tcp));
-        let (stream, role) = Box::pin(handshake).await??;
+        let (stream, role, origin) = Box::pin(handshake).await??;
         let rooms = self.rooms_for(&role);
-        Ok(framing::connection(stream, role, rooms, self.spares.clone()))
+        let connection = framing::connection(stream, role, rooms, self.spares.clone());
+        Ok(Connection { origin: Some(origin), ..connection })
     }
 
     /// A user's own room comes first, so that all who queue for it hold up nobody else.

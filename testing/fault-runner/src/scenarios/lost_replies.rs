@@ -158,13 +158,14 @@ impl FrameSender for Half<Box<dyn FrameSender>> {
 }
 
 impl Lossy {
-    fn wrap(&self, address: &str, Connection { role, sender, receiver }: Connection) -> Connection {
+    fn wrap(&self, address: &str, real: Connection) -> Connection {
+        let Connection { role, origin, sender, receiver } = real;
         let (lossy, address) = (self.clone(), address.to_owned());
         let sender = Half { real: sender, lossy, address, writes: Arc::default() };
         let (lossy, address, writes) =
             (self.clone(), sender.address.clone(), sender.writes.clone());
         let receiver = Half { real: receiver, lossy, address, writes };
-        Connection { role, sender: Box::new(sender), receiver: Box::new(receiver) }
+        Connection { role, origin, sender: Box::new(sender), receiver: Box::new(receiver) }
     }
 }
 

@@ -8,17 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use tidewater_net::{Connection, Frame, FrameKind, FrameReceiver, FrameSender, Listener};
-use tidewater_protocol::RpcError;
+use tidewater_net::{Connection, Frame, FrameKind, FrameReceiver, FrameSender, Listener, Origin};
+use tidewater_protocol::{RpcError, Serial};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::datagrams::{LISTENING_PORT, address_of};
 use super::machine::Machine;
 use super::network::{Network, Trouble};
 use super::process::Process;
 
 /// For how many milliseconds a stalled batch is held up: often longer than a caller's patience.
-const STALL_MS: std::ops::Range<u64> = 200..5_000;
+pub const STALL_MS: std::ops::Range<u64> = 200..5_000;
 
 /// Connections take turns on a narrow link with this much each. A batch that is no longer slips through.
 const STRETCH_BYTES: usize = 8 << 10;
@@ -77,10 +78,23 @@ impl Listener for Listening {
             let (to_dialer, from_server) = pipe(&self.process, &dialer);
             let (to_server, from_dialer) = pipe(&dialer, &self.process);
             let role = self.process.role.clone();
-            drop(handshake.send(Connection { role, sender: to_server, receiver: from_server }));
-            Connection { role: dialer.role.clone(), sender: to_dialer, receiver: from_dialer }
+            let origin = Some(origin_of(&self.process));
+            drop(handshake.send(Connection {
+                role,
+                origin,
+                sender: to_server,
+                receiver: from_server,
+            }));
+            let (role, origin) = (dialer.role.clone(), Some(origin_of(&dialer)));
+            Connection { role, origin, sender: to_dialer, receiver: from_dialer }
         })
     }
+}
+
+/// No simulated credential is revoked or expires.
+fn origin_of(process: &Process) -> Origin {
+    let address = (address_of(&process.machine), LISTENING_PORT).into();
+    Origin { address, own_port: LISTENING_PORT, serial: Serial(0), expires: None }
 }
 
 fn pipe(from: &Arc<Process>, to: &Arc<Process>) -> (Box<dyn FrameSender>, Box<dyn FrameReceiver>) {
@@ -154,6 +168,7 @@ impl FrameSender for Sending {
                         result = Err(io::ErrorKind::ConnectionReset.into());
                     }
                     Trouble::Cut | Trouble::Stall(_) | Trouble::Reset(_) => {}
+                    Trouble::NoDatagrams | Trouble::DatagramLoss(_) => {}
                     Trouble::Narrow { .. } | Trouble::Starvation(_) | Trouble::Crowded { .. } => {}
                 }
             }

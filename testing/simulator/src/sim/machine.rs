@@ -150,6 +150,10 @@ impl Machine {
         self.0.state.lock().tamper = Some(Box::new(tamper));
     }
 
+    pub(super) fn is_tampered_with(&self) -> bool {
+        self.0.state.lock().tamper.is_some()
+    }
+
     pub(super) fn take_in(&self, mut frames: Vec<Frame>) -> Vec<Frame> {
         if let Some(tamper) = &mut self.0.state.lock().tamper {
             frames.iter_mut().for_each(tamper);

@@ -1,6 +1,7 @@
 //! The simulator: the real servers and clients, on machines and a network that a seed controls.
 
 mod connection;
+mod datagrams;
 mod files;
 mod machine;
 mod network;

@@ -79,11 +79,16 @@ pub enum Trouble {
     Starvation(Duration),
     /// With this probability a frame is lost.
     Loss(f64),
-    /// Every call of this method is lost.
+    /// With this probability a datagram is lost. Connections hide their losses, as TCP does.
+    DatagramLoss(f64),
+    /// A firewall drops all datagrams.
+    NoDatagrams,
+    /// Every call of this method on a connection is lost.
     Censorship(Method),
     /// With this probability a frame arrives twice.
     Duplication(f64),
-    /// With this probability a batch breaks its connection, before or after it has got through.
+    /// With this probability a batch breaks its connection, before or after it has got through,
+    /// and a datagram is cut short.
     Reset(f64),
 }
 
@@ -122,27 +127,29 @@ impl Network {
 
     /// Waits until a batch has found room in the queue of a crowded machine, and says how long it is in it.
     pub(super) async fn queue_for(&self, from: &Machine, to: &Machine) -> Duration {
-        let rate = self.troubles(from, to).into_iter().find_map(|trouble| match trouble {
-            Trouble::Crowded { batches_per_s } => Some(batches_per_s),
-            _ => None,
-        });
-        let Some(rate) = rate else { return Duration::ZERO };
-        let try_to_queue = || {
-            let (mut queued_until, now) = (self.queued_until.lock(), Instant::now());
-            let until = queued_until.entry(to.index()).or_insert(now);
-            (*until < now + LONGEST_QUEUE).then(|| {
-                *until = now.max(*until) + Duration::from_secs(1) / rate;
-                *until - now
-            })
-        };
         let mut pause = FIRST_RETRANSMISSION;
         loop {
-            if let Some(wait) = try_to_queue() {
+            if let Some(wait) = self.try_to_queue(from, to) {
                 return wait;
             }
             sleep(pause).await;
             pause *= 2;
         }
+    }
+
+    /// How long a batch or a datagram is in the queue of a crowded machine, unless that is full.
+    pub(super) fn try_to_queue(&self, from: &Machine, to: &Machine) -> Option<Duration> {
+        let rate = self.troubles(from, to).into_iter().find_map(|trouble| match trouble {
+            Trouble::Crowded { batches_per_s } => Some(batches_per_s),
+            _ => None,
+        });
+        let Some(rate) = rate else { return Some(Duration::ZERO) };
+        let (mut queued_until, now) = (self.queued_until.lock(), Instant::now());
+        let until = queued_until.entry(to.index()).or_insert(now);
+        (*until < now + LONGEST_QUEUE).then(|| {
+            *until = now.max(*until) + Duration::from_secs(1) / rate;
+            *until - now
+        })
     }
 
     pub(super) fn troubles(&self, from: &Machine, to: &Machine) -> Vec<Trouble> {

@@ -3,18 +3,21 @@
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::io;
+use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 
 use futures::future::{BoxFuture, poll_fn};
 use parking_lot::Mutex;
+use tidewater_net::datagram::DatagramSocket;
 use tidewater_net::{Connection, Listener, Platform};
 use tidewater_protocol::{Date, Role, RpcError};
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
 use super::connection::{self, Port};
+use super::datagrams::{LISTENING_PORT, Socket};
 use super::machine::Machine;
 
 pub struct Process {
@@ -31,6 +34,7 @@ struct State {
     tasks: BTreeMap<u64, AbortHandle>,
     spawned: u64,
     port: Option<Port>,
+    sockets: BTreeMap<u16, Weak<Socket>>,
 }
 
 impl Process {
@@ -60,14 +64,33 @@ impl Process {
         self.state.lock().port.clone()
     }
 
+    pub fn socket_at(&self, port: u16) -> Option<Arc<Socket>> {
+        self.state.lock().sockets.get(&port)?.upgrade()
+    }
+
+    /// Port 0 means any.
+    fn bind(self: &Arc<Self>, port: u16) -> Arc<Socket> {
+        let sockets = &mut self.state.lock().sockets;
+        let unused = sockets.keys().last().unwrap_or(&LISTENING_PORT) + 1;
+        let port = if port == 0 { unused } else { port };
+        let socket = Socket::new(self.clone(), port);
+        sockets.insert(port, Arc::downgrade(&socket));
+        socket
+    }
+
     /// Comes before each effect on the world. If the process is dead, or dies here, it never ends.
     pub async fn step(&self) {
+        if !self.try_step() {
+            std::future::pending().await
+        }
+    }
+
+    /// The same for an effect that cannot wait. Says whether the process is still alive.
+    pub fn try_step(&self) -> bool {
         if !self.state.lock().is_dead {
             self.machine.burn_fuse();
         }
-        if self.state.lock().is_dead {
-            std::future::pending().await
-        }
+        !self.state.lock().is_dead
     }
 
     fn spawn(self: &Arc<Self>, mut task: BoxFuture<'static, ()>) {
@@ -138,6 +161,14 @@ impl Platform for Simulated {
         let (port, listener) = connection::listen(self.0.clone());
         self.0.state.lock().port = Some(port);
         Ok(listener)
+    }
+
+    fn bind_datagrams(&self, _: &str, port: Option<u16>) -> io::Result<Arc<dyn DatagramSocket>> {
+        Ok(self.0.bind(port.unwrap_or(LISTENING_PORT)))
+    }
+
+    fn dial_datagrams(&self, _: SocketAddr) -> io::Result<Arc<dyn DatagramSocket>> {
+        Ok(self.0.bind(0))
     }
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Connection, RpcError>> {

@@ -69,6 +69,13 @@ impl Trace {
         }
     }
 
+    pub fn datagram(&self, from: &Machine, to: &Machine, packet: &[u8]) {
+        (self.start.elapsed(), from.index(), to.index(), packet).hash(&mut self.written.lock().1);
+        if self.detail >= Detail::Frames {
+            self.note(format_args!("    {from} -> {to} a datagram of {} bytes", packet.len()));
+        }
+    }
+
     pub fn switch_to(&self, name: &Arc<str>) {
         if self.detail >= Detail::Logs {
             *self.running.lock() = name.clone();

@@ -200,6 +200,10 @@ impl World {
         choices[self.draw(0..choices.len())].clone()
     }
 
+    pub(super) fn machine_at(&self, index: usize) -> Option<Machine> {
+        self.0.machines.lock().get(index).cloned()
+    }
+
     pub(super) fn network(&self) -> &Network {
         &self.0.network
     }

@@ -1,0 +1,219 @@
+//! A server's table of those who may send it datagrams.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, Ipv4Addr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{HashMap, Role, Serial, call};
+use tokio::time::{Instant, sleep};
+
+use super::packet::{Calls, HEADER_BYTES, Header, Key, PacketKind, Secret};
+use super::replay_window::ReplayWindow;
+use crate::server::USER_PARTS;
+use crate::{Env, Origin, Router};
+
+/// How long a key is used. 40,000 clients then renew about 100 a second between them.
+pub(super) const LIFETIME: Duration = Duration::from_secs(600);
+
+/// How often expired keys are dropped.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Some 90 MB. Further clients keep to their connections. One user gets only a part, and so do the nodes together.
+pub(super) const MAX_TICKETS: usize = 1 << 17;
+
+/// Asks for a ticket. The reply is empty if the caller is to keep to its connection.
+#[derive(Serialize, Deserialize)]
+pub struct GetTicket {
+    /// If the server listens on another port, a proxy is in between, which datagrams must not go around.
+    pub dialed_port: u16,
+}
+call!(GetTicket => Option<Grant>);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Grant {
+    pub id: u64,
+    pub secret: Secret,
+    pub port: u16,
+    pub lifetime: Duration,
+}
+
+/// The tickets that this process has issued. They are only in its memory, so a restart ends them all.
+pub struct Tickets {
+    env: Env,
+    table: RwLock<Table>,
+}
+
+#[derive(Default)]
+struct Table {
+    by_id: HashMap<u64, Caller>,
+    oldest_first: VecDeque<Caller>,
+    counts: HashMap<Share, usize>,
+}
+
+/// Those whose tickets are counted together.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Share {
+    Nodes,
+    Hosts,
+    User(u32),
+}
+
+/// The holder of a ticket. Cheap to clone.
+#[derive(Clone)]
+pub struct Caller(Arc<Holder>);
+
+struct Holder {
+    id: u64,
+    role: Arc<Role>,
+    serial: Serial,
+    /// The ticket is good from here only, so that its holder cannot aim replies at another machine.
+    machine: IpAddr,
+    expires: Instant,
+    calls: Mutex<ReplayWindow>,
+    replies: AtomicU64,
+    key: Key,
+}
+
+/// What to do about a packet that was not opened.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// It is garbled, forged or a replay.
+    Ignore,
+    /// Its ticket is not good. These bytes go back, and are no more than came.
+    Refuse([u8; HEADER_BYTES]),
+}
+
+impl Tickets {
+    /// An empty table.
+    pub fn new(env: &Env) -> Arc<Tickets> {
+        let tickets = Arc::new(Tickets { env: env.clone(), table: RwLock::default() });
+        let weak = Arc::downgrade(&tickets);
+        env.spawn(async move {
+            while weak.upgrade().inspect(|it| it.table.write().sweep(Instant::now())).is_some() {
+                sleep(SWEEP_INTERVAL).await;
+            }
+        });
+        tickets
+    }
+
+    /// Issues tickets to those who ask over a connection, for the UDP port that `port_for` gives their role.
+    pub fn routes(
+        self: &Arc<Self>,
+        router: &mut Router,
+        port_for: impl Fn(&Role) -> Option<u16> + Send + Sync + 'static,
+    ) {
+        router.on(self, move |tickets, context, GetTicket { dialed_port }| {
+            let direct = context.line.origin().filter(|origin| origin.own_port == dialed_port);
+            let way = direct.zip(port_for(&context.role));
+            let grant = way.and_then(|(origin, port)| tickets.issue(&context.role, origin, port));
+            std::future::ready(Ok(grant))
+        });
+    }
+
+    pub(super) fn issue(&self, role: &Role, origin: Origin, port: u16) -> Option<Grant> {
+        let (now, id) = (Instant::now(), self.env.random());
+        let expires = origin.expires.map_or(now + LIFETIME, |end| end.min(now + LIFETIME));
+        let secret = u128::from(self.env.random()) << 64 | u128::from(self.env.random());
+        let secret = secret.to_le_bytes();
+        let caller = Caller(Arc::new(Holder {
+            id,
+            role: Arc::new(role.clone()),
+            serial: origin.serial,
+            machine: machine_of(origin.address.ip()),
+            expires,
+            calls: Mutex::default(),
+            replies: AtomicU64::new(0),
+            key: Key::new(&secret),
+        }));
+        self.table.write().add(caller).then(|| Grant { id, secret, port, lifetime: expires - now })
+    }
+
+    /// Decrypts a packet where it lies. Each packet is opened at most once.
+    pub fn open<'a>(
+        &self,
+        packet: &'a mut [u8],
+        from: IpAddr,
+        now: Instant,
+    ) -> Result<(Caller, Calls<'a>), Rejection> {
+        let header = Header::read(packet).filter(|header| header.kind == PacketKind::Call);
+        let header = header.ok_or(Rejection::Ignore)?;
+        let caller = self.table.read().by_id.get(&header.ticket).cloned();
+        let is_good = |it: &Caller| {
+            it.0.machine == machine_of(from) && now < it.0.expires && !self.is_revoked(it)
+        };
+        let Some(caller) = caller.filter(is_good) else {
+            let mut refusal = [0; HEADER_BYTES];
+            Header::single(PacketKind::Refusal, header.ticket, header.number).write(&mut refusal);
+            return Err(Rejection::Refuse(refusal));
+        };
+        let records = caller.0.key.open(header, packet);
+        let records = records.filter(|_| caller.0.calls.lock().is_new(header.number));
+        Ok((caller, Calls(records.ok_or(Rejection::Ignore)?)))
+    }
+
+    /// Whether the caller's credential has been revoked. Ask again before answering a call that has waited.
+    pub fn is_revoked(&self, caller: &Caller) -> bool {
+        self.env.revocations().contains(caller.0.serial)
+    }
+}
+
+impl Table {
+    fn add(&mut self, caller: Caller) -> bool {
+        let share = caller.share();
+        let fits = self.counts.get(&share).is_none_or(|&count| count < MAX_TICKETS / USER_PARTS)
+            && (share == Share::Nodes || self.by_id.len() < MAX_TICKETS)
+            && !self.by_id.contains_key(&caller.0.id);
+        if fits {
+            *self.counts.entry(share).or_default() += 1;
+            self.by_id.insert(caller.0.id, caller.clone());
+            self.oldest_first.push_back(caller);
+        }
+        fits
+    }
+
+    fn sweep(&mut self, now: Instant) {
+        while let Some(caller) = self.oldest_first.pop_front_if(|it| it.0.expires <= now) {
+            self.by_id.remove(&caller.0.id);
+            self.counts.entry(caller.share()).and_modify(|count| *count -= 1);
+        }
+        self.counts.retain(|_, count| *count > 0);
+    }
+}
+
+impl Caller {
+    /// What it has proven itself to be.
+    pub fn role(&self) -> &Arc<Role> {
+        &self.0.role
+    }
+
+    /// The id of its ticket.
+    pub fn ticket(&self) -> u64 {
+        self.0.id
+    }
+
+    fn share(&self) -> Share {
+        match (self.role().node(), self.role().user()) {
+            (Some(_), _) => Share::Nodes,
+            (None, user) => user.map_or(Share::Hosts, |user| Share::User(user.uid)),
+        }
+    }
+
+    pub(super) fn key(&self) -> &Key {
+        &self.0.key
+    }
+
+    /// The first of `count` numbers for packets to it.
+    pub(super) fn reserve(&self, count: u8) -> u64 {
+        self.0.replies.fetch_add(count.into(), Ordering::Relaxed)
+    }
+}
+
+/// All of loopback is one machine.
+fn machine_of(address: IpAddr) -> IpAddr {
+    let address = address.to_canonical();
+    if address.is_loopback() { Ipv4Addr::LOCALHOST.into() } else { address }
+}
