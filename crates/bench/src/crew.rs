@@ -3,9 +3,8 @@
 //! Each has a runtime of its own, and a client with its connections lives on one of them. So a call
 //! never crosses threads, and what a run measures is the cluster.
 
-use std::cell::Cell;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,7 +12,7 @@ use tidewater_client::{Client, ClusterFile, Env, Settings};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-use crate::{Error, Plan};
+use crate::{Error, Plan, tick};
 
 /// How many clients connect at once.
 const PARALLEL_CONNECTS: usize = 64;
@@ -22,11 +21,8 @@ const PARALLEL_CONNECTS: usize = 64;
 /// once are a load too, and one failure would end the run.
 const PATIENCE: Duration = Duration::from_secs(300);
 
-/// A thread with this many clients looks at its sockets once a tick, as its timers do. On loopback a server
-/// would otherwise pay for waking it with each reply, which it never does for a client on another machine.
-/// The waits that a run reports include the tick.
+/// A thread with this many clients has [ticks](tick).
 const CROWD: usize = 500;
-const TICK: Duration = Duration::from_millis(1);
 
 /// Dropping it ends the threads, and all that runs on them.
 pub(crate) struct Crew {
@@ -105,7 +101,7 @@ impl Thread {
         std::thread::Builder::new().name("bench".into()).spawn(move || {
             let mut builder = Builder::new_current_thread();
             if clients >= CROWD {
-                builder.on_thread_park(sleep_until_tick);
+                tick::install(&mut builder);
             }
             match builder.enable_all().build() {
                 Ok(runtime) => {
@@ -120,12 +116,6 @@ impl Thread {
         let env = Env::real(cluster).map_err(tidewater_client::Error::from)?;
         Ok(Thread { runtime: runtime.clone(), env, _stop })
     }
-}
-
-fn sleep_until_tick() {
-    thread_local!(static WOKE: Cell<Instant> = Cell::new(Instant::now()));
-    std::thread::sleep(TICK.saturating_sub(WOKE.get().elapsed()));
-    WOKE.set(Instant::now());
 }
 
 impl Home {

@@ -36,6 +36,8 @@ pub(crate) struct Tally {
     pub wrong_examples: Vec<String>,
     pub longest_wait: Duration,
     pub timeline: Vec<Second>,
+    /// How long after they were due the calls of an open loop began.
+    pub sent_late: Waits,
 }
 
 /// The right answers to one operation.
@@ -116,6 +118,15 @@ impl Meter {
         second.errors += u64::from(!is_right);
         second.refused += u64::from(is_refused);
         second.longest_wait_ms = second.longest_wait_ms.max(wait.as_micros() as f64 / 1e3);
+    }
+
+    /// Enters how late a call of an open loop `began`. Its wait includes that.
+    pub fn record_start(&self, due: Instant, began: Instant) {
+        if self.window.contains(&due) {
+            let Waits { count, micros } = &mut self.tally().sent_late;
+            *count += 1;
+            micros.record((began - due).as_micros() as u64).expect("the histogram grows as needed");
+        }
     }
 
     /// Enters calls of an open loop that were never made, since the cluster had fallen so far behind.

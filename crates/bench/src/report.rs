@@ -24,6 +24,8 @@ pub struct Report {
     pub requests_per_op: f64,
     pub ops: BTreeMap<String, OpReport>,
     pub regions: BTreeMap<String, BTreeMap<String, OpReport>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sent_late: Option<OpReport>,
     pub timeline: Vec<Second>,
     pub errors_by_kind: BTreeMap<String, u64>,
     pub error_examples: Vec<String>,
@@ -45,7 +47,7 @@ pub struct OpReport {
     pub p99_ms: f64,
     pub max_ms: f64,
     pub count: u64,
-    /// Only in a region's figures: the waits in microseconds, as a compressed HdrHistogram in Base64.
+    /// Not in `ops`: the waits in microseconds, as a compressed HdrHistogram in Base64.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     histogram: String,
 }
@@ -125,6 +127,8 @@ impl Report {
             wrong_answers: tally.wrong_answers,
             longest_wait_ms: tally.longest_wait.as_micros() as f64 / 1e3,
             regions: [(region.to_owned(), ops.collect())].into(),
+            sent_late: (tally.sent_late.count > 0)
+                .then(|| OpReport::new(&tally.sent_late, duration_s)),
             timeline: tally.timeline.clone(),
             errors_by_kind: tally
                 .errors
@@ -144,8 +148,12 @@ impl Report {
         let mut whole = Report { seed, top, duration_s, audited: true, ..Report::default() };
         let mut regions: BTreeMap<&String, BTreeMap<&String, Waits>> = BTreeMap::new();
         let mut ops: BTreeMap<&String, Waits> = BTreeMap::new();
+        let mut sent_late = None::<Waits>;
         for part in parts {
             whole.add_totals(part)?;
+            if let Some(late) = &part.sent_late {
+                sent_late.get_or_insert_default().add(&late.waits()?);
+            }
             for (region, part_ops) in &part.regions {
                 for (op, report) in part_ops {
                     let waits = report.waits()?;
@@ -160,6 +168,7 @@ impl Report {
         whole.regions =
             regions.into_iter().map(|(name, ops)| (name.clone(), reports(ops))).collect();
         whole.ops = reports(ops);
+        whole.sent_late = sent_late.map(|late| OpReport::new(&late, duration_s));
         whole.ops.values_mut().for_each(|op| op.histogram.clear());
         let count = whole.ops.values().map(|op| op.count).sum::<u64>() as f64;
         whole.ops_per_s = count / duration_s;

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, join, join_all};
 use parking_lot::Mutex;
 use tidewater_client::{Client, ClusterFile};
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::arrivals::Arrivals;
 use crate::audit::audit;
@@ -17,6 +16,7 @@ use crate::crew::{Crew, Home};
 use crate::fault::Fault;
 use crate::job::{Job, prepare};
 use crate::meter::{Meter, Tally};
+use crate::open_loop::{OpenLoop, Seat};
 use crate::pattern::Pattern;
 use crate::set_up::set_up;
 use crate::tree::Tree;
@@ -71,36 +71,46 @@ async fn load(
     let window = begin + plan.warm_up()..begin + plan.warm_up() + plan.duration;
     let (count, clients) = (jobs.len(), Arc::new(Mutex::new(Vec::new())));
     let (mut meters, mut loops) = (BTreeMap::new(), Vec::<BoxFuture<()>>::new());
+    let mut threads = BTreeMap::new();
     for ((home, job), number) in jobs.into_iter().zip(plan.part.of(plan.clients as u64)) {
         let client = job.client.with_timeout(plan.timeout);
         let job = Arc::new(job.suspend()(client));
         let meter = meters.entry((home.settings.region.clone(), home.thread));
         let meter = Arc::clone(meter.or_insert_with(|| Arc::new(Meter::new(window.clone()))));
         let (in_flight, key) = (plan.in_flight_of(number), job.key);
-        let Some(rate) = plan.rate.map(|rate| rate / plan.clients as f64) else {
+        if !plan.cold_start {
             clients.lock().push(job.client.clone());
-            let caller = Caller { job, meter };
-            let closed_loop = |_| home.spawn(caller.clone().closed_loop(begin)).boxed();
+        }
+        if plan.rate.is_none() {
+            let closed_loop =
+                |_| home.spawn(closed_loop(job.clone(), meter.clone(), begin)).boxed();
             loops.extend((0..in_flight).map(closed_loop));
             continue;
-        };
-        let arrivals = |begin| Arrivals::new(key, rate, plan.flood.as_ref(), (begin, &window));
+        }
+        let new_thread = || (home.clone(), key, OpenLoop::new(), Vec::new());
+        let (.., open_loop, connecting) = threads.entry(home.thread).or_insert_with(new_thread);
         if plan.cold_start {
             let begin = begin + COLD_START_SPREAD.mul_f64(key as f64 / u64::MAX as f64);
-            let (resume, arrivals, clients) = (job.suspend(), arrivals(begin), clients.clone());
-            let connected = connect_at(begin, home.clone(), meter.clone());
-            let open_loop = home.spawn(async move {
+            let seat = open_loop.add(Seat::new(None, meter.clone(), begin, in_flight));
+            let (resume, open_loop, clients) = (job.suspend(), open_loop.clone(), clients.clone());
+            let connected = connect_at(begin, home.clone(), meter);
+            connecting.push(home.spawn(async move {
                 let Some(client) = connected.await else { return };
                 clients.lock().push(client.clone());
-                let caller = Caller { job: Arc::new(resume(client)), meter };
-                caller.open_loop(arrivals, in_flight).await;
-            });
-            loops.push(open_loop.boxed());
+                open_loop.fill(seat, Arc::new(resume(client)));
+            }));
         } else {
-            clients.lock().push(job.client.clone());
-            let caller = Caller { job, meter };
-            loops.push(home.spawn(caller.open_loop(arrivals(begin), in_flight)).boxed());
+            open_loop.add(Seat::new(Some(job), meter, begin, in_flight));
         }
+    }
+    for (home, key, open_loop, connecting) in threads.into_values() {
+        let rate = plan.rate.unwrap_or_default() * open_loop.clients() as f64 / plan.clients as f64;
+        let arrivals = Arrivals::new(key, rate, plan.flood.as_ref(), (begin, &window));
+        let whole_loop = home.spawn(async move {
+            join(open_loop.dispatch(arrivals, key), join_all(connecting)).await;
+            open_loop.finish().await;
+        });
+        loops.push(whole_loop.boxed());
     }
     meters.values().for_each(|meter| progress.watch(meter.clone()));
 
@@ -130,55 +140,18 @@ async fn connect_at(due: Instant, home: Home, meter: Arc<Meter>) -> Option<Clien
     None
 }
 
-#[derive(Clone)]
-struct Caller {
-    job: Arc<Job>,
-    meter: Arc<Meter>,
-}
-
-impl Caller {
-    /// Makes one call. Returns when it ended, unless it failed.
-    async fn call(&self, due: Instant) -> Option<Instant> {
-        let (op, checked) = self.job.call(&self.meter).await;
-        let (ended, failed) = (Instant::now(), matches!(checked, Err(Fault::Failed(_))));
-        self.meter.record(op, due, ended, checked);
-        (!failed).then_some(ended)
-    }
-
-    /// Each call is due when the last has ended.
-    async fn closed_loop(self, begin: Instant) {
-        sleep_until(begin).await;
-        let mut due = Instant::now();
-        while due < self.meter.window().end {
-            due = match self.call(due).await {
-                Some(ended) => ended,
-                None => {
-                    sleep(REST_AFTER_ERROR).await;
-                    Instant::now()
-                }
-            };
+/// Each call is due when the last has ended.
+async fn closed_loop(job: Arc<Job>, meter: Arc<Meter>, begin: Instant) {
+    sleep_until(begin).await;
+    let mut due = Instant::now();
+    while due < meter.window().end {
+        let (op, checked) = job.call(&meter).await;
+        let (ended, has_failed) = (Instant::now(), matches!(checked, Err(Fault::Failed(_))));
+        meter.record(op, due, ended, checked);
+        due = ended;
+        if has_failed {
+            sleep(REST_AFTER_ERROR).await;
+            due = Instant::now();
         }
-    }
-
-    /// A call that has to wait for its turn is timed from when it was due.
-    async fn open_loop(self, mut arrivals: Arrivals, in_flight: usize) {
-        let turns = Arc::new(Semaphore::new(in_flight));
-        let (caller, end) = (Arc::new(self.clone()), self.meter.window().end);
-        while let Some(due) = arrivals.next() {
-            if due > Instant::now() {
-                sleep_until(due).await;
-            }
-            let turn = timeout_at(end + GRACE, turns.clone().acquire_owned()).await;
-            let Ok(Ok(turn)) = turn else {
-                self.meter.never_sent(1 + arrivals.count() as u64, due);
-                break;
-            };
-            let caller = caller.clone();
-            tokio::spawn(async move {
-                caller.call(due).await;
-                drop(turn);
-            });
-        }
-        drop(turns.acquire_many(in_flight as u32).await);
     }
 }
