@@ -127,12 +127,23 @@ impl Client {
         }
     }
 
-    /// Opens the connections that reads will take, and learns who leads each group, so that no call
+    /// Opens the connections and sockets that reads will take, and learns who leads each group, so that no call
     /// has to wait for either.
     pub async fn connect_ahead(&self) -> Result<()> {
         let map = self.map();
         let one_of_each_set = map.shards.all().take(map.sets(self.region()).len());
-        try_join_all(one_of_each_set.map(|shard| self.greet(shard.into()))).await.map(drop)
+        let prepare = async |group| {
+            self.greet(group).await?;
+            self.reader_of(group).prepare_datagrams().await;
+            Ok(())
+        };
+        try_join_all(one_of_each_set.map(|shard| prepare(shard.into()))).await.map(drop)
+    }
+
+    /// The node that a read of `group` would go to.
+    fn reader_of(&self, group: GroupId) -> Peer {
+        let Shared { routing, peers, pace, .. } = &*self.shared;
+        routing.choose(peers, pace, Purpose::Read, group, Instant::now(), false).peer
     }
 
     /// Asks a node for the newest map that it has, and for the time.

@@ -3,6 +3,7 @@
 //! Nodes post a rough [`Outlook`] to their clients whenever it changes. Good news is believed, so a healthy write costs no
 //! request. Bad news may be old, or true of one node only, so it is checked first.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,23 +20,31 @@ const ANSWER_LIFE: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// The last outlook that any node has posted, and how many there have been.
-pub(crate) struct Posted(Mutex<(Outlook, u64)>);
+pub(crate) struct Posted {
+    last: Mutex<(Outlook, u64)>,
+    is_wanted: AtomicBool,
+}
 
 impl Default for Posted {
     fn default() -> Posted {
-        Posted(Mutex::new((Outlook::CLEAR, 0)))
+        Posted { last: Mutex::new((Outlook::CLEAR, 0)), is_wanted: false.into() }
     }
 }
 
 impl Posted {
+    /// Posts come over a connection, so a client that goes by them keeps one even while it reads by datagram.
+    pub fn is_wanted(&self) -> bool {
+        self.is_wanted.load(Ordering::Relaxed)
+    }
+
     pub fn post(&self, outlook: Outlook) {
-        let mut last = self.0.lock();
+        let mut last = self.last.lock();
         *last = (outlook, last.1 + 1);
     }
 
     /// Corrects the outlook of that `number`, unless a newer one has come.
     fn correct(&self, number: u64, correct: impl FnOnce(&mut Outlook)) {
-        let mut last = self.0.lock();
+        let mut last = self.last.lock();
         if last.1 == number {
             correct(&mut last.0);
         }
@@ -52,13 +61,14 @@ pub struct Forecast {
 impl Forecast {
     /// For the writes of `client`.
     pub fn new(client: &Client) -> Forecast {
+        client.shared.outlook.is_wanted.store(true, Ordering::Relaxed);
         Forecast { client: client.clone(), room: Default::default() }
     }
 
     /// Says [`FsError::NoSpace`] if the region is known to have no room for `len` more bytes.
     pub async fn require_room(&self, len: u64) -> Result<()> {
         let posted = &self.client.shared.outlook;
-        let (outlook, number) = *posted.0.lock();
+        let (outlook, number) = *posted.last.lock();
         if len <= outlook.room_bytes {
             return Ok(());
         }
@@ -80,7 +90,7 @@ impl Forecast {
     /// Gives the refusal that a write in `dir` would get, if the primary is known to be out of reach.
     pub async fn require_primary(&self, dir: DirId) -> Result<(), Error> {
         let posted = &self.client.shared.outlook;
-        let (outlook, number) = *posted.0.lock();
+        let (outlook, number) = *posted.last.lock();
         if outlook.is_cut_off {
             self.client.require_writes(dir).await?;
             posted.correct(number, |it| it.is_cut_off = false);

@@ -10,10 +10,13 @@ use futures::TryFutureExt;
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use tidewater_protocol::{Call, HashMap, NodeId, RpcError, codec};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::datagram::{GetTicket, Ticket};
-use crate::link::{Expected, Link, PING_INTERVAL, Place, PushHandler, SILENCE, STARVED_SILENCE};
+use crate::datagram::{MAX_REPLY_BYTES, News, Ticket};
+use crate::link::{
+    Expected, Link, PING_INTERVAL, Place, PushHandler, SILENCE, STARVED_SILENCE, Way,
+};
 use crate::{Env, Frame, FrameKind, Task};
 
 /// A pool of connections, each made when it is first used. Clones share the pool.
@@ -74,6 +77,7 @@ impl Peers {
                 max_silence: self.max_silence,
                 audience: self.audience.clone(),
                 links: Mutex::default(),
+                channel_task: Mutex::default(),
             };
             let peer = Arc::new(lanes).lane(0);
             peers.push(peer.clone());
@@ -90,6 +94,7 @@ struct Lanes {
     max_silence: Duration,
     audience: PushHandler,
     links: Mutex<BTreeMap<u8, (Arc<Link>, Task)>>,
+    channel_task: Mutex<Option<Task>>,
 }
 
 impl Lanes {
@@ -186,34 +191,63 @@ impl Peer {
         call: &C,
         payload: Bytes,
     ) -> impl Future<Output = Result<(C::Reply, Bytes), RpcError>> + Send + use<C> {
-        let opened = frame(FrameKind::Call, call, payload)
-            .and_then(|frame| self.link.call(frame))
-            .map(|(id, answer)| (Slot { peer: self.clone(), id: Some(id) }, answer));
+        let answer = frame(FrameKind::Call, call, payload).map(|frame| self.send(frame));
+        async move { read_reply(answer?.await?) }
+    }
+
+    fn send(&self, call: Frame) -> impl Future<Output = Result<Frame, RpcError>> + Send + use<> {
+        let opened = self.link.call(call);
+        let opened = opened.map(|(id, answer)| (Slot { peer: self.clone(), id: Some(id) }, answer));
         async move {
             let (slot, answer) = opened?;
             let answer = answer.await;
             slot.answered();
-            let frame = answer.map_err(|_| RpcError::Lost)??;
-            if frame.kind == FrameKind::RpcError {
-                return Err(read_answer(&frame.message, RpcError::of_class(frame.method))?);
-            }
-            let if_newer = RpcError::LaterRelease { may_have_applied: true, is_transient: false };
-            Ok((read_answer(&frame.message, if_newer)?, frame.payload))
+            answer.map_err(|_| RpcError::Lost)?
         }
+    }
+
+    /// Like [`Peer::call`] on lane 0, but a read goes [by datagram](crate::datagram) where it can. Its reply then brings
+    /// news. Nothing is sent until the future is polled.
+    pub async fn call_cheaply<C: Call>(
+        &self,
+        call: &C,
+    ) -> Result<(C::Reply, Option<News>), RpcError> {
+        let call = frame(FrameKind::Call, call, Bytes::new())?;
+        let way = C::METHOD.may_go_by_datagram().then(|| self.link.way_for_read(false));
+        match &way {
+            Some(Way::Datagram(channel)) => {
+                if let Some((answer, news)) = self.link.call_by_datagram(channel, &call).await {
+                    return Ok((read_reply(answer)?.0, Some(news)));
+                }
+            }
+            Some(Way::ConnectionUntilOpen) => drop(self.open_channel()),
+            Some(Way::Connection) | None => {}
+        }
+        let answer = self.send(call).await?;
+        if let (Some(Way::Datagram(channel)), true) = (way, C::METHOD.is_costly()) {
+            channel.expect_long_reply(answer.message.len() > MAX_REPLY_BYTES);
+        }
+        Ok((read_reply(answer)?.0, None))
+    }
+
+    /// Gets ready for [`Peer::call_cheaply`] now, and not after the first few reads.
+    pub async fn prepare_datagrams(&self) {
+        if let Way::ConnectionUntilOpen = self.link.way_for_read(true) {
+            _ = self.open_channel().await;
+        }
+    }
+
+    /// The result ends once the channel is open, or cannot be.
+    fn open_channel(&self) -> oneshot::Receiver<()> {
+        let (opening, opened) = oneshot::channel();
+        let task = self.lanes.env.spawn_owned(self.link.clone().keep_channel(opening));
+        *self.lanes.channel_task.lock() = Some(task);
+        opened
     }
 
     /// Asks for leave to send datagrams, for a caller with a socket of its own. The server may give none.
     pub async fn ticket(&self) -> Result<Option<Ticket>, RpcError> {
-        // Only a connection tells which port was dialed, so without one the first call just makes it.
-        for _ in 0..2 {
-            let server = self.link.origin();
-            let dialed_port = server.map_or(0, |server| server.address.port());
-            let grant = self.call(&GetTicket { dialed_port }).await?;
-            if let Some(server) = server.filter(|&server| Some(server) == self.link.origin()) {
-                return Ok(grant.map(|grant| Ticket::new(&self.lanes.env, grant, server)));
-            }
-        }
-        Ok(None)
+        self.link.ticket().await
     }
 
     /// Sends a message that gets no answer. Those that arrive on one connection do so in order.
@@ -270,13 +304,22 @@ impl Turn {
     }
 }
 
+/// The reply in the frame that answers a call, and its payload.
+pub(crate) fn read_reply<R: DeserializeOwned>(answer: Frame) -> Result<(R, Bytes), RpcError> {
+    if answer.kind == FrameKind::RpcError {
+        return Err(read_answer(&answer.message, RpcError::of_class(answer.method))?);
+    }
+    let if_newer = RpcError::LaterRelease { may_have_applied: true, is_transient: false };
+    Ok((read_answer(&answer.message, if_newer)?, answer.payload))
+}
+
 /// An answer that is garbled says nothing about whether the call ran.
 fn read_answer<T: DeserializeOwned>(message: &[u8], if_newer: RpcError) -> Result<T, RpcError> {
     codec::decode_message(message)
         .map_err(|error| if error.may_be_newer() { if_newer } else { RpcError::Lost })
 }
 
-fn frame<C: Call>(kind: FrameKind, call: &C, payload: Bytes) -> Result<Frame, RpcError> {
+pub(crate) fn frame<C: Call>(kind: FrameKind, call: &C, payload: Bytes) -> Result<Frame, RpcError> {
     let message = codec::encode_message(call);
     Frame::check_size(message.len(), payload.len())?;
     Ok(Frame { method: C::METHOD as u8, message, payload, ..Frame::empty(kind, 0) })

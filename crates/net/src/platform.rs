@@ -52,7 +52,8 @@ pub trait Platform: Send + Sync + 'static {
         Err(io::ErrorKind::Unsupported.into())
     }
 
-    /// Opens a socket for datagrams to and from one server.
+    /// Opens a socket for datagrams to and from one server. To save a system call, only a new packet ends a poll of it.
+    /// So whoever has taken one batch and still misses an answer must empty it with `try_receive`.
     fn dial_datagrams(&self, _server: SocketAddr) -> io::Result<Arc<dyn DatagramSocket>> {
         Err(io::ErrorKind::Unsupported.into())
     }

@@ -8,9 +8,12 @@
 //! is not answered, so only [reads](tidewater_protocol::Method::may_go_by_datagram) go this way.
 //!
 //! `packet` is the format. `tickets` and `replies` are the server's end, and `session` is the caller's. None of those
-//! has a socket inside; `socket` says what a platform provides. See docs/security.md and journal/datagrams.md.
+//! has a socket inside; `socket` says what a platform provides. `channel` and `repeats` are a client's use of a socket,
+//! and `link/datagrams.rs` chooses between that and the connection. See docs/security.md and journal/datagrams.md.
 
+mod channel;
 mod packet;
+mod repeats;
 mod replay_window;
 mod replies;
 mod session;
@@ -19,6 +22,7 @@ mod socket;
 mod tests;
 mod tickets;
 
+pub(crate) use channel::{Channel, Ending};
 pub(crate) use packet::first_packet_bytes;
 pub use packet::{Answer, CallRef, Calls, News, Outcome, PACKET_BYTES, PacketKind, peek};
 pub use replies::{MAX_REPLY_BYTES, Replies};

@@ -3,10 +3,12 @@
 //! A link rests until it is used, then gets a connection (`dialing`), and keeps it until it fails or
 //! the server falls silent (`pinging`, `witness`). It also tells callers how congested the way is
 //! (`lag`), and whether a slow call is only waiting behind bytes that are moving (`flow`).
+//! Small reads may go beside the connection (`datagrams`).
 //!
 //! When a connection ends, a call that had not left the outbox certainly did not run. One that had
 //! left is [`RpcError::Lost`]. Callers rely on that difference to know what is safe to try again.
 
+mod datagrams;
 mod dialing;
 mod flow;
 mod lag;
@@ -25,6 +27,8 @@ use tokio::time::Instant;
 use crate::exchange::{End, exchange};
 use crate::outbox::Outbox;
 use crate::{Connection, Env, Frame, FrameKind, Origin};
+use datagrams::Datagrams;
+pub use datagrams::Way;
 use flow::Flow;
 pub use flow::Place;
 use lag::Lag;
@@ -102,6 +106,7 @@ struct State {
     is_meta: bool,
     /// The server of the latest connection.
     origin: Option<Origin>,
+    datagrams: Datagrams,
 }
 
 /// Why calls are being turned away, and when the last one was.
@@ -202,10 +207,6 @@ impl Link {
         self.state.lock().is_connected
     }
 
-    pub fn origin(&self) -> Option<Origin> {
-        self.state.lock().origin
-    }
-
     pub fn set_near(&self) {
         self.state.lock().is_near = true;
     }
@@ -287,6 +288,10 @@ impl Link {
         }
         for (_, caller) in take(&mut state.calls) {
             drop(caller.send(Err(RpcError::Lost)));
+        }
+        // A server with a crowd closes idle connections, and its tickets outlast those.
+        if let (Some(_), Datagrams::Open(channel)) = (&down, &state.datagrams) {
+            channel.close();
         }
         let last_tried = state.down.as_ref().map_or_else(Instant::now, |down| down.last_tried);
         state.down = down.map(|failure| Down { failure, last_tried });

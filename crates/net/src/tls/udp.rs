@@ -180,13 +180,8 @@ impl DatagramSocket for Dialed {
     }
 
     fn poll_receive(&self, context: &mut Context<'_>, take: Take<'_>) -> Poll<io::Result<usize>> {
-        loop {
-            let mut readiness = ready!(self.watched.poll_read_ready(context))?;
-            match self.try_receive(take)? {
-                0 => readiness.clear_ready(),
-                packets => return Poll::Ready(Ok(packets)),
-            }
-        }
+        ready!(self.watched.poll_read_ready(context))?.clear_ready();
+        Poll::Ready(self.try_receive(take))
     }
 
     fn fd(&self) -> Option<BorrowedFd<'_>> {

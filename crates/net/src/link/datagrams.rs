@@ -1,0 +1,170 @@
+//! A link's use of [datagrams](crate::datagram), and its falling back on the connection.
+//!
+//! Reads go over the connection until a probe has shown that datagrams get through, so a firewall costs no call any
+//! time. Whether the server is alive is still judged by the connection: a datagram that is late has it pinged.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use tidewater_protocol::{Method, RpcError};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+use super::{Link, PING_INTERVAL, SILENCE};
+use crate::datagram::{CallRef, Channel, Ending, GetTicket, Ticket};
+use crate::peer::{frame, read_reply};
+use crate::{Frame, FrameKind};
+
+/// A command that makes fewer reads than this is not worth a ticket and a socket.
+const READS_BEFORE_TICKET: u8 = 4;
+
+/// From this age on a call is repeated whatever the budget says, each time that its age has doubled.
+const LATE: Duration = Duration::from_millis(100);
+
+/// At this age it goes over the connection. A server drops datagrams when it is overloaded, and a crowd that left for
+/// its connections sooner would cost it several times as much.
+const GIVE_UP: Duration = Duration::from_millis(800);
+
+/// How long reads keep to the connection after a channel has ended, and after none could be had.
+const REST: Duration = Duration::from_secs(1);
+const REST_IF_BLOCKED: Duration = Duration::from_secs(30);
+
+pub enum Datagrams {
+    Unused {
+        reads: u8,
+    },
+    /// A task is getting a ticket, or resting.
+    Pending,
+    Open(Arc<Channel>),
+}
+
+impl Default for Datagrams {
+    fn default() -> Datagrams {
+        Datagrams::Unused { reads: 0 }
+    }
+}
+
+/// How a read should go.
+pub enum Way {
+    Datagram(Arc<Channel>),
+    Connection,
+    /// Over the connection, and its caller starts [`Link::keep_channel`].
+    ConnectionUntilOpen,
+}
+
+impl Link {
+    /// A read that is `eager` asks for a channel however few have come before it.
+    pub fn way_for_read(&self, is_eager: bool) -> Way {
+        let state = &mut *self.state.lock();
+        match &mut state.datagrams {
+            _ if state.down.is_some() => Way::Connection,
+            Datagrams::Open(channel) => Way::Datagram(channel.clone()),
+            Datagrams::Pending => Way::Connection,
+            Datagrams::Unused { reads } if *reads + 1 < READS_BEFORE_TICKET && !is_eager => {
+                *reads += 1;
+                Way::Connection
+            }
+            Datagrams::Unused { .. } => {
+                state.datagrams = Datagrams::Pending;
+                Way::ConnectionUntilOpen
+            }
+        }
+    }
+
+    /// Opens a channel, drops `opening`, and keeps the channel for as long as its ticket is good.
+    pub async fn keep_channel(self: Arc<Self>, opening: oneshot::Sender<()>) {
+        let rest = match Box::pin(self.open_channel()).await {
+            Ok(Some((channel, renew_at))) => {
+                self.state.lock().datagrams = Datagrams::Open(channel.clone());
+                drop(opening);
+                _ = timeout_at(renew_at, channel.run()).await;
+                self.state.lock().datagrams = Datagrams::Pending;
+                channel.close();
+                REST
+            }
+            failed => {
+                drop(opening);
+                if failed.is_err_and(|it| it.is_transient()) { REST } else { REST_IF_BLOCKED }
+            }
+        };
+        sleep(rest).await;
+        self.state.lock().datagrams = Datagrams::default();
+    }
+
+    async fn open_channel(&self) -> Result<Option<(Arc<Channel>, Instant)>, RpcError> {
+        let Some(ticket) = self.ticket().await? else { return Ok(None) };
+        let renew_at = ticket.renew_at;
+        let channel = Channel::new(&self.env, ticket).map(Arc::new);
+        let channel =
+            channel.inspect_err(|error| tracing::debug!(%error, "no socket for datagrams"));
+        let Ok(channel) = channel else { return Ok(None) };
+        // The probe has no method, so the server declines it.
+        self.call_by_datagram(&channel, &Frame::empty(FrameKind::Call, 0)).await;
+        Ok(channel.heard().map(|_| (channel, renew_at)))
+    }
+
+    pub async fn ticket(&self) -> Result<Option<Ticket>, RpcError> {
+        let origin = || self.state.lock().origin;
+        // Only a connection tells which port was dialed, so without one the first call just makes it.
+        for _ in 0..2 {
+            let server = origin();
+            let call = GetTicket { dialed_port: server.map_or(0, |server| server.address.port()) };
+            let (id, answer) = self.call(frame(FrameKind::Call, &call, Default::default())?)?;
+            let answer = timeout(SILENCE, answer).await.inspect_err(|_| self.abandon(id));
+            let answer = answer.ok().and_then(Result::ok).ok_or(RpcError::Lost)??;
+            let (grant, _) = read_reply::<Option<_>>(answer)?;
+            if let Some(server) = server.filter(|&server| Some(server) == origin()) {
+                return Ok(grant.map(|grant| Ticket::new(&self.env, grant, server)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Sends a call, and repeats it until it is answered or had better go over the connection.
+    pub async fn call_by_datagram(&self, channel: &Channel, call: &Frame) -> Ending {
+        let Frame { method, ref message, .. } = *call;
+        let is_costly = Method::from_number(method).is_some_and(Method::is_costly);
+        let open =
+            channel.call(CallRef { id: 0, method, epoch: self.env.epoch(), message }, is_costly)?;
+        let mut age = open.timeout.min(LATE);
+        let mut timer = pin!(sleep_until(open.sent + age));
+        loop {
+            let wait = poll_fn(|context| match open.poll_ending(context) {
+                Poll::Ready(ending) => Poll::Ready(Some(ending)),
+                Poll::Pending => timer.as_mut().poll(context).map(|()| None),
+            });
+            if let Some(ending) = wait.await {
+                return ending;
+            }
+            let heard = channel.heard().filter(|&heard| heard > open.sent);
+            if age >= GIVE_UP {
+                if heard.is_none() {
+                    channel.close();
+                }
+                return None;
+            }
+            if age >= PING_INTERVAL && !self.expect_sign_of_life(heard.unwrap_or(open.sent)) {
+                return None;
+            }
+            open.repeat(age < LATE);
+            // The age is added up, so that a pause of this process does not set off all repeats at once.
+            let next_age = if age < LATE { LATE.min(2 * age) } else { 2 * age };
+            timer.as_mut().reset(Instant::now() + (next_age - age));
+            age = next_age;
+        }
+    }
+
+    /// Pings a server that has answered no datagram `since` then. Says whether the link is still up.
+    fn expect_sign_of_life(&self, since: Instant) -> bool {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        if state.lag.is_ping_due(now) && !self.is_backed_up() {
+            self.ping(&mut state, now);
+            let since = state.flow.heard.map_or(since, |heard| heard.max(since));
+            state.silent_since = state.silent_since.map(|silent_since| silent_since.min(since));
+        }
+        state.down.is_none()
+    }
+}
