@@ -67,6 +67,8 @@ impl Attacker<'_> {
             Method::Instant => self.call::<Instant>(Meta).await,
             Method::CatchUp => self.call::<CatchUp>(Meta).await,
             Method::TakeNumber => self.call::<TakeNumber>(Meta).await,
+            Method::GetTicket => self.call::<tidewater_net::datagram::GetTicket>(Meta).await,
+            Method::GetOutlook => self.call::<tidewater_protocol::node::GetOutlook>(Meta).await,
             Method::Resolve => self.call::<Resolve>(Meta).await,
             Method::LookupByPath => self.call::<ByPath<Lookup>>(Meta).await,
             Method::ListByPath => self.call::<ByPath<List>>(Meta).await,

@@ -28,5 +28,4 @@ pub use packet::{Answer, CallRef, Calls, News, Outcome, PACKET_BYTES, PacketKind
 pub use replies::{MAX_REPLY_BYTES, Replies};
 pub use session::{CallPacket, Opened, Session, Ticket};
 pub use socket::{DatagramSocket, Source, Take};
-pub(crate) use tickets::GetTicket;
-pub use tickets::{Caller, Rejection, Tickets};
+pub use tickets::{Caller, GetTicket, Rejection, Tickets};

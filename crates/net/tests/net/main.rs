@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod calls;
+mod datagrams;
 mod faults;
 mod files;
 mod garbled;
