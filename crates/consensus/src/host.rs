@@ -18,7 +18,7 @@ use crate::driver::Driver;
 use crate::group::{Group, Shared};
 use crate::message::Envelope;
 use crate::node::{Node, Request};
-use crate::reads::{Ask, Reads, confirm_reads};
+use crate::reads::{Ask, ReadIndexResponse, Reads, confirm_reads};
 use crate::replica::Proposal;
 use crate::{Clock, Config, Disks, Machine, Placement, Seats, Status};
 
@@ -147,6 +147,11 @@ impl<M: Machine> Host<M> {
             return Ok(());
         }
         self.0.reads.confirm(group, self.for_reader(group)?).await
+    }
+
+    /// What this node says to a peer that is confirming reads.
+    pub fn answer_ask(&self, ask: Ask) -> ReadIndexResponse {
+        self.0.shared.bulletin.answer(self.0.boot, ask)
     }
 
     /// Shows `read` the machine, its state and its log time, however old they are. The node applies
@@ -279,7 +284,7 @@ impl<M: Machine> Host<M> {
     }
 
     /// The group, having told its replica that it has a reader, and so must let no entries gather.
-    fn for_reader(&self, group: GroupId) -> Result<&Group<M>, RpcError> {
+    pub(crate) fn for_reader(&self, group: GroupId) -> Result<&Group<M>, RpcError> {
         let shown = self.0.shared.group(group)?;
         if shown.is_withheld.load(Relaxed) {
             return Err(RpcError::Behind);

@@ -133,7 +133,11 @@ fn may_search(user: &User, dirs: &[Access]) -> bool {
 
 /// The user whose requests are checked, if the caller's credential is bound to one.
 pub fn checked_user(context: &Context) -> Option<&User> {
-    context.role.user().filter(|user| !user.is_root())
+    checked_user_of(&context.role)
+}
+
+pub fn checked_user_of(role: &Role) -> Option<&User> {
+    role.user().filter(|user| !user.is_root())
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
@@ -154,6 +158,22 @@ impl Node {
         self.if_reachable(&context, query.scope(), answer).await
     }
 
+    /// The holder of `role`, if the directories above `dir` must be climbed before they may have `answer`.
+    pub fn user_in_doubt<'a, T>(
+        &self,
+        role: &'a Role,
+        dir: DirId,
+        answer: &Answer<T>,
+    ) -> Result<Option<&'a User>, RpcError> {
+        let Some(user) = checked_user_of(role).filter(|_| dir != DirId::ROOT) else {
+            return Ok(None);
+        };
+        let is_open = |above: Arc<Ancestors>| may_search(user, &above.permissions);
+        let is_settled = matches!(answer.value, Err(FsError::StalePath | FsError::Pruned))
+            || self.cached_ancestors(dir, answer.time)?.is_some_and(is_open);
+        Ok((!is_settled).then_some(user))
+    }
+
     /// The `answer`, unless the way to its directory was closed to the caller at its time.
     async fn if_reachable<T>(
         &self,
@@ -162,14 +182,9 @@ impl Node {
         answer: Answer<T>,
     ) -> Result<Answer<T>, RpcError> {
         let (dir, time) = (scope.dir.id, answer.time);
-        let Some(user) = checked_user(context).filter(|_| dir != DirId::ROOT) else {
+        let Some(user) = self.user_in_doubt(&context.role, dir, &answer)? else {
             return Ok(answer);
         };
-        if matches!(answer.value, Err(FsError::StalePath | FsError::Pruned))
-            || self.cached_ancestors(dir, time)?.is_some_and(|it| may_search(user, &it.permissions))
-        {
-            return Ok(answer);
-        }
         let is_latest = matches!(scope.when, When::Latest { .. });
         let no = match Box::pin(self.chain_at(dir, time)).await? {
             Ok(chain) if chain.allows(user, 0) => return Ok(answer),

@@ -43,7 +43,7 @@ use crate::{Config, StartError, map};
 const MAX_CLOCK_WAIT: Duration = Duration::from_millis(250);
 
 /// Enough for a path of ordinary depth. After that a read waits for the disk where it is.
-const MAX_FETCHES_PER_READ: usize = 12;
+pub const MAX_FETCHES_PER_READ: usize = 12;
 
 pub struct Node {
     pub env: Env,
@@ -184,6 +184,21 @@ impl Node {
         result.map_err(|fault| self.stop(fault))
     }
 
+    /// Like [`Node::read`], unless `read` needs a row that a slow disk has and memory has not.
+    pub fn read_resident<G: Group, R>(
+        &self,
+        group: G,
+        read: impl FnOnce(&G::Machine, &dyn State, Time) -> Result<R, KvError>,
+    ) -> Result<Result<R, Miss>, RpcError> {
+        let found = self.host.read(group.id(), |it, state, now| {
+            state.if_resident(|state| read(G::machine(it), state, now))
+        });
+        match found? {
+            Ok(result) => result.map(Ok).map_err(|fault| self.stop(fault)),
+            Err(miss) => Ok(Err(miss)),
+        }
+    }
+
     /// Like [`Node::read`], but it does not wait for the disk on this thread. If `read` needs a row
     /// that is not in memory, that is fetched on another, and `read` is run again.
     pub async fn read_or_fetch<G: Group, R>(
@@ -193,18 +208,15 @@ impl Node {
     ) -> Result<R, RpcError> {
         let mut admission = None;
         for _ in 0..MAX_FETCHES_PER_READ {
-            let found = self.host.read(group.id(), |it, state, now| {
-                state.if_resident(|state| read(G::machine(it), state, now))
-            });
-            match found? {
-                Ok(result) => return result.map_err(|fault| self.stop(fault)),
+            match self.read_resident(group, &mut read)? {
+                Ok(found) => return Ok(found),
                 Err(miss) => Box::pin(self.fetch(miss, &mut admission)).await?,
             }
         }
         self.read(group, read)
     }
 
-    async fn fetch(&self, miss: Miss, admission: &mut Option<Admission>) -> Result<(), RpcError> {
+    pub async fn fetch(&self, miss: Miss, admission: &mut Option<Admission>) -> Result<(), RpcError> {
         let admission = match admission {
             Some(admission) => admission,
             None => admission.insert(self.fetcher.admit().await.ok_or(RpcError::Behind)?),

@@ -16,6 +16,8 @@ pub enum Bug {
     TrustOldLog,
     /// A replica answers a read without confirming that it is up to date.
     ReadWithoutConfirming,
+    /// The read port confirms a call by an ask that left before the call came.
+    JoinEarlierBatch,
     /// A repeated request is run again.
     ForgetOutcomes,
     /// A read does not wait for the intent on its name.

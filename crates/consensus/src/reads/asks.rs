@@ -7,11 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use tidewater_protocol::{GroupId, NodeId};
 use tokio::sync::Notify;
 
-use super::ReadVote;
 use super::bulletin::{Ask, PeerReadVotes, ReadIndexResponse};
+use super::{ReadState, ReadVote};
+use crate::message::Position;
 
 /// An ask that outlasts this many retries may have been lost, and makes room for another.
 const ASK_RETRIES: u64 = 40;
@@ -34,6 +36,14 @@ pub struct Need {
 impl Need {
     /// That of a reader who waits only for the next retry.
     pub const NEVER_MET: Need = Need { ticket: 0, count: usize::MAX, leader: None };
+}
+
+/// What a reader may conclude from all that has been heard since it came.
+pub enum Verdict {
+    Confirmed,
+    /// It may go on once this entry is applied.
+    Unapplied(Position),
+    Unheard(Need),
 }
 
 /// The readers that have the same need of the same voters.
@@ -62,6 +72,8 @@ struct Peer {
     is_wanted: bool,
     /// Whether its last ask failed or took long. Others are then preferred.
     has_disappointed: bool,
+    /// Whether its last ask failed or was given up.
+    is_out_of_reach: bool,
 }
 
 struct Asked {
@@ -77,18 +89,34 @@ impl Asks {
     }
 
     /// Whether `node` speaks for a reader with that ticket. This node always does.
-    pub fn has_heard(&self, node: NodeId, ticket: RoundId) -> bool {
+    fn has_heard(&self, node: NodeId, ticket: RoundId) -> bool {
         node == self.me || self.peers.get(&node).is_some_and(|peer| peer.answered >= ticket)
     }
 
     /// The stances of the peers that speak for a reader with that ticket.
-    pub fn heard(
+    fn heard(
         &self,
         group: GroupId,
         ticket: RoundId,
     ) -> impl Iterator<Item = (NodeId, ReadVote)> + Clone {
         let fresh = self.peers.iter().filter(move |(_, peer)| peer.answered >= ticket);
         fresh.map(move |(&node, peer)| (node, peer.mirror.stance(group)))
+    }
+
+    /// Applies the rules of `standing` for a reader of `group` with that ticket.
+    pub fn judge(&self, group: GroupId, standing: &ReadState, ticket: RoundId) -> Verdict {
+        let voters = &standing.members.placement.voters;
+        let heard = voters.iter().filter(|&&voter| self.has_heard(voter, ticket)).count();
+        let stances = self.heard(group, ticket).chain([(self.me, standing.stance)]);
+        match (heard >= standing.majority()).then(|| standing.needed_entry(stances)).flatten() {
+            Some(entry) if standing.has_applied(entry) => Verdict::Confirmed,
+            Some(entry) => Verdict::Unapplied(entry),
+            None => {
+                let leader =
+                    standing.leader_to_ask(heard).filter(|&it| !self.has_heard(it, ticket));
+                Verdict::Unheard(Need { ticket, count: standing.majority().max(heard + 1), leader })
+            }
+        }
     }
 
     /// The bell of those who have this need already, if any do.
@@ -99,12 +127,28 @@ impl Asks {
 
     /// Has enough of the voters asked. The bell rings when the need is met, or at the next retry.
     pub fn gather(&mut self, need: Need, voters: &Voters) -> Arc<Notify> {
-        let mut ranked = Vec::from_iter(voters.iter().copied());
-        ranked.sort_by_key(|&node| self.rank(node, need));
-        ranked.into_iter().take(need.count).for_each(|node| self.want(node, need.ticket));
+        self.want_enough(need, voters);
         let bell = Arc::<Notify>::default();
         self.companies.push(WaiterGroup { need, voters: voters.clone(), bell: bell.clone() });
         bell
+    }
+
+    /// Has the best voters asked that would meet the need. Returns whether all of those are likely to answer.
+    pub fn want_enough(&mut self, need: Need, voters: &Voters) -> bool {
+        let mut ranked: SmallVec<[_; 8]> =
+            voters.iter().map(|&node| (self.rank(node, need), node)).collect();
+        ranked.sort_unstable();
+        let mut are_in_reach = true;
+        for &(_, node) in ranked.iter().take(need.count) {
+            self.want(node, need.ticket);
+            are_in_reach &= self.peers.get(&node).is_none_or(|peer| !peer.is_out_of_reach);
+        }
+        are_in_reach
+    }
+
+    /// The few that were asked may be dead or in an election.
+    pub fn want_all_anew(&mut self, voters: &Voters) {
+        voters.iter().for_each(|&voter| self.want(voter, self.next_ticket));
     }
 
     /// Orders the voters, the best to ask first: those that have been heard or must be, those that
@@ -112,15 +156,15 @@ impl Asks {
     /// soonest. Ties go to the ids that follow this one, which spreads the asks over the nodes.
     fn rank(&self, node: NodeId, Need { ticket, leader, .. }: Need) -> impl Ord + use<> {
         let is_settled = self.has_heard(node, ticket) || Some(node) == leader;
-        let prospects = self.peers.get(&node).map_or((false, true, None), |peer| {
+        let prospects = self.peers.get(&node).map_or((false, false, true, None), |peer| {
             let open = peer.asked.as_ref().map(|asked| asked.ticket);
-            (peer.has_disappointed, !peer.is_wanted && open < Some(ticket), open)
+            (peer.is_out_of_reach, peer.has_disappointed, !peer.is_wanted && open < Some(ticket), open)
         });
         (!is_settled, prospects, node < self.me, node)
     }
 
     /// Sees to it that `node` gets an ask with that ticket or a later one.
-    pub fn want(&mut self, node: NodeId, ticket: RoundId) {
+    fn want(&mut self, node: NodeId, ticket: RoundId) {
         if !self.has_heard(node, ticket) {
             let peer = self.peers.entry(node).or_default();
             peer.is_wanted |= peer.asked.as_ref().is_none_or(|asked| asked.ticket < ticket);
@@ -138,6 +182,14 @@ impl Asks {
         Some((node, ticket, peer.mirror.ask()))
     }
 
+    /// The open asks that have taken long.
+    pub fn overdue(&self) -> impl Iterator<Item = (NodeId, RoundId, Ask)> {
+        self.peers.iter().filter_map(|(&node, peer)| {
+            let asked = peer.asked.as_ref().filter(|it| it.is_overdue(self.retries))?;
+            Some((node, asked.ticket, peer.mirror.ask()))
+        })
+    }
+
     /// Returns the bells that should be rung.
     pub fn handle_answer(
         &mut self,
@@ -148,6 +200,7 @@ impl Asks {
         let Some(peer) = self.peers.get_mut(&from) else { return Vec::new() };
         let Some(asked) = peer.asked.take_if(|it| it.ticket == ticket) else { return Vec::new() };
         peer.mirror.update(update);
+        peer.is_out_of_reach = false;
         (peer.answered, peer.has_disappointed) = (ticket, asked.is_overdue(self.retries));
         let mut companies = std::mem::take(&mut self.companies);
         let bells = companies.extract_if(.., |it| self.has_met(it)).map(|it| it.bell).collect();
@@ -163,8 +216,11 @@ impl Asks {
 
     /// The ask got no answer. Its peer is not asked again before the next retry.
     pub fn handle_failure(&mut self, at: NodeId) {
-        if let Some(Peer { asked: Some(asked), has_disappointed, .. }) = self.peers.get_mut(&at) {
-            (asked.last_retry, *has_disappointed) = (self.retries + 1, true);
+        if let Some(peer) = self.peers.get_mut(&at)
+            && let Some(asked) = &mut peer.asked
+        {
+            asked.last_retry = self.retries + 1;
+            (peer.has_disappointed, peer.is_out_of_reach) = (true, true);
         }
     }
 
@@ -174,7 +230,7 @@ impl Asks {
         for peer in self.peers.values_mut() {
             peer.has_disappointed |=
                 peer.asked.as_ref().is_some_and(|it| it.is_overdue(self.retries));
-            peer.asked.take_if(|asked| asked.last_retry <= self.retries);
+            peer.is_out_of_reach |= peer.asked.take_if(|asked| asked.last_retry <= self.retries).is_some();
         }
         self.companies.drain(..).map(|company| company.bell).collect()
     }

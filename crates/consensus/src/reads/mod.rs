@@ -6,9 +6,11 @@
 //! no read waits for a driver's turn.
 //!
 //! Read `standing` first, which says why this is safe. The rest makes it cheap: `bulletin` keeps
-//! answers small, `asks` shares them among readers, and `confirmer` makes the calls.
+//! answers small, `asks` shares them among readers, and `confirmer` makes the calls. The threads of the
+//! read port make their own, through `batches`.
 
 mod asks;
+mod batches;
 mod bulletin;
 mod confirmer;
 mod standing;
@@ -25,7 +27,8 @@ use tokio::sync::futures::OwnedNotified;
 use crate::group::Group;
 use crate::message::Position;
 pub use asks::RoundId;
-use asks::{Asks, Need, Voters};
+use asks::{Asks, Need, Verdict, Voters};
+pub use batches::{BatchConfirmer, Confirmation, Confirming};
 pub use bulletin::{Ask, ReadIndexResponse, ReadVoteTable};
 pub use confirmer::confirm_reads;
 pub use standing::{LeaderCommit, ReadState, ReadVote};
@@ -94,21 +97,16 @@ impl Reads {
         let (next_ticket, voters) = (asks.next_ticket, &standing.members.placement.voters);
         let Arrival { ticket, retries } =
             *arrival.get_or_insert(Arrival { ticket: next_ticket, retries: asks.retries });
-        let heard = voters.iter().filter(|&&voter| asks.has_heard(voter, ticket)).count();
-        let stances = asks.heard(group, ticket).chain([(self.me, standing.stance)]);
-        match (heard >= standing.majority()).then(|| standing.needed_entry(stances)).flatten() {
-            Some(entry) if standing.has_applied(entry) => return Ok(Finding::Confirmed),
-            Some(entry) => return Ok(Finding::Unapplied(entry)),
-            None if asks.retries >= retries + MAX_RETRIES => {
+        let need = match asks.judge(group, standing, ticket) {
+            Verdict::Confirmed => return Ok(Finding::Confirmed),
+            Verdict::Unapplied(entry) => return Ok(Finding::Unapplied(entry)),
+            Verdict::Unheard(_) if asks.retries >= retries + MAX_RETRIES => {
                 return Err(RpcError::NotLeader { hint: standing.other_leader });
             }
-            None => {}
-        }
-        let leader = standing.leader_to_ask(heard).filter(|&it| !asks.has_heard(it, ticket));
-        let need = Need { ticket, count: standing.majority().max(heard + 1), leader };
-        // After a retry, the few that were asked may be dead or in an election. So all are asked anew.
+            Verdict::Unheard(need) => need,
+        };
         if asks.retries > retries {
-            voters.iter().for_each(|&voter| asks.want(voter, next_ticket));
+            asks.want_all_anew(voters);
             self.has_work.notify_one();
         }
         Ok(Finding::Wait(self.bell_for(&mut asks, need, voters)))

@@ -1,40 +1,48 @@
-//! The links between directories that a node has met. Each is a fact about a stretch of the past, so
+//! The paths that a node has met, each found with one probe. Each is a fact about a stretch of the past, so
 //! none is ever wrong: whether a path still holds is for the shard at its end to say.
+
+use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{Equivalent, OptionsBuilder, Weighter};
+use quick_cache::{OptionsBuilder, Weighter};
+use smallvec::SmallVec;
 use tidewater_protocol::by_path::Link;
-use tidewater_protocol::{DirId, Name, Time, Timed};
+use tidewater_protocol::{Name, Time, Timed};
 
-/// About five thousand directories. Memory is taken only as it is needed.
+/// About three thousand directories. Memory is taken only as it is needed.
 const MIN_BYTES: u64 = 1 << 20;
 
-/// What a link costs beside its name: its slot, half a slot to remember one that was evicted, and
-/// their places in the hash table.
-const LINK_BYTES: u64 = 184;
+/// What a path costs beside its links and the bytes of a long key: its slot, half a slot to remember one that was
+/// evicted, and their places in the hash table.
+const PATH_BYTES: usize = 208;
 const LOCKS: usize = 16;
 
-/// Each link with a time at which the coordinator had it.
-pub struct KnownPaths(Cache<(DirId, Name), Timed<Link>, InBytes, FixedState>);
+/// The names of a path, each after a slash. Most fit in the slot itself, which spares a cache miss.
+type Key = SmallVec<[u8; 56]>;
 
-/// Borrows the name of a key, and hashes the same.
-#[derive(Hash)]
-struct Wanted<'a>(DirId, &'a Name);
+/// The links along a path, and a time at which the coordinator had them all.
+pub type Chain = Timed<Arc<[Link]>>;
 
-impl Equivalent<(DirId, Name)> for Wanted<'_> {
-    fn equivalent(&self, (parent, name): &(DirId, Name)) -> bool {
-        self.0 == *parent && self.1 == name
-    }
-}
+pub struct KnownPaths(Cache<Key, Chain, InBytes, FixedState>);
 
 #[derive(Clone)]
 struct InBytes;
 
-impl Weighter<(DirId, Name), Timed<Link>> for InBytes {
-    fn weight(&self, (_, name): &(DirId, Name), _: &Timed<Link>) -> u64 {
-        LINK_BYTES + name.as_bytes().len() as u64
+impl Weighter<Key, Chain> for InBytes {
+    fn weight(&self, key: &Key, chain: &Chain) -> u64 {
+        let key_bytes = if key.spilled() { key.capacity() } else { 0 };
+        (PATH_BYTES + key_bytes + size_of_val(&*chain.value)) as u64
     }
+}
+
+fn key_of<'a>(names: impl IntoIterator<Item = &'a Name>) -> Key {
+    let mut key = Key::new();
+    for name in names {
+        key.push(b'/');
+        key.extend_from_slice(name.as_bytes());
+    }
+    key
 }
 
 impl KnownPaths {
@@ -43,7 +51,7 @@ impl KnownPaths {
         let bytes = bytes.max(MIN_BYTES);
         let options = OptionsBuilder::new()
             .shards(LOCKS)
-            .estimated_items_capacity((bytes / LINK_BYTES) as usize)
+            .estimated_items_capacity(bytes as usize / (2 * PATH_BYTES))
             .weight_capacity(bytes)
             .build();
         let options = options.expect("both capacities are given");
@@ -51,43 +59,34 @@ impl KnownPaths {
         KnownPaths(Cache::with_options(options, InBytes, hasher, lifecycle))
     }
 
-    /// The links along the whole of `names`, and a time by which none of them had ended.
-    pub fn chain(&self, names: &[Name]) -> Option<Timed<Vec<Link>>> {
-        let mut chain = Timed { time: Time::MAX, value: Vec::with_capacity(names.len()) };
-        let mut parent = DirId::ROOT;
-        for name in names {
-            let Timed { time, value: link } = self.0.get(&Wanted(parent, name))?;
-            (parent, chain.time) = (link.id, chain.time.min(time));
-            chain.value.push(link);
-        }
-        Some(chain).filter(|_| !names.is_empty())
+    /// The links along the whole of `names`.
+    pub fn chain(&self, names: &[Name]) -> Option<Chain> {
+        self.0.get(&key_of(names))
     }
 
     /// Takes in all the `links` that the coordinator had along `names` at `time`.
     pub fn learn(&self, names: &[Name], links: &[Link], time: Time) {
-        let mut parent = DirId::ROOT;
-        for (name, &link) in names.iter().zip(links) {
-            self.0.insert((parent, name.clone()), Timed { time, value: link });
-            parent = link.id;
-        }
-        if let Some(missing) = names.get(links.len()) {
-            self.0.remove(&Wanted(parent, missing));
+        match links.len() == names.len() && !names.is_empty() {
+            true => self.0.insert(key_of(names), Timed { time, value: links.into() }),
+            false => drop(self.0.remove(&key_of(names))),
         }
     }
 
-    /// Takes in a link that nobody has asked for. One that is known already has a better `since`.
-    pub fn overhear(&self, parent: DirId, name: Name, link: Timed<Link>) {
-        let known = self.0.peek(&Wanted(parent, &name));
-        if known.is_none_or(|known| known.value.id != link.value.id) {
-            self.0.insert((parent, name), link);
+    /// Takes in a directory that nobody has asked for, in the one that `names` and `links` lead to. A path that is known
+    /// already has a better `since`.
+    pub fn overhear(&self, names: &[Name], links: &[Link], name: &Name, link: Timed<Link>) {
+        let key = key_of(names.iter().chain([name]));
+        let known = self.0.peek(&key).and_then(|chain| chain.value.last().map(|last| last.id));
+        if known != Some(link.value.id) {
+            let value = links.iter().copied().chain([link.value]).collect();
+            self.0.insert(key, Timed { time: link.time, value });
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::by_path::follow;
-    use tidewater_protocol::{Access, User};
+    use tidewater_protocol::{Access, DirId};
 
     use super::*;
 
@@ -103,22 +102,23 @@ mod tests {
     }
 
     #[test]
-    fn links_from_different_times_make_a_path_only_if_all_held_at_once() {
-        let after_learning_again = |since| {
-            let (known, names) = known();
-            known.learn(&names[..1], &[link(1, since)], Time(30));
-            let chain = known.chain(&names).unwrap();
-            follow(&chain.value, &User::ROOT, chain.time)
-        };
-        let whole = Timed { time: Time(10), value: vec![DirId(1), DirId(2)] };
-        assert_eq!(after_learning_again(10), whole);
-        assert_eq!(after_learning_again(11).value, []);
+    fn links_from_different_times_never_make_a_path() {
+        let (known, names) = known();
+        known.learn(&names[..1], &[link(1, 11)], Time(30));
+        let chain = known.chain(&names).unwrap();
+        assert_eq!((chain.time, &*chain.value), (Time(10), &[link(1, 5), link(2, 5)][..]));
     }
 
     #[test]
-    fn a_link_that_the_coordinator_no_longer_has_is_dropped() {
+    fn a_path_that_the_coordinator_no_longer_has_is_dropped() {
         let (known, names) = known();
+        known.learn(&names[..1], &[link(1, 5)], Time(10));
         known.learn(&names, &[link(1, 5)], Time(20));
         assert!(known.chain(&names).is_none() && known.chain(&names[..1]).is_some());
+    }
+
+    #[test]
+    fn the_same_letters_in_other_names_are_another_path() {
+        assert!(known().0.chain(&[Name::new("ab").unwrap()]).is_none());
     }
 }

@@ -10,21 +10,27 @@ mod known;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewater_kv::{KvError, State};
 use tidewater_namespace::coordinator;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::by_path::{ByPath, Link, PathRead, Walked, follow};
-use tidewater_protocol::read::{List, Lookup, Resolve, When};
+use tidewater_protocol::read::{Answer, List, Lookup, Resolve, Scope, When};
 use tidewater_protocol::{
-    DirId, FsError, GroupId, MAX_DEPTH, Name, Resolved, RpcError, Time, Timed, call,
+    DirId, FsError, GroupId, MAX_DEPTH, Name, Resolved, Role, RpcError, Time, Timed, call,
 };
 
 use crate::hindsight::PastRead;
 use crate::machine::TheCoordinator;
-use crate::node::{Node, authorize};
+use crate::node::{Node, authorize, permit};
+use crate::reads::Present;
+use known::Chain;
 pub use known::KnownPaths;
 
 /// A path that had stood for ten minutes is taken to stand for one more.
 const STOOD_PER_TRUSTED: u32 = 10;
+
+/// Each sibling is kept with its whole path, so those of a deeper one would push out too much. A guess.
+const MAX_DEPTH_WITH_SIBLINGS: usize = 32;
 
 /// Asks a replica of the coordinator for the links along a path from the root.
 #[derive(Serialize, Deserialize)]
@@ -40,6 +46,34 @@ struct Traced {
     /// Some directories beside the last, if they were asked for and the links reach it.
     /// They warm a node many times faster, which one that has the coordinator itself does not need.
     siblings: Vec<(Name, DirId)>,
+}
+
+/// The directories along a path, as far as a user may follow it.
+pub struct Way {
+    pub dirs: Timed<Vec<DirId>>,
+    /// Whether it is from the known paths, so that the coordinator may know better.
+    is_remembered: bool,
+}
+
+impl Way {
+    /// The directory at the end of a path of that `depth`, if the way gets there and this node holds its shard.
+    pub fn end(&self, node: &Node, depth: usize) -> Option<Resolved> {
+        let dir = Resolved::along(self.dirs.clone());
+        (dir.via.len() == depth && node.holds(node.shards.of(dir.id))).then_some(dir)
+    }
+
+    /// Whether the path must be traced anew, given what the shard at its end has answered.
+    pub fn is_outdated_by<T>(&self, answer: &Answer<T>) -> bool {
+        self.is_remembered && matches!(answer.value, Err(FsError::StalePath))
+    }
+}
+
+/// No path that is resolved for a read at `when` may be dated later than this.
+fn latest_for_paths(present: Present, when: When) -> Result<Time, RpcError> {
+    Ok(match present.resolve(when)? {
+        When::Latest { .. } => Time::MAX,
+        When::At(time) => time,
+    })
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
@@ -59,93 +93,99 @@ impl Node {
         call: Resolve,
     ) -> Result<Timed<Vec<DirId>>, RpcError> {
         authorize(&context, &call.user)?;
-        let latest = self.latest_for_paths(call.when)?;
+        let latest = latest_for_paths(Present::of(self), call.when)?;
         self.read_or_fetch(TheCoordinator, |_, state, now| {
             coordinator::resolve(state, &call.user, &call.names, latest.min(now))
         })
         .await
     }
 
-    /// No path that is resolved for a read at `when` may be dated later than this.
-    fn latest_for_paths(&self, when: When) -> Result<Time, RpcError> {
-        Ok(match self.in_region(when)? {
-            When::Latest { .. } => Time::MAX,
-            When::At(time) => time,
-        })
-    }
-
     async fn by_path<R: PathRead + PastRead<Value = R::Found>>(
         self: Arc<Self>,
         context: Context,
-        ByPath { names, read }: ByPath<R>,
+        ByPath { names, mut read }: ByPath<R>,
     ) -> Result<Walked<R::Found>, RpcError> {
-        let user = &read.scope().user;
-        authorize(&context, user)?;
+        let present = Present::of(&self);
+        let mut at_hand = self.way_at_hand(&context.role, present, &names, read.scope())?;
+        loop {
+            let way = match at_hand.take() {
+                Some(way) => way,
+                None => Box::pin(self.trace_way(present, &names, read.scope())).await?,
+            };
+            let Some(dir) = way.end(&self, names.len()) else {
+                return Ok(Walked { dirs: way.dirs, answer: None });
+            };
+            read.scope_mut().dir = dir;
+            let answer = self.query(&context, &read).await?;
+            if !way.is_outdated_by(&answer) {
+                return Ok(Walked { dirs: way.dirs, answer: Some(answer) });
+            }
+        }
+    }
+
+    /// The way along `names`, if it is known, or this node has the coordinator's rows for it in memory.
+    pub fn way_at_hand(
+        &self,
+        role: &Role,
+        present: Present,
+        names: &[Name],
+        Scope { user, when, .. }: &Scope,
+    ) -> Result<Option<Way>, RpcError> {
+        permit(role.speaks_for(user))?;
         if names.len() > MAX_DEPTH {
             return Err(RpcError::Malformed("the path is too deep".into()));
         }
-        let latest = self.latest_for_paths(read.scope().when)?;
-        let open = |chain: Timed<Vec<Link>>| follow(&chain.value, user, latest.min(chain.time));
-
-        let chain = self.paths.chain(&names);
-        let with_siblings = chain.is_none();
-        let known = chain.filter(|chain| self.is_worth_trying(chain)).map(open);
-        if let Some(dirs) = known.filter(|dirs| dirs.value.len() == names.len()) {
-            let walked = self.read_at_end(&context, &names, dirs, &read).await?;
-            if !matches!(walked.answer, Some(Timed { value: Err(FsError::StalePath), .. })) {
-                return Ok(walked);
+        let latest = latest_for_paths(present, *when)?;
+        if let Some(chain) = self.paths.chain(names).filter(|chain| self.is_worth_trying(chain)) {
+            let dirs = follow(&chain.value, user, latest.min(chain.time));
+            if dirs.value.len() == names.len() {
+                return Ok(Some(Way { dirs, is_remembered: true }));
             }
         }
-        let dirs = open(Box::pin(self.trace(Trace { names: names.clone(), with_siblings })).await?);
-        self.read_at_end(&context, &names, dirs, &read).await
-    }
-
-    async fn read_at_end<R: PathRead + PastRead<Value = R::Found>>(
-        self: &Arc<Self>,
-        context: &Context,
-        names: &[Name],
-        dirs: Timed<Vec<DirId>>,
-        read: &R,
-    ) -> Result<Walked<R::Found>, RpcError> {
-        let (dir, mut answer) = (Resolved::along(dirs.clone()), None);
-        if dirs.value.len() == names.len() && self.holds(self.shards.of(dir.id)) {
-            let mut read = read.clone();
-            read.scope_mut().dir = dir;
-            answer = Some(self.query(context, &read).await?);
-        }
-        Ok(Walked { dirs, answer })
+        let trace = |_: &_, state: &dyn State, time| trace_in(state, time, names, false);
+        let Ok(Ok(Timed { time, value })) = self.read_resident(TheCoordinator, trace) else {
+            return Ok(None);
+        };
+        self.paths.learn(names, &value.links, time);
+        Ok(Some(Way { dirs: follow(&value.links, user, latest.min(time)), is_remembered: false }))
     }
 
     /// Whether to use a known path without asking the coordinator. If this node holds the shard at
     /// its end, the read itself shows whether it is stale. If not, this node would never find out,
     /// so it trusts the path only for a part of the time that it had stood when the coordinator
     /// last had it.
-    fn is_worth_trying(&self, Timed { time, value: links }: &Timed<Vec<Link>>) -> bool {
+    fn is_worth_trying(&self, Timed { time, value: links }: &Chain) -> bool {
         let since = links.iter().map(|link| link.since).max().unwrap_or_default();
         links.last().is_some_and(|last| self.holds(self.shards.of(last.id)))
             || self.now().since(*time) <= time.since(since) / STOOD_PER_TRUSTED
     }
 
-    /// The links along a path as far as the coordinator has them, and its time.
-    async fn trace(&self, call: Trace) -> Result<Timed<Vec<Link>>, RpcError> {
+    /// The way along `names` as far as some replica of the coordinator has it.
+    async fn trace_way(
+        &self,
+        present: Present,
+        names: &[Name],
+        Scope { user, when, .. }: &Scope,
+    ) -> Result<Way, RpcError> {
         let Timed { time, value: Traced { links, siblings } } =
-            match self.trace_here(&call.names, false).await {
+            match self.trace_here(names, false).await {
                 Ok(traced) => traced,
                 Err(_) => {
-                    let map = self.map();
-                    let replicas = map.replicas(GroupId::Coordinator, self.region);
-                    self.call_any(replicas, &call).await?
+                    let with_siblings =
+                        names.len() <= MAX_DEPTH_WITH_SIBLINGS && self.paths.chain(names).is_none();
+                    let (map, call) = (self.map(), Trace { names: names.to_vec(), with_siblings });
+                    self.call_any(map.replicas(GroupId::Coordinator, self.region), &call).await?
                 }
             };
-        self.paths.learn(&call.names, &links, time);
-        if let Some((last, above)) = links.split_last() {
-            let parent = above.last().map_or(DirId::ROOT, |link| link.id);
+        self.paths.learn(names, &links, time);
+        if let Some((last, above)) = links.split_last().filter(|_| links.len() == names.len()) {
             for (name, id) in siblings.into_iter().filter(|it| self.holds(self.shards.of(it.1))) {
                 let value = Link { id, gate: last.gate, since: time };
-                self.paths.overhear(parent, name, Timed { time, value });
+                self.paths.overhear(&names[..above.len()], above, &name, Timed { time, value });
             }
         }
-        Ok(Timed { time, value: links })
+        let dirs = follow(&links, user, latest_for_paths(present, *when)?.min(time));
+        Ok(Way { dirs, is_remembered: false })
     }
 
     async fn trace_here(
@@ -153,16 +193,24 @@ impl Node {
         names: &[Name],
         with_siblings: bool,
     ) -> Result<Timed<Traced>, RpcError> {
-        self.read_or_fetch(TheCoordinator, |_, state, time| {
-            let links = coordinator::trace(state, names)?;
-            let siblings = match &links[..] {
-                [.., parent, _] if with_siblings && links.len() == names.len() => {
-                    coordinator::first_children(state, parent.id)?
-                }
-                _ => Vec::new(),
-            };
-            Ok(Timed { time, value: Traced { links, siblings } })
-        })
-        .await
+        let trace = |_: &_, state: &dyn State, time| trace_in(state, time, names, with_siblings);
+        self.read_or_fetch(TheCoordinator, trace).await
     }
+}
+
+/// What the coordinator's `state`, which is of that `time`, has along `names`.
+fn trace_in(
+    state: &dyn State,
+    time: Time,
+    names: &[Name],
+    with_siblings: bool,
+) -> Result<Timed<Traced>, KvError> {
+    let links = coordinator::trace(state, names)?;
+    let siblings = match &links[..] {
+        [.., parent, _] if with_siblings && links.len() == names.len() => {
+            coordinator::first_children(state, parent.id)?
+        }
+        _ => Vec::new(),
+    };
+    Ok(Timed { time, value: Traced { links, siblings } })
 }

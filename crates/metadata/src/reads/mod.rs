@@ -3,26 +3,31 @@
 //! Any replica answers. In the primary it first *confirms* that it has applied all that was
 //! committed before the call. Elsewhere it reads at a time that it has usually reached, and asks
 //! nobody.
+//!
+//! `rules` decides whether a read is ready and what it finds. This file does the waiting, for calls that come over
+//! connections and for those that the `port` could not answer at once.
+
+mod rules;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_kv::{KvError, State};
-use tidewater_namespace::shard::{Files, Polled, Query, Reading};
+use tidewater_namespace::shard::{Files, Polled};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::lease::{LastKnownLock, Ranges};
 use tidewater_protocol::read::{
     Answer, GetExtents, GetLayout, GetTailAt, List, Lookup, StatDir, When,
 };
 use tidewater_protocol::unfinished::ListUnfinished;
-use tidewater_protocol::{
-    Extent, FsError, Layout, Redact, Resolved, Role, RpcError, ShardId, Tail, Time, Timed,
-};
-use tokio::time::Instant;
+use tidewater_protocol::{Extent, FsError, Layout, Role, RpcError, ShardId, Tail, Time};
+use tokio::time::{Instant, timeout_at};
 
 use crate::ancestry::checked_user;
 use crate::hindsight::PastRead;
-use crate::node::{Node, authorize};
+use crate::node::{MAX_FETCHES_PER_READ, Node};
+pub use rules::Present;
+use rules::{Obstacle, Read, Step, conclude, release};
 
 /// How long a read in the primary waits for a leader or an intent. It outlasts an election.
 pub const PATIENCE: Duration = Duration::from_secs(1);
@@ -37,9 +42,6 @@ const STRAGGLER_PATIENCE: Duration = Duration::from_millis(5);
 /// A listing that takes many steps is given up after this long, since its caller may have gone.
 /// It is a guess, and enough to pass over some 50 million rows.
 const LONGEST_READ: Duration = Duration::from_secs(60);
-
-/// A path that is in steady use is dated anew sooner than this, and is not worth a second look.
-const SUSPECT_PATH_AGE: Duration = Duration::from_secs(2);
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router
@@ -63,80 +65,92 @@ impl Node {
         context: &Context,
         query: &Q,
     ) -> Result<Answer<Q::Value>, RpcError> {
-        let scope = query.scope();
-        authorize(context, &scope.user)?;
-        let shard = self.shards.of(scope.dir.id);
-        self.reads.count(shard);
-        let when = self.in_region(scope.when)?;
-        match when {
-            When::Latest { seen } if self.is_known_stale(shard, &scope.dir, seen) => {
-                return Ok(Timed { time: Time::ZERO, value: Err(FsError::StalePath) });
+        let role = &*context.role;
+        let mut read = Read::begin(self, role, Present::of(self), query)?;
+        loop {
+            match read.step(self, role, query)? {
+                Step::Ready(answer) => return Ok(answer),
+                Step::NotYet(Obstacle::Unconfirmed) => {}
+                // Few reads go on from here, and the others should not have to carry a timer around.
+                step => return Box::pin(self.finish_read(context, query, read, step)).await,
             }
-            When::Latest { .. } => self.host.confirm(shard.into()).await?,
-            When::At(time) if self.is_primary() => Box::pin(self.bring_to(shard, time)).await?,
-            When::At(_) => {}
-        }
-        let mut reading = Reading::new(when);
-        let poll = |it: &_, state: &dyn State, now| reading.poll(query, it, state, now);
-        let mut answer = match self.read_or_fetch(shard, poll).await? {
-            Polled::Ready(answer) => answer,
-            // Few reads go on from here, and the others should not have to carry a timer around.
-            polled => Box::pin(self.finish_read(query, when, reading, polled)).await?,
-        };
-        if let Some(user) = checked_user(context).filter(|_| query.is_of_the_past()) {
-            Box::pin(self.close_since(user, query, &mut answer)).await?;
-        } else if let (Some(user), Ok(value)) = (checked_user(context), &mut answer.value)
-            && let Some(ended) = query.ended(value)
-        {
-            Box::pin(self.veil_since(user, scope.dir.id, ended)).await?;
-        }
-        if let (Some(user), Ok(value)) = (context.role.user(), &mut answer.value) {
-            value.veil(user);
-        }
-        match answer {
-            // The caller did not ask for that time: this node's mark is out of date.
-            Timed { value: Err(FsError::Pruned), .. } if !matches!(scope.when, When::At(_)) => {
-                Err(RpcError::Behind)
-            }
-            answer => Ok(answer),
+            self.host.confirm(read.shard.into()).await?;
+            read.handle_prepared();
         }
     }
 
-    /// Polls a read until it is ready. The shard's lock and the thread are free between its steps.
-    async fn finish_read<Q: Query>(
+    /// Waits out one obstacle after another. The shard's lock and the thread are free between the steps.
+    async fn finish_read<Q: PastRead>(
         &self,
+        context: &Context,
         query: &Q,
-        when: When,
-        mut reading: Reading<Q>,
-        mut polled: Polled<Answer<Q::Value>>,
+        mut read: Read<Q>,
+        mut step: Step<Q::Value>,
     ) -> Result<Answer<Q::Value>, RpcError> {
-        let (shard, deadline) =
-            (self.shards.of(query.scope().dir.id), Instant::now() + LONGEST_READ);
+        let (role, shard, deadline) = (&*context.role, read.shard, Instant::now() + LONGEST_READ);
+        let (mut fetches, mut admission, mut blocked_until) = (0, None, None);
         loop {
-            match polled {
-                Polled::Ready(answer) => return Ok(answer),
+            let obstacle = match step {
+                Step::Ready(answer) => return Ok(answer),
                 _ if Instant::now() >= deadline => return Err(RpcError::Behind),
-                Polled::Detached(copy) => {
-                    (reading, polled) = self.step_detached(query.clone(), reading, copy).await?;
+                Step::NotYet(obstacle) => obstacle,
+            };
+            match obstacle {
+                Obstacle::Unconfirmed => unreachable!("a read is confirmed before all else"),
+                Obstacle::Unsealed(time) => {
+                    self.bring_to(shard, time).await?;
+                    read.handle_prepared();
+                }
+                Obstacle::Cold(miss) => {
+                    self.fetch(miss, &mut admission).await?;
+                    fetches += 1;
+                    read.waits_for_disk = fetches == MAX_FETCHES_PER_READ;
+                }
+                Obstacle::Blocked(now) => {
+                    let patience = || Instant::now() + self.patience(shard, read.when);
+                    let until = *blocked_until.get_or_insert_with(patience);
+                    let change = timeout_at(until, self.host.wait_past(shard.into(), now));
+                    change.await.map_err(|_| RpcError::Behind)??;
+                }
+                Obstacle::Paused => {
+                    (read.waits_for_disk, blocked_until) = (true, None);
+                    tokio::task::yield_now().await;
+                }
+                Obstacle::Slow(copy) => {
+                    let polled;
+                    (read.reading, polled) =
+                        self.step_detached(query.clone(), read.reading, copy).await?;
+                    step = match polled {
+                        Polled::Ready(answer) => conclude(role, query, answer)?,
+                        _ => Step::NotYet(Obstacle::Paused),
+                    };
                     continue;
                 }
-                Polled::Paused => tokio::task::yield_now().await,
-                Polled::Blocked => {}
+                Obstacle::OfThePast(mut answer) => {
+                    self.apply_hindsight(context, query, &mut answer).await?;
+                    return release(role, query, answer);
+                }
             }
-            let step = self.read_until(shard, self.patience(shard, when), |it, state, now| {
-                let polled = reading.poll(query, it, state, now)?;
-                Ok(Some(polled).filter(|it| !matches!(it, Polled::Blocked)))
-            });
-            polled = step.await?;
+            step = read.step(self, role, query)?;
+            // A read that waits for anything else must not keep others from the disk.
+            admission.take_if(|_| !matches!(step, Step::NotYet(Obstacle::Cold(_))));
         }
     }
 
-    /// A client whose path is stale has to start over anyway, so it need not wait for a
-    /// confirmation first.
-    fn is_known_stale(&self, shard: ShardId, dir: &Resolved, seen: Time) -> bool {
-        !dir.via.is_empty()
-            && seen.since(dir.at) >= SUSPECT_PATH_AGE
-            && self.read(shard, |it, _, _| Ok(it.has_broken(dir))) == Ok(true)
+    /// Takes out of `answer` what has been closed to the caller since its time.
+    async fn apply_hindsight<Q: PastRead>(
+        &self,
+        context: &Context,
+        query: &Q,
+        answer: &mut Answer<Q::Value>,
+    ) -> Result<(), RpcError> {
+        let Some(user) = checked_user(context) else { return Ok(()) };
+        if query.is_of_the_past() {
+            Box::pin(self.close_since(user, query, answer)).await?;
+        } else if let Some(ended) = answer.value.as_mut().ok().and_then(|it| query.ended(it)) {
+            Box::pin(self.veil_since(user, query.scope().dir.id, ended)).await?;
+        }
+        Ok(())
     }
 
     async fn get_layout(
@@ -250,15 +264,9 @@ impl Node {
         Ok(())
     }
 
-    /// What `when` means here. Outside the primary the latest state is that at the tide mark, or at
-    /// the latest time that the client has seen, so that it never goes back.
+    /// What `when` means here and now.
     pub fn in_region(&self, when: When) -> Result<When, RpcError> {
-        match when {
-            When::Latest { seen } if !self.is_primary() => {
-                Ok(When::At(self.tide.borrow().mark_for_reads().ok_or(RpcError::Behind)?.max(seen)))
-            }
-            when => Ok(when),
-        }
+        Present::of(self).resolve(when)
     }
 
     pub fn patience(&self, shard: ShardId, when: When) -> Duration {

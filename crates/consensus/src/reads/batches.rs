@@ -1,0 +1,137 @@
+//! Confirming reads for a thread that serves them in batches, and can neither sleep nor be woken for one of them.
+//!
+//! The argument and the choice of whom to ask are those of all other readers. But these asks travel as datagrams, so
+//! one that is late is sent again. Any copy's answer will do, since none left before the first.
+
+use std::time::Duration;
+
+use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::{GroupId, NodeId, RpcError};
+use tokio::time::Instant;
+
+use super::asks::{Asks, Verdict};
+use super::{Arrival, Ask, ReadIndexResponse, RoundId};
+use crate::message::Position;
+use crate::{Host, Machine};
+
+/// An ask is late after one to two of these. So a read that meets a lost packet or a paused voter still ends within 10 ms.
+const RETRY_PERIOD: Duration = Duration::from_millis(2);
+
+/// One thread's asks and their answers. It has no socket or timer of its own.
+pub struct BatchConfirmer<M: Machine> {
+    host: Host<M>,
+    asks: Asks,
+    /// Counts answers, failures and retries. Nothing else lets a reader that waits for voters go on.
+    events: u64,
+    retry_at: Option<Instant>,
+    repeats: Vec<(NodeId, RoundId, Ask)>,
+}
+
+/// How far one read's confirmation has come. A read arrives when it is first polled.
+#[derive(Default)]
+pub struct Confirmation(Stage);
+
+#[derive(Default, Clone, Copy)]
+enum Stage {
+    #[default]
+    New,
+    /// With the counts of events and of retries at the last look.
+    Asking { arrival: Arrival, events: u64, retries: u64 },
+    Applying(Position),
+}
+
+/// What came of polling a [`Confirmation`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Confirming {
+    /// The replica has applied all that was committed before the read arrived.
+    Done,
+    /// Voters have yet to answer.
+    Asking,
+    /// They have, and the replica has yet to apply an entry.
+    Applying,
+    /// It needs a voter that does not answer these asks. [`Host::confirm`] may still reach that one.
+    OutOfReach,
+}
+
+impl<M: Machine> BatchConfirmer<M> {
+    /// For the replicas of `host`, which runs on the node `me`.
+    pub fn new(host: Host<M>, me: NodeId) -> Self {
+        BatchConfirmer { host, asks: Asks::new(me), events: 0, retry_at: None, repeats: Vec::new() }
+    }
+
+    /// Whether [`BatchConfirmer::poll`] would only say [`Confirming::Asking`] again.
+    pub fn has_no_news_for(&self, confirmation: &Confirmation) -> bool {
+        matches!(confirmation.0, Stage::Asking { events, .. } if events == self.events)
+    }
+
+    /// Draws a conclusion from what has been heard since the read arrived, or else has more voters asked.
+    pub fn poll(
+        &mut self,
+        group: GroupId,
+        Confirmation(stage): &mut Confirmation,
+        now: Instant,
+    ) -> Result<Confirming, RpcError> {
+        if planted::is(Bug::ReadWithoutConfirming) {
+            return Ok(Confirming::Done);
+        }
+        let (standing, asks) = (self.host.for_reader(group)?.standing.lock(), &mut self.asks);
+        let (arrival, has_retried) = match *stage {
+            Stage::New => {
+                standing.admit_reader()?;
+                let earlier = u64::from(planted::is(Bug::JoinEarlierBatch) && asks.next_ticket > 1);
+                (Arrival { ticket: asks.next_ticket - earlier, retries: asks.retries }, false)
+            }
+            Stage::Asking { arrival, retries, .. } => (arrival, retries < asks.retries),
+            Stage::Applying(entry) if standing.has_applied(entry) => return Ok(Confirming::Done),
+            Stage::Applying(_) => return Ok(Confirming::Applying),
+        };
+        let need = match asks.judge(group, &standing, arrival.ticket) {
+            Verdict::Confirmed => return Ok(Confirming::Done),
+            Verdict::Unapplied(entry) => {
+                *stage = Stage::Applying(entry);
+                return Ok(Confirming::Applying);
+            }
+            Verdict::Unheard(need) => need,
+        };
+        let voters = &standing.members.placement.voters;
+        // Under load the retries never stop, so the first may come just after the read.
+        if has_retried && asks.retries > arrival.retries + 1 {
+            asks.want_all_anew(voters);
+        }
+        *stage = Stage::Asking { arrival, events: self.events, retries: asks.retries };
+        self.retry_at.get_or_insert(now + RETRY_PERIOD);
+        Ok(if asks.want_enough(need, voters) { Confirming::Asking } else { Confirming::OutOfReach })
+    }
+
+    /// The next ask to send, and to whom.
+    pub fn poll_ask(&mut self) -> Option<(NodeId, RoundId, Ask)> {
+        self.repeats.pop().or_else(|| self.asks.poll_ask())
+    }
+
+    /// Takes the answer to the ask with that number. A repeated or a late one is ignored.
+    pub fn handle_answer(&mut self, from: NodeId, ticket: RoundId, answer: ReadIndexResponse) {
+        self.asks.handle_answer(from, ticket, answer);
+        self.events += 1;
+    }
+
+    /// An ask could not be sent.
+    pub fn handle_failure(&mut self, at: NodeId) {
+        self.asks.handle_failure(at);
+        self.events += 1;
+    }
+
+    /// When [`BatchConfirmer::handle_time`] is due. The timer runs only while reads wait.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.retry_at
+    }
+
+    /// Has late asks sent again, and all voters asked for the reads that they hold up.
+    pub fn handle_time(&mut self, now: Instant) {
+        if self.retry_at.take_if(|due| *due <= now).is_some() {
+            self.asks.handle_retry();
+            self.repeats.clear();
+            self.repeats.extend(self.asks.overdue());
+            self.events += 1;
+        }
+    }
+}
