@@ -128,7 +128,7 @@ fn applied(sample: &Sample, shard: ShardId) -> Option<u64> {
 
 fn reads(vitals: &NodeVitals, shard: ShardId) -> u64 {
     match &vitals.duties {
-        RoleStats::Meta { reads } => reads.get(usize::from(shard.0)).copied().unwrap_or(0),
+        RoleStats::Meta { reads, .. } => reads.get(usize::from(shard.0)).copied().unwrap_or(0),
         RoleStats::Storage { .. } => 0,
     }
 }

@@ -22,7 +22,7 @@ use tidewater_protocol::read::{
 };
 use tidewater_protocol::write::{Mutate, Op};
 use tidewater_protocol::{
-    Access, DirId, FsError, MAX_DEPTH, Resolved, RpcError, Time, Timed, User, call,
+    Access, DirId, FsError, MAX_DEPTH, Resolved, Role, RpcError, Time, Timed, User, call,
 };
 
 use crate::hindsight::PastRead;

@@ -68,7 +68,7 @@ use std::sync::Arc;
 
 use tidewater_consensus::{Disks, Limits};
 use tidewater_kv::KvError;
-use tidewater_net::{Env, Router, Server, Task, serve};
+use tidewater_net::{Env, Router, Server, Task, serve_with_port};
 use tidewater_protocol::{ClusterMap, NodeId};
 
 use node::Node;
@@ -189,7 +189,7 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(node.clone().sync_tide(stored_mark)));
             tasks.push(env.spawn_owned(node.clone().report_to_primary()));
         }
-        let server = serve(env, &config.listen, router);
+        let server = serve_with_port(env, &config.listen, router, || reads::PortReads::new(&node));
         let server = server.map_err(|error| StartError::Listen(config.listen, error))?;
         Ok(MetadataServer { node, _server: server, _tasks: tasks })
     }

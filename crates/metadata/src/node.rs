@@ -216,7 +216,11 @@ impl Node {
         self.read(group, read)
     }
 
-    pub async fn fetch(&self, miss: Miss, admission: &mut Option<Admission>) -> Result<(), RpcError> {
+    pub async fn fetch(
+        &self,
+        miss: Miss,
+        admission: &mut Option<Admission>,
+    ) -> Result<(), RpcError> {
         let admission = match admission {
             Some(admission) => admission,
             None => admission.insert(self.fetcher.admit().await.ok_or(RpcError::Behind)?),

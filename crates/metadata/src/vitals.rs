@@ -17,7 +17,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
             uptime: traffic.uptime(),
             calls: traffic.tallies(),
             expiries: node.env.platform().expiries(),
-            duties: RoleStats::Meta { reads: node.reads.sums() },
+            duties: RoleStats::Meta { reads: node.reads.sums(), port: traffic.port_counts() },
             wall_clock: node.env.wall_time(),
             clock: Some(node.date_offset().date_of(node.estimated_now())),
         })

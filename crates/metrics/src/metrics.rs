@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewater_protocol::node::ReplicaStatus;
 use tidewater_protocol::registry::DiskReport;
-use tidewater_protocol::vitals::{Mending, NodeVitals, RoleStats, Tally};
+use tidewater_protocol::vitals::{Mending, NodeVitals, PortCounts, RoleStats, Tally};
 use tidewater_protocol::volume::RegionHealth;
 use tidewater_protocol::{Date, GroupId, Method, NodeId, RegionId, Time};
 
@@ -31,7 +31,8 @@ pub fn page(node: &Watched, reading: &Reading) -> String {
                 storage(&mut page, node, disks);
                 repair(&mut page, *damaged_blocks, mending);
             }
-            (RoleStats::Meta { reads }, Some(meta)) => {
+            (RoleStats::Meta { reads, port }, Some(meta)) => {
+                read_port(&mut page, port);
                 sets(&mut page, node.id, meta);
                 replicas(&mut page, node.id, meta);
                 load(&mut page, node.id, meta, reads);
@@ -89,6 +90,18 @@ fn calls(page: &mut Page, calls: &BTreeMap<u8, Tally>) {
         waits.part("_sum", &[("method", method)], tally.waited_us as f64 / 1e6);
         waits.part("_count", &[("method", method)], so_far);
     }
+}
+
+fn read_port(page: &mut Page, counts: &PortCounts) {
+    let &PortCounts { rounds, answered, handed_over, dropped, rejected_packets } = counts;
+    let outcomes = [("answered", answered), ("handed_over", handed_over), ("dropped", dropped)];
+    page.counter("port_calls_total", "Calls that came as datagrams.").by("outcome", outcomes);
+    page.counter("port_rounds_total", "Rounds of the read port's threads.").is(rounds);
+    page.counter(
+        "port_rejected_packets_total",
+        "Datagrams that were garbled, replayed or had no good ticket.",
+    )
+    .is(rejected_packets);
 }
 
 fn storage(page: &mut Page, node: &Watched, disks: &[DiskReport]) {

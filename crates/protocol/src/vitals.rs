@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Added;
 use crate::registry::DiskReport;
 use crate::{Date, call};
 
@@ -37,6 +38,9 @@ pub enum RoleStats {
     Meta {
         /// How many reads of each shard it has been asked for.
         reads: Vec<u64>,
+        /// What has become of the calls that came as datagrams.
+        #[serde(default, with = "Added::<2000>")]
+        port: PortCounts,
     },
     /// Those of a storage node.
     Storage {
@@ -47,6 +51,34 @@ pub enum RoleStats {
         /// What its keeper has done about that, and about lost disks.
         mending: Mending,
     },
+}
+
+/// A metadata node's counts of its read port.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PortCounts {
+    /// How often its threads have looked for work.
+    pub rounds: u64,
+    /// The clients' calls that they answered themselves.
+    pub answered: u64,
+    /// Those that had to wait, and were left to an ordinary handler.
+    pub handed_over: u64,
+    /// Those that got no answer because the node was overloaded.
+    pub dropped: u64,
+    /// The packets that were garbled or replayed, or had no good ticket.
+    pub rejected_packets: u64,
+}
+
+impl PortCounts {
+    /// The counts of both.
+    pub fn plus(self, other: PortCounts) -> PortCounts {
+        PortCounts {
+            rounds: self.rounds + other.rounds,
+            answered: self.answered + other.answered,
+            handed_over: self.handed_over + other.handed_over,
+            dropped: self.dropped + other.dropped,
+            rejected_packets: self.rejected_packets + other.rejected_packets,
+        }
+    }
 }
 
 /// A storage node's counts of repair.

@@ -158,7 +158,12 @@ impl Asks {
         let is_settled = self.has_heard(node, ticket) || Some(node) == leader;
         let prospects = self.peers.get(&node).map_or((false, false, true, None), |peer| {
             let open = peer.asked.as_ref().map(|asked| asked.ticket);
-            (peer.is_out_of_reach, peer.has_disappointed, !peer.is_wanted && open < Some(ticket), open)
+            (
+                peer.is_out_of_reach,
+                peer.has_disappointed,
+                !peer.is_wanted && open < Some(ticket),
+                open,
+            )
         });
         (!is_settled, prospects, node < self.me, node)
     }
@@ -230,7 +235,8 @@ impl Asks {
         for peer in self.peers.values_mut() {
             peer.has_disappointed |=
                 peer.asked.as_ref().is_some_and(|it| it.is_overdue(self.retries));
-            peer.is_out_of_reach |= peer.asked.take_if(|asked| asked.last_retry <= self.retries).is_some();
+            peer.is_out_of_reach |=
+                peer.asked.take_if(|asked| asked.last_retry <= self.retries).is_some();
         }
         self.companies.drain(..).map(|company| company.bell).collect()
     }

@@ -36,7 +36,11 @@ enum Stage {
     #[default]
     New,
     /// With the counts of events and of retries at the last look.
-    Asking { arrival: Arrival, events: u64, retries: u64 },
+    Asking {
+        arrival: Arrival,
+        events: u64,
+        retries: u64,
+    },
     Applying(Position),
 }
 
@@ -59,11 +63,6 @@ impl<M: Machine> BatchConfirmer<M> {
         BatchConfirmer { host, asks: Asks::new(me), events: 0, retry_at: None, repeats: Vec::new() }
     }
 
-    /// Whether [`BatchConfirmer::poll`] would only say [`Confirming::Asking`] again.
-    pub fn has_no_news_for(&self, confirmation: &Confirmation) -> bool {
-        matches!(confirmation.0, Stage::Asking { events, .. } if events == self.events)
-    }
-
     /// Draws a conclusion from what has been heard since the read arrived, or else has more voters asked.
     pub fn poll(
         &mut self,
@@ -73,6 +72,9 @@ impl<M: Machine> BatchConfirmer<M> {
     ) -> Result<Confirming, RpcError> {
         if planted::is(Bug::ReadWithoutConfirming) {
             return Ok(Confirming::Done);
+        }
+        if matches!(*stage, Stage::Asking { events, .. } if events == self.events) {
+            return Ok(Confirming::Asking);
         }
         let (standing, asks) = (self.host.for_reader(group)?.standing.lock(), &mut self.asks);
         let (arrival, has_retried) = match *stage {

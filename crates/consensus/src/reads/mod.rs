@@ -41,7 +41,6 @@ const MAX_RETRIES: u64 = 80;
 
 /// What the readers of one node share with its confirmer, which makes their calls and keeps their time.
 pub struct Reads {
-    me: NodeId,
     asks: Mutex<Asks>,
     /// Rung when there may be an ask to make, or a reader who relies on retries.
     has_work: Notify,
@@ -64,7 +63,7 @@ enum Finding {
 
 impl Reads {
     pub fn new(me: NodeId) -> Reads {
-        Reads { me, asks: Mutex::new(Asks::new(me)), has_work: Notify::new() }
+        Reads { asks: Mutex::new(Asks::new(me)), has_work: Notify::new() }
     }
 
     /// Waits until `replica` has applied all that was committed before this was first polled.

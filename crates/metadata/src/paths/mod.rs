@@ -93,7 +93,7 @@ impl Node {
         call: Resolve,
     ) -> Result<Timed<Vec<DirId>>, RpcError> {
         authorize(&context, &call.user)?;
-        let latest = latest_for_paths(Present::of(self), call.when)?;
+        let latest = latest_for_paths(Present::of(&self), call.when)?;
         self.read_or_fetch(TheCoordinator, |_, state, now| {
             coordinator::resolve(state, &call.user, &call.names, latest.min(now))
         })

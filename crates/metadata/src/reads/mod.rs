@@ -7,6 +7,7 @@
 //! `rules` decides whether a read is ready and what it finds. This file does the waiting, for calls that come over
 //! connections and for those that the `port` could not answer at once.
 
+mod port;
 mod rules;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::ancestry::checked_user;
 use crate::hindsight::PastRead;
 use crate::node::{MAX_FETCHES_PER_READ, Node};
+pub use port::PortReads;
 pub use rules::Present;
 use rules::{Obstacle, Read, Step, conclude, release};
 

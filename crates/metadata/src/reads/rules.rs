@@ -93,7 +93,12 @@ impl<Q: PastRead> Read<Q> {
         self.is_prepared = true;
     }
 
-    pub fn step(&mut self, node: &Node, role: &Role, query: &Q) -> Result<Step<Q::Value>, RpcError> {
+    pub fn step(
+        &mut self,
+        node: &Node,
+        role: &Role,
+        query: &Q,
+    ) -> Result<Step<Q::Value>, RpcError> {
         match self.when {
             _ if self.is_prepared => {}
             When::Latest { seen } if self.is_known_stale(node, &query.scope().dir, seen) => {

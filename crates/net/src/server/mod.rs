@@ -3,20 +3,21 @@
 //! Each connection is a `session`, which has the `router` start a handler for each call, keeps those
 //! that are `waiting`, and counts the `traffic`. It runs no call twice (`repeats`), and shows a caller
 //! with much to send that it is alive (`receipts`). No caller can take more than its share of the
-//! server's memory (`budget`), connections (`crowd`) or time (`turns`).
+//! server's memory (`budget`, `shares`), connections (`crowd`) or time (`turns`). Small reads may come to the `port` instead.
 
 mod budget;
 mod crowd;
 mod line;
+mod port;
 mod receipts;
 mod repeats;
 mod router;
 mod session;
+mod shares;
 mod traffic;
 mod turns;
 mod waiting;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -26,15 +27,11 @@ use budget::Budget;
 pub use budget::Charge;
 use crowd::ConnectionLimiter;
 pub use line::Line;
-pub use router::{Context, Router};
+use port::Port;
+pub use port::{FastPath, PeerCall, Progress, Reply};
+pub use router::{Context, Router, decode_call};
 use session::converse;
 pub use traffic::Traffic;
-use turns::FairScheduler;
-
-/// What a server holds for all clients together. Nodes have as much again to themselves, so that
-/// clients cannot starve them.
-const SERVER_CALLS: usize = 4 * MAX_OPEN_CALLS;
-const SERVER_BYTES: usize = 1 << 30;
 
 /// Those with the credentials of one user get one part in this many of what all clients do.
 pub(crate) const USER_PARTS: usize = 2;
@@ -50,6 +47,7 @@ const MAX_CLIENT_CONNECTIONS: usize = 18_000;
 pub struct Server {
     address: String,
     _accepting: Task,
+    _port: Option<Port>,
 }
 
 impl Server {
@@ -64,40 +62,32 @@ pub fn serve(env: &Env, address: &str, router: Router) -> io::Result<Server> {
     let listener = env.platform().listen(address)?;
     let address = listener.address();
     let accepting = env.spawn_owned(accept_forever(env.clone(), listener, Arc::new(router)));
-    Ok(Server { address, _accepting: accepting })
+    Ok(Server { address, _accepting: accepting, _port: None })
 }
 
-/// The nodes or the clients of one server.
-struct Callers {
-    budget: Arc<Budget>,
-    by_uid: BTreeMap<u32, (Arc<Budget>, FairScheduler)>,
-    crowd: ConnectionLimiter,
-}
-
-impl Callers {
-    /// What a connection shares with others.
-    fn share_of(&mut self, env: &Env, uid: Option<u32>) -> (Arc<Budget>, Option<FairScheduler>) {
-        let all = self.budget.clone();
-        let Some(uid) = uid else { return (all, None) };
-        let new = || Budget::new(SERVER_CALLS / USER_PARTS, SERVER_BYTES / USER_PARTS, Some(all));
-        let (budget, turns) =
-            self.by_uid.entry(uid).or_insert_with(|| (new(), FairScheduler::new(env)));
-        (budget.clone(), Some(turns.clone()))
-    }
+/// Like [`serve`], and also answers datagrams at the same address, by a `fast_path` for each of the port's threads.
+pub fn serve_with_port<F: FastPath>(
+    env: &Env,
+    address: &str,
+    router: Router,
+    fast_path: impl Fn() -> F,
+) -> io::Result<Server> {
+    let listener = env.platform().listen(address)?;
+    let address = listener.address();
+    let (port, router) = Port::open(env, &address, router, fast_path)?;
+    let accepting = env.spawn_owned(accept_forever(env.clone(), listener, router));
+    Ok(Server { address, _accepting: accepting, _port: Some(port) })
 }
 
 async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<Router>) {
-    let [mut nodes, mut clients] = [usize::MAX, MAX_CLIENT_CONNECTIONS].map(|limit| Callers {
-        budget: Budget::new(SERVER_CALLS, SERVER_BYTES, None),
-        by_uid: BTreeMap::new(),
-        crowd: ConnectionLimiter::new(limit),
-    });
+    let [mut nodes, mut clients] = [usize::MAX, MAX_CLIENT_CONNECTIONS].map(ConnectionLimiter::new);
     loop {
         let connection = listener.accept().await;
-        let callers = if connection.role.node().is_some() { &mut nodes } else { &mut clients };
-        let uid = connection.role.user().map(|user| user.uid);
-        let Some(admission) = callers.crowd.admit(uid) else { continue };
-        let (shared, turns) = callers.share_of(&env, uid);
+        let crowd = if connection.role.node().is_some() { &mut nodes } else { &mut clients };
+        let Some(admission) = crowd.admit(connection.role.user().map(|user| user.uid)) else {
+            continue;
+        };
+        let (shared, turns) = router.shares.of(&env, &connection.role);
         let budget = Budget::new(MAX_OPEN_CALLS, CONNECTION_BYTES, Some(shared));
         env.spawn(converse(env.clone(), router.clone(), budget, turns, connection, admission));
     }

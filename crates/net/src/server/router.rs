@@ -9,6 +9,7 @@ use tidewater_protocol::{Call, Method, PrimaryEpoch, Role, RpcError, codec};
 use tokio::sync::watch;
 
 use super::budget::{Budget, Charge};
+use super::shares::Shares;
 use crate::{Frame, Line, Traffic};
 
 /// The longest call from a user: twice the save of a file with the most spans. A decoded call can take
@@ -59,6 +60,7 @@ pub struct Router {
     pub(crate) news: Option<watch::Receiver<Bytes>>,
     pub(crate) poster: Option<(Method, watch::Receiver<Bytes>)>,
     pub(crate) traffic: Arc<Traffic>,
+    pub(super) shares: Shares,
 }
 
 impl Router {
@@ -153,6 +155,12 @@ impl Router {
     }
 }
 
+/// Decodes a call, or gives the failure that its caller is to get.
+pub fn decode_call<C: Call>(message: &[u8]) -> Result<C, RpcError> {
+    codec::decode_message(message)
+        .map_err(|error| RpcError::Malformed(format!("{:?}: {error}", C::METHOD)))
+}
+
 /// Handlers by their method's number.
 struct Table<T>(Vec<Option<(Method, Handler<T>)>>);
 
@@ -165,10 +173,7 @@ impl<T> Default for Table<T> {
 impl<T> Table<T> {
     fn insert<C: Call>(&mut self, handler: impl Fn(Context, C) -> T + Send + Sync + 'static) {
         let handler: Handler<T> =
-            Box::new(move |context, message| match codec::decode_message(message) {
-                Ok(call) => Ok(handler(context, call)),
-                Err(error) => Err(RpcError::Malformed(format!("{:?}: {error}", C::METHOD))),
-            });
+            Box::new(move |context, message| Ok(handler(context, decode_call(message)?)));
         let replaced = self.0[C::METHOD as usize].replace((C::METHOD, handler));
         assert!(replaced.is_none(), "two handlers for {:?}", C::METHOD);
     }

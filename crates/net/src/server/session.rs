@@ -40,7 +40,7 @@ const FREE_REPLY_BYTES: usize = 128;
 
 /// A user's message is charged this many times its length, which is what it can take once it is decoded:
 /// a name of one letter has 2 bytes on the wire, and 40 in memory.
-const DECODED_GROWTH: usize = 20;
+pub const DECODED_GROWTH: usize = 20;
 
 /// A call this large gets its own task at once, since its handler will take a while.
 const INLINE_BYTES: usize = 64 << 10;

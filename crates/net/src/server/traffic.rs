@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use thread_local::ThreadLocal;
 use tidewater_protocol::RpcError;
-use tidewater_protocol::vitals::Tally;
+use tidewater_protocol::vitals::{PortCounts, Tally};
 use tokio::time::Instant;
 
 /// The counts of one server.
@@ -17,6 +17,7 @@ pub struct Traffic {
     started: Instant,
     /// By the method's number. Only whoever adds them up ever contends for a lock.
     tallies: ThreadLocal<Mutex<Vec<Tally>>>,
+    port: ThreadLocal<Mutex<PortCounts>>,
 }
 
 /// A call that has arrived.
@@ -46,7 +47,7 @@ impl Answered {
 
 impl Default for Traffic {
     fn default() -> Traffic {
-        Traffic { started: Instant::now(), tallies: ThreadLocal::new() }
+        Traffic { started: Instant::now(), tallies: ThreadLocal::new(), port: ThreadLocal::new() }
     }
 }
 
@@ -67,6 +68,16 @@ impl Traffic {
             }
         }
         sums
+    }
+
+    /// What the read port has done so far.
+    pub fn port_counts(&self) -> PortCounts {
+        self.port.iter().map(|thread| *thread.lock()).fold(PortCounts::default(), PortCounts::plus)
+    }
+
+    pub(crate) fn count_at_port(&self, more: PortCounts) {
+        let mut own = self.port.get_or_default().lock();
+        *own = own.plus(more);
     }
 
     /// Counts these calls as answered now, and empties the list.

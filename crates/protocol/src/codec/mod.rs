@@ -57,6 +57,11 @@ pub fn encode_message<T: Serialize + ?Sized>(value: &T) -> Bytes {
     as_message(|| encode_shared(value))
 }
 
+/// Appends to `bytes` what [`encode_message`] gives.
+pub fn encode_message_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
+    as_message(|| encode_into(value, bytes));
+}
+
 /// Decodes a call, a reply or news. It skips the fields of later releases, unless they are [`Required`].
 pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     as_message(|| decode(bytes))

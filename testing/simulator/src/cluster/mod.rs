@@ -5,6 +5,7 @@ mod caller;
 mod meta;
 mod node;
 mod observer;
+mod port_caller;
 mod shape;
 mod storage;
 
@@ -24,6 +25,7 @@ pub use self::caller::Caller;
 use self::meta::MetaServer;
 pub use self::node::{Node, Program};
 pub use self::observer::{Observer, Survey};
+pub use self::port_caller::PortCaller;
 pub use self::shape::{Shape, add_node};
 use self::storage::StorageServer;
 use crate::check::{self, Violation};

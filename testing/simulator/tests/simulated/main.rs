@@ -28,6 +28,7 @@ mod paths;
 mod patience;
 mod pauses;
 mod races;
+mod read_port;
 mod reboots;
 mod regions;
 mod regressions;

@@ -1,0 +1,236 @@
+//! What a thread of the read port does with a call. It steps the same `rules` as a handler, and chooses only which
+//! obstacles are short enough to wait out between its rounds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_consensus::{Ask, BatchConfirmer, Confirmation, Confirming, Seats};
+use tidewater_net::datagram::News;
+use tidewater_net::{FastPath, Peer, PeerCall, Progress, Reply, decode_call};
+use tidewater_protocol::by_path::{ByPath, PathRead, Walked};
+use tidewater_protocol::read::{GetLayout, List, Lookup, StatDir};
+use tidewater_protocol::{FsError, Method, NodeId, Role, RpcError, codec};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::rules::{Obstacle, Present, Read, Step};
+use crate::hindsight::PastRead;
+use crate::machine::Machine;
+use crate::node::Node;
+use crate::paths::Way;
+
+/// How long a call may wait here for voters, or for an entry that is committed. Its handler then outlasts an election.
+const CONFIRMING_PATIENCE: Duration = Duration::from_millis(50);
+
+/// How long it may wait here for an intent to be settled, or for its replica to reach the mark. A guess.
+const BLOCKED_PATIENCE: Duration = Duration::from_millis(3);
+
+/// Nothing tells the thread that a replica has applied more, so it looks again this often while a call waits for that.
+const POLL_PERIOD: Duration = Duration::from_micros(100);
+
+pub struct PortReads {
+    node: Arc<Node>,
+    confirmer: BatchConfirmer<Machine>,
+    /// Both as of the last batch's arrival, or later.
+    now: Instant,
+    present: Present,
+    /// When a call that waits for anything but an answer from a voter is worth another look.
+    next_look: Option<Instant>,
+    seats: watch::Receiver<Seats>,
+    leap: u64,
+}
+
+pub enum PortCall {
+    Lookup(DirectoryRead<Lookup>),
+    List(DirectoryRead<List>),
+    StatDir(DirectoryRead<StatDir>),
+    Layout(GetLayout),
+    Ask(Ask),
+}
+
+pub struct DirectoryRead<Q: PastRead> {
+    query: Q,
+    read: Read<Q>,
+    /// How the directory was found, unless the call named it by its id.
+    way: Option<Way>,
+    /// While that is the obstacle.
+    confirmation: Option<Confirmation>,
+}
+
+impl PortReads {
+    pub fn new(node: &Arc<Node>) -> PortReads {
+        let mut seats = node.host.seats();
+        seats.mark_changed();
+        PortReads {
+            node: node.clone(),
+            confirmer: BatchConfirmer::new(node.host.clone(), node.id),
+            now: Instant::now(),
+            present: Present::of(node),
+            next_look: None,
+            seats,
+            leap: 0,
+        }
+    }
+
+    fn begin_read<Q: PastRead>(
+        &self,
+        role: &Role,
+        query: Q,
+        way: Option<Way>,
+    ) -> Result<Option<DirectoryRead<Q>>, RpcError> {
+        let read = Read::begin(&self.node, role, self.present, &query)?;
+        Ok(Some(DirectoryRead { query, read, way, confirmation: None }))
+    }
+
+    fn begin_by_path<R: PathRead + PastRead<Value = R::Found>>(
+        &self,
+        role: &Role,
+        ByPath { names, mut read }: ByPath<R>,
+    ) -> Result<Option<DirectoryRead<R>>, RpcError> {
+        let way = self.node.way_at_hand(role, self.present, &names, read.scope())?;
+        let Some(dir) = way.as_ref().and_then(|way| way.end(&self.node, names.len())) else {
+            return Ok(None);
+        };
+        read.scope_mut().dir = dir;
+        self.begin_read(role, read, way)
+    }
+
+    fn poll_read<Q: PastRead<Value: serde::Serialize>>(
+        &mut self,
+        role: &Role,
+        DirectoryRead { query, read, way, confirmation }: &mut DirectoryRead<Q>,
+        waited: Duration,
+        reply: Reply<'_>,
+    ) -> Result<Progress, RpcError> {
+        let group = read.shard.into();
+        let answer = loop {
+            if let Some(pending) = confirmation {
+                match self.confirmer.poll(group, pending, self.now)? {
+                    Confirming::Done => read.handle_prepared(),
+                    Confirming::Asking if waited < CONFIRMING_PATIENCE => {
+                        return Ok(Progress::Waiting);
+                    }
+                    Confirming::Applying => {
+                        return Ok(self.look_again(waited < CONFIRMING_PATIENCE));
+                    }
+                    Confirming::Asking | Confirming::OutOfReach => {
+                        return Ok(Progress::LeftToHandler);
+                    }
+                }
+                *confirmation = None;
+            }
+            // The calls for all other shards must not wait with this one for its lock.
+            if self.node.host.is_applying(group) {
+                return Ok(self.look_again(waited < CONFIRMING_PATIENCE));
+            }
+            match read.step(&self.node, role, query)? {
+                Step::Ready(answer) => break answer,
+                Step::NotYet(Obstacle::Unconfirmed) => {
+                    *confirmation = Some(Confirmation::default())
+                }
+                Step::NotYet(Obstacle::Blocked(_)) => {
+                    return Ok(self.look_again(waited < BLOCKED_PATIENCE));
+                }
+                Step::NotYet(_) => return Ok(Progress::LeftToHandler),
+            }
+        };
+        Ok(match way.take() {
+            Some(way) if way.is_outdated_by(&answer) => Progress::LeftToHandler,
+            Some(way) => reply.send(&Walked { dirs: way.dirs, answer: Some(answer) }),
+            None => match self.node.user_in_doubt(role, query.scope().dir.id, &answer)? {
+                Some(_) => Progress::LeftToHandler,
+                None => reply.send(&answer),
+            },
+        })
+    }
+
+    /// A layout never changes, so only its absence needs the replica to be up to date.
+    fn poll_layout(&self, &GetLayout { file, .. }: &GetLayout, reply: Reply<'_>) -> Progress {
+        match self.node.read_resident(file.home(), |it, state, _| it.files().layout(state, file)) {
+            Ok(Ok(Some(layout))) => reply.send(&Ok::<_, FsError>(layout)),
+            _ => Progress::LeftToHandler,
+        }
+    }
+
+    fn look_again(&mut self, has_patience: bool) -> Progress {
+        self.next_look.get_or_insert(self.now + POLL_PERIOD);
+        if has_patience { Progress::Waiting } else { Progress::LeftToHandler }
+    }
+}
+
+impl FastPath for PortReads {
+    type Call = PortCall;
+
+    fn handle_time(&mut self, now: Instant) -> News {
+        (self.now, self.present) = (now, Present::of(&self.node));
+        self.next_look.take_if(|due| *due <= now);
+        self.confirmer.handle_time(now);
+        if self.seats.has_changed().unwrap_or(false) {
+            let seats = self.seats.borrow_and_update();
+            self.leap = seats.values().map(|seat| seat.leap).max().unwrap_or_default();
+        }
+        News { map_version: self.node.map.read().version, leap: self.leap, ..News::default() }
+    }
+
+    fn begin(
+        &mut self,
+        role: &Role,
+        method: Method,
+        message: &[u8],
+    ) -> Result<Option<PortCall>, RpcError> {
+        use PortCall::*;
+        Ok(match method {
+            Method::LookupByPath => self.begin_by_path(role, decode_call(message)?)?.map(Lookup),
+            Method::ListByPath => self.begin_by_path(role, decode_call(message)?)?.map(List),
+            Method::Lookup => self.begin_read(role, decode_call(message)?, None)?.map(Lookup),
+            Method::List => self.begin_read(role, decode_call(message)?, None)?.map(List),
+            Method::StatDir => self.begin_read(role, decode_call(message)?, None)?.map(StatDir),
+            Method::GetLayout => Some(Layout(decode_call(message)?)),
+            Method::Ask => Some(Ask(decode_call(message)?)),
+            _ => None,
+        })
+    }
+
+    fn poll(
+        &mut self,
+        role: &Role,
+        call: &mut PortCall,
+        waited: Duration,
+        reply: Reply<'_>,
+    ) -> Result<Progress, RpcError> {
+        match call {
+            PortCall::Lookup(read) => self.poll_read(role, read, waited, reply),
+            PortCall::List(read) => self.poll_read(role, read, waited, reply),
+            PortCall::StatDir(read) => self.poll_read(role, read, waited, reply),
+            PortCall::Layout(call) => Ok(self.poll_layout(call, reply)),
+            PortCall::Ask(ask) => Ok(reply.send(&self.node.host.answer_ask(*ask))),
+        }
+    }
+
+    fn deadline(&self) -> Instant {
+        // A timer may have run out in the middle of a round, after some calls had been polled.
+        let timers = self.next_look.into_iter().chain(self.confirmer.deadline());
+        timers.min().unwrap_or(self.now + POLL_PERIOD)
+    }
+
+    fn poll_peer_call(&mut self) -> Option<PeerCall> {
+        let (to, id, ask) = self.confirmer.poll_ask()?;
+        Some(PeerCall { to, id, method: Method::Ask, message: codec::encode_message(&ask) })
+    }
+
+    fn peer(&self, node: NodeId) -> Option<Peer> {
+        self.node.peer(node).ok()
+    }
+
+    fn handle_peer_reply(&mut self, from: NodeId, id: u64, message: &[u8]) {
+        match codec::decode_message(message) {
+            Ok(answer) => self.confirmer.handle_answer(from, id, answer),
+            Err(_) => self.handle_peer_failure(from),
+        }
+    }
+
+    fn handle_peer_failure(&mut self, at: NodeId) {
+        self.confirmer.handle_failure(at);
+        self.next_look.get_or_insert(self.now + POLL_PERIOD);
+    }
+}

@@ -1,0 +1,281 @@
+//! One thread's round: receive a batch, call the peers that it needs, answer what is ready, and send.
+//!
+//! It never waits. Its driver gives it the packets, and is told how to rest.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use tidewater_protocol::vitals::PortCounts;
+use tidewater_protocol::{Method, PrimaryEpoch, Role, RpcError};
+use tokio::time::Instant;
+
+use super::handover::hand_over;
+use super::intake::{Admission, Intake};
+use super::outgoing::{Outgoing, ReplyTo};
+use super::peers::PeerPorts;
+use super::{FastPath, Progress, Shared};
+use crate::datagram::{CallRef, Calls, DatagramSocket, PacketKind, Rejection, Source, Take, peek};
+use crate::server::traffic::{Answered, Arrival};
+
+/// A socket that gives this many packets at once may have more.
+const FULL_BATCH_PACKETS: usize = 32;
+
+/// A round receives no more once it has this many calls or packets, so that peers wait about a millisecond at most.
+const ROUND_CALLS: usize = 96;
+
+/// Further calls wait in their handlers, where each user has a budget. This is 50 ms of a full thread's calls.
+const MAX_WAITING_CALLS: usize = 8192;
+
+/// Which of its two sockets a round wants packets from.
+#[derive(Clone, Copy)]
+pub enum Side {
+    Clients = 0,
+    Nodes = 1,
+}
+
+/// What the driver is to wait for before the next round. Packets from nodes always end the wait.
+pub struct Rest {
+    pub until: Option<Instant>,
+    pub wakes_for_clients: bool,
+    /// Whether more has arrived than this round could take.
+    pub has_backlog: bool,
+}
+
+pub struct Round<F: FastPath> {
+    shared: Arc<Shared>,
+    nodes: Arc<dyn DatagramSocket>,
+    fast_path: F,
+    intake: Intake,
+    peers: PeerPorts,
+    outgoing: Outgoing,
+    waiting: Vec<Waiting<F::Call>>,
+    /// Those that have begun to wait in this round.
+    arrivals: Vec<Waiting<F::Call>>,
+    /// The last reading of the clock.
+    now: Instant,
+    /// Both of this round, and added to the server's counts at its end.
+    answered: Vec<Answered>,
+    counts: PortCounts,
+}
+
+struct Waiting<C> {
+    call: C,
+    to: ReplyTo,
+    arrival: Arrival,
+    /// Both in case it is handed over after all.
+    epoch: PrimaryEpoch,
+    message: SmallVec<[u8; 120]>,
+}
+
+impl<F: FastPath> Round<F> {
+    pub fn new(shared: Arc<Shared>, nodes: Arc<dyn DatagramSocket>, fast_path: F) -> Round<F> {
+        let now = Instant::now();
+        let (outgoing, waiting, arrivals, answered, counts) = Default::default();
+        let (intake, peers) = (Intake::new(now), PeerPorts::new(shared.env.clone(), nodes.clone()));
+        Round {
+            shared,
+            nodes,
+            fast_path,
+            intake,
+            peers,
+            outgoing,
+            waiting,
+            arrivals,
+            now,
+            answered,
+            counts,
+        }
+    }
+
+    /// By their [`Side`].
+    pub fn sockets(&self) -> [Arc<dyn DatagramSocket>; 2] {
+        [self.shared.clients.clone(), self.nodes.clone()]
+    }
+
+    /// `receive` passes on one batch of packets, all of which had arrived before it passed on the first, and counts them.
+    pub fn run(&mut self, now: Instant, mut receive: impl FnMut(Side, Take) -> usize) -> Rest {
+        self.now = now;
+        self.take_batch(Side::Nodes, &mut receive);
+        self.outgoing.send(&*self.nodes);
+
+        let mut has_backlog = false;
+        if self.intake.gathers_until(now).is_none() {
+            let mut packets = 0;
+            loop {
+                let batch = self.take_batch(Side::Clients, &mut receive);
+                (packets, has_backlog) = (packets + batch, batch >= FULL_BATCH_PACKETS);
+                if !has_backlog || packets.max(self.intake.calls_in_round()) >= ROUND_CALLS {
+                    break;
+                }
+            }
+            self.intake.end_round(now, has_backlog);
+        }
+
+        // The peers work on the new batch's calls while the earlier batch is answered.
+        self.call_peers();
+        if !self.waiting.is_empty() {
+            self.poll_waiting();
+            self.call_peers();
+        }
+        self.waiting.append(&mut self.arrivals);
+        self.outgoing.send(&*self.shared.clients);
+
+        self.counts.rounds = 1;
+        self.shared.router.traffic.count(&mut self.answered);
+        self.shared.router.traffic.count_at_port(std::mem::take(&mut self.counts));
+        let due = (!self.waiting.is_empty()).then(|| self.fast_path.deadline());
+        let gathering = self.intake.gathers_until(now);
+        Rest { until: gathering.or(due), wakes_for_clients: gathering.is_none(), has_backlog }
+    }
+
+    fn take_batch(&mut self, side: Side, receive: &mut impl FnMut(Side, Take) -> usize) -> usize {
+        let mut is_first = true;
+        receive(side, &mut |packet, source| {
+            if std::mem::take(&mut is_first) {
+                self.now = Instant::now();
+                self.tell_time();
+            }
+            match side {
+                Side::Clients => self.handle_client_packet(packet, source),
+                Side::Nodes => self.handle_node_packet(packet, source),
+            }
+        })
+    }
+
+    fn tell_time(&mut self) {
+        self.outgoing.news = self.fast_path.handle_time(self.now);
+        self.outgoing.news.is_crowded = self.intake.is_overloaded(self.now);
+    }
+
+    fn open<'a>(&mut self, packet: &'a mut [u8], source: Source) -> Option<(ReplyTo, Calls<'a>)> {
+        match self.shared.tickets.open(packet, source.address.ip(), self.now) {
+            Ok((caller, calls)) => return Some((ReplyTo { caller, source }, calls)),
+            Err(Rejection::Refuse(refusal)) => self.outgoing.push_packets(source, &refusal),
+            Err(Rejection::Ignore) => {}
+        }
+        self.counts.rejected_packets += 1;
+        None
+    }
+
+    /// Only what can be answered at once is served on this socket, and only to nodes.
+    fn handle_node_packet(&mut self, packet: &mut [u8], source: Source) {
+        if let Some((PacketKind::Reply | PacketKind::Refusal, ticket)) = peek(packet) {
+            return self.peers.handle_packet(ticket, packet, &mut self.fast_path);
+        }
+        let opened = self.open(packet, source).filter(|(to, _)| to.caller.role().node().is_some());
+        let Some((to, calls)) = opened else { return };
+        for call in calls {
+            match self.start(to.caller.role(), call) {
+                Ok((Progress::Answered(_), _)) => {
+                    self.answered.push(Answered::new(self.arrival_of(call), None));
+                }
+                _ => self.outgoing.replies.decline(call.id),
+            }
+        }
+        self.outgoing.seal(&to);
+    }
+
+    fn handle_client_packet(&mut self, packet: &mut [u8], source: Source) {
+        let Some((to, calls)) = self.open(packet, source) else { return };
+        for call in calls {
+            let method = Method::from_number(call.method).filter(|it| it.may_go_by_datagram());
+            let is_costly = method.is_some_and(Method::is_costly);
+            let started = match self.intake.admit(to.caller.ticket(), to.uid(), is_costly) {
+                Admission::Drop => {
+                    self.counts.dropped += 1;
+                    continue;
+                }
+                _ if method.is_none() => {
+                    self.outgoing.replies.decline(call.id);
+                    continue;
+                }
+                Admission::LeaveToHandler => Ok((Progress::LeftToHandler, None)),
+                Admission::Serve => self.start(to.caller.role(), call),
+            };
+            let has_room = self.waiting.len() + self.arrivals.len() < MAX_WAITING_CALLS;
+            let (arrival, CallRef { epoch, message, .. }) = (self.arrival_of(call), call);
+            match started {
+                Ok((Progress::Waiting, Some(call))) if has_room => {
+                    let (to, message) = (to.clone(), SmallVec::from_slice(message));
+                    self.arrivals.push(Waiting { call, to, arrival, epoch, message });
+                }
+                ended => self.finish(&to, arrival, epoch, message, ended.map(|it| it.0)),
+            }
+        }
+        self.outgoing.seal(&to);
+    }
+
+    fn arrival_of(&self, CallRef { id, method, .. }: CallRef) -> Arrival {
+        Arrival { id, method, arrived: self.now }
+    }
+
+    fn start(
+        &mut self,
+        role: &Role,
+        CallRef { id, method, message, .. }: CallRef,
+    ) -> Result<(Progress, Option<F::Call>), RpcError> {
+        // This comes first, so that a client's bytes never reach the decoders meant for nodes.
+        let method = Method::from_number(method).filter(|method| method.allows(role));
+        let method = method.ok_or(RpcError::Forbidden)?;
+        let Some(mut call) = self.fast_path.begin(role, method, message)? else {
+            return Ok((Progress::LeftToHandler, None));
+        };
+        let reply = self.outgoing.reply(id);
+        Ok((self.fast_path.poll(role, &mut call, Default::default(), reply)?, Some(call)))
+    }
+
+    fn poll_waiting(&mut self) {
+        self.tell_time();
+        let mut waiting = std::mem::take(&mut self.waiting);
+        // The calls of one packet lie together, and their replies share one too.
+        let mut unsealed: Option<ReplyTo> = None;
+        waiting.retain_mut(|Waiting { call, to, arrival, epoch, message }| {
+            unsealed.take_if(|it| !it.is(to)).inspect(|it| self.outgoing.seal(it));
+            let (waited, reply) = (self.now - arrival.arrived, self.outgoing.reply(arrival.id));
+            let is_costly = || Method::from_number(arrival.method).is_some_and(Method::is_costly);
+            let polled = match self.intake.has_had_its_share(to.uid()) && is_costly() {
+                true => Ok(Progress::LeftToHandler),
+                false => self.fast_path.poll(to.caller.role(), call, waited, reply),
+            };
+            let goes_on = matches!(polled, Ok(Progress::Waiting));
+            if !goes_on {
+                self.finish(to, *arrival, *epoch, message, polled);
+                unsealed.get_or_insert_with(|| to.clone());
+            }
+            goes_on
+        });
+        unsealed.inspect(|it| self.outgoing.seal(it));
+        self.waiting = waiting;
+    }
+
+    /// Ends this thread's part in a call.
+    fn finish(
+        &mut self,
+        to: &ReplyTo,
+        arrival: Arrival,
+        epoch: PrimaryEpoch,
+        message: &[u8],
+        result: Result<Progress, RpcError>,
+    ) {
+        match &result {
+            Ok(Progress::Answered(bytes)) => self.intake.charge_reply(to.uid(), *bytes),
+            Err(failure) => self.outgoing.replies.fail(arrival.id, failure),
+            Ok(Progress::Waiting | Progress::LeftToHandler) => {
+                let news = self.outgoing.news;
+                match hand_over(&self.shared, to.clone(), arrival, epoch, message, news) {
+                    Ok(()) => self.counts.handed_over += 1,
+                    Err(failure) => self.finish(to, arrival, epoch, message, Err(failure)),
+                }
+                return;
+            }
+        }
+        self.counts.answered += 1;
+        self.answered.push(Answered::new(arrival, result.as_ref().err()));
+    }
+
+    fn call_peers(&mut self) {
+        while let Some(call) = self.fast_path.poll_peer_call() {
+            self.peers.send(call, self.now, &mut self.fast_path);
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! A read that comes as a datagram gets the answer that it would get over a connection.
+
+use std::fmt::Debug;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use tidewater_protocol::by_path::ByPath;
+use tidewater_protocol::node::{AskCommitted, Status};
+use tidewater_protocol::planted::Bug;
+use tidewater_protocol::read::{Found, List, Lookup, Scope, StatDir, When};
+use tidewater_protocol::vitals::{PortCounts, RoleStats, Vitals};
+use tidewater_protocol::{
+    Call, DirId, Entry, FsError, GroupId, Method, Name, NodeKind, Resolved, Role, RpcError, Time,
+    User,
+};
+use tidewater_simulator::check::Violation;
+use tidewater_simulator::cluster::{Cluster, Node, PortCaller, Shape};
+use tidewater_simulator::sim::{Death, Route, Side, Trouble, TroubleId};
+use tokio::time::{Instant, sleep};
+
+use crate::{ALICE, EAST, WEST, check, check_and_catch, chmod};
+
+const LATEST: When = When::Latest { seen: Time::ZERO };
+
+fn name(name: &str) -> Name {
+    Name::new(name).unwrap()
+}
+
+fn scope(user: &User, when: When, dir: DirId) -> Scope {
+    Scope { user: user.clone(), when, dir: Resolved::handle(dir) }
+}
+
+async fn stat(caller: &mut PortCaller, entry: &str) -> Result<Result<Found, FsError>, RpcError> {
+    let lookup = Lookup { scope: scope(&User::ROOT, LATEST, DirId::ROOT), name: name(entry) };
+    Ok(caller.call(&lookup).await?.value)
+}
+
+async fn counts(cluster: &Cluster, node: &Node) -> PortCounts {
+    match cluster.observer.call(node.machine.name(), &Vitals).await.unwrap().duties {
+        RoleStats::Meta { port, .. } => port,
+        RoleStats::Storage { .. } => unreachable!("it is a metadata node"),
+    }
+}
+
+/// A caller whose reads `node` has begun to answer with no handler.
+async fn warm_caller(cluster: &Cluster, node: &Node) -> Result<PortCaller, Violation> {
+    let mut caller = cluster.port_caller(node, Role::Host).await?;
+    let before = counts(cluster, node).await.answered;
+    for _ in 0..100 {
+        if stat(&mut caller, "missing").await.is_ok()
+            && counts(cluster, node).await.answered > before + 3
+        {
+            return Ok(caller);
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    Err(Violation(format!("{} leaves every read to a handler", node.machine)))
+}
+
+/// Puts `trouble` between `node` and the other metadata nodes.
+fn isolate(cluster: &Cluster, node: &Node, trouble: Trouble) -> TroubleId {
+    let others = Vec::from_iter(cluster.map().nodes.keys().map(|&id| cluster.node(id)));
+    let others = others.iter().filter(|it| it.id != node.id).map(|it| &it.machine);
+    cluster.world.afflict(Route::between(Side::of([&node.machine]), Side::of(others)), trouble)
+}
+
+/// Returns what `essence` makes of the reply, which must be the same by both ways.
+async fn both_ways<C: Call, T: PartialEq + Debug>(
+    caller: &mut PortCaller,
+    call: &C,
+    essence: impl Fn(C::Reply) -> T,
+) -> Result<T, RpcError> {
+    let first = caller.call(call).await.map(&essence);
+    assert_eq!(first, caller.connection.call(call).await.map(&essence));
+    // By now the node has cached all that it can.
+    assert_eq!(first, caller.call(call).await.map(&essence));
+    first
+}
+
+#[test]
+fn permissions_and_veils_are_the_same_as_over_a_connection() {
+    check(0..4, Shape { regions: 2, ..Shape::default() }, async |cluster| {
+        let writer = cluster.caller(EAST).await?;
+        writer.script(&["mkdir /a", "mkdir /a/b", "put /a/b/open 1", "put /a/b/secret 2"]).await?;
+        writer.must(chmod("/a/b/secret", 0o600)).await?;
+        let names = vec![name("a"), name("b")];
+        let mut earlier = None;
+        for is_closed in [false, true] {
+            if is_closed {
+                writer.must(chmod("/a", 0o700)).await?;
+            }
+            sleep(Duration::from_secs(2)).await;
+            for region in [WEST, EAST] {
+                let node = cluster.world.pick(&cluster.nodes(region, NodeKind::Meta));
+                let mut root = warm_caller(cluster, &node).await?;
+                let mut alice = cluster.port_caller(&node, Role::User(ALICE)).await?;
+                let by_path = |user| ByPath {
+                    names: names.clone(),
+                    read: Lookup { scope: scope(user, LATEST, DirId::ROOT), name: name("secret") },
+                };
+                let walked = root.call(&by_path(&User::ROOT)).await.unwrap();
+                let (dir, unveiled) = (walked.dirs.value[1], walked.answer.unwrap());
+                let earlier = *earlier.get_or_insert(unveiled.time);
+                assert_eq!(alice.call(&by_path(&User::ROOT)).await, Err(RpcError::Forbidden));
+
+                let mut veiled = unveiled.value.unwrap();
+                veiled.veil_anyway(&ALICE);
+                let found =
+                    both_ways(&mut alice, &by_path(&ALICE), |it| it.answer.map(|it| it.value));
+                assert_eq!(found.await, Ok((!is_closed).then(|| Ok(veiled.clone()))));
+                for when in [LATEST, When::At(earlier)] {
+                    let scope = scope(&ALICE, when, dir);
+                    let lookup = Lookup { scope: scope.clone(), name: name("secret") };
+                    let found = both_ways(&mut alice, &lookup, |it| it.value).await.unwrap();
+                    assert_eq!(
+                        found,
+                        if is_closed { Err(FsError::AccessDenied) } else { Ok(veiled.clone()) }
+                    );
+                    let list = List { scope: scope.clone(), after: None, limit: 10 };
+                    let page = both_ways(&mut alice, &list, |it| it.value).await.unwrap();
+                    let own =
+                        both_ways(&mut alice, &StatDir { scope }, |it| it.value).await.unwrap();
+                    assert_eq!([page.is_err(), own.is_err()], [is_closed; 2]);
+                }
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_voter_that_is_cut_off_does_not_answer_from_its_old_state() {
+    let planted = (Bug::JoinEarlierBatch, "a stale read");
+    check_and_catch(planted, 0..6, Shape::default(), async |cluster| {
+        let node = cluster.world.pick(&cluster.voters(GroupId::Coordinator));
+        let (mut reader, writer) =
+            (warm_caller(cluster, &node).await?, cluster.caller(EAST).await?);
+        let cut = isolate(cluster, &node, Trouble::Cut);
+        let sides = (Side::of([&node.machine]), Side::of([&writer.machine]));
+        let writers_cut = cluster.world.afflict(Route::between(sides.0, sides.1), Trouble::Cut);
+        writer.insist("put /x 1").await?;
+        if let Ok(found) = stat(&mut reader, "x").await {
+            return Err(Violation(format!("a stale read found {found:?}")));
+        }
+        [cut, writers_cut].into_iter().for_each(|it| cluster.world.mend(it));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_learner_that_is_cut_off_does_not_answer_at_its_old_mark() {
+    check(0..6, Shape { regions: 2, learners: 3, ..Shape::default() }, async |cluster| {
+        let node = cluster.world.pick(&cluster.nodes(WEST, NodeKind::Meta));
+        let (mut reader, writer) =
+            (warm_caller(cluster, &node).await?, cluster.caller(WEST).await?);
+        let cut = isolate(cluster, &node, Trouble::Cut);
+        writer.insist("put /x 1").await?;
+        assert_eq!(stat(&mut reader, "x").await, Err(RpcError::Behind));
+        cluster.world.mend(cut);
+        Ok(())
+    });
+}
+
+#[test]
+fn calls_that_arrive_together_share_an_ask_and_need_no_handler() {
+    for voters in [1, 3, 5] {
+        check(0..3, Shape { voters, ..Shape::default() }, async |cluster| {
+            let nodes = cluster.voters(GroupId::Coordinator);
+            warm_caller(cluster, &nodes[0]).await?;
+            let mut crowd =
+                try_join_all((0..30).map(|_| cluster.port_caller(&nodes[0], Role::Host))).await?;
+            let asks = async || {
+                let vitals =
+                    nodes.iter().map(|it| cluster.observer.call(it.machine.name(), &Vitals));
+                let vitals = try_join_all(vitals).await.unwrap();
+                vitals
+                    .iter()
+                    .filter_map(|it| Some(it.calls.get(&(Method::Ask as u8))?.calls()))
+                    .sum::<u64>()
+            };
+            let (asks_before, before) = (asks().await, counts(cluster, &nodes[0]).await);
+            for found in join_all(crowd.iter_mut().map(|caller| stat(caller, "missing"))).await {
+                assert_eq!(found, Ok(Err(FsError::NotFound)));
+            }
+            let (asks, after) = (asks().await - asks_before, counts(cluster, &nodes[0]).await);
+            assert_eq!(
+                (after.answered, after.handed_over),
+                (before.answered + 30, before.handed_over)
+            );
+            assert!(asks <= 2 * (voters as u64 - 1), "{asks} asks");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_read_outlasts_paused_voters_and_lost_asks_within_the_port() {
+    for voters in [3, 5] {
+        check(0..6, Shape { voters, ..Shape::default() }, async |cluster| {
+            let nodes = cluster.voters(GroupId::Coordinator);
+            let mut reader = warm_caller(cluster, &nodes[0]).await?;
+            let mut read_promptly = async |reads| {
+                for _ in 0..reads {
+                    let began = Instant::now();
+                    assert_eq!(stat(&mut reader, "missing").await, Ok(Err(FsError::NotFound)));
+                    assert!(began.elapsed() < Duration::from_millis(40), "{:?}", began.elapsed());
+                }
+            };
+            let loss = isolate(cluster, &nodes[0], Trouble::DatagramLoss(0.1));
+            // These get the node a ticket for each of its peers.
+            read_promptly(100).await;
+            let before = counts(cluster, &nodes[0]).await;
+            read_promptly(100).await;
+            cluster.world.mend(loss);
+            for paused in nodes[1..].chunks(voters / 2) {
+                paused.iter().for_each(|it| it.machine.set_paused(true));
+                read_promptly(5).await;
+                paused.iter().for_each(|it| it.machine.set_paused(false));
+                sleep(Duration::from_millis(20)).await;
+            }
+            assert_eq!(counts(cluster, &nodes[0]).await.handed_over, before.handed_over);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn reads_stay_prompt_where_voters_cannot_send_each_other_datagrams() {
+    check(0..4, Shape::default(), async |cluster| {
+        let node = cluster.world.pick(&cluster.voters(GroupId::Coordinator));
+        let mut reader = warm_caller(cluster, &node).await?;
+        let (firewall, mut slow_reads) = (isolate(cluster, &node, Trouble::NoDatagrams), 0);
+        for _ in 0..500 {
+            let began = Instant::now();
+            assert_eq!(stat(&mut reader, "missing").await, Ok(Err(FsError::NotFound)));
+            slow_reads += usize::from(began.elapsed() > Duration::from_millis(20));
+        }
+        assert!(slow_reads <= 3, "{slow_reads} were slow");
+        cluster.world.mend(firewall);
+        warm_caller(cluster, &node).await.map(drop)
+    });
+}
+
+#[test]
+fn the_port_finds_peers_again_that_have_restarted() {
+    check(0..4, Shape::default(), async |cluster| {
+        let nodes = cluster.voters(GroupId::Coordinator);
+        warm_caller(cluster, &nodes[0]).await?;
+        for peer in &nodes[1..] {
+            peer.machine.stop(Death::Kill);
+            peer.start();
+            cluster.until_caught_up().await?;
+        }
+        warm_caller(cluster, &nodes[0]).await.map(drop)
+    });
+}
+
+#[test]
+fn only_reads_that_the_role_allows_are_run() {
+    check(0..1, Shape::default(), async |cluster| {
+        let node = &cluster.voters(GroupId::Coordinator)[0];
+        let mut caller = warm_caller(cluster, node).await?;
+        assert_eq!(caller.call(&Status).await.err(), Some(RpcError::Unreachable));
+        assert_eq!(caller.call(&AskCommitted).await.err(), Some(RpcError::Unreachable));
+        let ask: tidewater_consensus::Ask = tidewater_protocol::codec::decode(&[0]).unwrap();
+        assert_eq!(caller.call(&ask).await.err(), Some(RpcError::Forbidden));
+
+        let (before, packet) =
+            (counts(cluster, node).await, caller.seal(Method::Lookup as u8, b"?"));
+        [&packet[..], &packet, &packet[..30], b"?"].into_iter().for_each(|it| caller.send(it));
+        sleep(Duration::from_millis(50)).await;
+        let after = counts(cluster, node).await;
+        assert_eq!((after.answered, after.rejected_packets), (before.answered + 1, 3));
+        Ok(())
+    });
+}
