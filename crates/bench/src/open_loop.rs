@@ -11,6 +11,8 @@ use std::task::{Poll, Waker};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use tidewater_buffers::prefetch;
+use tidewater_client::Client;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -20,10 +22,14 @@ use crate::meter::Meter;
 use crate::run::GRACE;
 use crate::tick;
 
+/// A thread that has fallen behind takes in answers after so many calls. With thousands open, each worker's memory would
+/// be cold, and the thread would never catch up.
+const CALLS_IN_A_BURST: usize = 24;
+
 /// A client's place in an open loop.
 pub(crate) struct Seat {
-    /// In a cold start there is none until the client has connected.
-    job: Option<Arc<Job>>,
+    /// With its client, so that both can be prefetched at once. In a cold start there is none until that has connected.
+    job: Option<(Arc<Job>, Client)>,
     meter: Arc<Meter>,
     /// It has no calls before this.
     begins: Instant,
@@ -40,6 +46,7 @@ impl Seat {
         begins: Instant,
         in_flight: usize,
     ) -> Seat {
+        let job = job.map(|job| (job.clone(), job.client.clone()));
         Seat { job, meter, begins, room: in_flight, backlog: VecDeque::new() }
     }
 }
@@ -49,8 +56,8 @@ pub(crate) struct OpenLoop(Mutex<State>);
 #[derive(Default)]
 struct State {
     seats: Vec<Seat>,
-    /// For each worker, the call that it has been woken for.
-    mailboxes: Vec<Option<Call>>,
+    /// For each worker, the call that it has been woken for: its seat, and when it was due.
+    mailboxes: Vec<Option<(usize, Instant)>>,
     /// Workers by their numbers. The last is woken first, since its memory is still in the processor's cache.
     idle: Vec<(usize, Waker)>,
     workers: JoinSet<()>,
@@ -83,7 +90,7 @@ impl OpenLoop {
     /// Gives a seat its client, which makes the calls that have waited for it. It must be called on the loop's thread.
     pub fn fill(self: &Arc<Self>, seat: usize, job: Arc<Job>) {
         let state = &mut *self.0.lock();
-        state.seats[seat].job = Some(job);
+        state.seats[seat].job = Some((job.clone(), job.client.clone()));
         for due in std::mem::take(&mut state.seats[seat].backlog) {
             self.start(state, seat, due);
         }
@@ -92,11 +99,17 @@ impl OpenLoop {
     /// Starts each call once it is due.
     pub async fn dispatch(self: &Arc<Self>, arrivals: Arrivals, key: u64) {
         let (mut dice, mut now) = (SmallRng::seed_from_u64(!key), Instant::now());
+        let mut burst = 0;
         for due in arrivals {
+            if burst == CALLS_IN_A_BURST {
+                tokio::task::yield_now().await;
+                (now, burst) = (Instant::now(), 0);
+            }
             while now < due {
                 tick::sleep_toward(due).await;
-                now = Instant::now();
+                (now, burst) = (Instant::now(), 0);
             }
+            burst += 1;
             let state = &mut *self.0.lock();
             let seat = dice.random_range(..state.seats.len());
             if due >= state.seats[seat].begins {
@@ -120,10 +133,12 @@ impl OpenLoop {
     }
 
     fn start(self: &Arc<Self>, state: &mut State, seat: usize, due: Instant) {
-        let Seat { job, meter, room, backlog, .. } = &mut state.seats[seat];
-        let (Some(job), 1..) = (job, *room) else { return backlog.push_back(due) };
+        let Seat { job, room, backlog, .. } = &mut state.seats[seat];
+        let (Some((job, client)), 1..) = (job, *room) else { return backlog.push_back(due) };
         *room -= 1;
-        let call = Some(Call { seat, due, job: job.clone(), meter: meter.clone() });
+        prefetch(&**job);
+        client.prefetch();
+        let call = Some((seat, due));
         if let Some((worker, waker)) = state.idle.pop() {
             state.mailboxes[worker] = call;
             waker.wake();
@@ -153,8 +168,18 @@ impl OpenLoop {
         let mut is_idle = false;
         poll_fn(move |context| {
             let state = &mut *self.0.lock();
-            if state.mailboxes[worker].is_some() || state.has_ended {
-                return Poll::Ready(state.mailboxes[worker].take());
+            if let Some((seat, due)) = state.mailboxes[worker].take() {
+                let Seat { job, meter, .. } = &state.seats[seat];
+                let (job, _) = job.as_ref().expect("only a seat with a client starts calls");
+                return Poll::Ready(Some(Call {
+                    seat,
+                    due,
+                    job: job.clone(),
+                    meter: meter.clone(),
+                }));
+            }
+            if state.has_ended {
+                return Poll::Ready(None);
             }
             if !std::mem::replace(&mut is_idle, true) {
                 state.idle.push((worker, context.waker().clone()));

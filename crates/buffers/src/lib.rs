@@ -6,11 +6,14 @@
 //! So a buffer goes round: [`BufferPool::take`] gives it out, [`BufferPool::lend`] turns it into `Bytes` once it
 //! is filled, and it comes back when the last slice of those is dropped.
 
+mod prefetch;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+pub use prefetch::prefetch;
 
 /// Shorter buffers are left to the allocator.
 const MIN_BYTES: usize = 64 << 10;

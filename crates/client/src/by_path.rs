@@ -23,8 +23,9 @@ impl Walk<'_> {
         if self.path.base != DirId::ROOT || self.client.past.is_some() || self.stale_tries > 0 {
             return Ok(None);
         }
-        let (reached, dir) = self.longest_cached(end);
+        let (reached, dir) = self.longest_cached(if self.bypasses_cache { 0 } else { end });
         if reached == end {
+            self.client.shared.paths.count_hit();
             self.head_start = Some((reached, dir));
             return Ok(None);
         }
@@ -48,16 +49,23 @@ impl Walk<'_> {
         let shard = shared.routing.shards.of(unknown.fold(known_id, expected));
         let Walked { dirs, answer } = self.send(shard.into(), &call).await?;
         shared.clock.saw(dirs.time);
+        if answer.is_none() {
+            self.bypasses_cache = false;
+            shared.paths.count_need();
+        } else if !self.bypasses_cache {
+            shared.paths.count_miss();
+        }
 
         let (mut reached, mut dir) =
             (0, Resolved { at: dirs.time, ..Resolved::handle(DirId::ROOT) });
+        dir.via.reserve_exact(dirs.value.len());
         for (component, id) in self.path.components(0..end).zip(dirs.value) {
             let has_moved = expected(dir.id, self.path.bytes(&component)).lineage() != id.lineage();
             (reached, dir.id) = (component.end, id);
             dir.via.push(id);
             // A directory on the way is worth caching only if it has moved. Otherwise the shards of
             // those below it follow from the names anyway.
-            if has_moved || reached == end {
+            if (has_moved || reached == end) && !self.bypasses_cache {
                 shared.paths.insert(&self.client.user, &self.path, reached, dir.clone());
             }
         }

@@ -1,6 +1,8 @@
 //! The directories that paths led to. Nothing here needs to be right: servers check every use.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicI8;
+use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
@@ -13,7 +15,16 @@ use crate::path::Path;
 /// About 90,000 directories at depth 6. Memory is taken only as it is needed.
 const CAPACITY_BYTES: u64 = 16 << 20;
 
-pub(crate) struct PathCache(Mutex<Cache<Key, Resolved, InBytes, FixedState>>);
+/// A read by path takes one request with or without the cache, and a miss costs it more than a hit saves. So once misses
+/// outnumber hits by this many, only one such read in [`READS_PER_SAMPLE`] uses the cache, until one hits. Guesses.
+const MAX_CREDIT: i8 = 16;
+const READS_PER_SAMPLE: i8 = 16;
+
+pub(crate) struct PathCache {
+    entries: Mutex<Cache<Key, Resolved, InBytes, FixedState>>,
+    /// Hits less misses. Below zero it counts the reads until the next sample. Threads may lose each other's counts.
+    credit: AtomicI8,
+}
 
 /// Permission to search is checked when a path is resolved, so each user has their own entries.
 #[derive(PartialEq, Eq, Hash)]
@@ -41,30 +52,57 @@ impl Weighter<Key, Resolved> for InBytes {
 impl Default for PathCache {
     fn default() -> PathCache {
         let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
-        PathCache(Mutex::new(Cache::with(CAPACITY_BYTES, InBytes, hasher, lifecycle)))
+        let entries = Mutex::new(Cache::with(CAPACITY_BYTES, InBytes, hasher, lifecycle));
+        PathCache { entries, credit: MAX_CREDIT.into() }
     }
 }
 
 impl PathCache {
+    /// Whether the next read by path should neither look here nor add anything.
+    pub fn should_bypass(&self) -> bool {
+        let credit = self.credit.load(Relaxed);
+        if credit < 0 {
+            self.credit.store(credit + 1, Relaxed);
+        }
+        credit < 0
+    }
+
+    pub fn count_hit(&self) {
+        let credit = self.credit.load(Relaxed);
+        if credit < MAX_CREDIT {
+            self.credit.store(credit.max(0) + 1, Relaxed);
+        }
+    }
+
+    pub fn count_miss(&self) {
+        let credit = self.credit.load(Relaxed);
+        self.credit.store(if credit > 0 { credit - 1 } else { 1 - READS_PER_SAMPLE }, Relaxed);
+    }
+
+    /// A read has come that takes a second request unless the cache has its directory.
+    pub fn count_need(&self) {
+        self.credit.store(MAX_CREDIT, Relaxed);
+    }
+
     /// The directory that `path` leads to as far as `end`.
     pub fn get(&self, user: &User, path: &Path, end: usize) -> Option<Resolved> {
-        self.0.lock().get(&Wanted(user, path.base, path.prefix(end))).cloned()
+        self.entries.lock().get(&Wanted(user, path.base, path.prefix(end))).cloned()
     }
 
     /// Keeps `dir`, unless the same path is known as of a later time.
     pub fn insert(&self, user: &Arc<User>, path: &Path, end: usize, dir: Resolved) {
         let key = Key(user.clone(), path.base, path.prefix(end).into());
-        let mut cache = self.0.lock();
+        let mut cache = self.entries.lock();
         if cache.peek(&key).is_none_or(|known| known.at <= dir.at) {
             cache.insert(key, dir);
         }
     }
 
     pub fn clear(&self) {
-        self.0.lock().clear();
+        self.entries.lock().clear();
     }
 
     pub fn remove(&self, user: &User, path: &Path, end: usize) {
-        self.0.lock().remove(&Wanted(user, path.base, path.prefix(end)));
+        self.entries.lock().remove(&Wanted(user, path.base, path.prefix(end)));
     }
 }

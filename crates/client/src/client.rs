@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use tidewater_buffers::prefetch;
 use tidewater_net::{Env, Peers};
 use tidewater_protocol::node::{CatchUp, Instant};
 use tidewater_protocol::read::When;
@@ -175,6 +176,13 @@ impl Client {
     /// How many requests the client has sent, repeats included.
     pub fn requests(&self) -> u64 {
         self.shared.requests.load(Ordering::Relaxed) + self.shared.contents.io.requests()
+    }
+
+    /// A hint that a call is coming, for a thread with thousands of clients. It starts to load this one's state into the
+    /// processor's cache.
+    pub fn prefetch(&self) {
+        prefetch(&*self.shared);
+        prefetch(&*self.user);
     }
 
     pub(crate) fn count_request(&self) {

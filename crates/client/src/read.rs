@@ -183,14 +183,20 @@ impl Walk<'_> {
 
     /// Like [`Walk::reach`], but every directory is [`Reached::Directory`], from the cache if it can be.
     pub(crate) async fn reach_into(&mut self, last_link: LastLink) -> Result<Reached> {
-        if let Some(dir) = self.cached(self.path.end()) {
+        if !self.bypasses_cache
+            && let Some(dir) = self.cached(self.path.end())
+        {
+            self.client.shared.paths.count_need();
             return Ok(Reached::Directory(dir));
         }
         Ok(match self.reach(last_link).await? {
             Reached::Entry(
                 place,
                 Timed { time, value: Found { entry: Entry::Directory(id), .. } },
-            ) => Reached::Directory(self.descend(place.dir, id, self.path.end(), time)),
+            ) => {
+                self.client.shared.paths.count_need();
+                Reached::Directory(self.descend(place.dir, id, self.path.end(), time))
+            }
             other => other,
         })
     }

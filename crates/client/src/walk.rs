@@ -49,6 +49,8 @@ pub(crate) struct Walk<'a> {
     /// How far a read by path got, and to which directory. The walk goes on from there, without
     /// looking in the cache or asking the coordinator again.
     pub head_start: Option<(usize, Resolved)>,
+    /// Whether a read by path does without the cache, since that has seldom had the directory of late.
+    pub bypasses_cache: bool,
     /// Whether the coordinator is asked even for a single name.
     pub prefers_coordinator: bool,
     /// The request that was sent last, if its outcome is unknown.
@@ -84,6 +86,7 @@ impl<'a> Walk<'a> {
             links: 0,
             stale_tries: 0,
             head_start: None,
+            bypasses_cache: purpose == Purpose::Read && client.shared.paths.should_bypass(),
             prefers_coordinator: false,
             in_doubt: None,
             detours: Vec::new(),

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
+use tidewater_buffers::prefetch;
 use tidewater_protocol::{Call, HashMap, NodeId, RpcError, codec};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -134,6 +135,12 @@ impl Peer {
         let peer = self.lane(lane.get());
         peer.link.set_witness(|| self.lane(0).link);
         peer
+    }
+
+    /// Starts to load what a call needs into the processor's cache.
+    pub fn prefetch(&self) {
+        prefetch(&*self.lanes);
+        prefetch(&*self.link);
     }
 
     /// Follows the call that has just been made, or is about to be.

@@ -172,12 +172,12 @@ impl ClusterMap {
     /// The nodes of `region` that will hold `group` once its [`Region::next_sets`] have taken over.
     pub fn next_replicas(&self, group: GroupId, region: RegionId) -> &[NodeId] {
         let sets = self.regions.get(usize::from(region.0)).map_or(&[][..], |it| &it.next_sets);
-        sets.get(set_among(sets, group)).map_or(&[], Vec::as_slice)
+        sets.get(group.set_among(sets.len())).map_or(&[], Vec::as_slice)
     }
 
     /// Which of the sets of `region` holds `group`.
     pub fn set_of(&self, group: GroupId, region: RegionId) -> usize {
-        set_among(self.sets(region), group)
+        group.set_among(self.sets(region).len())
     }
 
     /// The nodes of one kind in `region`.
@@ -245,9 +245,12 @@ impl ClusterMap {
     }
 }
 
-fn set_among(sets: &[Vec<NodeId>], group: GroupId) -> usize {
-    match group {
-        GroupId::Shard(shard) => usize::from(shard.0) % sets.len().max(1),
-        GroupId::Coordinator | GroupId::Registry => 0,
+impl GroupId {
+    /// Which of so many replica sets holds this group.
+    pub fn set_among(self, sets: usize) -> usize {
+        match self {
+            GroupId::Shard(shard) => usize::from(shard.0) % sets.max(1),
+            GroupId::Coordinator | GroupId::Registry => 0,
+        }
     }
 }

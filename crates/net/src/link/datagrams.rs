@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use tidewater_buffers::prefetch;
 use tidewater_protocol::{Method, RpcError};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -61,7 +62,10 @@ impl Link {
         let state = &mut *self.state.lock();
         match &mut state.datagrams {
             _ if state.down.is_some() => Way::Connection,
-            Datagrams::Open(channel) => Way::Datagram(channel.clone()),
+            Datagrams::Open(channel) => {
+                prefetch(&**channel);
+                Way::Datagram(channel.clone())
+            }
             Datagrams::Pending => Way::Connection,
             Datagrams::Unused { reads } if *reads + 1 < READS_BEFORE_TICKET && !is_eager => {
                 *reads += 1;

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 use std::task::{Context, Poll, ready};
 
 use nix::sys::socket::{setsockopt, sockopt};
@@ -36,7 +36,7 @@ fn with_room<R>(messages: usize, receive: impl FnOnce(&mut [u8]) -> R) -> R {
     })
 }
 
-fn bind(address: SocketAddr) -> io::Result<Arc<UdpSocket>> {
+fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket =
         socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
     // With port 0, the kernel would hand out a port that another such socket has.
@@ -44,14 +44,14 @@ fn bind(address: SocketAddr) -> io::Result<Arc<UdpSocket>> {
     socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
     socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
     socket.bind(&address.into())?;
-    Ok(Arc::new(socket.into()))
+    Ok(socket.into())
 }
 
 /// tokio's own `UdpSocket` also watches for room to write, so each packet sent would be an event.
 #[allow(unsafe_code, reason = "tokio has no safe way to watch a socket only for reading")]
-fn watch(udp: Arc<UdpSocket>, runtime: &Handle) -> io::Result<AsyncFd<Arc<UdpSocket>>> {
+fn watch(udp: UdpSocket, runtime: &Handle) -> io::Result<AsyncFd<UdpSocket>> {
     let _inside = runtime.enter();
-    // SAFETY: a `UdpSocket` owns its descriptor and never replaces it, and the `Arc` keeps it alive.
+    // SAFETY: a `UdpSocket` owns its descriptor and never replaces it.
     Ok(unsafe { AsyncFd::register_with_interest(udp, Interest::READABLE) }?)
 }
 
@@ -62,12 +62,12 @@ fn unless_would_block<T: Default>(result: io::Result<T>) -> io::Result<T> {
 
 /// A server's socket. The kernel shares the callers out among those with the same address.
 pub struct Bound {
-    udp: Arc<UdpSocket>,
+    udp: UdpSocket,
     port: u16,
     offload: UdpSocketState,
     runtime: Handle,
     /// Only once a task has polled it. Otherwise each packet for a thread of its own would wake the runtime too.
-    watched: OnceLock<io::Result<AsyncFd<Arc<UdpSocket>>>>,
+    watched: OnceLock<io::Result<AsyncFd<UdpSocket>>>,
 }
 
 impl Bound {
@@ -109,7 +109,7 @@ impl DatagramSocket for Bound {
     }
 
     fn poll_receive(&self, context: &mut Context<'_>, take: Take<'_>) -> Poll<io::Result<usize>> {
-        let watched = self.watched.get_or_init(|| watch(self.udp.clone(), &self.runtime));
+        let watched = self.watched.get_or_init(|| watch(self.udp.try_clone()?, &self.runtime));
         let watched = watched.as_ref().map_err(io::Error::kind)?;
         loop {
             let mut readiness = ready!(watched.poll_read_ready(context))?;
@@ -127,7 +127,7 @@ impl DatagramSocket for Bound {
 
 /// A client's socket. It is connected, so the kernel keeps its route and drops what others send to it.
 pub struct Dialed {
-    watched: AsyncFd<Arc<UdpSocket>>,
+    watched: AsyncFd<UdpSocket>,
     server: Source,
     port: u16,
 }

@@ -8,6 +8,7 @@ mod clocks;
 mod cold_reads;
 mod contents;
 mod cut_off_regions;
+mod datagrams;
 mod disks;
 mod failover;
 mod founding;

@@ -1,0 +1,118 @@
+//! A client's reads by datagram, on a network that loses or blocks those.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tidewater_client::Client;
+use tidewater_protocol::vitals::{RoleStats, Vitals};
+use tidewater_protocol::{GroupId, Method};
+use tidewater_simulator::check::Violation;
+use tidewater_simulator::cluster::{Cluster, Shape};
+use tidewater_simulator::sim::{Death, Route, Side, Trouble};
+use tokio::time::{Instant, sleep};
+
+use crate::{EAST, check};
+
+const MS: Duration = Duration::from_millis(1);
+
+async fn reader(cluster: &Cluster) -> Result<Client, Violation> {
+    let caller = cluster.caller(EAST).await?;
+    caller.must("put /file 1").await?;
+    caller.client.connect_ahead().await.unwrap();
+    waits(&caller.client, 100).await;
+    Ok(caller.client.clone())
+}
+
+/// How long each of so many reads took, the shortest first.
+async fn waits(client: &Client, reads: usize) -> Vec<Duration> {
+    let mut waits = Vec::new();
+    for _ in 0..reads {
+        let began = Instant::now();
+        assert_eq!(client.stat("/file").await.unwrap().size, 1);
+        waits.push(began.elapsed());
+    }
+    waits.sort();
+    waits
+}
+
+/// How many calls the voters have taken at their ports, and how many greetings they have answered.
+async fn counts(cluster: &Cluster) -> (u64, u64) {
+    let voters = cluster.voters(GroupId::Coordinator);
+    let vitals = voters.iter().map(|it| cluster.observer.call(it.machine.name(), &Vitals));
+    try_join_all(vitals).await.unwrap().iter().fold((0, 0), |(datagrams, hellos), vitals| {
+        let RoleStats::Meta { port, .. } = &vitals.duties else { unreachable!("it is a voter") };
+        let greeted = vitals.calls.get(&(Method::Hello as u8)).map_or(0, |it| it.calls());
+        (datagrams + port.answered + port.handed_over, hellos + greeted)
+    })
+}
+
+#[test]
+fn a_lost_datagram_costs_a_few_round_trips() {
+    check(0..4, Shape::default(), async |cluster| {
+        let client = reader(cluster).await?;
+        let (before, _) = counts(cluster).await;
+        let loss = cluster.world.afflict(Route::around(Side::Clients), Trouble::DatagramLoss(0.01));
+        let waits = waits(&client, 2000).await;
+        cluster.world.mend(loss);
+        assert!(counts(cluster).await.0 >= before + 2000);
+        assert!(waits[1990] < 4 * waits[1000] && waits[1999] < 100 * MS, "{:?}", &waits[1990..]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_firewall_delays_one_read_when_it_comes_and_none_later() {
+    check(0..4, Shape::default(), async |cluster| {
+        let client = reader(cluster).await?;
+        let firewall = cluster.world.afflict(Route::around(Side::Clients), Trouble::NoDatagrams);
+        let blocked = waits(&client, 1000).await;
+        assert!(blocked[998] < 20 * MS && blocked[999] < 1000 * MS, "{:?}", &blocked[998..]);
+        cluster.world.mend(firewall);
+        sleep(Duration::from_secs(30)).await;
+        let (before, _) = counts(cluster).await;
+        waits(&client, 100).await;
+        assert!(counts(cluster).await.0 >= before + 90);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_stops_is_left_although_the_connection_to_it_was_idle() {
+    for death in [None, Some(Death::Kill), Some(Death::PowerCut)] {
+        check(0..2, Shape::default(), async |cluster| {
+            let client = reader(cluster).await?;
+            for node in cluster.voters(GroupId::Coordinator) {
+                match death {
+                    Some(death) => node.machine.stop(death),
+                    None => node.machine.set_paused(true),
+                }
+                let longest = waits(&client, 20).await[19];
+                assert!(longest < 400 * MS, "{longest:?}");
+                match death {
+                    Some(_) => node.start(),
+                    None => node.machine.set_paused(false),
+                }
+                cluster.until_caught_up().await?;
+                waits(&client, 1000).await;
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_reply_by_datagram_spares_a_client_that_has_rested_its_greeting() {
+    check(0..2, Shape::default(), async |cluster| {
+        let client = reader(cluster).await?;
+        let hellos_in = async |reads| {
+            let (_, before) = counts(cluster).await;
+            for _ in 0..8 {
+                sleep(1100 * MS).await;
+                waits(&client, reads).await;
+            }
+            counts(cluster).await.1 - before
+        };
+        assert!(hellos_in(1).await <= hellos_in(0).await + 2);
+        Ok(())
+    });
+}
