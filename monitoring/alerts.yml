@@ -190,7 +190,9 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of {{ $labels.method }} calls in {{ $labels.region }} wait beyond their bound."
       - alert: TidewaterSheddingCalls
-        expr: sum by (cluster, node) (rate(tidewater_calls_shed_total[5m])) > 1
+        expr: >
+          sum by (cluster, node) (rate(tidewater_calls_shed_total[5m])) > 1
+          or sum by (cluster, node) (rate(tidewater_port_calls_total{outcome="dropped"}[5m])) > 1
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -40,6 +40,7 @@ pub struct PortReads {
     leap: u64,
 }
 
+#[allow(clippy::large_enum_variant, reason = "a box would be an allocation for each call")]
 pub enum PortCall {
     Lookup(DirectoryRead<Lookup>),
     List(DirectoryRead<List>),

@@ -3,15 +3,14 @@
 use std::fmt::Debug;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::node::{AskCommitted, Status};
 use tidewater_protocol::planted::Bug;
 use tidewater_protocol::read::{Found, List, Lookup, Scope, StatDir, When};
 use tidewater_protocol::vitals::{PortCounts, RoleStats, Vitals};
 use tidewater_protocol::{
-    Call, DirId, Entry, FsError, GroupId, Method, Name, NodeKind, Resolved, Role, RpcError, Time,
-    User,
+    Call, DirId, FsError, GroupId, Method, Name, NodeKind, Resolved, Role, RpcError, Time, User,
 };
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Node, PortCaller, Shape};
@@ -94,7 +93,7 @@ fn permissions_and_veils_are_the_same_as_over_a_connection() {
                 let node = cluster.world.pick(&cluster.nodes(region, NodeKind::Meta));
                 let mut root = warm_caller(cluster, &node).await?;
                 let mut alice = cluster.port_caller(&node, Role::User(ALICE)).await?;
-                let by_path = |user| ByPath {
+                let by_path = |user: &User| ByPath {
                     names: names.clone(),
                     read: Lookup { scope: scope(user, LATEST, DirId::ROOT), name: name("secret") },
                 };
@@ -106,8 +105,9 @@ fn permissions_and_veils_are_the_same_as_over_a_connection() {
                 let mut veiled = unveiled.value.unwrap();
                 veiled.veil_anyway(&ALICE);
                 let found =
-                    both_ways(&mut alice, &by_path(&ALICE), |it| it.answer.map(|it| it.value));
-                assert_eq!(found.await, Ok((!is_closed).then(|| Ok(veiled.clone()))));
+                    both_ways(&mut alice, &by_path(&ALICE), |it| it.answer.map(|it| it.value))
+                        .await;
+                assert_eq!(found, Ok((!is_closed).then(|| Ok(veiled.clone()))));
                 for when in [LATEST, When::At(earlier)] {
                     let scope = scope(&ALICE, when, dir);
                     let lookup = Lookup { scope: scope.clone(), name: name("secret") };
@@ -179,7 +179,14 @@ fn calls_that_arrive_together_share_an_ask_and_need_no_handler() {
                     .sum::<u64>()
             };
             let (asks_before, before) = (asks().await, counts(cluster, &nodes[0]).await);
-            for found in join_all(crowd.iter_mut().map(|caller| stat(caller, "missing"))).await {
+            // The network spreads the calls out, so they gather in the socket of a paused node.
+            nodes[0].machine.set_paused(true);
+            let resume = async {
+                sleep(Duration::from_millis(10)).await;
+                nodes[0].machine.set_paused(false);
+            };
+            let reads = join_all(crowd.iter_mut().map(|caller| stat(caller, "missing")));
+            for found in join(reads, resume).await.0 {
                 assert_eq!(found, Ok(Err(FsError::NotFound)));
             }
             let (asks, after) = (asks().await - asks_before, counts(cluster, &nodes[0]).await);
