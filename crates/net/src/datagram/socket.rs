@@ -16,6 +16,11 @@ pub trait DatagramSocket: Send + Sync {
     /// Sends packets without waiting. All but the last have [`PACKET_BYTES`](super::PACKET_BYTES).
     fn send(&self, to: &Source, packets: &[u8]) -> io::Result<()>;
 
+    /// Sends many callers their packets. What cannot be sent is lost, like any datagram.
+    fn send_all(&self, trains: &[(Source, &[u8])]) {
+        trains.iter().for_each(|(to, packets)| drop(self.send(to, packets)));
+    }
+
     /// Takes one batch of what has arrived, and counts its packets. It never waits, and any thread may call it.
     fn try_receive(&self, take: Take<'_>) -> io::Result<usize>;
 

@@ -132,6 +132,13 @@ impl Tickets {
         self.table.write().add(caller).then(|| Grant { id, secret, port, lifetime: expires - now })
     }
 
+    /// Starts to load what opening these packets will need. A quiet client's key is never in the processor's cache.
+    pub(crate) fn prefetch<'a>(&self, packets: impl Iterator<Item = &'a [u8]>) {
+        let table = self.table.read();
+        let callers = packets.filter_map(|it| table.by_id.get(&Header::read(it)?.ticket));
+        callers.for_each(|caller| tidewater_buffers::prefetch::<Holder>(&caller.0));
+    }
+
     /// Decrypts a packet where it lies. Each packet is opened at most once.
     pub fn open<'a>(
         &self,

@@ -1,13 +1,17 @@
 //! The real sockets for datagrams.
 
 use std::cell::RefCell;
-use std::io::{self, ErrorKind, IoSliceMut};
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::OnceLock;
 use std::task::{Context, Poll, ready};
 
-use nix::sys::socket::{setsockopt, sockopt};
+use nix::cmsg_space;
+use nix::libc::{in_addr, in_pktinfo, in6_addr, in6_pktinfo};
+use nix::sys::socket::{
+    ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, sendmmsg, setsockopt, sockopt,
+};
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Type};
 use tokio::io::Interest;
@@ -76,6 +80,30 @@ impl Bound {
         let (port, offload) = (udp.local_addr()?.port(), UdpSocketState::new((&udp).into())?);
         Ok(Bound { udp, port, offload, runtime, watched: OnceLock::new() })
     }
+
+    /// Sends single packets from the address `own` in one system call, and counts those before the first that failed.
+    fn send_singles(&self, own: Option<IpAddr>, packets: &[(Source, &[u8])]) -> usize {
+        let (v4, v6);
+        let (control, room) = match own {
+            None => (None, None),
+            Some(IpAddr::V4(own)) => {
+                let own = in_addr { s_addr: own.to_bits().to_be() };
+                v4 = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: own, ipi_addr: own };
+                (Some(ControlMessage::Ipv4PacketInfo(&v4)), Some(cmsg_space!(in_pktinfo)))
+            }
+            Some(IpAddr::V6(own)) => {
+                v6 = in6_pktinfo { ipi6_ifindex: 0, ipi6_addr: in6_addr { s6_addr: own.octets() } };
+                (Some(ControlMessage::Ipv6PacketInfo(&v6)), Some(cmsg_space!(in6_pktinfo)))
+            }
+        };
+        let parts = packets.iter().map(|(to, it)| ([IoSlice::new(it)], Some(to.address.into())));
+        let (slices, addresses): (Vec<_>, Vec<Option<SockaddrStorage>>) = parts.unzip();
+        let (fd, mut headers) =
+            (self.udp.as_raw_fd(), MultiHeaders::preallocate(packets.len(), room));
+        let sent =
+            sendmmsg(fd, &mut headers, &slices, addresses, control.as_slice(), MsgFlags::empty());
+        sent.map_or(0, Iterator::count)
+    }
 }
 
 impl DatagramSocket for Bound {
@@ -89,6 +117,18 @@ impl DatagramSocket for Bound {
             let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip };
             unless_would_block(self.offload.try_send((&self.udp).into(), &transmit))
         })
+    }
+
+    /// A longer train goes by itself, so that the kernel can carry it as one piece.
+    fn send_all(&self, trains: &[(Source, &[u8])]) {
+        let runs =
+            trains.chunk_by(|a, b| a.0.own == b.0.own && a.1.len().max(b.1.len()) <= PACKET_BYTES);
+        for mut run in runs {
+            while let [(first, _), _, ..] = run {
+                run = &run[self.send_singles(first.own, run).max(1)..];
+            }
+            run.iter().for_each(|(to, packets)| drop(self.send(to, packets)));
+        }
     }
 
     fn try_receive(&self, take: Take<'_>) -> io::Result<usize> {

@@ -10,6 +10,7 @@
 mod handover;
 mod intake;
 mod outgoing;
+mod packets;
 mod peers;
 mod round;
 mod task;

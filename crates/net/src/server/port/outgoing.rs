@@ -4,6 +4,7 @@ use serde::Serialize;
 use tidewater_protocol::codec;
 
 use super::Progress;
+use super::packets::Packets;
 use crate::datagram::{Caller, DatagramSocket, News, Replies, Source};
 
 /// Who has made a call, and from where.
@@ -11,16 +12,13 @@ use crate::datagram::{Caller, DatagramSocket, News, Replies, Source};
 pub struct ReplyTo {
     pub caller: Caller,
     pub source: Source,
+    /// The user that the caller's credential is bound to, if any.
+    pub uid: Option<u32>,
 }
 
 impl ReplyTo {
     pub fn is(&self, other: &ReplyTo) -> bool {
         self.source == other.source && self.caller.ticket() == other.caller.ticket()
-    }
-
-    /// The user that the caller's credential is bound to, if any.
-    pub fn uid(&self) -> Option<u32> {
-        self.caller.role().user().map(|user| user.uid)
     }
 }
 
@@ -48,9 +46,7 @@ pub struct Outgoing {
     pub news: News,
     /// Those for one caller, until they are sealed.
     pub replies: Replies,
-    sealed: Vec<u8>,
-    /// Where each train of packets goes, and where it ends in `sealed`.
-    trains: Vec<(Source, usize)>,
+    pub trains: Packets,
 }
 
 impl Outgoing {
@@ -60,23 +56,11 @@ impl Outgoing {
 
     /// All replies since the last seal must be for this caller.
     pub fn seal(&mut self, to: &ReplyTo) {
-        self.replies.seal(&to.caller, self.news, |packets| {
-            self.sealed.extend_from_slice(packets);
-            self.trains.push((to.source, self.sealed.len()));
-        });
+        self.replies.seal(&to.caller, self.news, |train| self.trains.push(to.source, train));
     }
 
-    pub fn push_packets(&mut self, to: Source, packets: &[u8]) {
-        self.sealed.extend_from_slice(packets);
-        self.trains.push((to, self.sealed.len()));
-    }
-
-    /// What cannot be sent is lost, like any datagram.
     pub fn send(&mut self, socket: &dyn DatagramSocket) {
-        let mut start = 0;
-        for (to, end) in self.trains.drain(..) {
-            drop(socket.send(&to, &self.sealed[std::mem::replace(&mut start, end)..end]));
-        }
-        self.sealed.clear();
+        socket.send_all(&Vec::from_iter(self.trains.iter()));
+        self.trains.clear();
     }
 }

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::handover::hand_over;
 use super::intake::{Admission, Intake};
 use super::outgoing::{Outgoing, ReplyTo};
+use super::packets::Packets;
 use super::peers::PeerPorts;
 use super::{FastPath, Progress, Shared};
 use crate::datagram::{CallRef, Calls, DatagramSocket, PacketKind, Rejection, Source, Take, peek};
@@ -47,6 +48,7 @@ pub struct Round<F: FastPath> {
     fast_path: F,
     intake: Intake,
     peers: PeerPorts,
+    incoming: Packets,
     outgoing: Outgoing,
     waiting: Vec<Waiting<F::Call>>,
     /// Those that have begun to wait in this round.
@@ -70,7 +72,7 @@ struct Waiting<C> {
 impl<F: FastPath> Round<F> {
     pub fn new(shared: Arc<Shared>, nodes: Arc<dyn DatagramSocket>, fast_path: F) -> Round<F> {
         let now = Instant::now();
-        let (outgoing, waiting, arrivals, answered, counts) = Default::default();
+        let (incoming, outgoing, waiting, arrivals, answered, counts) = Default::default();
         let (intake, peers) = (Intake::new(now), PeerPorts::new(shared.env.clone(), nodes.clone()));
         Round {
             shared,
@@ -78,6 +80,7 @@ impl<F: FastPath> Round<F> {
             fast_path,
             intake,
             peers,
+            incoming,
             outgoing,
             waiting,
             arrivals,
@@ -92,7 +95,7 @@ impl<F: FastPath> Round<F> {
         [self.shared.clients.clone(), self.nodes.clone()]
     }
 
-    /// `receive` passes on one batch of packets, all of which had arrived before it passed on the first, and counts them.
+    /// `receive` passes on one batch of packets, and counts them.
     pub fn run(&mut self, now: Instant, mut receive: impl FnMut(Side, Take) -> usize) -> Rest {
         self.now = now;
         self.take_batch(Side::Nodes, &mut receive);
@@ -129,17 +132,20 @@ impl<F: FastPath> Round<F> {
     }
 
     fn take_batch(&mut self, side: Side, receive: &mut impl FnMut(Side, Take) -> usize) -> usize {
-        let mut is_first = true;
-        receive(side, &mut |packet, source| {
-            if std::mem::take(&mut is_first) {
-                self.now = Instant::now();
-                self.tell_time();
-            }
-            match side {
+        let count = receive(side, &mut |packet, source| self.incoming.push(source, packet));
+        if count > 0 {
+            // What the fast path now learns of the present must be no older than any of these calls.
+            self.now = Instant::now();
+            self.tell_time();
+            let mut batch = std::mem::take(&mut self.incoming);
+            self.shared.tickets.prefetch(batch.iter().map(|(_, packet)| packet));
+            batch.drain(|packet, source| match side {
                 Side::Clients => self.handle_client_packet(packet, source),
                 Side::Nodes => self.handle_node_packet(packet, source),
-            }
-        })
+            });
+            self.incoming = batch;
+        }
+        count
     }
 
     fn tell_time(&mut self) {
@@ -149,8 +155,11 @@ impl<F: FastPath> Round<F> {
 
     fn open<'a>(&mut self, packet: &'a mut [u8], source: Source) -> Option<(ReplyTo, Calls<'a>)> {
         match self.shared.tickets.open(packet, source.address.ip(), self.now) {
-            Ok((caller, calls)) => return Some((ReplyTo { caller, source }, calls)),
-            Err(Rejection::Refuse(refusal)) => self.outgoing.push_packets(source, &refusal),
+            Ok((caller, calls)) => {
+                let uid = caller.role().user().map(|user| user.uid);
+                return Some((ReplyTo { caller, source, uid }, calls));
+            }
+            Err(Rejection::Refuse(refusal)) => self.outgoing.trains.push(source, &refusal),
             Err(Rejection::Ignore) => {}
         }
         self.counts.rejected_packets += 1;
@@ -180,7 +189,7 @@ impl<F: FastPath> Round<F> {
         for call in calls {
             let method = Method::from_number(call.method).filter(|it| it.may_go_by_datagram());
             let is_costly = method.is_some_and(Method::is_costly);
-            let started = match self.intake.admit(to.caller.ticket(), to.uid(), is_costly) {
+            let started = match self.intake.admit(to.caller.ticket(), to.uid, is_costly) {
                 Admission::Drop => {
                     self.counts.dropped += 1;
                     continue;
@@ -233,7 +242,7 @@ impl<F: FastPath> Round<F> {
             unsealed.take_if(|it| !it.is(to)).inspect(|it| self.outgoing.seal(it));
             let (waited, reply) = (self.now - arrival.arrived, self.outgoing.reply(arrival.id));
             let is_costly = || Method::from_number(arrival.method).is_some_and(Method::is_costly);
-            let polled = match self.intake.has_had_its_share(to.uid()) && is_costly() {
+            let polled = match self.intake.has_had_its_share(to.uid) && is_costly() {
                 true => Ok(Progress::LeftToHandler),
                 false => self.fast_path.poll(to.caller.role(), call, waited, reply),
             };
@@ -258,7 +267,7 @@ impl<F: FastPath> Round<F> {
         result: Result<Progress, RpcError>,
     ) {
         match &result {
-            Ok(Progress::Answered(bytes)) => self.intake.charge_reply(to.uid(), *bytes),
+            Ok(Progress::Answered(bytes)) => self.intake.charge_reply(to.uid, *bytes),
             Err(failure) => self.outgoing.replies.fail(arrival.id, failure),
             Ok(Progress::Waiting | Progress::LeftToHandler) => {
                 let news = self.outgoing.news;
