@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
+use tidewater_buffers::prefetch;
 use tidewater_client::{FileId, Id, Stat};
 
 use crate::Plan;
@@ -19,6 +20,9 @@ use crate::workload::TreeSpec;
 
 /// The ids of this many files are remembered. Others are still told apart by their marks.
 const MAX_KNOWN_IDS: u64 = 1 << 24;
+
+/// The search for a file's directory then stays within a cache line or two.
+const FILES_PER_SIGNPOST: u64 = 512;
 
 /// A prime above any number of files, so multiplying by it shuffles them.
 const SHUFFLE: u128 = (1 << 61) - 1;
@@ -32,6 +36,8 @@ pub(crate) struct Tree {
     top: String,
     /// The number of each directory's first file, and then the number of files.
     firsts: Vec<u64>,
+    /// The directory of each [`FILES_PER_SIGNPOST`]th file, and then the number of directories.
+    signposts: Vec<usize>,
     /// How many subdirectories a directory above the lowest level has.
     fan_out: u64,
     files: Skew,
@@ -53,7 +59,10 @@ impl Tree {
         }
         let directories = firsts.len() as u64 - 1;
         let is_enough = |fan_out: &u64| fan_out.saturating_pow(spec.depth - 2) >= directories;
+        let signposts = (0..=spec.files.div_ceil(FILES_PER_SIGNPOST))
+            .map(|at| firsts.partition_point(|&first| first <= at * FILES_PER_SIGNPOST) - 1);
         Tree {
+            signposts: signposts.collect(),
             seed: plan.seed,
             top: plan.top.clone(),
             firsts,
@@ -86,7 +95,9 @@ impl Tree {
             return HOT_FILE;
         }
         let shuffled = u128::from(self.files.pick(dice)) * SHUFFLE + u128::from(self.seed);
-        (shuffled % u128::from(self.spec.files)) as u64
+        let file = (shuffled % u128::from(self.spec.files)) as u64;
+        self.ids.get(file as usize).inspect(|&id| prefetch(id));
+        file
     }
 
     pub fn pick_file_with_contents(&self, dice: &mut SmallRng) -> u64 {
@@ -130,7 +141,9 @@ impl Tree {
     }
 
     pub fn directory_of(&self, file: u64) -> u64 {
-        self.firsts.partition_point(|&first| first <= file) as u64 - 1
+        let at = (file / FILES_PER_SIGNPOST) as usize;
+        let (low, high) = (self.signposts[at], self.signposts[at + 1]);
+        (low + self.firsts[low..=high].partition_point(|&first| first <= file) - 1) as u64
     }
 
     /// The path of `directory`, as far as `levels` below the top.

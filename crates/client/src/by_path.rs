@@ -33,7 +33,7 @@ impl Walk<'_> {
             return Ok(None);
         }
         let read = read(self.scope(Resolved::handle(DirId::ROOT)), &self.path)?;
-        Box::pin(self.send_path((reached, dir.id), end, read)).await
+        self.send_path((reached, dir.id), end, read).await
     }
 
     async fn send_path<R: PathRead>(
