@@ -25,6 +25,7 @@ mod tickets;
 pub(crate) use channel::{Channel, Ending};
 pub(crate) use packet::first_packet_bytes;
 pub use packet::{Answer, CallRef, Calls, News, Outcome, PACKET_BYTES, PacketKind, peek};
+pub(crate) use repeats::{Schedule, Signs, Step};
 pub use replies::{MAX_REPLY_BYTES, Replies};
 pub use session::{CallPacket, Opened, Session, Ticket};
 pub use socket::{DatagramSocket, Source, Take};

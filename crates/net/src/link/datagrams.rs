@@ -15,19 +15,12 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::{Link, PING_INTERVAL, SILENCE};
-use crate::datagram::{CallRef, Channel, Ending, GetTicket, Ticket};
+use crate::datagram::{CallRef, Channel, Ending, GetTicket, Schedule, Signs, Step, Ticket};
 use crate::peer::{frame, read_reply};
 use crate::{Frame, FrameKind};
 
 /// A command that makes fewer reads than this is not worth a ticket and a socket.
 const READS_BEFORE_TICKET: u8 = 4;
-
-/// From this age on a call is repeated whatever the budget says, each time that its age has doubled.
-const LATE: Duration = Duration::from_millis(100);
-
-/// At this age it goes over the connection. A server drops datagrams when it is overloaded, and a crowd that left for
-/// its connections sooner would cost it several times as much.
-const GIVE_UP: Duration = Duration::from_millis(800);
 
 /// How long reads keep to the connection after a channel has ended, and after none could be had.
 const REST: Duration = Duration::from_secs(1);
@@ -133,8 +126,9 @@ impl Link {
         let is_costly = Method::from_number(method).is_some_and(Method::is_costly);
         let open =
             channel.call(CallRef { id: 0, method, epoch: self.env.epoch(), message }, is_costly)?;
-        let mut age = open.timeout.min(LATE);
-        let mut timer = pin!(sleep_until(open.sent + age));
+        let mut schedule = Schedule::new(open.timeout);
+        let (mut timer, mut last_sent) =
+            (pin!(sleep_until(open.sent + schedule.next_wait())), open.sent);
         loop {
             let wait = poll_fn(|context| match open.poll_ending(context) {
                 Poll::Ready(ending) => Poll::Ready(Some(ending)),
@@ -143,32 +137,41 @@ impl Link {
             if let Some(ending) = wait.await {
                 return ending;
             }
-            let heard = channel.heard().filter(|&heard| heard > open.sent);
-            if age >= GIVE_UP {
-                if heard.is_none() {
-                    channel.close();
+            match schedule.handle_timeout(self.signs_of_life(channel, open.sent, last_sent)?) {
+                Step::Wait => {}
+                Step::RepeatEarly => open.repeat(true),
+                Step::Repeat => {
+                    open.repeat(false);
+                    last_sent = Instant::now();
                 }
-                return None;
+                Step::UseConnection => return None,
+                Step::Close => channel.close(),
             }
-            if age >= PING_INTERVAL && !self.expect_sign_of_life(heard.unwrap_or(open.sent)) {
-                return None;
-            }
-            open.repeat(age < LATE);
-            // The age is added up, so that a pause of this process does not set off all repeats at once.
-            let next_age = if age < LATE { LATE.min(2 * age) } else { 2 * age };
-            timer.as_mut().reset(Instant::now() + (next_age - age));
-            age = next_age;
+            timer.as_mut().reset(Instant::now() + schedule.next_wait());
         }
     }
 
-    /// Pings a server that has answered no datagram `since` then. Says whether the link is still up.
-    fn expect_sign_of_life(&self, since: Instant) -> bool {
-        let (mut state, now) = (self.state.lock(), Instant::now());
-        if state.lag.is_ping_due(now) && !self.is_backed_up() {
+    /// What has come from the server since a call was `last_sent`, unless the link is down. It pings a server that has
+    /// been silent for too long since the call `began`.
+    fn signs_of_life(
+        &self,
+        channel: &Channel,
+        began: Instant,
+        last_sent: Instant,
+    ) -> Option<Signs> {
+        let (answered, is_crowded, now) = (channel.heard(), channel.is_crowded(), Instant::now());
+        let mut state = self.state.lock();
+        let silent_since = answered.max(state.flow.heard).map_or(began, |heard| heard.max(began));
+        if now - silent_since >= PING_INTERVAL && state.lag.is_ping_due(now) && !self.is_backed_up()
+        {
             self.ping(&mut state, now);
-            let since = state.flow.heard.map_or(since, |heard| heard.max(since));
-            state.silent_since = state.silent_since.map(|silent_since| silent_since.min(since));
+            state.silent_since = state.silent_since.map(|since| since.min(silent_since));
         }
-        state.down.is_none()
+        state.down.is_none().then_some(match () {
+            () if answered > Some(last_sent) && is_crowded => Signs::Shedding,
+            () if answered > Some(last_sent) => Signs::Datagrams,
+            () if state.flow.heard > Some(last_sent) => Signs::Connection,
+            () => Signs::None,
+        })
     }
 }

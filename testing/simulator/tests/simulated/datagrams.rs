@@ -28,7 +28,7 @@ async fn waits(client: &Client, reads: usize) -> Vec<Duration> {
     let mut waits = Vec::new();
     for _ in 0..reads {
         let began = Instant::now();
-        assert_eq!(client.stat("/file").await.unwrap().size, 1);
+        assert_eq!(client.stat("/file").await.unwrap().size, 9);
         waits.push(began.elapsed());
     }
     waits.sort();
