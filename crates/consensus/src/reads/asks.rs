@@ -187,12 +187,17 @@ impl Asks {
         Some((node, ticket, peer.mirror.ask()))
     }
 
-    /// The open asks that have taken long.
-    pub fn overdue(&self) -> impl Iterator<Item = (NodeId, RoundId, Ask)> {
-        self.peers.iter().filter_map(|(&node, peer)| {
-            let asked = peer.asked.as_ref().filter(|it| it.is_overdue(self.retries))?;
-            Some((node, asked.ticket, peer.mirror.ask()))
-        })
+    /// The open asks whose age has just doubled again. A peer that is out of reach gets each ask only once.
+    pub fn due_for_repeat(&self) -> impl Iterator<Item = (NodeId, RoundId, Ask)> {
+        let is_due = |it: &&Asked| {
+            it.is_overdue(self.retries) && (self.retries - it.at_retry).is_power_of_two()
+        };
+        self.peers.iter().filter(|(_, peer)| !peer.is_out_of_reach).filter_map(
+            move |(&node, peer)| {
+                let asked = peer.asked.as_ref().filter(is_due)?;
+                Some((node, asked.ticket, peer.mirror.ask()))
+            },
+        )
     }
 
     /// Returns the bells that should be rung.

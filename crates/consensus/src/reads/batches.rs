@@ -3,6 +3,7 @@
 //! The argument and the choice of whom to ask are those of all other readers. But these asks travel as datagrams, so
 //! one that is late is sent again. Any copy's answer will do, since none left before the first.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_protocol::planted::{self, Bug};
@@ -10,12 +11,13 @@ use tidewater_protocol::{GroupId, NodeId, RpcError};
 use tokio::time::Instant;
 
 use super::asks::{Asks, Verdict};
-use super::{Arrival, Ask, ReadIndexResponse, RoundId};
+use super::{Arrival, Ask, RETRY_PERIOD, ReadIndexResponse, RoundId};
 use crate::message::Position;
 use crate::{Host, Machine};
 
-/// An ask is late after one to two of these. So a read that meets a lost packet or a paused voter still ends within 10 ms.
-const RETRY_PERIOD: Duration = Duration::from_millis(2);
+/// An ask is late after one to two retries. With the shortest period, a read that meets a lost packet or a paused voter
+/// still ends within 10 ms. The period follows the round trip, or repeats would fill a network that is short of packets.
+const MIN_RETRY_PERIOD: Duration = Duration::from_millis(2);
 
 /// One thread's asks and their answers. It has no socket or timer of its own.
 pub struct BatchConfirmer<M: Machine> {
@@ -23,7 +25,11 @@ pub struct BatchConfirmer<M: Machine> {
     asks: Asks,
     /// Counts answers, failures and retries. Nothing else lets a reader that waits for voters go on.
     events: u64,
+    now: Instant,
     retry_at: Option<Instant>,
+    retry_period: Duration,
+    /// The last ask to each peer, and when it first left, until it is answered.
+    departures: BTreeMap<NodeId, (RoundId, Instant)>,
     repeats: Vec<(NodeId, RoundId, Ask)>,
 }
 
@@ -60,7 +66,16 @@ pub enum Confirming {
 impl<M: Machine> BatchConfirmer<M> {
     /// For the replicas of `host`, which runs on the node `me`.
     pub fn new(host: Host<M>, me: NodeId) -> Self {
-        BatchConfirmer { host, asks: Asks::new(me), events: 0, retry_at: None, repeats: Vec::new() }
+        BatchConfirmer {
+            host,
+            asks: Asks::new(me),
+            events: 0,
+            now: Instant::now(),
+            retry_at: None,
+            retry_period: MIN_RETRY_PERIOD,
+            departures: BTreeMap::new(),
+            repeats: Vec::new(),
+        }
     }
 
     /// Draws a conclusion from what has been heard since the read arrived, or else has more voters asked.
@@ -68,7 +83,6 @@ impl<M: Machine> BatchConfirmer<M> {
         &mut self,
         group: GroupId,
         Confirmation(stage): &mut Confirmation,
-        now: Instant,
     ) -> Result<Confirming, RpcError> {
         if planted::is(Bug::ReadWithoutConfirming) {
             return Ok(Confirming::Done);
@@ -101,17 +115,28 @@ impl<M: Machine> BatchConfirmer<M> {
             asks.want_all_anew(voters);
         }
         *stage = Stage::Asking { arrival, events: self.events, retries: asks.retries };
-        self.retry_at.get_or_insert(now + RETRY_PERIOD);
+        self.retry_at.get_or_insert(self.now + self.retry_period);
         Ok(if asks.want_enough(need, voters) { Confirming::Asking } else { Confirming::OutOfReach })
     }
 
     /// The next ask to send, and to whom.
     pub fn poll_ask(&mut self) -> Option<(NodeId, RoundId, Ask)> {
-        self.repeats.pop().or_else(|| self.asks.poll_ask())
+        self.repeats.pop().or_else(|| {
+            let (to, ticket, ask) = self.asks.poll_ask()?;
+            self.departures.insert(to, (ticket, self.now));
+            Some((to, ticket, ask))
+        })
     }
 
     /// Takes the answer to the ask with that number. A repeated or a late one is ignored.
     pub fn handle_answer(&mut self, from: NodeId, ticket: RoundId, answer: ReadIndexResponse) {
+        if let Some(&(_, left)) = self.departures.get(&from).filter(|it| it.0 == ticket) {
+            self.departures.remove(&from);
+            // One answer from a peer that was paused must not count for much.
+            let round_trip = (self.now - left).min(2 * self.retry_period);
+            let period = (7 * self.retry_period + round_trip) / 8;
+            self.retry_period = period.clamp(MIN_RETRY_PERIOD, RETRY_PERIOD);
+        }
         self.asks.handle_answer(from, ticket, answer);
         self.events += 1;
     }
@@ -129,10 +154,11 @@ impl<M: Machine> BatchConfirmer<M> {
 
     /// Has late asks sent again, and all voters asked for the reads that they hold up.
     pub fn handle_time(&mut self, now: Instant) {
+        self.now = now;
         if self.retry_at.take_if(|due| *due <= now).is_some() {
             self.asks.handle_retry();
             self.repeats.clear();
-            self.repeats.extend(self.asks.overdue());
+            self.repeats.extend(self.asks.due_for_repeat());
             self.events += 1;
         }
     }

@@ -106,7 +106,7 @@ impl PortReads {
         let group = read.shard.into();
         let answer = loop {
             if let Some(pending) = confirmation {
-                match self.confirmer.poll(group, pending, self.now)? {
+                match self.confirmer.poll(group, pending)? {
                     Confirming::Done => read.handle_prepared(),
                     Confirming::Asking if waited < CONFIRMING_PATIENCE => {
                         return Ok(Progress::Waiting);
