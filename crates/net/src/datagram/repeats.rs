@@ -108,6 +108,9 @@ impl RepeatTimer {
     /// A call is timed from its first packet, so repeats that were needless lengthen the timeout.
     pub fn handle_answer(&mut self, took: Duration, is_crowded: bool) {
         let took_us = took.min(Duration::from_secs(1)).as_micros() as u32;
+        if self.round_trip_us == 0 {
+            (self.round_trip_us, self.deviation_us) = (took_us, took_us / 2);
+        }
         self.deviation_us = (3 * self.deviation_us + self.round_trip_us.abs_diff(took_us)) / 4;
         self.round_trip_us = (7 * self.round_trip_us + took_us) / 8;
         let earned = self.saved_answers + u32::from(!is_crowded);
