@@ -18,7 +18,7 @@ const MAX_SAVED_REPEATS: u32 = 4;
 const EARLY_REPEATS: u8 = 2;
 
 /// What a new channel has saved. A guess.
-const FIRST_SAVED_REPEATS: u32 = 1;
+const FIRST_SAVED_REPEATS: u32 = 0;
 
 /// From this age on a call is looked at this often, and may be repeated each time that its age has doubled.
 const LATE: Duration = Duration::from_millis(100);

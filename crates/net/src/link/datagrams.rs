@@ -54,6 +54,8 @@ impl Link {
     pub fn way_for_read(&self, is_eager: bool) -> Way {
         let state = &mut *self.state.lock();
         match &mut state.datagrams {
+            _ if crate::x('n') => Way::Connection,
+            _ if crate::x('l') && (state.lag.late_pong(Duration::ZERO).is_some_and(|it| it.elapsed() < Duration::from_secs(15)) || state.silent_since.is_some_and(|it| it.elapsed() > PING_INTERVAL)) => Way::Connection,
             _ if state.down.is_some() => Way::Connection,
             Datagrams::Open(channel) => {
                 prefetch(&**channel);
@@ -139,7 +141,8 @@ impl Link {
             }
             match schedule.handle_timeout(self.signs_of_life(channel, open.sent, last_sent)?) {
                 Step::Wait => {}
-                Step::RepeatEarly => open.repeat(true),
+                Step::RepeatEarly if crate::x('e') => {}
+ Step::RepeatEarly => open.repeat(true),
                 Step::Repeat => {
                     open.repeat(false);
                     last_sent = Instant::now();
@@ -167,6 +170,7 @@ impl Link {
             self.ping(&mut state, now);
             state.silent_since = state.silent_since.map(|since| since.min(silent_since));
         }
+        if crate::x('p') && state.lag.late_pong(Duration::ZERO).is_some_and(|it| it > began) { return None; }
         state.down.is_none().then_some(match () {
             () if answered > Some(last_sent) && is_crowded => Signs::Shedding,
             () if answered > Some(last_sent) => Signs::Datagrams,

@@ -41,6 +41,7 @@ pub async fn connect(dialer: Arc<Process>, address: &str) -> Result<Connection, 
     let there = machines.iter().find(|it| &**it.name() == address).ok_or(RpcError::Unreachable)?;
     let (handshake, accepted) = oneshot::channel();
     travel(here, there).await;
+    super::datagrams::count(here, there, "Dial".into());
     for _ in 0..DIAL_BATCHES {
         let queued = here.world().network().queue_for(here, there).await;
         if !queued.is_zero() {
@@ -142,6 +143,7 @@ impl FrameSender for Sending {
             for reply in frames.iter().filter(|frame| frame.kind == FrameKind::Reply) {
                 world.network().carry(from.region(), self.to.region(), reply.payload.len());
             }
+            super::datagrams::count(from, &self.to, match frames[0].kind { FrameKind::Call | FrameKind::Notice => format!("{:?}", tidewater_protocol::Method::from_number(frames[0].method).unwrap_or(tidewater_protocol::Method::Vouch)), k => format!("{k:?}") });
             let bytes = frames.iter().map(Frame::size_bytes).sum();
             if bytes > STRETCH_BYTES {
                 self.squeeze_through(bytes).await;

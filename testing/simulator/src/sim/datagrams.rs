@@ -45,6 +45,7 @@ impl Socket {
     fn send_one(&self, to: &Machine, port: u16, mut packet: &[u8]) {
         let (from, world) = (&self.process.machine, to.world());
         world.trace().datagram(from, to, packet);
+        count(from, to, "UDP".into());
         let (mut delay, mut copies) = (Network::latency(from, to), 1);
         for trouble in world.network().troubles(from, to) {
             match trouble {
@@ -124,4 +125,14 @@ impl DatagramSocket for Socket {
     fn fd(&self) -> Option<BorrowedFd<'_>> {
         None
     }
+}
+
+pub fn count(from: &Machine, to: &Machine, what: String) {
+    thread_local!(static C: std::cell::RefCell<(u64, std::collections::BTreeMap<String, u64>)> = Default::default());
+    if to.name().starts_with("client") || to.world().network().troubles(from, to).is_empty() { return; }
+    let s = to.world().now().as_secs();
+    C.with_borrow_mut(|c| {
+        if c.0 != s { println!("P {s} {:?}", c.1); *c = (s, Default::default()); }
+        *c.1.entry(format!("{}{what}", if from.name().starts_with("client") { "c" } else { "n" })).or_default() += 1;
+    });
 }
