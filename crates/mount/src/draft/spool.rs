@@ -68,6 +68,9 @@ const NOTE: &str = "note";
 /// How the name of a note begins while it is being written.
 const NEW_NOTE_PREFIX: &str = "tidewater-unfinished-";
 
+/// Such a file that is this old was left by a mount that was killed. A guess.
+const NEW_NOTE_LIFE: Duration = Duration::from_secs(60);
+
 /// The first line of a note that has been synced. That of any other is the id of the boot in which it was written:
 /// a power cut may bring back a note that had been replaced, or one whose bytes never reached the disk.
 const ANY_BOOT: &[u8] = b"any boot\n";
@@ -137,7 +140,7 @@ impl Room {
                     && std::fs::remove_file(&path).is_ok()
                 {
                     tracing::warn!(kept = %path.display(), "bytes without a note are evicted from the spool");
-                } else if is_old(NEW_NOTE_PREFIX, KEEP_FOR) {
+                } else if is_old(NEW_NOTE_PREFIX, NEW_NOTE_LIFE) {
                     drop(std::fs::remove_file(path));
                 }
             }
