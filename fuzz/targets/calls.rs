@@ -43,8 +43,8 @@ struct Attacker<'a> {
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| on_cluster(2, async |cluster| {
-    let honest = cluster.caller(RegionId::PRIMARY).await?;
-    let env = cluster.world.add_machine("attacker", RegionId::PRIMARY).boot(Role::Host, drop);
+    let honest = cluster.caller(RegionId::FIRST).await?;
+    let env = cluster.world.add_machine("attacker", RegionId::FIRST).boot(Role::Host, drop);
     let mut attacker = Attacker { dice: Dice::new(input), cluster, peers: Peers::new(env) };
     attacker.dice.epoch = honest.client.now();
     while attacker.dice.has_more() {

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 const USER: User = User { uid: 1, gid: 1, groups: Vec::new() };
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| on_cluster(2, async |cluster| {
-    let honest = cluster.caller(RegionId::PRIMARY).await?;
+    let honest = cluster.caller(RegionId::FIRST).await?;
     honest.script(&["mkdir /a", "mkdir /a/b"]).await?;
     cluster.until_regions_keep_up().await?;
     let (mut dice, mut callers) = (Dice::new(input), Vec::new());

@@ -48,7 +48,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut dice = Dice::new(input);
     let (victim, away, on_disk) = (dice.byte() % 3, dice.byte() % 3, dice.byte() % 2 == 1);
     let report = World::run(0, Detail::Calls, async |world| {
-        let machine = |id: u32| world.add_machine(&id.to_string(), RegionId::PRIMARY);
+        let machine = |id: u32| world.add_machine(&id.to_string(), RegionId::FIRST);
         let nodes = [1, 2, 3].map(|id| (NodeId(id), machine(id), MemoryDisks::default()));
         let mut edits = Edits::draw(&mut dice, if on_disk { RECORDS } else { ENVELOPES });
         let mut on_records = None;

@@ -11,7 +11,7 @@ use tidewater_protocol::{RegionId, Role, User};
 const REPLIES: usize = 72;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| on_cluster(1, async |cluster| {
-    let machine = cluster.world.add_machine("victim", RegionId::PRIMARY);
+    let machine = cluster.world.add_machine("victim", RegionId::FIRST);
     let mut edits = Edits::draw(&mut Dice::new(input), REPLIES);
     machine.tamper(move |frame| {
         if !frame.message.is_empty() {

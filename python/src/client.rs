@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tidewater_client::{Client as Connected, ClusterFile, Error, Id, RegionId, Result, Snapshots};
+use tidewater_client::{Client as Connected, ClusterFile, Error, Id, Result, Snapshots};
 
 use crate::errors::{about, value_or_error};
 use crate::info::{self, Info};
@@ -169,7 +169,7 @@ impl Client {
     /// For the reads that prepare a write at `path`. False in the primary, which is never behind.
     fn catch_up(&self, py: Python<'_>, path: OsString) -> PyResult<bool> {
         let client = self.writing(py, &path)?;
-        call(py, &path, client.catch_up()).map(|()| client.region() != RegionId::PRIMARY)
+        call(py, &path, client.catch_up()).map(|()| !client.is_in_primary())
     }
 
     fn create_snapshot(&self, py: Python<'_>, path: OsString, name: OsString) -> PyResult<()> {

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use tidewater_client::{self as client, Client, FsError, RegionId, Time};
+use tidewater_client::{self as client, Client, FsError, Time};
 
 use crate::Plan;
 use crate::fault::{Checked, Fault};
@@ -135,7 +135,7 @@ impl Roaming {
 /// Whether a read must show a write that was answered before it began. The primary shows all such
 /// writes. Another region shows those up to the time that the client has `reached`.
 fn must_show(client: &Client, written: Time, reached: Time) -> bool {
-    client.region() == RegionId::PRIMARY || reached >= written
+    client.is_in_primary() || reached >= written
 }
 
 impl Claim<'_> {

@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Client, Error, Result};
 use tidewater_protocol::inspect::{Inspect, Row};
-use tidewater_protocol::{GroupId, RegionId, ShardId, Time, node};
+use tidewater_protocol::{GroupId, ShardId, Time, node};
 
 use crate::blocks::Visitor;
 use crate::rows::{Page, Pages};
@@ -60,7 +60,7 @@ impl Pass {
 /// The tide mark waits for the shards alone. So a region that has lost the primary may have a coordinator that stops just
 /// short of it, and cannot be compared with the shards. That must not keep their files from being checked.
 async fn will_coordinator_reach(client: &Client, time: Time) -> bool {
-    if client.region() == RegionId::PRIMARY {
+    if client.is_in_primary() {
         return true;
     }
     let hasty = client.with_timeout(client.timeout().min(COORDINATOR_PATIENCE));

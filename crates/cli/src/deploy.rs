@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use tidewater_deploy::{Deployment, Hosts, write_toml};
-use tidewater_protocol::{RegionId, Role};
+use tidewater_protocol::Role;
 
 use crate::exit::Exit;
 use crate::output;
@@ -40,7 +40,7 @@ impl Init {
         let deployment = Deployment::at(&self.dir);
         let hosts = Hosts::load(&self.hosts)?;
         let map = deployment.found(&hosts, |_| {})?;
-        if map.sets(RegionId::PRIMARY).iter().any(|set| set.len() < AMPLE_VOTERS) {
+        if map.sets(map.primary).iter().any(|set| set.len() < AMPLE_VOTERS) {
             eprintln!(
                 "With fewer than {AMPLE_VOTERS} nodes in a replica set, it waits if one is dead while another reboots."
             );

@@ -146,6 +146,11 @@ impl Client {
         self.shared.routing.region
     }
 
+    /// Whether that is the primary, by the newest map that the client has had. The answer can change.
+    pub fn is_in_primary(&self) -> bool {
+        self.shared.routing.is_in_primary()
+    }
+
     /// The newest cluster map that the client has had.
     pub fn map(&self) -> Arc<ClusterMap> {
         self.shared.routing.map()

@@ -9,8 +9,7 @@ use futures::stream::FuturesUnordered;
 use tidewater_net::{ClusterFile, Env, Peer, Peers};
 use tidewater_protocol::node::{FindMetadata, Hello, Welcome};
 use tidewater_protocol::{
-    ClientId, ClusterMap, GroupId, Method, NodeId, NodeKind, RegionId, Role, RpcError, Time, User,
-    codec,
+    ClientId, ClusterMap, GroupId, Method, NodeId, NodeKind, Role, RpcError, Time, User, codec,
 };
 use tokio::time::Instant;
 
@@ -123,9 +122,9 @@ impl Client {
 
     /// From now on this client sees every write that has been answered in its region, to whichever client.
     pub async fn sync_with_region(&self) -> Result<()> {
-        match self.region() {
-            RegionId::PRIMARY => Ok(()),
-            _ => self.see_tide_mark(deadline_after(self.timeout)).await,
+        match self.is_in_primary() {
+            true => Ok(()),
+            false => self.see_tide_mark(deadline_after(self.timeout)).await,
         }
     }
 

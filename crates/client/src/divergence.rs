@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_protocol::node::{NodeStatus, ReplicaStatus};
-use tidewater_protocol::{ClusterMap, GroupId, NodeId, RegionId};
+use tidewater_protocol::{ClusterMap, GroupId, NodeId};
 
 pub type Statuses = BTreeMap<NodeId, NodeStatus>;
 
@@ -14,7 +14,7 @@ pub fn find_diverged(
     earlier: &Statuses,
     later: &Statuses,
 ) -> BTreeMap<NodeId, Vec<GroupId>> {
-    let is_primary = |id: &NodeId| map.nodes[id].region == RegionId::PRIMARY;
+    let is_primary = |id: &NodeId| map.nodes[id].region == map.primary;
     let mut in_primary = BTreeMap::<GroupId, BTreeMap<_, _>>::new();
     for (&id, node) in later.iter().filter(|(id, _)| is_primary(id)) {
         for replica in &node.replicas {

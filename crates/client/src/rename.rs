@@ -4,7 +4,7 @@
 //! the request to the shard if both places are on one, and otherwise to the coordinator.
 
 use tidewater_protocol::write::Op;
-use tidewater_protocol::{FsError, RegionId, Time};
+use tidewater_protocol::{FsError, Time};
 
 use crate::path::{Ending, Path};
 use crate::walk::Walk;
@@ -26,7 +26,7 @@ impl Client {
         // A move to another directory is likely to need the coordinator anyway. And in the primary
         // a shard takes a second round trip to confirm a lookup, where the coordinator answers at
         // once.
-        target.prefers_coordinator = self.shared.routing.region == RegionId::PRIMARY;
+        target.prefers_coordinator = self.is_in_primary();
         loop {
             let moved = source.move_to(&mut target, replace).await;
             if source.stands(&moved).await? {

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::node::Status;
 use tidewater_protocol::read::{Found, GetExtents, Listed};
 use tidewater_protocol::upkeep::AreReplicated;
-use tidewater_protocol::{Entry, FileId, FsError, GroupId, Kind, RegionId, RpcError, Time, Timed};
+use tidewater_protocol::{Entry, FileId, FsError, GroupId, Kind, RpcError, Time, Timed};
 use tokio::time::{Instant, sleep};
 
 use crate::path::Path;
@@ -99,7 +99,8 @@ impl Client {
     /// Whether a region other than the primary shows the tree at `time`.
     async fn is_shown_abroad(&self, time: Time) -> Result<bool> {
         let marks = self.call_replica(GroupId::Coordinator, &Status).await?.marks;
-        let mut others = self.map().region_ids().filter(|&region| region != RegionId::PRIMARY);
+        let map = self.map();
+        let mut others = map.region_ids().filter(|&region| region != map.primary);
         Ok(others.any(|region| marks.get(usize::from(region.0)) >= Some(&time)))
     }
 }

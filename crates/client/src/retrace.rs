@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidewater_protocol::node::CatchUp;
 use tidewater_protocol::write::{Detour, Op};
-use tidewater_protocol::{DirId, FsError, GroupId, Name, Place, RegionId, Resolved, Time};
+use tidewater_protocol::{DirId, FsError, GroupId, Name, Place, Resolved, Time};
 use tokio::time::Instant;
 
 use crate::path::{Ending, Path};
@@ -50,7 +50,7 @@ impl Client {
     }
 
     pub(crate) async fn catch_up_by(&self, deadline: Instant) -> Result<()> {
-        if self.region() != RegionId::PRIMARY {
+        if !self.is_in_primary() {
             let time = self.call(Purpose::Write, GroupId::Coordinator, &CatchUp, deadline).await;
             self.shared.clock.saw(time.map_err(without_doubt)?);
         }

@@ -78,7 +78,7 @@ impl Client {
         let mut diverged = find_diverged(&map, &nodes, &nodes);
         if !diverged.is_empty() {
             // A learner that answered later than the voters may simply have had more time.
-            let is_primary = |id: &NodeId| map.nodes[id].region == RegionId::PRIMARY;
+            let is_primary = |id: &NodeId| map.nodes[id].region == map.primary;
             let later = self.ask_status(&map, nodes.keys().copied().filter(is_primary)).await;
             diverged = find_diverged(&map, &nodes, &later);
         }
@@ -218,7 +218,7 @@ impl ClusterStatus {
     pub fn lag(&self, region: RegionId) -> Option<Duration> {
         // After a cut a node's clock is as old as its mark, until both catch up. The nodes all
         // answered within `PATIENCE`, so a clock that is further behind the primary's is not the present.
-        let is_primary = |id: &NodeId| self.map.nodes[id].region == RegionId::PRIMARY;
+        let is_primary = |id: &NodeId| self.map.nodes[id].region == self.map.primary;
         let clocks = self.nodes.iter().filter(|(id, _)| is_primary(id)).map(|(_, node)| node.clock);
         let present = clocks.max().unwrap_or_default();
         let current = self.nodes.values().filter(|node| present.since(node.clock) <= PATIENCE);

@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use tidewater_protocol::read::{Answer, Found, Lookup, Resolve, Scope, StatDir};
 use tidewater_protocol::write::{Detour, Mutate};
 use tidewater_protocol::{
-    Access, Call, Contents, DirId, Directory, Entry, File, FsError, GroupId, Place, RegionId,
-    Resolved, RpcError, Time, Timed,
+    Access, Call, Contents, DirId, Directory, Entry, File, FsError, GroupId, Place, Resolved,
+    RpcError, Time, Timed,
 };
 use tokio::time::Instant;
 
@@ -91,7 +91,7 @@ impl<'a> Walk<'a> {
             in_doubt: None,
             detours: Vec::new(),
             has_written: false,
-            may_lag: client.region() != RegionId::PRIMARY,
+            may_lag: !client.is_in_primary(),
             entered: Mutex::default(),
             missing: None,
         }

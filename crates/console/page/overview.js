@@ -35,7 +35,11 @@ export function overview({ cluster, safety, speed, regions, shards, coordinator 
       ),
     ),
     el("div.regions", regions.map(region)),
-    el("div.load", shardMap(shards, regions[0].sets.flat(), coordinator), traffic(regions)),
+    el(
+      "div.load",
+      shardMap(shards, regions.find((it) => it.is_primary).sets.flat(), coordinator),
+      traffic(regions),
+    ),
   ];
 }
 

@@ -81,7 +81,7 @@ impl Region {
         });
         Region {
             name: status.map.region_name(id).into(),
-            is_primary: id == RegionId::PRIMARY,
+            is_primary: id == status.map.primary,
             lag_ms: status.lag(id).map(|lag| lag.as_millis() as u64),
             is_lagging: status.lag(id).is_some_and(|lag| lag > MAX_LAG),
             backlog_bytes: status.backlog_bytes(id),

@@ -70,7 +70,8 @@ impl Kind {
                 tally = tally.plus(&answered);
             }
         }
-        let is_forwarded = self.methods == [Method::Mutate] && region != RegionId::PRIMARY;
+        let is_forwarded =
+            self.methods == [Method::Mutate] && region != window.now.status.map.primary;
         let bound_us = if is_forwarded { Some(FORWARDED_BOUND_US) } else { self.bound_us };
         let (p99_ms, bound_ms) = (quantile_ms(&tally, 0.99), bound_us.map(|us| us / 1000));
         let is_late = p99_ms.zip(bound_ms).is_some_and(|(p99, bound)| p99 > bound as f64);

@@ -50,8 +50,8 @@ fn metadata_nodes_are_dealt_into_sets() {
         let nodes: Vec<_> = (0..count).map(node).collect();
         let text = format!("{settings}\n[[regions]]\nname = 'r'\nnodes = [{}]", nodes.join(","));
         let (map, ..) = found(&text)?;
-        assert_eq!(map.sets(RegionId::PRIMARY)[0][0], NodeId(1));
-        Ok::<Vec<_>, String>(map.sets(RegionId::PRIMARY).iter().map(Vec::len).collect())
+        assert_eq!(map.sets(RegionId::FIRST)[0][0], NodeId(1));
+        Ok::<Vec<_>, String>(map.sets(RegionId::FIRST).iter().map(Vec::len).collect())
     };
     assert_eq!(set_sizes("", 1), Ok(vec![1]));
     assert_eq!(set_sizes("", 5), Ok(vec![5]));

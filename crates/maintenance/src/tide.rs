@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidewater_protocol::Time;
 use tidewater_protocol::node::Hello;
-use tidewater_protocol::{RegionId, Time};
 use tokio::time::sleep;
 
 use crate::keeper::Maintenance;
@@ -37,10 +37,11 @@ impl Maintenance {
     /// A mark beyond what most of a set know was given up with a restore from a backup. It would make
     /// the region take its disks for old until that time came round again.
     pub(crate) async fn forget_lost_tide_marks(self: Arc<Self>) {
-        while self.client.region() != RegionId::PRIMARY {
+        loop {
             sleep(REVIEW_PERIOD).await;
             // The question takes less than the margin, which so covers the marks that are told meanwhile.
-            if let Ok(stored) = self.storage.testimony().await
+            if !self.client.is_in_primary()
+                && let Ok(stored) = self.storage.testimony().await
                 && stored.tide_mark > self.client.tide_mark() + FAR_AHEAD
                 && let Some(mark) = self.mark_of_majority(FAR_AHEAD / 2).await
                 && stored.tide_mark > mark + FAR_AHEAD

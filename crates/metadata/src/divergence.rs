@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tidewater_consensus::SERVER_KEY;
 use tidewater_kv::{KvError, Store};
 use tidewater_protocol::node::{AskCommitted, Committed};
-use tidewater_protocol::{GroupId, NodeId, RegionId, codec};
+use tidewater_protocol::{GroupId, NodeId, codec};
 use tokio::time::sleep;
 
 use crate::node::Node;
@@ -73,7 +73,7 @@ impl Node {
     async fn followed_among(&self, mut leaps: Leaps) -> Leaps {
         let map = self.map();
         let sets = |group| {
-            let others = map.region_ids().filter(|&region| region != RegionId::PRIMARY);
+            let others = map.region_ids().filter(|&region| region != self.primary);
             Vec::from_iter(others.map(|region| map.replicas(group, region)))
         };
         let nodes = BTreeSet::from_iter(leaps.keys().flat_map(|&group| sets(group).concat()));

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::node::{AskPast, Bootstrap, FoundEmpty, Past};
-use tidewater_protocol::{NodeId, RegionId, RpcError, Time};
+use tidewater_protocol::{NodeId, RpcError, Time};
 use tokio::time::sleep;
 
 use crate::node::Node;
@@ -42,7 +42,7 @@ impl Node {
         }
         *self.past.write() = Past::UnusedEverywhere;
         // No set may begin while another is still asking, or that one would find the cluster in use.
-        self.hear_all(map.sets(RegionId::PRIMARY).concat(), Past::UnusedEverywhere).await;
+        self.hear_all(map.sets(self.primary).concat(), Past::UnusedEverywhere).await;
         if !*self.may_bootstrap.borrow() {
             tracing::warn!(
                 "every node's disk is empty. If the cluster is new, run `tidewater admin bootstrap`. \

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_net::Router;
 use tidewater_protocol::volume::{Health, RegionHealth};
-use tidewater_protocol::{GroupId, NodeId, RegionId, Time, call};
+use tidewater_protocol::{GroupId, NodeId, Time, call};
 use tokio::time::{Instant, sleep};
 
 use crate::node::Node;
@@ -60,7 +60,7 @@ pub async fn report(node: Arc<Node>) {
         if let Some(instant) = node.open_files.oldest_instant()
             && !is_storage_short(&node).await
         {
-            for (_, peer) in node.peers_in(RegionId::PRIMARY) {
+            for (_, peer) in node.peers_in(node.primary) {
                 peer.notify(&HoldHistory(instant));
             }
         }

@@ -8,7 +8,7 @@ use tidewater_consensus::Placement;
 use tidewater_namespace::registry;
 use tidewater_net::Peer;
 use tidewater_protocol::node::{ConfirmMap, Hello};
-use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RegionId, RpcError, codec};
+use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RpcError, codec};
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
@@ -111,7 +111,7 @@ impl Node {
     /// Whether the map of `version` has every change that was made before this call.
     pub async fn is_map_current(&self, version: u64) -> bool {
         let map = self.map();
-        let voters = map.replicas(GroupId::Registry, RegionId::PRIMARY);
+        let voters = map.replicas(GroupId::Registry, map.primary);
         let confirmed = match voters.contains(&self.id) {
             true => self.confirmed_map_version().await,
             false => self.call_any(voters, &ConfirmMap).await,
@@ -140,13 +140,13 @@ pub fn host_config(Config { node, map, limits, .. }: &Config) -> tidewater_conse
         addresses: metadata_nodes(map).map(|(id, address)| (id, address.to_owned())).collect(),
         founding: founded.map(|group| (group, placement(map, group))).collect(),
         may_found: false,
-        has_witnesses: map.nodes[node].region == RegionId::PRIMARY,
+        has_witnesses: map.nodes[node].region == map.primary,
         limits: *limits,
     }
 }
 
 fn placement(map: &ClusterMap, group: GroupId) -> Placement {
-    let voters = map.replicas(group, RegionId::PRIMARY);
+    let voters = map.replicas(group, map.primary);
     let holders =
         |region| map.replicas(group, region).iter().chain(map.next_replicas(group, region));
     let learners = map.region_ids().flat_map(holders).filter(|node| !voters.contains(node));

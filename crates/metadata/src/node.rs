@@ -50,6 +50,8 @@ pub struct Node {
     pub env: Env,
     pub id: NodeId,
     pub region: RegionId,
+    /// That of the map, in all the versions that one `Node` goes by.
+    pub primary: RegionId,
     pub shards: ShardCount,
     pub host: Host<Machine>,
     pub leaders: Leaders,
@@ -107,6 +109,7 @@ impl Node {
             env: env.clone(),
             id,
             region: own.region,
+            primary: map.primary,
             shards: map.shards,
             host: Host::start(env, map::host_config(config), disks, &peers, load).await?,
             leaders: Leaders::default(),
@@ -142,7 +145,7 @@ impl Node {
     }
 
     pub fn is_primary(&self) -> bool {
-        self.region == RegionId::PRIMARY
+        self.region == self.primary
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {

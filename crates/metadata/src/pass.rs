@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::reconcile::{
     Bookmark, FindPurged, GetBookmark, ListSuspects, OldVersion, Progress, Step, Suspects,
 };
-use tidewater_protocol::{File, FileId, RegionId, ShardId, Time, Timed};
+use tidewater_protocol::{File, FileId, ShardId, Time, Timed};
 use tokio::time::{Instant, sleep};
 
 use crate::erased::BlockSearch;
@@ -66,7 +66,7 @@ impl Pass<'_> {
         if !pass.homes.is_empty() && pass.began.len() == states.len() {
             let unread = states.into_iter().filter_map(|(shard, (_, it))| Some((shard, it?)));
             let reads = stream::iter(unread).map(|(shard, bookmark)| pass.read(shard, bookmark));
-            let readers = READERS_PER_SET * node.map().sets(RegionId::PRIMARY).len();
+            let readers = READERS_PER_SET * node.map().sets(node.primary).len();
             reads.buffer_unordered(readers).try_collect::<()>().await?;
             mending::run(node, &pass).await?;
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::node::{CatchUp, Instant};
 use tidewater_protocol::read::When;
-use tidewater_protocol::{GroupId, RegionId, RpcError, Time, call};
+use tidewater_protocol::{GroupId, RpcError, Time, call};
 
 use crate::node::{Node, within};
 use crate::reads::PATIENCE;
@@ -59,15 +59,15 @@ impl Node {
 
     /// Asks the primary for its newest time.
     pub async fn time_in_primary(&self) -> Result<Time, RpcError> {
-        self.call_any(&self.map().sets(RegionId::PRIMARY).concat(), &CatchUp).await
+        self.call_any(&self.map().sets(self.primary).concat(), &CatchUp).await
     }
 
     /// A time no earlier than that of anything that has been answered, which all shards will soon
     /// reach.
     pub async fn newest_time(&self) -> Result<Time, RpcError> {
         let map = self.map();
-        let asks = map.sets(RegionId::PRIMARY).iter().map(|set| async {
-            let held = |&group: &GroupId| map.replicas(group, RegionId::PRIMARY) == &set[..];
+        let asks = map.sets(self.primary).iter().map(|set| async {
+            let held = |&group: &GroupId| map.replicas(group, self.primary) == &set[..];
             self.call_any(set, &LogTime(map.shards.groups().filter(held).collect())).await
         });
         let time = try_join_all(asks).await?.into_iter().max().unwrap_or_default();
@@ -78,9 +78,9 @@ impl Node {
     /// Whether each replica set of the primary besides the registry's has a majority, by one of its shards.
     pub async fn do_other_sets_serve(&self) -> bool {
         let map = self.map();
-        let firsts = map.shards.all().take(map.sets(RegionId::PRIMARY).len()).skip(1);
+        let firsts = map.shards.all().take(map.sets(self.primary).len()).skip(1);
         let asks = firsts.map(GroupId::from).map(async |group| {
-            self.call_any(map.replicas(group, RegionId::PRIMARY), &LogTime(vec![group])).await
+            self.call_any(map.replicas(group, self.primary), &LogTime(vec![group])).await
         });
         try_join_all(asks).await.is_ok()
     }
@@ -88,7 +88,7 @@ impl Node {
     /// Waits until this node's clock is past every decision that the coordinator has answered.
     pub async fn pass_decisions(&self) -> Result<(), RpcError> {
         let map = self.map();
-        let voters = map.replicas(GroupId::Coordinator, RegionId::PRIMARY);
+        let voters = map.replicas(GroupId::Coordinator, self.primary);
         let time = self.call_any(voters, &LogTime(vec![GroupId::Coordinator])).await;
         // The write that waits for this has not been logged, whatever became of the question.
         self.wait_for_clock(time.map_err(|_| RpcError::Behind)?).await

@@ -132,7 +132,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 impl Node {
     /// Each region's mark, as far as this node has heard. The primary is never behind.
     pub fn marks(&self) -> Vec<Time> {
-        self.regions.raise(RegionId::PRIMARY, self.now());
+        self.regions.raise(self.primary, self.now());
         self.regions.raise(self.region, self.tide.borrow().mark());
         self.regions.marks.lock().clone()
     }
@@ -154,7 +154,7 @@ impl Node {
     /// This region's mark waits for every shard. So whatever waits for the mark needs every set of
     /// the primary, whichever shards it touches itself.
     pub fn require_primary(&self) -> Result<(), RpcError> {
-        let sets = self.map.read().sets(RegionId::PRIMARY).len();
+        let sets = self.map.read().sets(self.primary).len();
         self.require_leaders(self.shards.all().take(sets).map(GroupId::from))
     }
 
@@ -184,7 +184,7 @@ impl Node {
     /// Fails unless the sets that hold `groups` have lately had leaders.
     fn require_leaders(&self, groups: impl IntoIterator<Item = GroupId>) -> Result<(), RpcError> {
         let (map, silence) = (self.map(), self.regions.silence.lock());
-        let is_led = |group| silence.of(map.set_of(group, RegionId::PRIMARY)) < MAX_SILENCE;
+        let is_led = |group| silence.of(map.set_of(group, self.primary)) < MAX_SILENCE;
         groups.into_iter().all(is_led).then_some(()).ok_or(RpcError::PrimaryUnreachable)
     }
 
@@ -213,9 +213,9 @@ impl Node {
                 biased;
                 Some(()) = reports.next() => {}
                 _ = rounds.tick() => {
-                    let sets = self.map().sets(RegionId::PRIMARY).len();
+                    let sets = self.map().sets(self.primary).len();
                     self.regions.silence.lock().handle_round(sets);
-                    let peers = self.peers_in(RegionId::PRIMARY);
+                    let peers = self.peers_in(self.primary);
                     let (count, overdue) = (peers.len(), self.nodes_of_silent_sets());
                     for (index, (node, peer)) in peers.into_iter().enumerate() {
                         if (index + next) % count < REPORTS_PER_ROUND || overdue.contains(&node) {
@@ -230,7 +230,7 @@ impl Node {
 
     fn nodes_of_silent_sets(&self) -> Vec<NodeId> {
         let (map, silence) = (self.map(), self.regions.silence.lock());
-        let sets = map.sets(RegionId::PRIMARY).iter().enumerate();
+        let sets = map.sets(self.primary).iter().enumerate();
         let silent = sets.filter(|&(index, _)| silence.of(index) >= WORRYING_SILENCE);
         silent.flat_map(|(_, set)| set).copied().collect()
     }
@@ -243,7 +243,7 @@ impl Node {
                 .for_each(|(region, mark)| self.regions.raise(RegionId(region), mark));
             self.regions.handle_round_trip(sent.elapsed());
             let (map, mut silence) = (self.map(), self.regions.silence.lock());
-            led.iter().for_each(|&it| silence.handle_leader(map.set_of(it, RegionId::PRIMARY)));
+            led.iter().for_each(|&it| silence.handle_leader(map.set_of(it, self.primary)));
         }
     }
 }

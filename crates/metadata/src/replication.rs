@@ -225,6 +225,6 @@ impl Node {
     }
 
     async fn ask_home<C: Call>(&self, home: ShardId, call: &C) -> Result<C::Reply, RpcError> {
-        self.call_any(self.map().replicas(home.into(), RegionId::PRIMARY), call).await
+        self.call_any(self.map().replicas(home.into(), self.primary), call).await
     }
 }

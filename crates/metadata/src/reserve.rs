@@ -15,7 +15,7 @@ use tidewater_kv::{Room, Store};
 use tidewater_net::Router;
 use tidewater_protocol::snapshot::SnapshotOp;
 use tidewater_protocol::write::{Mutate, Op, Outcome};
-use tidewater_protocol::{FsError, NodeId, NodeKind, RegionId, RpcError, Time, call};
+use tidewater_protocol::{FsError, NodeId, NodeKind, RpcError, Time, call};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -254,7 +254,7 @@ async fn report(node: &Node, store: &dyn Store) {
 /// A silent voter cannot stand in for this one, and so counts as being as short.
 fn level_of_set(node: &Node, own: Level) -> Level {
     let map = node.map();
-    let set = map.sets(RegionId::PRIMARY).iter().find(|set| set.contains(&node.id));
+    let set = map.sets(node.primary).iter().find(|set| set.contains(&node.id));
     let level = |&id: &NodeId| match node.peer(id) {
         Ok(peer) if id != node.id && peer.silence() < REPORT_LIFE => {
             node.reserve.worst(|from, report| (from == id).then_some(report.own))

@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_consensus::RoleState;
 use tidewater_net::Peer;
-use tidewater_protocol::{Call, GroupId, HashMap, NodeId, RegionId, RpcError};
+use tidewater_protocol::{Call, GroupId, HashMap, NodeId, RpcError};
 use tokio::time::timeout;
 
 use crate::node::{Node, within};
@@ -89,7 +89,7 @@ impl Node {
     pub fn any_voter_in_touch(&self, group: GroupId) -> Option<NodeId> {
         let is_in_touch =
             |&node: &NodeId| self.peer(node).is_ok_and(|it| it.silence() < MAX_SILENCE);
-        let mut voters = self.map().replicas(group, RegionId::PRIMARY).to_vec();
+        let mut voters = self.map().replicas(group, self.primary).to_vec();
         voters.retain(|node| *node != self.id && is_in_touch(node));
         voters.get(self.env.random() as usize % voters.len().max(1)).copied()
     }
@@ -133,7 +133,7 @@ impl Node {
 
     fn voter_after(&self, group: GroupId, node: NodeId) -> NodeId {
         let map = self.map();
-        let voters = map.replicas(group, RegionId::PRIMARY);
+        let voters = map.replicas(group, self.primary);
         let next = voters.iter().position(|&voter| voter == node).map_or(0, |index| index + 1);
         voters[next % voters.len()]
     }

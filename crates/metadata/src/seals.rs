@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_net::Router;
-use tidewater_protocol::{RegionId, RpcError, Time, call};
+use tidewater_protocol::{RpcError, Time, call};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -114,7 +114,7 @@ impl Node {
         let (mut counted, mut drained_at) = (0, Instant::now());
         while wanted.changed().await.is_ok() {
             let Wanted { time, callers } = *wanted.borrow_and_update();
-            let (peers, now) = (self.peers_in(RegionId::PRIMARY), Instant::now());
+            let (peers, now) = (self.peers_in(self.primary), Instant::now());
             // The other nodes are taken to have as many callers.
             let share = EAGER_BELOW_GAP * peers.len() as u32;
             let added = share * callers.wrapping_sub(std::mem::replace(&mut counted, callers));

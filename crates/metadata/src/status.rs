@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 
 use tidewater_net::{Context, Router};
+use tidewater_protocol::RpcError;
 use tidewater_protocol::node::{
     Hello, NodeStatus, ReplicaStatus, SetTrust, Status, TakeNumber, Welcome,
 };
-use tidewater_protocol::{RegionId, RpcError};
 
 use crate::machine::Machine;
 use crate::node::Node;
@@ -83,7 +83,7 @@ impl Node {
         });
         let replicas = replicas.collect();
         let (clock, mut marks) = (self.estimated_now(), self.marks());
-        marks[usize::from(RegionId::PRIMARY.0)] = clock;
+        marks[usize::from(self.primary.0)] = clock;
         Ok(NodeStatus {
             clock,
             delay: self.regions.delay(),

@@ -6,7 +6,7 @@ use tidewater_protocol::node::ReplicaStatus;
 use tidewater_protocol::registry::DiskReport;
 use tidewater_protocol::vitals::{Mending, NodeVitals, PortCounts, RoleStats, Tally};
 use tidewater_protocol::volume::RegionHealth;
-use tidewater_protocol::{Date, GroupId, Method, NodeId, RegionId, Time};
+use tidewater_protocol::{Date, GroupId, Method, NodeId, Time};
 
 use crate::Watched;
 use crate::exposition::Page;
@@ -145,7 +145,7 @@ fn sets(page: &mut Page, id: NodeId, meta: &MetaReading) {
     let own = region.and_then(|it| meta.map.sets(it).iter().position(|set| set.contains(&id)));
     page.gauge("in_set", "The replica set that the node is in.").by("set", own.map(|set| (set, 1)));
     page.gauge("primary", "Whether the node is in the primary region.")
-        .is(u8::from(region == Some(RegionId::PRIMARY)));
+        .is(u8::from(region == Some(meta.map.primary)));
 }
 
 fn replicas(page: &mut Page, id: NodeId, meta: &MetaReading) {
@@ -194,11 +194,11 @@ fn load(page: &mut Page, id: NodeId, meta: &MetaReading, reads: &[u64]) {
 fn regions(page: &mut Page, id: NodeId, meta: &MetaReading) {
     let status = &meta.status;
     let name = |region| meta.map.region_name(region);
-    let lags =
-        meta.map.region_ids().map_while(|it| Some((name(it), status.lag(it)?.as_secs_f64())));
+    let others = meta.map.region_ids().filter(|&it| it != meta.map.primary);
+    let lags = others.map_while(|it| Some((name(it), status.lag(it)?.as_secs_f64())));
     page.gauge("region_lag_seconds", "How old a region's tide mark is, as last heard here.")
-        .by("of_region", lags.skip(1));
-    if let Some(own) = meta.region_of(id).filter(|&own| own != RegionId::PRIMARY) {
+        .by("of_region", lags);
+    if let Some(own) = meta.region_of(id).filter(|&own| own != meta.map.primary) {
         page.gauge("tide_mark_seconds", "The cluster time at which this node serves reads.").is(
             status
                 .marks

@@ -80,7 +80,7 @@ impl MetaReading {
             _ if self.status.disk.is_stalled => Some("the node's disk takes no writes".into()),
             _ if unproven > 0 => Some(format!("{unproven} replicas have yet to catch up")),
             _ if !self.status.serves_reads => Some("the node cannot read at the tide mark".into()),
-            (Some(RegionId::PRIMARY), count @ 1..) => {
+            (Some(region), count @ 1..) if region == self.map.primary => {
                 Some(format!("{count} groups have no leader"))
             }
             _ => None,

@@ -21,7 +21,7 @@ const REGIONS: u32 = 3;
 const MACHINES_IN_A_RACK: u32 = 20;
 const DISKS_EACH: u64 = 40;
 const DISK_BYTES: u64 = 20_000_000_000_000;
-const EAST: RegionId = RegionId::PRIMARY;
+const EAST: RegionId = RegionId::FIRST;
 
 struct World {
     registry: Registry,

@@ -111,8 +111,8 @@ impl Default for RegionId {
 }
 
 impl RegionId {
-    /// The region whose metadata nodes vote.
-    pub const PRIMARY: RegionId = RegionId(0);
+    /// The primary of a new cluster. Only [`ClusterMap::primary`](crate::ClusterMap::primary) says which one is now.
+    pub const FIRST: RegionId = RegionId(0);
 }
 
 impl DirId {

@@ -24,13 +24,13 @@ pub struct ClusterMap {
     pub retention: Duration,
     /// When disks are given up and blocks are checked.
     pub care: StoragePolicy,
-    /// The regions, the primary first.
+    /// The regions, by their ids.
     pub regions: Vec<Region>,
     /// Every node.
     pub nodes: BTreeMap<NodeId, Node>,
     /// The credentials that nobody may accept. None ever leaves this set.
     pub revoked: BTreeSet<Serial>,
-    /// The region whose metadata nodes vote. So far it is always the first.
+    /// The region whose metadata nodes vote.
     #[serde(default, with = "Added::<180>")]
     pub primary: RegionId,
     /// How often that has changed.
@@ -210,8 +210,8 @@ impl ClusterMap {
             return Err("two nodes have the same name".into());
         }
         self.nodes.values().filter_map(|node| node.rack.as_deref()).try_for_each(check_rack)?;
-        if self.primary != RegionId::PRIMARY || self.epoch > PrimaryEpoch::MAX {
-            return Err("the primary is the first region, and there are 1,024 epochs".into());
+        if self.epoch > PrimaryEpoch::MAX {
+            return Err("the primary can change at most 1,023 times".into());
         }
         if self.region_state(self.primary) != RegionState::Active {
             return Err("the primary region cannot be retired".into());

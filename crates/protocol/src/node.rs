@@ -190,7 +190,7 @@ impl NodeStatus {
     /// on for: it has no replica, or one that is to vote and is unproven, or its disk is stalled.
     pub fn catching_up(&self, id: NodeId, map: &ClusterMap) -> Vec<GroupId> {
         let Some(region) = map.nodes.get(&id).map(|node| node.region) else { return Vec::new() };
-        let is_sound = |replica: &ReplicaStatus| replica.proven || region != RegionId::PRIMARY;
+        let is_sound = |replica: &ReplicaStatus| replica.proven || region != map.primary;
         let holds = |group| self.replicas.iter().any(|it| it.group == group && is_sound(it));
         let is_given = |group| map.replicas(group, region).contains(&id);
         map.shards

@@ -2,7 +2,7 @@
 
 use s3s::dto::Owner;
 use s3s::{S3Error, S3Result, s3_error};
-use tidewater_client::{Client, DirId, RegionId};
+use tidewater_client::{Client, DirId};
 use tidewater_protocol::Entry;
 
 use crate::address::Address;
@@ -34,9 +34,9 @@ impl Session {
 
     /// For a write that goes by what it reads: outside the primary region, reads may lag.
     pub async fn catch_up(&self) -> S3Result<()> {
-        match self.client.region() {
-            RegionId::PRIMARY => Ok(()),
-            _ => self.client.sync().await.map(drop).in_s3(),
+        match self.client.is_in_primary() {
+            true => Ok(()),
+            false => self.client.sync().await.map(drop).in_s3(),
         }
     }
 }

@@ -35,7 +35,7 @@ pub struct Archive {
 impl Archive {
     /// Has each region save its files, and waits until all are everywhere.
     pub async fn save(cluster: &Cluster) -> Result<Archive, Violation> {
-        cluster.caller(RegionId::PRIMARY).await?.must("mkdir /archive").await?;
+        cluster.caller(RegionId::FIRST).await?.must("mkdir /archive").await?;
         cluster.until_regions_keep_up().await?;
         let saves = cluster.map().region_ids().map(async |region| {
             let (caller, mut files) = (cluster.caller(region).await?, Vec::new());

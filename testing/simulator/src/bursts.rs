@@ -21,7 +21,7 @@ pub async fn run(cluster: &Cluster) -> Result<(), Violation> {
     let weights = vec![(Verb::MakeDir, 4), (Verb::MoveDir, 3), (Verb::RemoveDir, 2)];
     let mix = Mix { weights, ..Mix::default() };
     let mut workload = Workload::after(&cluster.history(), mix, cluster.world.draw(0..=u64::MAX));
-    let callers = try_join_all((0..CLIENTS).map(|_| cluster.caller(RegionId::PRIMARY))).await?;
+    let callers = try_join_all((0..CLIENTS).map(|_| cluster.caller(RegionId::FIRST))).await?;
     for _ in 0..BURSTS {
         let mut writes =
             join_all(callers.iter().map(|caller| caller.call(workload.draw().1))).await;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
-use tidewater_protocol::{NodeKind, RegionId, node};
+use tidewater_protocol::{NodeKind, node};
 use tokio::time::{Instant, sleep};
 
 use super::{CALL_PATIENCE, Cluster, POLL_PERIOD};
@@ -26,7 +26,7 @@ impl Bootstrap {
         let map = client.map();
         loop {
             // A node that is down or restarts is told in a later round.
-            let told = map.nodes_in(RegionId::PRIMARY, NodeKind::Meta).map(async |(id, it)| {
+            let told = map.nodes_in(map.primary, NodeKind::Meta).map(async |(id, it)| {
                 let peer = client.peers().node(id, &it.address);
                 peer.call_within(CALL_PATIENCE, &node::Bootstrap).await
             });

@@ -355,7 +355,7 @@ fn is_ready_to_move(
         (replica.leader.is_some() && !replica.diverged).then_some(replica.log.applied.1)
     };
     let (map, answers) = (&status.map, |node: &&NodeId| status.nodes.contains_key(node));
-    let voters = map.replicas(group, RegionId::PRIMARY);
+    let voters = map.replicas(group, map.primary);
     let Some(goal) = voters.iter().filter_map(|voter| applied(earlier, voter)).max() else {
         return false;
     };
@@ -367,7 +367,7 @@ fn is_ready_to_move(
 /// Whether `group` is held in `region` by whom the map says, and they have caught up, as far as they
 /// answer.
 fn has_moved(status: &ClusterStatus, group: GroupId, region: RegionId) -> bool {
-    let voters = BTreeSet::from_iter(status.map.replicas(group, RegionId::PRIMARY));
+    let voters = BTreeSet::from_iter(status.map.replicas(group, status.map.primary));
     let answering = status.map.replicas(group, region).iter().filter_map(|it| status.nodes.get(it));
     let mut replicas =
         answering.map(|node| node.replicas.iter().find(|it| it.group == group)).peekable();
@@ -376,7 +376,7 @@ fn has_moved(status: &ClusterStatus, group: GroupId, region: RegionId) -> bool {
             replica.is_some_and(|it| {
                 it.leader.is_some()
                     && BTreeSet::from_iter(&it.voters) == voters
-                    && (it.proven || region != RegionId::PRIMARY)
+                    && (it.proven || region != status.map.primary)
             })
         })
 }

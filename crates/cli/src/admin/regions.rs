@@ -38,7 +38,7 @@ impl RetireRegion {
         if self.cancel {
             return cluster.set_state(region, RegionState::Active).await;
         }
-        if region != RegionId::PRIMARY && region == cluster.client.region() {
+        if region != map.primary && region == cluster.client.region() {
             bail!(Exit::usage("run this with the --region of one that stays"));
         }
         if map.region_state(region) != RegionState::Retired {
@@ -113,7 +113,7 @@ impl Cluster<'_> {
         self.set_map(map).await?;
         wait(async || {
             let status = self.client.status().await?;
-            let voters = status.map.sets(RegionId::PRIMARY).concat();
+            let voters = status.map.sets(status.map.primary).concat();
             let mut answers = voters.iter().filter_map(|node| status.nodes.get(node));
             let is_known = answers.all(|node| node.map_version >= version);
             Ok((!is_known).then(|| "waiting for the primary's nodes to hear of it".into()))
@@ -129,10 +129,10 @@ impl Cluster<'_> {
             let client = Client::from_file(&file, name, self.options.timeout).await?;
             client.sync().await.map(|_| client)
         };
-        let primary = connect(&map, RegionId::PRIMARY).await?;
+        let primary = connect(&map, map.primary).await?;
         // Two regions that are retired at once must not each rely on the other's copies.
         let stays = |&region: &RegionId| map.region_state(region) == RegionState::Active;
-        let others = map.region_ids().filter(|&it| it != RegionId::PRIMARY && it != leaving);
+        let others = map.region_ids().filter(|&it| it != map.primary && it != leaving);
         let others = others.filter(stays);
         let others = join_all(others.map(|region| connect(&map, region))).await;
         Ok([primary].into_iter().chain(others.into_iter().flatten()).collect())

@@ -207,7 +207,7 @@ impl Region<'_> {
         let storage = status.storage.get(usize::from(id.0));
         Region {
             name: status.map.region_name(id),
-            primary: id == RegionId::PRIMARY,
+            primary: id == status.map.primary,
             lag_ms: status.lag(id).map(|lag| lag.as_millis()),
             backlog_bytes: status.backlog_bytes(id),
             degraded_volumes: status.degraded_volumes(id),

@@ -59,7 +59,7 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
             doctor.lost_region(region);
             continue;
         }
-        if region == RegionId::PRIMARY {
+        if region == status.map.primary {
             doctor.diverged_voters();
             doctor.leaders();
             doctor.intents();
@@ -121,7 +121,7 @@ impl Doctor<'_> {
     fn lost_region(&mut self, region: RegionId) {
         let name = self.name(region);
         let (verdict, section, effect) = match region {
-            RegionId::PRIMARY => (
+            _ if region == self.status.map.primary => (
                 Failing,
                 "the-primary-region-is-lost",
                 "It is the primary: writes are refused, and the others read the tree as it was.",
@@ -135,7 +135,7 @@ impl Doctor<'_> {
         let what = format!("No metadata node of {name} answers from here. {effect}");
         let mut remedy =
             format!("Mend the network or the power of {name}. It then catches up by itself.");
-        if region != RegionId::PRIMARY {
+        if region != self.status.map.primary {
             remedy += &self.held_space(&name);
         }
         self.note(verdict, section, what, remedy);
@@ -199,7 +199,7 @@ impl Doctor<'_> {
     /// The groups that no node which answers claims to lead with a majority behind it.
     fn leaderless(&self) -> impl Iterator<Item = GroupId> {
         self.status.map.shards.groups().filter(|&group| {
-            let set = self.status.map.replicas(group, RegionId::PRIMARY);
+            let set = self.status.map.replicas(group, self.status.map.primary);
             !(self.status.leader(group).is_some_and(|leader| self.answers(&leader))
                 && self.most_answer(set))
         })
@@ -210,7 +210,7 @@ impl Doctor<'_> {
     }
 
     fn diverged_voters(&mut self) {
-        let voters = self.meta(RegionId::PRIMARY);
+        let voters = self.meta(self.status.map.primary);
         let diverged = self.names(voters.filter(|node| self.status.diverged.contains_key(node)));
         if !diverged.is_empty() {
             let what = format!(
@@ -225,7 +225,7 @@ impl Doctor<'_> {
     fn leaders(&mut self) {
         let mut by_set = BTreeMap::<_, Vec<_>>::new();
         for group in self.leaderless() {
-            let set = self.status.map.replicas(group, RegionId::PRIMARY);
+            let set = self.status.map.replicas(group, self.status.map.primary);
             by_set.entry(set).or_default().push(group);
         }
         for (set, groups) in by_set {
@@ -375,7 +375,7 @@ impl Doctor<'_> {
         );
         let remedy = format!(
             "Check the network between {} and {name}. It then catches up by itself. If it is sound, run `tidewater check --tree-only`.",
-            self.name(RegionId::PRIMARY)
+            self.name(self.status.map.primary)
         );
         self.note(Degraded, "another-region-is-lost", what, remedy + &self.held_space(&name));
     }
@@ -421,7 +421,7 @@ impl Doctor<'_> {
 
     fn metadata_disks(&mut self, region: RegionId) {
         let (status, section) = (self.status, "a-metadata-nodes-disk");
-        if region == RegionId::PRIMARY && status.nodes.values().any(|it| it.disk.refuses_growth) {
+        if region == status.map.primary && status.nodes.values().any(|it| it.disk.refuses_growth) {
             let what = "The primary's metadata disks are full. New files, versions and directories are refused.";
             let remedy = "Give them more room, or remove files and shorten `retention`.";
             self.note(Failing, section, what.to_owned(), remedy);

@@ -22,8 +22,8 @@ use tidewater_protocol::snapshot::{
     Ancestors, CATALOG, MAX_ENTRIES, SNAPSHOTS_NAME, Snapshot, Totals,
 };
 use tidewater_protocol::{
-    Access, Call, DirId, Entry, FileId, FsError, GroupId, Inode, Kind, Name, RegionId, Resolved,
-    ShardId, SnapshotId, Time, call, codec,
+    Access, Call, DirId, Entry, FileId, FsError, GroupId, Inode, Kind, Name, Resolved, ShardId,
+    SnapshotId, Time, call, codec,
 };
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -178,7 +178,7 @@ impl Attempt<'_> {
         let call = &call(Scope { user, when, dir: Resolved::handle(dir) });
         let ask = || async move {
             let map = node.map();
-            node.call_any(map.replicas(node.shards.of(dir).into(), RegionId::PRIMARY), call).await
+            node.call_any(map.replicas(node.shards.of(dir).into(), node.primary), call).await
         };
         insist(ask).await.value
     }

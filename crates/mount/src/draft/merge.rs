@@ -6,7 +6,7 @@
 //! Those appends are copied from the cluster straight into the save, and are never part of the draft. Further saves of
 //! the file are paused meanwhile, or a busy log would always get in first.
 
-use tidewater_client::{Found, Kind, Located, Onto, Pause, RegionId, Timed, Version, Writer};
+use tidewater_client::{Found, Kind, Located, Onto, Pause, Timed, Version, Writer};
 use tidewater_protocol::{Entry, File};
 
 use super::body::{Body, PIECE_BYTES};
@@ -40,7 +40,7 @@ impl Draft {
     pub(super) async fn see_newest(&self) -> Result<()> {
         let client = &self.desk.client;
         let lacks_count = self.outline.lock().lacks_count();
-        let place = self.place().filter(|_| lacks_count || client.region() != RegionId::PRIMARY);
+        let place = self.place().filter(|_| lacks_count || !client.is_in_primary());
         let Some(place) = place else { return Ok(()) };
         let found = tokio::select! {
             found = client.lookup(&place) => found,

@@ -4,7 +4,7 @@
 //! by then. But a log's bytes go after those that others have added, and an unchanged draft is not saved at all. Either
 //! would leave the file longer than was asked, so there the call itself has to meet the conflict.
 
-use tidewater_client::{Located, RegionId, Version};
+use tidewater_client::{Located, Version};
 
 use super::backing::Backings;
 use super::following::version_of;
@@ -173,7 +173,7 @@ impl Draft {
     async fn find_newest(&self) -> Result<Option<(Version, Place)>> {
         let (client, Some(place)) = (&self.desk.client, self.place()) else { return Ok(None) };
         let find = async {
-            if client.region() != RegionId::PRIMARY {
+            if !client.is_in_primary() {
                 client.sync().await?;
             }
             if self.outline.lock().overwrites() {

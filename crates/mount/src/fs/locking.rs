@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use tidewater_client::{FsError, Inode, RegionId, Timed, Version};
+use tidewater_client::{FsError, Inode, Timed, Version};
 use tidewater_protocol::lease::Ranges;
 use tidewater_protocol::{Entry, Name};
 use tokio::sync::Notify;
@@ -229,7 +229,7 @@ impl FileSystem {
     async fn has_unsaved_transaction(&self, open: &Open, wanted: &Lock) -> Option<bool> {
         let sqlites = Ranges::new([SQLITE_LOCK_BYTES.into_inner()]);
         let asked = Ranges::new([wanted.range_in_primary()]);
-        if self.client.region() == RegionId::PRIMARY || !sqlites.covers(&asked) {
+        if self.client.is_in_primary() || !sqlites.covers(&asked) {
             return None;
         }
         let shown = self.shown_version(open)?;

@@ -34,7 +34,7 @@ impl FileSystem {
         (parent, place): (Ino, &Place),
     ) -> Result<Attributes> {
         let found = self.find(caller, trail, parent, place.clone()).await;
-        if self.writes_from_afar
+        if self.writes_from_afar()
             && let Some(call) = self.scout.writing_call_of(caller).await
         {
             return Box::pin(self.confirm_refusal(caller, &call, (parent, place), found)).await;

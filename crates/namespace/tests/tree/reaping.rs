@@ -82,7 +82,7 @@ fn done(chores: Vec<(u64, FileId)>, suspected: Time) -> Command {
 fn a_report_counts_only_under_the_latest_suspicion_of_its_region() {
     let mut world = World::new();
     world.run(save(at(A, "f"), file(1))).unwrap();
-    for (region, time) in [(WEST, 2), (WEST, 1), (RegionId::PRIMARY, 3), (RegionId(200), 3)] {
+    for (region, time) in [(WEST, 2), (WEST, 1), (RegionId::FIRST, 3), (RegionId(200), 3)] {
         world.on_shard(0, Command::Upkeep(Task::Suspect(region, Time(time))));
     }
     for (suspected, backlog_bytes) in [(0, 5000), (1, 5000), (3, 5000), (2, 0)] {
@@ -103,7 +103,7 @@ fn a_move_leaves_nothing_to_purge_and_a_replace_does() {
     world.on_shard(0, Command::Release(held(&world)));
 
     assert_eq!([is_kept(&world, file(1)), is_kept(&world, file(2))], [true, false]);
-    assert_eq!(chores(&world, RegionId::PRIMARY), [(ChoreKind::Erase, file(2))]);
+    assert_eq!(chores(&world, RegionId::FIRST), [(ChoreKind::Erase, file(2))]);
     assert_eq!(chores(&world, WEST), [(ChoreKind::Copy, file(1)), (ChoreKind::Erase, file(2))]);
     world.on_shard(0, done(vec![(0, file(2))], Time::ZERO));
     assert_eq!(world.shard(0).files().backlog_bytes(), [0, 5000], "that is another file's number");

@@ -367,7 +367,7 @@ pub fn file(number: u64) -> FileId {
 
 pub fn save(at: Place, id: FileId) -> Op {
     let spans = vec![Span { volume: VolumeId(1), len: 5000, crc: 0, digest: Default::default() }];
-    let contents = NewContents::Stored(Layout { origin: RegionId::PRIMARY, crc: 0, spans });
+    let contents = NewContents::Stored(Layout { origin: RegionId::FIRST, crc: 0, spans });
     Op::Save { at, file: NewFile::new(id, contents), onto: Onto::Replace, lock: None }
 }
 

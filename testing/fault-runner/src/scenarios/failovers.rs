@@ -150,7 +150,7 @@ async fn look(client: &Client) -> ClusterStatus {
         let peer = client.peers().node(id, &map.nodes[&id].address);
         Some((id, peer.call_within(STATUS_PATIENCE, &Status).await.ok()?))
     };
-    let answers = join_all(map.sets(RegionId::PRIMARY).iter().flatten().map(ask)).await;
+    let answers = join_all(map.sets(RegionId::FIRST).iter().flatten().map(ask)).await;
     let (diverged, storage) = Default::default();
     ClusterStatus { nodes: answers.into_iter().flatten().collect(), map, diverged, storage }
 }

@@ -24,7 +24,7 @@ fn one_winner(round: &Round, save: &Record, claims: &[&Record]) -> Result<(), St
     let won: Vec<_> = claims.iter().copied().filter(|claim| claim.is_applied()).collect();
     let unknown = claims.iter().copied().filter(|claim| claim.outcome == Outcome::Unknown);
     // Any other region may not have had the file yet.
-    let had_it = |claim: &&Record| [RegionId::PRIMARY, save.region].contains(&claim.region);
+    let had_it = |claim: &&Record| [RegionId::FIRST, save.region].contains(&claim.region);
     let is_taken = claims.iter().any(|claim| had_it(claim) && claim.result().is_some());
     let last_calls: Vec<_> = match won[..] {
         [] => unknown.chain((!is_taken).then_some(save)).collect(),
@@ -45,7 +45,7 @@ fn one_winner(round: &Round, save: &Record, claims: &[&Record]) -> Result<(), St
     };
     let shown: Vec<_> = claims.iter().copied().chain([save]).filter(is_listed).collect();
     let is_among = |call: &Record| last_calls.iter().any(|last| last.op == call.op);
-    let may_lag = won.iter().all(|it| ![RegionId::PRIMARY, it.region].contains(&list.region));
+    let may_lag = won.iter().all(|it| ![RegionId::FIRST, it.region].contains(&list.region));
     match shown[..] {
         [call] if is_among(call) || (may_lag && call.op == save.op) => Ok(()),
         _ => Err(format!("is not in its one place in\n  {list}\n  after")),

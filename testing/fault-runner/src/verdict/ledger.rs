@@ -83,7 +83,7 @@ impl<'a> Past<'a> {
         let mut seen: Vec<(&Record, usize)> = Vec::new();
         for read in reads {
             let binds = |earlier: &Record| {
-                let are_in_primary = [earlier.region, read.region] == [RegionId::PRIMARY; 2];
+                let are_in_primary = [earlier.region, read.region] == [RegionId::FIRST; 2];
                 earlier.ended <= read.began && (earlier.client == read.client || are_in_primary)
             };
             let floor = seen.iter().filter(|(earlier, _)| binds(earlier)).map(|&(_, state)| state);
@@ -93,7 +93,7 @@ impl<'a> Past<'a> {
             let state = (first..=last).find(|&state| self.shows(state, read, is_mount));
             seen.extend(state.map(|state| (read, state)));
             let verdict = state.map(drop).ok_or_else(|| self.explain(read, first, last, is_mount));
-            let (promise, what) = match (read.region == RegionId::PRIMARY, is_mount) {
+            let (promise, what) = match (read.region == RegionId::FIRST, is_mount) {
                 _ if read.client == AUDITOR => (Promise::P1, "files and listings read back"),
                 (true, false) => (Promise::P2, "reads of ledgers in the primary"),
                 (true, true) => (Promise::P2, "reads of ledgers through a mount in the primary"),
@@ -107,7 +107,7 @@ impl<'a> Past<'a> {
     /// The earliest and the latest state that a read may show.
     fn bounds(&self, read: &Record) -> (usize, usize) {
         let is_due = |write: &&Record| {
-            let is_near = [RegionId::PRIMARY, write.region].contains(&read.region);
+            let is_near = [RegionId::FIRST, write.region].contains(&read.region);
             is_near && write.is_applied() && write.ended <= read.began
         };
         let first = self.writes.iter().rposition(is_due).map_or(0, |index| index + 1);

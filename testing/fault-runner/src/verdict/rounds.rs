@@ -92,7 +92,7 @@ pub fn check(round: &Round, visits: &[Round], circumstances: &Circumstances) -> 
 
 fn check_race(calls: &[Record], findings: &mut Findings) {
     let answered = calls.iter().filter(|call| call.result().is_some());
-    let ordered = answered.clone().filter(|it| it.region == RegionId::PRIMARY || it.is_applied());
+    let ordered = answered.clone().filter(|it| it.region == RegionId::FIRST || it.is_applied());
     findings.judge(Promise::P2, "racing calls linearized", ordered.count(), linearizable(calls));
     let verdict = never_back_in_time(calls).and(closed_is_visible(calls)).and(one_timeline(calls));
     findings.judge(Promise::P7, "racing calls replayed by log time", answered.count(), verdict);
@@ -108,7 +108,7 @@ fn check_bytes(round: &Round, visits: &[Round], findings: &mut Findings) {
     for read in round.calls.iter().chain(visits.iter().flat_map(|visit| &visit.calls)) {
         let Some(Ok(Answer::Data(data))) = read.result() else { continue };
         let verdict = saves(*data).next().map(drop).ok_or_else(|| format!("wrong bytes: {read}"));
-        let is_primary = read.region == RegionId::PRIMARY;
+        let is_primary = read.region == RegionId::FIRST;
         let what = if is_primary { "files read in the primary" } else { "files read elsewhere" };
         findings.judge_call(Promise::P3, what, read, verdict);
     }

@@ -152,7 +152,7 @@ fn p2_a_file_that_moves_raced_for_has_two_winners_or_none() {
     let with_rival = |outcome: Result<Answer, FsError>, plant: fn(&mut Trial)| {
         move |it: &mut Trial| {
             it.0.calls.retain(|call| call.began.as_secs() <= 7);
-            (it.at(5).op, it.at(5).region) = ("mv /d/x /d/a/y".into(), RegionId::PRIMARY);
+            (it.at(5).op, it.at(5).region) = ("mv /d/x /d/a/y".into(), RegionId::FIRST);
             it.answer(5, outcome);
             plant(it);
         }

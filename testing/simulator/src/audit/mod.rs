@@ -38,7 +38,7 @@ pub async fn until_sound(cluster: &Cluster) -> Result<(), Violation> {
 
 /// With every wall clock right, a new file must come to be dated by them.
 pub async fn until_dates_are_right(cluster: &Cluster) -> Result<(), Violation> {
-    let client = cluster.caller(RegionId::PRIMARY).await?.client;
+    let client = cluster.caller(RegionId::FIRST).await?.client;
     let is_right = async || {
         client.put("/dated", Vec::new()).await.map_err(|error| error.to_string())?;
         let stat = client.lstat("/dated").await.map_err(|error| error.to_string())?;
@@ -57,7 +57,7 @@ pub async fn until_dates_are_right(cluster: &Cluster) -> Result<(), Violation> {
 /// of this, so it must have been checked before.
 pub async fn until_all_space_is_back(cluster: &Cluster) -> Result<(), Violation> {
     cluster.world.note("removing everything");
-    let client = cluster.caller(RegionId::PRIMARY).await?.client;
+    let client = cluster.caller(RegionId::FIRST).await?.client;
     for (name, _) in client.list("/").await.map_err(Violation::of)?.entries {
         client.remove_all(format!("/{name}")).await.map_err(Violation::of)?;
     }

@@ -39,7 +39,7 @@ impl Cluster {
     pub async fn operator(&self) -> Result<Client, Violation> {
         let name = format!("operator-{}", self.world.machines().len());
         let machine = self.world.add_machine(&name, ABOVE_IT_ALL);
-        Ok(self.connect(machine, RegionId::PRIMARY, Role::Admin).await?.client)
+        Ok(self.connect(machine, RegionId::FIRST, Role::Admin).await?.client)
     }
 
     /// Starts a client on the machine that was added last.

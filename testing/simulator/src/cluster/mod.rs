@@ -121,7 +121,7 @@ impl Cluster {
 
     /// The nodes that vote in `group`.
     pub fn voters(&self, group: GroupId) -> Vec<Node> {
-        self.map().replicas(group, RegionId::PRIMARY).iter().map(|&id| self.node(id)).collect()
+        self.map().replicas(group, RegionId::FIRST).iter().map(|&id| self.node(id)).collect()
     }
 
     /// The disks of a metadata node.
@@ -275,7 +275,7 @@ impl Cluster {
             if write.is_applied() {
                 return Ok(());
             }
-            let may_refuse = region != RegionId::PRIMARY && write.ended <= healed + REFUSALS_END;
+            let may_refuse = region != RegionId::FIRST && write.ended <= healed + REFUSALS_END;
             if !may_refuse || write.outcome != Outcome::Refused {
                 return Err(Violation(format!("this should have succeeded:\n  {write}")));
             }

@@ -75,9 +75,9 @@ impl Survey {
                 return self.has_no_vote(node, group);
             };
             let replica = self.replica(node, group)?;
-            let voters = self.map.replicas(group, RegionId::PRIMARY);
+            let voters = self.map.replicas(group, RegionId::FIRST);
             let is_in_step = BTreeSet::from_iter(&replica.voters) == BTreeSet::from_iter(voters)
-                && (replica.proven || region != RegionId::PRIMARY)
+                && (replica.proven || region != RegionId::FIRST)
                 && replica.leader.is_some()
                 && earlier.replicas(group).all(|other| other.time <= replica.time);
             is_in_step.then_some(()).ok_or_else(|| format!("node {node} is behind: {replica:?}"))

@@ -128,7 +128,7 @@ impl Shape {
             epoch: Default::default(),
         };
         for region in map.region_ids() {
-            let is_primary = region == RegionId::PRIMARY;
+            let is_primary = region == RegionId::FIRST;
             let (sets, size) = if is_primary {
                 (self.sets, self.voters)
             } else {

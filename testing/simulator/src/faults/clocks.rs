@@ -18,7 +18,7 @@ impl Nemesis<'_> {
 
     /// Sets every clock wrong for a while, or only those of a bare majority of one replica set.
     pub(super) async fn all_clocks_wrong(&self) {
-        let set = self.world.pick(self.cluster.map().sets(RegionId::PRIMARY));
+        let set = self.world.pick(self.cluster.map().sets(RegionId::FIRST));
         let most = set[set.len() / 2..].iter().map(|&id| self.cluster.node(id).machine).collect();
         self.set_wrong(&self.world.pick(&[most, self.world.machines()])).await;
     }

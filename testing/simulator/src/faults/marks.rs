@@ -74,7 +74,7 @@ impl Nemesis<'_> {
         let Ok(_members) = self.changing_map.try_lock() else { return Ok(()) };
         let Ok(_gone) = self.unproven.try_write() else { return Ok(()) };
         let Some((away, _)) = self.claim_voter() else { return Ok(()) };
-        let nodes = self.cluster.nodes(RegionId::PRIMARY, NodeKind::Meta);
+        let nodes = self.cluster.nodes(RegionId::FIRST, NodeKind::Meta);
         let others: Vec<_> = nodes.into_iter().filter_map(|node| self.claim(node)).collect();
         let cuts = others
             .iter()

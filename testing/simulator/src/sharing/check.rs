@@ -80,7 +80,7 @@ impl Step {
     fn must_see(&self, earlier: &Step) -> bool {
         let is_saved_here =
             matches!(earlier.ending, Ending::Saved(_)) && earlier.region == self.region;
-        self.region == RegionId::PRIMARY || self.client == earlier.client || is_saved_here
+        self.region == RegionId::FIRST || self.client == earlier.client || is_saved_here
     }
 }
 
@@ -96,7 +96,7 @@ fn each_broken_promise_is_named() {
             let during = at(2 * u64::from(client))..at(2 * u64::from(client) + 1);
             Step {
                 client,
-                region: RegionId::PRIMARY,
+                region: RegionId::FIRST,
                 way: Way::Lock,
                 during,
                 held: held.clone(),

@@ -46,7 +46,7 @@ use tidewater_simulator::sweep::{cores, sweep};
 
 use self::shelf::Shelf;
 
-const EAST: RegionId = RegionId::PRIMARY;
+const EAST: RegionId = RegionId::FIRST;
 const WEST: RegionId = RegionId(1);
 const NORTH: RegionId = RegionId(2);
 

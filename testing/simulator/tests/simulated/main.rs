@@ -51,7 +51,7 @@ use tidewater_simulator::cluster::{Cluster, Shape};
 use tidewater_simulator::history::Op;
 use tidewater_simulator::sweep::{cores, sweep};
 
-const EAST: RegionId = RegionId::PRIMARY;
+const EAST: RegionId = RegionId::FIRST;
 const WEST: RegionId = RegionId(1);
 const NORTH: RegionId = RegionId(2);
 

@@ -70,7 +70,7 @@ async fn restore(world: World) -> Result<(), Violation> {
     let cluster = Cluster::found(world, Shape { sets: 2, shards: 8, ..Shape::default() }).await?;
     let (world, map) = (&cluster.world, cluster.map());
     let old = cluster.caller(EAST).await?.client.with_timeout(A_WHILE);
-    let sets = map.sets(RegionId::PRIMARY);
+    let sets = map.sets(RegionId::FIRST);
     let restored = [&sets[..1], &sets[1..], sets][world.seed() as usize % 3];
     let nodes: Vec<_> = restored.iter().flatten().map(|&id| cluster.node(id)).collect();
 

@@ -243,7 +243,7 @@ fn only_nodes_can_overwrite_erase_list_or_raise_an_epoch() {
             assert_eq!(peer.call_with(&read, Default::default()).await.unwrap().1, block.data());
         }
 
-        let node = rack.first_node_as(Role::Storage(NodeId(99), RegionId::PRIMARY));
+        let node = rack.first_node_as(Role::Storage(NodeId(99), RegionId::FIRST));
         assert_eq!(node.call(&enforce).await, Ok(Ok(Epoch(2))));
         assert_eq!(rack.write(&new).await.unwrap_err().error, BlockServiceError::StaleEpoch.into());
         assert_eq!(node.call(&list).await.unwrap().unwrap().blocks, [block.id()]);
@@ -338,7 +338,7 @@ fn a_read_that_is_never_answered_is_given_up_though_others_come_now_and_then() {
 async fn forge(rack: &Rack, span: &CodedSpan) {
     /// The polynomial of CRC32C, so adding it to any bytes leaves their checksum as it was.
     const UNSEEN: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
-    let forger = rack.io_as(Role::Storage(NodeId(1), RegionId::PRIMARY));
+    let forger = rack.io_as(Role::Storage(NodeId(1), RegionId::FIRST));
     let forged = if rack.geometry == Geometry::Copies { 3 } else { 1 };
     for (block, &at) in span.blocks().iter().zip(&rack.site.disks).take(forged) {
         let mut bytes = block.data().to_vec();

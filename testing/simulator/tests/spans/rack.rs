@@ -63,14 +63,14 @@ pub struct Rack {
 impl Shelf {
     async fn boot(machine: Machine, node: NodeId, files: Files) -> Shelf {
         let doomed = files.clone();
-        let env = machine.boot(Role::Storage(node, RegionId::PRIMARY), move |death| {
+        let env = machine.boot(Role::Storage(node, RegionId::FIRST), move |death| {
             if death == Death::PowerCut {
                 doomed.cut_power();
             }
         });
         let disk =
             DiskConfig { name: "disk".into(), files: Arc::new(files.clone()), cap_bytes: 1 << 30 };
-        let storage = Storage::open(&env, CLUSTER, RegionId::PRIMARY, vec![disk]).await.unwrap();
+        let storage = Storage::open(&env, CLUSTER, RegionId::FIRST, vec![disk]).await.unwrap();
         let _server = serve(&env, machine.name(), storage.router()).unwrap();
         Shelf { machine, files, storage, _server }
     }
@@ -86,7 +86,7 @@ impl Rack {
     }
 
     async fn new(world: World, geometry: Geometry) -> Rack {
-        let (region, kind) = (RegionId::PRIMARY, NodeKind::Storage);
+        let (region, kind) = (RegionId::FIRST, NodeKind::Storage);
         let mut map = ClusterMap {
             cluster: CLUSTER,
             version: 1,
@@ -115,13 +115,13 @@ impl Rack {
 
     /// A connection to the first node, with that credential.
     pub fn first_node_as(&self, role: Role) -> Peer {
-        let env = self.world.add_machine(&format!("{role}"), RegionId::PRIMARY).boot(role, drop);
+        let env = self.world.add_machine(&format!("{role}"), RegionId::FIRST).boot(role, drop);
         Peers::new(env).at(self.shelves[0].machine.name())
     }
 
     /// A reader and writer with that credential.
     pub fn io_as(&self, role: Role) -> BlockIo {
-        let env = self.world.add_machine(&format!("{role}"), RegionId::PRIMARY).boot(role, drop);
+        let env = self.world.add_machine(&format!("{role}"), RegionId::FIRST).boot(role, drop);
         BlockIo::new(env.clone(), Peers::new(env))
     }
 

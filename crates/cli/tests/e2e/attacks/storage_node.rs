@@ -20,7 +20,7 @@ use crate::harness::noise;
 fn a_storage_node_touches_neither_the_tree_nor_another_regions_blocks() {
     let (cluster, contents) = (Cluster::up(TWO_REGIONS), noise(1, 5000));
     cluster.put("/f", &contents);
-    let (admin, region) = (cluster.client("east"), RegionId::PRIMARY);
+    let (admin, region) = (cluster.client("east"), RegionId::FIRST);
     let (block, DiskAt { node, disk }) = cluster.block_on(first_block(&admin, "/f"));
     let (file, volume) = (block.span.file, block.span.volume);
     let stolen = NodeConfig::load(&cluster.local("tw/nodes/west-storage-1.toml")).unwrap().cluster;

@@ -50,9 +50,9 @@ fn two_texts_with_one_crc_cannot_be_put_in_two_regions() {
     for claimed in [&span, &code(&hidden)] {
         assert_eq!(store(RegionId(1), &hidden, claimed), [Err(BlockServiceError::Damaged); 3]);
     }
-    assert_eq!(store(RegionId::PRIMARY, &shown, &span), [Ok(()); 3]);
+    assert_eq!(store(RegionId::FIRST, &shown, &span), [Ok(()); 3]);
 
-    let (origin, spans) = (RegionId::PRIMARY, vec![span.id().span()]);
+    let (origin, spans) = (RegionId::FIRST, vec![span.id().span()]);
     let contents = NewContents::Stored(Layout { origin, crc: crc32c(&shown), spans });
     let file = NewFile { key: Some(key), ..NewFile::new(id, contents) };
     let op = Op::Save { at: place(DirId::ROOT, "f"), file, onto: Onto::Nothing, lock: None };

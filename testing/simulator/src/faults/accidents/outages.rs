@@ -33,14 +33,14 @@ impl Nemesis<'_> {
     /// Cuts off a region, or its power. Unless it is the primary, the others must go on freeing space.
     pub(super) async fn region_away(&self, outage: &Outage) -> Struck {
         let (region, scratch) = (self.any_region(), self.file_everywhere("/scratch").await?);
-        let remover = self.cluster.caller(RegionId::PRIMARY).await?;
+        let remover = self.cluster.caller(RegionId::FIRST).await?;
         let nodes = [NodeKind::Meta, NodeKind::Storage].map(|it| self.cluster.nodes(region, it));
         let is_dark = self.world.chance(0.5);
         let _unproven = self.unproven.read().await;
         let claims = self.claim_all(nodes.concat().into_iter().filter(|_| is_dark));
         claims.iter().for_each(|claim| claim.node.machine.stop(Death::PowerCut));
         let cut = self.world.afflict(Route::around(Side::Region(region)), Trouble::Cut);
-        if region == RegionId::PRIMARY {
+        if region == RegionId::FIRST {
             outage.last().await;
         } else {
             remover.insist("rm /scratch").await?;
@@ -57,7 +57,7 @@ impl Nemesis<'_> {
     /// the log may overflow in less time than a snapshot of that shard takes.
     pub(super) async fn catch_up_under_load(&self, outage: &Outage) -> Struck {
         let region = RegionId(self.world.draw(1..self.cluster.shape.regions as u8));
-        let writer = self.cluster.caller(RegionId::PRIMARY).await?;
+        let writer = self.cluster.caller(RegionId::FIRST).await?;
         writer.must(Op::MakeDir { path: format!("/busy-{}", writer.machine), mode: 0o755 }).await?;
         let is_over = Cell::new(false);
         let writing = async {
@@ -129,7 +129,7 @@ impl Nemesis<'_> {
         claim.node.start();
         sleep(audit::NOTICE_TIME).await;
         audit::until_loss_is_reported(self.cluster, &doomed).await?;
-        let remover = self.cluster.caller(RegionId::PRIMARY).await?;
+        let remover = self.cluster.caller(RegionId::FIRST).await?;
         remover.insist(Op::Remove { path: doomed.path }).await.map(drop)
     }
 
@@ -148,7 +148,7 @@ impl Nemesis<'_> {
             rebooted.node.machine.stop(Death::PowerCut);
             rebooted.node.start();
         }
-        let writer = self.cluster.caller(RegionId::PRIMARY).await?;
+        let writer = self.cluster.caller(RegionId::FIRST).await?;
         writer.script(&["mkdir /rebooted", "rmdir /rebooted"]).await?;
         self.recover(dead).await?;
         self.cluster.trust_marks(false).await
@@ -162,7 +162,7 @@ impl Nemesis<'_> {
             return self.full_metadata_disks(region, outage).await;
         }
         let scratch = self.file_everywhere("/scratch").await?;
-        let remover = self.cluster.caller(RegionId::PRIMARY).await?;
+        let remover = self.cluster.caller(RegionId::FIRST).await?;
         let nodes = self.cluster.nodes(region, NodeKind::Storage);
         let disks: Vec<_> = nodes.iter().flat_map(|it| self.cluster.storage_disks(it.id)).collect();
         self.world.note(format_args!("the storage of region {region} is full"));
@@ -193,7 +193,7 @@ impl Nemesis<'_> {
 
     /// A time server is a year ahead, and most or all of the primary's metadata nodes believe it.
     pub(super) async fn clocks_ahead(&self, outage: &Outage) -> Struck {
-        let nodes = self.cluster.nodes(RegionId::PRIMARY, NodeKind::Meta);
+        let nodes = self.cluster.nodes(RegionId::FIRST, NodeKind::Meta);
         let majority = nodes.len() / 2 + 1;
         let nodes = self.some_of(nodes, majority);
         nodes.iter().for_each(|node| node.machine.set_clock_error(YEAR_NS));
@@ -203,7 +203,7 @@ impl Nemesis<'_> {
     }
 
     async fn file_everywhere(&self, path: &str) -> Result<Saved, Violation> {
-        let writer = self.cluster.caller(RegionId::PRIMARY).await?;
+        let writer = self.cluster.caller(RegionId::FIRST).await?;
         let file = Saved::new(&writer, path.into(), SMALL_FILE_BYTES).await?;
         file.until_everywhere(self.cluster).await.map(|()| file)
     }
