@@ -1,5 +1,6 @@
 """Keeping the servers and the load to cores of their own, and seeing what they use."""
 
+import contextlib
 import os
 from collections.abc import Sequence
 from pathlib import Path
@@ -21,13 +22,23 @@ def pinned(cores: Sequence[int], *words: object) -> list[str]:
     return ["taskset", "-c", ",".join(map(str, cores)), *map(str, words)]
 
 
-def stat_field(pid: int, number: int) -> int:
+def stat_field(pid: int | str, number: int) -> int:
     """Fields are numbered as in proc_pid_stat(5)."""
     return int(Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()[number - 3])
 
 
-def cpu_seconds(pid: int) -> float:
+def cpu_seconds(pid: int | str) -> float:
     return (stat_field(pid, 14) + stat_field(pid, 15)) / os.sysconf("SC_CLK_TCK")
+
+
+def threads_cpu_seconds(pid: int, prefix: str) -> float:
+    """Of the threads whose names begin so. Those must last as long as their process."""
+    used_s = 0.0
+    for thread in os.listdir(f"/proc/{pid}/task"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if Path(f"/proc/{pid}/task/{thread}/comm").read_text().startswith(prefix):
+                used_s += cpu_seconds(f"{pid}/task/{thread}")
+    return used_s
 
 
 def resident_bytes(pid: int) -> int:
