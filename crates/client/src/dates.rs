@@ -40,11 +40,13 @@ impl Client {
 
     /// The dates of the cluster's past.
     pub async fn calendar(&self) -> Result<Calendar> {
-        self.call_replica(GroupId::Registry, &GetCalendar).await
+        self.call_replica(GroupId::Registry, &GetCalendar { date: None }).await
     }
 
     /// A view of the tree as it was on `date`. It cannot write.
     pub async fn at_date(&self, date: Date) -> Result<Client> {
-        Ok(self.at(self.calendar().await?.time_of(date, self.now())))
+        let call = GetCalendar { date: Some(date) };
+        let calendar = self.call_replica(GroupId::Registry, &call).await?;
+        Ok(self.at(calendar.time_of(date, self.now())))
     }
 }

@@ -54,9 +54,17 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
             node.host.seats().borrow().get(&GroupId::Coordinator).is_some_and(|it| it.has_lost);
         if has_lost { Err(RpcError::Behind) } else { node.read_clock() }
     });
-    router.on(node, async |node, _, GetCalendar| {
-        let calendar = node.read(TheRegistry, |it, _, _| Ok(it.calendar().clone()))?;
-        calendar.offset().and(Some(calendar)).ok_or(RpcError::Behind)
+    router.on(node, async |node, _, GetCalendar { date }| {
+        let (calendar, known_until) =
+            node.read(TheRegistry, |it, _, time| Ok((it.calendar().clone(), time)))?;
+        // A replica that has missed an outage would lead every later date to too late a time.
+        let has_reached = |date| calendar.time_of(date, known_until) <= known_until;
+        let is_current = match node.host.clock().wall_offsets() {
+            Some(_) => node.correction(calendar.offset(), MAX_DRIFT).is_none(),
+            None => date.is_none(),
+        };
+        let serves = calendar.offset().is_some() && (is_current || date.is_some_and(has_reached));
+        serves.then_some(calendar).ok_or(RpcError::Behind)
     });
 }
 

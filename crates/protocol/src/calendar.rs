@@ -7,9 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Date, DateOffset, Time, call};
 
-/// Asks a replica of the registry for the calendar.
+/// Asks a replica of the registry for the calendar. A replica that may lack an era says that it is behind.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GetCalendar;
+pub struct GetCalendar {
+    /// The date whose time is wanted, if any.
+    pub date: Option<Date>,
+}
 call!(GetCalendar => Calendar);
 
 /// Cluster time, divided into eras. An outage or a jump of most wall clocks begins a new one.

@@ -10,7 +10,7 @@ use tidewater_protocol::write::HORIZON;
 use tidewater_protocol::{GroupId, NodeKind, ShardId};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Node, Shape};
-use tidewater_simulator::sim::{Death, Detail, World};
+use tidewater_simulator::sim::{Death, Detail, Route, Side, Trouble, World};
 use tokio::time::sleep;
 
 use crate::{EAST, WEST, check};
@@ -308,6 +308,36 @@ fn an_outage_without_a_leader_does_not_count_either() {
         sleep(10 * SECOND).await;
         caller.must("restore /kept").await?;
         assert!(caller.client.seen().since(before) < 30 * SECOND, "open files have aged");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_has_missed_an_outage_dates_nothing_after_it() {
+    let shape = Shape { regions: 2, retention: 600 * SECOND, shards: 2, ..Shape::default() };
+    check(0..2, shape, async |cluster| {
+        let client = cluster.caller(EAST).await?.client;
+        let absent = &cluster.nodes(WEST, NodeKind::Meta)[0];
+        let voters = cluster.voters(GroupId::Registry);
+        sleep(2 * SECOND).await;
+        voters.iter().chain([absent]).for_each(|node| node.machine.stop(Death::Kill));
+        sleep(10 * SECOND).await;
+        voters.iter().for_each(Node::start);
+        sleep(5 * SECOND).await;
+        client.put("/f", "first").await.map_err(violation)?;
+        sleep(SECOND).await;
+        let date = client.env().wall_time();
+        sleep(SECOND).await;
+        client.remove("/f").await.map_err(violation)?;
+        sleep(20 * SECOND).await;
+        let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        absent.start();
+        sleep(2 * SECOND).await;
+        for _ in 0..12 {
+            let then = cluster.caller(WEST).await?.client.at_date(date).await.map_err(violation)?;
+            assert_eq!(then.get("/f").await.map_err(violation)?, "first");
+        }
+        cluster.world.mend(cut);
         Ok(())
     });
 }
