@@ -1,10 +1,23 @@
-# 1404: a truncation from another region keeps a line that its region has not seen (open)
+# 1404: a truncation from another region keeps a line that its region has not seen
 
 **Shows.** The primary runs `echo old >> f`, which creates `f`. Within the region's lag another region runs `job > f 2>&1`. The file then has `old` and the job's output.
 Without `2>&1` the close gives `ESTALE`, which a shell ignores, and the output becomes an unfinished version.
 
 **Cause.** It came with [the create that returns before the primary answers](../one-trip-from-afar.md), and the code before that passes the script. The primary cannot tell whether the append came before the open returned, and must go, or after, and must stay.
 
-**The choices.** To drop the line can lose a confirmed append. To wait in the open makes `> f` take two round trips again, with the directory locked for one. For now the line stays.
+**The choices.**
+
+| | Why not |
+|---|---|
+| Drop the line | It can lose a confirmed append, above all if the check is delayed by a cut |
+| Wait in every open with `O_TRUNC` | `open("w")` takes two trips again, with the directory locked for one: 6 files a second, not 131 |
+| Date the open by half the round trip | It is wrong by a few milliseconds on a busy machine, and a wrong guess loses a line |
+| Hold the primary's answer to an append that creates, until all regions show it | A region that is cut off would stop every new log |
+
+**Fix.** Only a shell fails to hear of the conflict, and a shell makes one more call before its command starts: it closes the spare descriptor after `dup2`. That flush waits for the answer, and holds no directory's lock.
+All that the primary then has was saved before the command began, and goes. `echo a > f` takes two trips for it, and the table in `each_call_takes_its_number_of_round_trips` says so.
+In return `echo a > d/f` now fails when `d` has gone, where it exited with 0.
+
+**What is left.** An opener that closes no copy, as `exec 3> f` and `Popen(stdout=open(f, "w"))`, still meets the conflict. No confirmed byte is lost by it.
 
 **Test.** `truncation-from-afar-keeps-a-line-that-it-has-not-seen.py`.

@@ -183,6 +183,10 @@ impl Rules {
         })
     }
 
+    pub fn has_only_opened(&self, process: Pid, handle: Handle) -> bool {
+        self.opens.get(&handle).is_some_and(|it| (it.kind, it.opener) == (Kind::Undecided, process))
+    }
+
     /// The process has written through `handle`.
     pub fn written(&mut self, process: Pid, handle: Handle, now: Instant) {
         let is_streamed = self.would_stream(process, handle);

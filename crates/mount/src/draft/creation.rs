@@ -6,12 +6,15 @@
 //! A save that comes before the answer does not wait for it. It takes the path along, and the primary applies it only if
 //! that still leads to the directory. Any other outcome, and any other call that needs to know, waits for the answer. If
 //! that is no, the mount walks the path again, and the draft goes where it leads or ends with the open's error.
+//!
+//! A shell ignores a failed close, so its `>` must meet no conflict and no late error. It waits for the answer when it
+//! closes its spare descriptor, which is before the command starts and with no directory locked.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{self, BoxFuture, Shared};
 use tidewater_client::{Client, Error as ClientError, Found, FsError, Hop, Onto, Timed};
 use tidewater_protocol::{Access, Entry, File};
 
@@ -29,20 +32,26 @@ pub struct Creation {
     pub route: Route,
     /// What the route's directories were in this region.
     hops: Arc<[Hop]>,
-    /// Whether the primary has said that they still are, and that the name is free.
+    /// Whether the primary has said that they still are, that the name is free, and that the directory is occupied.
     is_right: Shared<BoxFuture<'static, bool>>,
 }
 
 impl Creation {
     /// For an open by the user of `client` that has come to `place` by `hops`.
-    pub fn new(client: &Client, hops: Arc<[Hop]>, place: &Place, flags: i32) -> Creation {
+    pub fn new(
+        client: &Client,
+        (hops, place): (Arc<[Hop]>, &Place),
+        flags: i32,
+        is_occupied: impl Future<Output = bool> + Send + 'static,
+    ) -> Creation {
         let start = hops.first().map_or(place.dir, |it| it.dir);
         let names = hops.iter().map(|it| &it.name).chain([&place.name]).cloned().collect();
         let (client, place) = (client.after_hops(hops.clone()), place.clone());
-        let is_right = async move {
+        let is_free = async move {
             client.check_path(place.dir).await.is_ok()
                 && client.lookup(&place).await.is_err_and(|error| error.is(FsError::NotFound))
         };
+        let is_right = future::join(is_free, is_occupied).map(|both| both == (true, true));
         Creation { route: Route { start, names, flags }, hops, is_right: is_right.boxed().shared() }
     }
 
@@ -115,6 +124,26 @@ impl Draft {
         Ok(())
     }
 
+    /// Waits for the answer to a shell's `>`, which then takes away all that the name has turned out to hold.
+    pub(super) async fn finish_redirection(&self, work: &mut Work) {
+        let is_due = |it: &Arc<Creation>| {
+            it.route.flags & libc::O_TRUNC != 0 && it.is_right.peek().is_none()
+        };
+        let (Some(creation), Some(place)) = (self.creation().filter(is_due), self.place()) else {
+            return;
+        };
+        let finish = async {
+            if self.confirm(work).await.is_ok()
+                && !creation.is_right.clone().await
+                && self.creation().is_none()
+                && self.see_newest().await.is_ok()
+            {
+                self.outline.lock().truncate_what_is_seen();
+            }
+        };
+        self.desk.unless_out_of_reach(place.dir, Box::pin(finish)).await;
+    }
+
     /// If a save is to go ahead of the answer, the hops that it relies on.
     pub(super) fn unconfirmed_hops(&self) -> Option<Arc<[Hop]>> {
         self.creation().filter(|it| it.is_right.peek().is_none()).map(|it| it.hops.clone())
@@ -142,10 +171,15 @@ impl Draft {
 
     async fn open_again(&self, work: &mut Work, creation: &Creation) -> Result<()> {
         let client = &self.outline.lock().client.clone();
-        client.catch_up().await?;
         let look_up = |place| client.lookup(place);
-        let (place, found) = creation.route.follow(client.user().uid, look_up).await?;
-        let _occupancy = self.desk.occupy(client, place.dir);
+        let (place, found, _occupancy) = loop {
+            client.catch_up().await?;
+            let (place, found) = creation.route.follow(client.user().uid, look_up).await?;
+            let occupancy = self.desk.occupy(client, place.dir);
+            if self.desk.is_occupied(place.dir, occupancy.clone()).await {
+                break (place, found, occupancy);
+            }
+        };
         self.move_to(&place);
         let require = |access: Access, wanted| {
             access.allows(client.user(), wanted).then_some(()).ok_or(Error(libc::EACCES))

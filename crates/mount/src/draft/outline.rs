@@ -291,9 +291,14 @@ impl Outline {
     pub fn emptied(&mut self, caller: &Caller) {
         self.modified(caller, 0, 0, false);
         self.unsaved = Some(Unsaved { overwrites: true, ..Unsaved::new(0, false) });
+        self.truncate_what_is_seen();
+        (self.own_end, self.is_overtaken) = (Some(0), false);
+    }
+
+    /// Has its truncation take away what the last lookup has found under its name.
+    pub fn truncate_what_is_seen(&mut self) {
         (self.truncated, self.is_overwrite, self.truncates_exactly) = (self.seen, true, false);
         self.counted_at_truncation = self.counted;
-        (self.own_end, self.is_overtaken) = (Some(0), false);
     }
 
     /// Notes that other writers have made the file `size` bytes long.

@@ -48,8 +48,13 @@ impl Draft {
     /// One descriptor has been closed. This is the answer to that close.
     pub async fn flush(&self, thread: Pid, handle: Handle) -> Result<()> {
         let mut work = self.between_writes(thread).await;
+        let is_first_use =
+            self.creation().is_some() && self.writers.lock().has_only_opened(thread, handle);
         let decision = self.writers.lock().flushed_by(thread, handle, self.is_dirty());
         tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
+        if is_first_use && decision == Decision::Wait {
+            self.finish_redirection(&mut work).await;
+        }
         let mut outcome = self.act_on(decision, &mut work).await;
         if decision == Decision::Save && work.failure.is_none() {
             outcome = outcome.map_err(|error| self.fail_close(&mut work, (thread, handle), error));

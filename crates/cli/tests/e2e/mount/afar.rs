@@ -29,7 +29,8 @@ fn each_call_takes_its_number_of_round_trips() {
             "saved(f'{d}/new', O_RDWR | O_CREAT | O_TRUNC)": 1,
             "write(os.path.relpath(f'{d}/new'), b'x')": 1,
             "write(f'{d}/link/new', b'x')": 2,
-            "shell(f'echo a > {d}/new')": 1,
+            "shell(f'echo a >> {d}/new')": 1,
+            "shell(f'echo a > {d}/new')": 2,
             "shell(f'touch {d}/new')": 1,
             "saved(f'{d}/new', O_WRONLY | O_CREAT | O_EXCL | O_TRUNC)": 2,
             "saved(f'{d}/new', O_RDWR | O_CREAT)": 2,
@@ -172,6 +173,19 @@ fn a_new_file_stays_with_its_directory_unless_its_own_path_was_stale() {
         os.mkdir("east/a"), os.mkdir("east/b"), os.mkdir("east/c"), tidewater("--region", "west", "sync")
         moved_by_this_mount(), by_a_descriptor(), removed_at_once(), after_bytes_that_the_region_lacks()
         emptying_lines_that_the_region_lacks()
+        "#,
+    );
+}
+
+#[test]
+fn a_redirection_keeps_later_appends_and_its_command_hears_of_a_missing_directory() {
+    run(
+        &far_machine(""),
+        r#"
+        os.mkdir("east/d"), tidewater("--region", "west", "sync")
+        shell("echo before >> east/f; { echo during >> east/f; echo new; } > west/f")
+        assert read("east/f") == b"new\nduring\n", read("east/f")
+        assert subprocess.run("rmdir east/d; echo a > west/d/f", shell=True).returncode != 0
         "#,
     );
 }
