@@ -3,8 +3,8 @@
 import os
 import time
 
-from clients import Failed, Process
-from rounds import Round, arrived, story
+from clients import Failed, Process, now
+from rounds import Round, arrived, need, story
 
 
 @story
@@ -45,3 +45,28 @@ def afar(r: Round) -> None:
     r.together(creators, lambda client: save(client, "append", "log", os.O_APPEND), 1)
     r.commands("east")[0].tree()
     mover.read("log")
+
+
+@story
+def outrun(r: Round) -> None:
+    """The primary makes a file and appends to it. At once a mount whose region may show the name as free truncates it.
+
+    It does so as a private file, or as `job > f 2>&1` does. Either way none of the earlier bytes stay.
+    """
+    maker = r.set_up(files=["ready"])
+    writer = r.process(next(mount for mount in r.mounts if mount.region != "east"))
+    arrived(writer, "ready")
+    need(maker.replace("f", r.piece(1000))), need(maker.append("f", r.piece(1000)))
+    if r.random.random() < 0.5:
+        writer.replace("f", r.piece(60_000))
+    else:
+        with writer.call("replace", "f", pieces=[r.piece(1000)], how="2>&1") as call:
+            fd = writer.open("f", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+            call.update(opened=call["t0"], truncated=now())
+            writer.sys("dup2", fd, 2)
+            ends = [writer.attempt(*step) for step in (("close", fd), ("put", 2, call["pieces"]), ("close", 2))]
+            if ends[1] != "ok":
+                call.update(pieces=[], end="maybe")  # the truncation is all that there is
+            if "ESTALE" in ends or ends[1] == "ok":
+                call.update(end="ESTALE" if "ESTALE" in ends else ends[2], said="close")
+    maker.read("f")

@@ -2,9 +2,12 @@
 import os, subprocess, threading, time
 
 import pieces
+from checks import PRIMARY
 from clients import Command, Process, now
 from rig import BINARY, within
 from rounds import REGIONS, GivenUp, arrived, counter, need, story
+
+ARRIVAL = 3  # seconds in which a check that nothing holds up reaches the primary; the documents say half a round trip
 
 
 @story
@@ -114,17 +117,26 @@ def identical(r):
 
 @story
 def occupied(r):
-    """A directory's only file is unsaved when another client removes the directory, or moves another onto it."""
+    """A directory's only file is unsaved when another client removes the directory, or moves another onto it.
+
+    Outside the primary an open without O_EXCL returns before its check has arrived. Two writes in the same directory
+    that are answered afterwards show that no outage holds the check up, so from then on it is only late.
+    """
     witness = r.set_up(["d", "e"], ["ready"])
     (writer,), evictor = r.processes(1), r.random.choice([r.process(r.mounts[0]), r.process(r.mounts[1]), *r.commands(None)])
+    flag, pause = r.random.choice([(os.O_TRUNC, 0), (os.O_TRUNC, 0), (os.O_EXCL, 0), (os.O_TRUNC, ARRIVAL)])
     arrived(writer, "ready"), arrived(evictor, "ready")
     with writer.call("create", "d/f", pieces=[r.piece()]) as call:
-        fd = writer.open("d/f", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+        fd = writer.open("d/f", os.O_WRONLY | os.O_CREAT | flag)
         writer.put(fd, call["pieces"])
-        time.sleep(r.random.choice([0, 0, 3]))
         evictor.marks = {"occupied_since": call["t0"], "occupant": writer.name}
+        if writer.region != PRIMARY and flag == os.O_TRUNC:
+            (neighbour,) = r.processes(1)
+            is_in_reach = pause and neighbour.mkdir("d/x")["end"] == "ok" and neighbour.rmdir("d/x")["end"] == "ok"
+            evictor.marks["check_may_be_under_way"] = not is_in_reach
+        time.sleep(pause)
         evictor.rename("e", "d") if isinstance(evictor, Process) and r.random.random() < 0.4 else evictor.rmdir("d")
-        call["t0"] = now()
+        call["created"], call["t0"] = call["t0"], now()
         writer.sys("close", fd)
     witness.read("d/f")
 
