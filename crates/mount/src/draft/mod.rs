@@ -5,7 +5,7 @@
 //!
 //! `outline` is what is known of it and `body` its bytes, of which `spool` and `held` keep those that are local, and `backing` finds the others.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
-//! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream.
+//! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `prefixes` keeps a part of one from being published.
 //! `foresight` fails the writes that could not be saved. `occupancy` keeps the directory of a new file, and `creation` confirms its path. `unfinished` and `waiting` take the bytes that end up unsaved.
 
 mod attributes;
@@ -22,6 +22,7 @@ mod names;
 mod occupancy;
 mod outline;
 mod pending;
+mod prefixes;
 mod reading;
 mod resize;
 mod save;
@@ -98,6 +99,8 @@ struct Work {
     failure: Option<Error>,
     /// Whether a lock has been granted on it, and its file may have a later version that cannot be found.
     is_outdated: bool,
+    /// Whether its file is marked as a prefix whose rest is pending.
+    is_marked: bool,
 }
 
 impl Work {
@@ -180,6 +183,7 @@ impl Draft {
             refused_write: None,
             failure,
             is_outdated,
+            is_marked: false,
         };
         prepare(&mut outline, &mut work);
         let place = outline.place.clone();
@@ -339,7 +343,13 @@ impl Draft {
                 self.prepare_rewrite(body);
                 *body = self.copy_in_time(thread, body).await?;
             }
-            upload.write(self, body, offset, bytes).await
+            match upload.write(self, body, offset, bytes.clone()).await {
+                Err(Error(libc::ENOSPC)) if body.spool.awaits_note() => {}
+                written => return written,
+            }
+            Box::pin(self.note_anew(&mut work)).await?;
+            let Work { upload, body, .. } = &mut *work;
+            Box::pin(upload.write(self, body, offset, bytes)).await
         };
         let written = written.await;
         self.outline.lock().modified(

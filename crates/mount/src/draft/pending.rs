@@ -7,7 +7,6 @@
 //! The note is synced only once a save has failed. Until then a power cut ends the writer too, before its close returns.
 
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -105,6 +104,21 @@ impl Draft {
         if let Err(error) = kept {
             tracing::debug!(path = self.path(), %error, "a log would not outlive the mount");
         }
+        if let Some(place) = self.place().filter(|_| self.is_pending(work) && !self.is_log())
+            && !std::mem::replace(&mut work.is_marked, true)
+        {
+            let saved = self.outline.lock().version();
+            self.desk.prefixes.mark_pending(&place, work.body.spool.file_name(), saved);
+        }
+    }
+
+    /// Replaces a note that keeps a full spool from freeing its spare bytes. The new one may fit only after that.
+    pub(super) async fn note_anew(&self, work: &mut Work) -> std::io::Result<()> {
+        self.renew_note(work).await?;
+        if work.body.spool.note_outlives().is_none() {
+            self.keep_pending(work).await;
+        }
+        Ok(())
     }
 
     /// Where a stream belongs, if the death of the mount would now cost it bytes.
@@ -213,29 +227,6 @@ impl Draft {
 impl Desk {
     pub(super) fn identity(&self) -> (ClusterId, User) {
         (self.client.map().cluster, self.client.user().clone())
-    }
-
-    /// At a mount's start, takes up what is left, and remembers the output that other mounts of this spool hold instead.
-    pub async fn take_up_at_start(self: &Arc<Desk>) {
-        let notes = self.room.notes_of_failed().await;
-        self.take_up_logs().await;
-        let others = notes.into_iter().filter_map(|(note, path)| {
-            let note = Note::read(&note, u64::MAX).ok()?;
-            let place = Place { dir: note.place.0, name: note.place.1 };
-            let is_alike = note.is_output && note.left_by == self.identity();
-            (is_alike && self.drafts.lock().at(&place).is_empty()).then_some((place, path))
-        });
-        *self.pending_elsewhere.lock() = others.collect();
-    }
-
-    /// A file that another mount has yet to complete is only a prefix, and must not be published.
-    pub fn require_not_pending_elsewhere(&self, place: &Place) -> Result<(), Error> {
-        let is_pending = |(at, note): &(Place, PathBuf)| at == place && note.exists();
-        if self.pending_elsewhere.lock().iter().any(is_pending) {
-            Err(Error(libc::EROFS))
-        } else {
-            Ok(())
-        }
     }
 
     /// Takes up the logs that earlier mounts have left in the spool. They are saved like any other.

@@ -420,6 +420,9 @@ impl Draft {
             outline.follow(Origin::Saved(Version { size, ..version }));
             outline.saved_len = size;
         } else {
+            if std::mem::take(&mut work.is_marked) {
+                self.desk.prefixes.unmark(&place);
+            }
             outline.follow(Origin::Saved(version));
             outline.overtaken(version.size);
             self.readers.lock().settle(version.size == size + onto.carried());

@@ -88,7 +88,7 @@ pub enum Outlives {
 /// What the spools of one mount share.
 pub struct Room {
     env: Env,
-    directory: PathBuf,
+    pub(super) directory: PathBuf,
     memory: Arc<Semaphore>,
     streaming: Arc<Semaphore>,
     buffers: BufferPool,
@@ -186,19 +186,6 @@ impl Room {
         self.env.blocking(move || entries().map(|it| it.path()).filter_map(take).collect()).await
     }
 
-    /// The notes of streams whose save has failed, whichever mount holds them, each with its path.
-    pub async fn notes_of_failed(&self) -> Vec<(Vec<u8>, PathBuf)> {
-        let read = |path: PathBuf| {
-            path.file_name()?.to_str()?.strip_prefix(PENDING_PREFIX)?;
-            let mut text = Vec::new();
-            (path.extension()? == NOTE).then(|| open_own(&path))??.read_to_end(&mut text).ok()?;
-            Some((text.strip_prefix(ANY_BOOT)?.to_vec(), path))
-        };
-        let directory = self.directory.clone();
-        let entries = move || directory.read_dir().into_iter().flatten().flatten();
-        self.env.blocking(move || entries().map(|it| it.path()).filter_map(read).collect()).await
-    }
-
     async fn run<T: Send + 'static>(
         &self,
         len: usize,
@@ -218,6 +205,8 @@ pub struct Spool {
     /// Spare bytes on their way from memory to the file, oldest first. Until then the spool lacks them.
     copies: VecDeque<(RangeSet<u64>, Task<io::Result<()>>)>,
     is_idle: bool,
+    /// Whether it has given up spare bytes that its note still counts on.
+    awaits_note: bool,
     /// It is dropped before the file, whose lock keeps other mounts from it.
     name: Option<Name>,
     file: Option<Arc<File>>,
@@ -280,7 +269,7 @@ pub fn write_note(path: &Path, bytes: &File, note: &[u8], outlives: Outlives) ->
 impl Spool {
     pub fn new(room: Arc<Room>) -> Spool {
         let (len, held, filed, spare, copies, is_idle, name, file) = Default::default();
-        Spool { room, len, held, filed, spare, copies, is_idle, name, file }
+        Spool { room, len, held, filed, spare, copies, is_idle, awaits_note: false, name, file }
     }
 
     pub fn of_file(room: Arc<Room>, file: File, len: u64) -> Spool {
@@ -296,6 +285,9 @@ impl Spool {
                 Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
                 Err(_) if !has_cleaned => {
                     self.shed().await;
+                    if self.awaits_note {
+                        return Err(io::Error::from_raw_os_error(libc::ENOSPC));
+                    }
                     self.room.drop_kept(NOTE_FOLLOWS_WITHIN).await;
                     has_cleaned = true;
                 }
@@ -429,14 +421,28 @@ impl Spool {
         }
     }
 
-    /// Gives the room of its spare bytes back to the file system.
+    /// Gives the room of its spare bytes back to the file system. A note says which bytes the file has, and another mount
+    /// would take the holes for zeros. So if there is one, the room comes back once that has been replaced or dropped.
     async fn shed(&mut self) {
         self.settle_copies(0).await;
-        let Some(file) = self.file.clone() else { return };
-        // A note says which bytes the file has, and another mount would take the holes for zeros.
-        let is_noted = self.note_outlives().is_some();
-        let ranges: Vec<_> = self.spare.intersection(&self.filed).filter(|_| !is_noted).collect();
-        ranges.iter().for_each(|range| self.filed.remove(range.clone()));
+        let ranges: Vec<_> = self.spare.intersection(&self.filed).collect();
+        self.awaits_note |= !ranges.is_empty();
+        ranges.into_iter().for_each(|range| self.filed.remove(range));
+        if self.note_outlives().is_none() {
+            self.punch_holes().await;
+        }
+    }
+
+    /// Whether a new note would free some room.
+    pub fn awaits_note(&self) -> bool {
+        self.awaits_note
+    }
+
+    async fn punch_holes(&mut self) {
+        let is_due = std::mem::take(&mut self.awaits_note);
+        let Some(file) = self.file.clone().filter(|_| is_due) else { return };
+        self.settle_copies(0).await;
+        let ranges: Vec<_> = self.spare.iter().flat_map(|it| self.filed.gaps(it)).collect();
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         let punch = move |it: Range<u64>| _ = fallocate(&file, flags, it.start, it.end - it.start);
         self.room.env.blocking(move || ranges.into_iter().for_each(punch)).await;
@@ -512,7 +518,14 @@ impl Spool {
         name.note.clear();
         let path = name.path.with_extension(NOTE);
         let write = move || write_note(&path, &file, &note, outlives).map(|()| note);
-        self.room.env.blocking(write).await.map(|note| name.note = note)
+        name.note = self.room.env.blocking(write).await?;
+        self.punch_holes().await;
+        Ok(())
+    }
+
+    /// The name of its file, if it has been given a note.
+    pub fn file_name(&self) -> Option<String> {
+        Some(self.name.as_ref()?.path.file_name()?.to_str()?.to_owned())
     }
 
     /// Nothing if it has no note.
@@ -533,7 +546,10 @@ impl Spool {
             _ if is_synced => File::open(directory)?.sync_all(),
             _ => Ok(()),
         };
-        self.room.env.blocking(remove).await.map(|()| name.outlives = None)
+        self.room.env.blocking(remove).await?;
+        name.outlives = None;
+        self.punch_holes().await;
+        Ok(())
     }
 
     /// The bytes will never have to be saved.

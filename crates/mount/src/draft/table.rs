@@ -12,6 +12,7 @@ use tidewater_protocol::{Entry, File};
 use tokio::runtime::Handle as Runtime;
 
 use super::occupancy::Occupancies;
+use super::prefixes::Prefixes;
 use super::spool::KEEP_FOR;
 use super::upload::Turns;
 use super::{Draft, Room};
@@ -40,8 +41,7 @@ pub struct Desk {
     /// Those that are still open but can never be saved. No name leads to them.
     pub(super) failed: Mutex<Drafts>,
     outdated: Mutex<HashMap<Place, Outdated>>,
-    /// Unsaved output that other mounts of the same spool held at this one's start, with its notes.
-    pub(super) pending_elsewhere: Mutex<Vec<(Place, std::path::PathBuf)>>,
+    pub prefixes: Prefixes,
     pub inodes: Mutex<Inodes>,
     pub changes: Arc<Changes>,
     pub locks: Arc<Locks>,
@@ -90,10 +90,10 @@ impl Desk {
         let (changes, stats) = (Arc::new(Changes::new()), Arc::new(Counters::default()));
         Desk {
             forecast: Forecast::new(&client),
+            prefixes: Prefixes::new(client.clone(), room.directory.clone()),
             client,
             drafts: Mutex::default(),
             failed: Mutex::default(),
-            pending_elsewhere: Mutex::default(),
             outdated: Mutex::default(),
             inodes: Mutex::new(Inodes::new(changes.clone())),
             changes,
@@ -170,26 +170,34 @@ impl Desk {
     /// is renamed until a lookup has shown which one the stream has left behind.
     pub(super) fn note_cut_short(self: &Arc<Desk>, place: Place) {
         self.note_outdated(place.clone(), None, Loss::Output);
+        self.prefixes.mark_cut_short(&place, None);
         let desk = self.clone();
         self.runtime.spawn(async move {
             let found = desk.client.lookup(&place).await.map(|found| found.value.entry);
             let mut outdated = desk.outdated.lock();
             match found {
                 Ok(Entry::File(file)) => {
-                    outdated
-                        .entry(place)
-                        .and_modify(|it| _ = it.version.get_or_insert(file.version()));
+                    if let Some(it) = outdated.get_mut(&place) {
+                        let left = *it.version.get_or_insert(file.version());
+                        desk.prefixes.mark_cut_short(&place, Some(left));
+                    }
                 }
                 Err(error) if !error.is(FsError::NotFound) => {}
-                _ => _ = outdated.remove(&place),
+                _ => desk.forget_outdated(&mut outdated, &place),
             }
         });
+    }
+
+    fn forget_outdated(&self, outdated: &mut HashMap<Place, Outdated>, place: &Place) {
+        if outdated.remove(place).is_some_and(|it| it.loss == Loss::Output) {
+            self.prefixes.unmark(place);
+        }
     }
 
     pub(super) fn note_saved(&self, place: &Place, is_append: bool) {
         let mut outdated = self.outdated.lock();
         if outdated.get(place).is_some_and(|it| it.loss == Loss::Told || !is_append) {
-            outdated.remove(place);
+            self.forget_outdated(&mut outdated, place);
         }
         drop(outdated);
         self.changes.note(place);
@@ -199,7 +207,7 @@ impl Desk {
     pub fn note_removed(&self, place: &Place) {
         let mut outdated = self.outdated.lock();
         if outdated.get(place).is_some_and(|it| it.version.is_none()) {
-            outdated.remove(place);
+            self.forget_outdated(&mut outdated, place);
         }
     }
 

@@ -113,6 +113,38 @@ fn a_redirection_outlasts_an_outage_and_its_mount_and_is_not_renamed_meanwhile()
 }
 
 #[test]
+fn no_mount_of_a_spool_renames_the_prefix_of_a_stream_that_has_failed_for_good() {
+    let mut machine = Machine::up(ONE_REGION, &["a", "b --timeout 3s", "reader --read-only"]);
+    machine.python(
+        r#"
+        write("a/final", b"good")
+        job = subprocess.Popen(["sh", "-c", "exec cat > b/tmp"], stdin=subprocess.PIPE, bufsize=0)
+        job.stdin.write(b"prefix"), eventually(lambda: holds("a/tmp", b"prefix"))
+        [os.kill(it["pid"], signal.SIGKILL) for it in nodes() if it["role"] == "storage"]
+        job.communicate(noise(1, 5000))
+        with open("a/tmp", "ab") as file:
+            file.write(b"!")
+        with raises(errno.EROFS, errno.ECANCELED):
+            os.rename("a/tmp", "a/final")
+        "#,
+    );
+    machine.mounts[1].stop(rustix::process::Signal::TERM);
+    machine.bash("$TIDEWATER dev up tw");
+    machine.python("\n eventually(lambda: b'true' in tidewater('history', '--json', '/tmp'), 300)");
+    machine.mounts[0].stop(rustix::process::Signal::TERM);
+    machine.mount("b");
+    machine.python(
+        r#"
+        with raises(errno.ECANCELED):
+            os.rename("b/tmp", "b/final")
+        assert read("reader/final") == b"good"
+        write("b/tmp", b"anew"), os.rename("b/tmp", "b/final")
+        assert read("reader/final") == b"anew"
+        "#,
+    );
+}
+
+#[test]
 fn another_region_sees_its_own_writes_and_reads_on_when_cut_off() {
     let mounts = ["a --region east", "b --region west", "c --region west"];
     Machine::up("--regions 2 --storage-nodes 6 --shards 8 --rtt 60", &mounts).python(

@@ -156,6 +156,30 @@ fn so_does_a_stream() {
 }
 
 #[test]
+fn a_waiting_stream_gives_up_its_spare_bytes_when_the_spool_fills() {
+    let script = r#"
+        remount("--region", "west", "--timeout", "5s")
+        fd, data = os.open("c/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), noise(1, 170 * MIB)
+        os.write(fd, b"first"), os.fsync(fd)
+        cut()
+        os.write(fd, data[:-MIB])
+        with raises(errno.ETIMEDOUT):
+            os.fsync(fd)
+        with raises(errno.ENOSPC), open("spool/filler", "wb", buffering=0) as filler:
+            while True:
+                filler.write(bytes(MIB))
+        assert os.write(fd, data[-MIB:]) == MIB
+        with raises(errno.ETIMEDOUT):
+            os.close(fd)
+        remount("--region", "west")
+        tidewater("dev", "heal", "tw")
+        eventually(lambda: not list(Path("spool").glob("tidewater-pending-*")), 120)
+        assert tidewater("--region", "west", "cat", "/log") == b"first" + data
+    "#;
+    with_spool("450m", "--regions 2 --storage-nodes 6 --shards 4 --rtt 10", script);
+}
+
+#[test]
 fn a_file_that_outgrows_the_spool_may_stay_open_for_longer_than_its_spans_are_kept() {
     let script = r#"
         tidewater("admin", "set", "--abandon-after", "20s")
