@@ -184,7 +184,8 @@ impl Rules {
     }
 
     pub fn has_only_opened(&self, process: Pid, handle: Handle) -> bool {
-        self.opens.get(&handle).is_some_and(|it| (it.kind, it.opener) == (Kind::Undecided, process))
+        self.opens.get(&handle).is_some_and(|it| it.opener == process && !it.was_flushed)
+            && self.writers.values().all(|it| !it.has_written)
     }
 
     /// The process has written through `handle`.

@@ -3,12 +3,13 @@
 //! Outside the primary, the lookups of an open may be behind: its path may lead elsewhere by now, and its name may be
 //! taken. To ask costs a round trip, for which Linux keeps the directory locked. So the open only sends the question.
 //!
-//! A save that comes before the answer does not wait for it. It takes the path along, and the primary applies it only if
-//! that still leads to the directory. Any other outcome, and any other call that needs to know, waits for the answer. If
-//! that is no, the mount walks the path again, and the draft goes where it leads or ends with the open's error.
+//! Only calls whose outcome cannot depend on the answer go ahead of it: writes at the end, and the length of a truncated
+//! file. So does a save. It takes the path along, and the primary applies it only if that still leads to the directory,
+//! and if it replaces nothing. If the answer is no, the mount walks the path again. The draft then goes where that leads
+//! and becomes one of the file that is there, or it ends with the open's error.
 //!
-//! A shell ignores a failed close, so its `>` must meet no conflict and no late error. It waits for the answer when it
-//! closes its spare descriptor, which is before the command starts and with no directory locked.
+//! A shell ignores a failed close, so a redirection must meet no conflict and no late error. It waits for the answer when
+//! the shell closes its spare descriptor, which is before the command starts and with no directory locked.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use tidewater_client::{Client, Error as ClientError, Found, FsError, Hop, Onto, 
 use tidewater_protocol::{Access, Entry, File};
 
 use super::body::{PIECE_BYTES, may_read};
-use super::{Base, Desk, Draft, Origin, Work};
+use super::{Base, Desk, Draft, Work};
 use crate::error::{Error, Result};
 use crate::fs::permissions_for;
 use crate::inodes::Place;
@@ -62,9 +63,12 @@ impl Creation {
         Creation { route, hops: Arc::default(), is_right }
     }
 
-    /// Whether the open was to keep the bytes of a file that has the name, and to write among them.
-    fn updates(&self) -> bool {
-        self.route.flags & (libc::O_TRUNC | libc::O_APPEND) == 0
+    fn truncates(&self) -> bool {
+        self.route.flags & libc::O_TRUNC != 0
+    }
+
+    fn appends(&self) -> bool {
+        self.route.flags & libc::O_APPEND != 0
     }
 }
 
@@ -77,7 +81,11 @@ impl Desk {
             if let Some(creation) = draft.creation()
                 && (draft.place().as_ref() == Some(place) || creation.hops.iter().any(is_here))
             {
+                let before = draft.place();
                 draft.until_confirmed().await?;
+                if before.as_ref() == Some(place) && draft.place().is_some_and(|it| it != *place) {
+                    return Err(Error::WALK_AGAIN);
+                }
             }
         }
         Ok(())
@@ -106,8 +114,16 @@ impl Draft {
     /// Comes before a call that depends on the bytes which the name may turn out to hold.
     pub async fn until_bytes_are_known(&self) -> Result<()> {
         match self.creation() {
-            Some(creation) if creation.updates() => self.until_confirmed().await,
+            Some(creation) if !creation.truncates() => self.until_confirmed().await,
             _ => Ok(()),
+        }
+    }
+
+    /// Comes before a change of attributes that a file which turns out to have the name must get. In an outage the
+    /// change waits for the save.
+    pub(super) async fn until_file_is_known(&self) {
+        if let Some(place) = self.place().filter(|_| self.creation().is_some()) {
+            self.desk.unless_out_of_reach(place.dir, Box::pin(self.until_confirmed())).await;
         }
     }
 
@@ -124,24 +140,13 @@ impl Draft {
         Ok(())
     }
 
-    /// Waits for the answer to a shell's `>`, which then takes away all that the name has turned out to hold.
+    /// Waits for the answer to a redirection's open, which thereby comes after all that the primary has done until then.
     pub(super) async fn finish_redirection(&self, work: &mut Work) {
-        let is_due = |it: &Arc<Creation>| {
-            it.route.flags & libc::O_TRUNC != 0 && it.is_right.peek().is_none()
-        };
-        let (Some(creation), Some(place)) = (self.creation().filter(is_due), self.place()) else {
-            return;
-        };
-        let finish = async {
-            if self.confirm(work).await.is_ok()
-                && !creation.is_right.clone().await
-                && self.creation().is_none()
-                && self.see_newest().await.is_ok()
-            {
-                self.outline.lock().truncate_what_is_seen();
-            }
-        };
-        self.desk.unless_out_of_reach(place.dir, Box::pin(finish)).await;
+        let is_due =
+            |it: Arc<Creation>| (it.truncates() || it.appends()) && it.is_right.peek().is_none();
+        if let Some(place) = self.place().filter(|_| self.creation().is_some_and(is_due)) {
+            self.desk.unless_out_of_reach(place.dir, Box::pin(self.take_answer(work, true))).await;
+        }
     }
 
     /// If a save is to go ahead of the answer, the hops that it relies on.
@@ -152,10 +157,15 @@ impl Draft {
     /// Takes in the answer, which may end the draft. An error means that there is none yet. While a save is in doubt
     /// the draft stays as it is, since that save may have listed it.
     pub(super) async fn confirm(&self, work: &mut Work) -> Result<()> {
+        self.take_answer(work, false).await
+    }
+
+    /// The answer `is_awaited` if the opener has done nothing since the open.
+    async fn take_answer(&self, work: &mut Work, is_awaited: bool) -> Result<()> {
         let creation = self.creation().filter(|_| work.unsettled.is_none());
         let Some(creation) = creation else { return Ok(()) };
         if !creation.is_right.clone().await && work.failure.is_none() && self.place().is_some() {
-            match Box::pin(self.open_again(work, &creation)).await {
+            match Box::pin(self.open_again(work, &creation, is_awaited)).await {
                 Ok(()) => {}
                 Err(Error(libc::EROFS) | Error::OUT_OF_REACH) => return Err(Error(libc::EROFS)),
                 Err(error) => {
@@ -169,7 +179,12 @@ impl Draft {
         Ok(())
     }
 
-    async fn open_again(&self, work: &mut Work, creation: &Creation) -> Result<()> {
+    async fn open_again(
+        &self,
+        work: &mut Work,
+        creation: &Creation,
+        is_awaited: bool,
+    ) -> Result<()> {
         let client = &self.outline.lock().client.clone();
         let look_up = |place| client.lookup(place);
         let (place, found, _occupancy) = loop {
@@ -190,12 +205,18 @@ impl Draft {
             return require(dir.access, Access::WRITE);
         };
         require(file.access, permissions_for(creation.route.flags))?;
-        if creation.updates() {
-            return self.lay_over(work, (place, found), file).await;
+        let has_shown_nothing = is_awaited || (!creation.truncates() && self.size() == 0);
+        if creation.truncates() {
+            self.outline.lock().truncate_found(file, found.time, is_awaited);
+        } else if creation.appends() && self.size() > 0 {
+            self.outline.lock().adopt(file);
+        } else {
+            self.lay_over(work, (place, found), file).await?;
         }
-        // Nothing shows whether appends came before the open or after it, so a truncation neither undoes nor carries them.
-        let mut outline = self.outline.lock();
-        outline.truncates_exactly |= file.appended > 0 && outline.overwrites();
+        // Otherwise its bytes may be meant only for those whom a new file would have let in.
+        if has_shown_nothing {
+            self.open_anew();
+        }
         Ok(())
     }
 
@@ -226,10 +247,8 @@ impl Draft {
             copy.await.map_err(|_| Error::CONFLICT)?;
         }
         let mut outline = self.outline.lock();
-        outline.follow(Origin::Saved(version));
-        (outline.saved_len, outline.stat.size) = (version.size, version.size.max(written));
-        outline.stat.as_of = found.time;
-        outline.learn_access(file, found.time);
+        outline.take_over(file, found.time);
+        outline.stat.size = version.size.max(written);
         if written == 0 {
             outline.append_instead();
         }

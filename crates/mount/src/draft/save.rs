@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use futures::{TryFutureExt, future};
 use tidewater_client::{
-    Error as ClientError, FileId, Found, FsError, Onto, Pause, Timed, Version, Writer,
+    Error as ClientError, FileId, Found, FsError, Onto, Opened, Pause, Timed, Version, Writer,
 };
 use tidewater_protocol::{Entry, RpcError};
 
@@ -251,6 +251,10 @@ impl Draft {
             let (attempt, fence) = {
                 let mut outline = self.outline.lock();
                 let is_dated = outline.describe(sending.writer.set_path(&place)?, onto);
+                if hops.is_some() {
+                    // The open has been checked against no other permissions than these.
+                    sending.writer.set_opened(Opened { is_shared: true, ..outline.opened });
+                }
                 let fence = self.desk.locks.fence(outline.stat.inode(), &mut sending.writer);
                 outline.being_saved = outline.unsaved.take();
                 (Attempt { place, onto, from, size: outline.stat.size, is_dated }, fence)

@@ -29,7 +29,7 @@ fn each_call_takes_its_number_of_round_trips() {
             "saved(f'{d}/new', O_RDWR | O_CREAT | O_TRUNC)": 1,
             "write(os.path.relpath(f'{d}/new'), b'x')": 1,
             "write(f'{d}/link/new', b'x')": 2,
-            "shell(f'echo a >> {d}/new')": 1,
+            "shell(f'echo a >> {d}/new')": 2,
             "shell(f'echo a > {d}/new')": 2,
             "shell(f'touch {d}/new')": 1,
             "saved(f'{d}/new', O_WRONLY | O_CREAT | O_EXCL | O_TRUNC)": 2,
@@ -186,6 +186,40 @@ fn a_redirection_keeps_later_appends_and_its_command_hears_of_a_missing_director
         shell("echo before >> east/f; { echo during >> east/f; echo new; } > west/f")
         assert read("east/f") == b"new\nduring\n", read("east/f")
         assert subprocess.run("rmdir east/d; echo a > west/d/f", shell=True).returncode != 0
+        "#,
+    );
+}
+
+/// The east makes `f` with the line `old`, and at once the west acts on it.
+#[test]
+fn an_open_finds_the_file_that_its_region_does_not_show_yet() {
+    run(
+        &far_machine(""),
+        r#"
+        def header(path):
+            with open(path, "a") as file:
+                file.write("row\n" if file.tell() else "header\n")
+
+        def executable(path):
+            fd = os.open(path, O_WRONLY | O_CREAT | O_APPEND, 0o644)
+            os.write(fd, b"new\n"), os.fchmod(fd, 0o755), os.close(fd)
+
+        def removed(path):
+            fd = create(path)
+            os.unlink(path), os.close(fd)
+
+        os.umask(0o022)
+        for name, (act, left) in enumerate([
+            (header, (b"old\nrow\n", 0o644)),
+            (executable, (b"old\nnew\n", 0o755)),
+            (removed, False),
+            (lambda path: shell(f"umask 77; echo new > {path}"), (b"new\n", 0o644)),
+            (lambda path: shell(f"umask 77; echo new >> {path}"), (b"old\nnew\n", 0o644)),
+        ]):
+            east = f"east/{name}"
+            shell(f"echo old > {east}"), act(f"west/{name}")
+            found = exists(east) and (read(east), os.stat(east).st_mode & 0o777)
+            assert found == left, (name, found)
         "#,
     );
 }
