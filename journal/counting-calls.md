@@ -35,3 +35,16 @@ same call, and a health check fails when calls fail.
 
 A scrape asks for `Status`, which reads each replica, and so has a follower apply entries at once for the next 2 s
 ([applying](applying.md)). At a scrape every 15 s that is a small part of the time. An open console does it all the time.
+
+## Who makes the calls
+
+Nothing named the user, machine or directory behind a flood. There are 40,000 machines and tens of millions of directories, so exact counts are too large.
+
+| Way | Why not, or why |
+|---|---|
+| Sampling one call in 64 | A cluster with 100 calls a second would show noise. Not built. |
+| Dropping the lower half of a full table | A busy key that comes late is dropped each time, since those that stay keep their counts. Not built; the unit test has that case. |
+| **A Misra-Gries summary for each thread and second** | Chosen. A full table takes its median off every weight, in one pass for 256 new keys. The calls since a key was taken in are kept beside its weight, so no rate is too high. |
+
+A thread's four seconds take at most about 0.5 MB. Nothing ticks: a second's slot is emptied by the first call that finds it old.
+A shard knows a directory's parent and not its name, so the client lists the parents to find the paths. To keep names in the summaries would have cost an allocation for each new key, and calls by a handle have none.

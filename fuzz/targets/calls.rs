@@ -11,6 +11,7 @@ use tidewater_protocol::block::{
     BorrowBlock, ConfirmBlock, FetchBlock, ReadBlock, ReportDamage, ReportLeftover, TryReadBlock,
     WriteBlock,
 };
+use tidewater_protocol::busiest::{GetAncestors, GetBusiest};
 use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::calendar::GetCalendar;
 use tidewater_protocol::lease::LastKnownLock;
@@ -95,6 +96,8 @@ impl Attacker<'_> {
             Method::GetExtents => self.call::<GetExtents>(Meta).await,
             Method::ReadClock => self.call::<ReadClock>(Meta).await,
             Method::AreReplicated => self.call::<AreReplicated>(Meta).await,
+            Method::GetBusiest => self.call::<GetBusiest>(Meta).await,
+            Method::GetAncestors => self.call::<GetAncestors>(Meta).await,
             Method::GetCalendar => self.call::<GetCalendar>(Meta).await,
             Method::ProbedHealth => self.call::<ProbedHealth>(Meta).await,
             Method::GetTailAt => self.call::<GetTailAt>(Meta).await,

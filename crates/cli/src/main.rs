@@ -37,6 +37,7 @@ mod stat;
 mod status;
 mod sync;
 mod times;
+mod top;
 mod transfer;
 mod version;
 
@@ -100,6 +101,7 @@ enum Command {
     Mount(mount::Mount),
     Sync(sync::Sync),
     Status(status::Status),
+    Top(top::Top),
     Console(console::Console),
     S3(s3::S3),
     Bench(bench::Bench),
@@ -139,6 +141,7 @@ impl Command {
             Command::Touch(command) => block_on(command.run(options)),
             Command::Mount(command) => command.run(options),
             Command::Sync(command) => block_on(command.run(options)),
+            Command::Top(command) => block_on(command.run(options)),
             Command::Status(command) => block_on(command.run(options)),
             Command::Console(command) => block_on(command.run(options)),
             Command::S3(command) => block_on(command.run(options)),

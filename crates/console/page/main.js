@@ -3,10 +3,11 @@
 import { el, patch } from "./draw.js";
 import { directory, file, snapshots } from "./files.js";
 import { overview } from "./overview.js";
+import { top } from "./top.js";
 
 const POLL_MS = 1000;
 const PATIENCE_MS = 15_000;
-const VIEWS = new Map(Object.entries({ overview, directory, file, snapshots }));
+const VIEWS = new Map(Object.entries({ overview, directory, file, snapshots, top }));
 
 const byId = (id) => document.getElementById(id);
 const main = document.querySelector("main");
@@ -22,6 +23,7 @@ async function show() {
   byId("overview-tab").classList.toggle("current", view === "overview");
   byId("files-tab").classList.toggle("current", view === "directory" || view === "file");
   byId("snapshots-tab").classList.toggle("current", view === "snapshots");
+  byId("top-tab").classList.toggle("current", view === "top");
 
   const { status, text } = await ask(`api/${view}?${query}`);
   if (turn !== latest) return;
@@ -37,7 +39,7 @@ async function show() {
   } else {
     patch(main, el("main"));
   }
-  if (view === "overview" && status !== 401)
+  if ((view === "overview" || view === "top") && status !== 401)
     setTimeout(() => turn === latest && !document.hidden && show(), POLL_MS);
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use percent_encoding::percent_decode_str;
 use serde::Serialize;
 use subtle::ConstantTimeEq;
+use tidewater_client::top::Top;
 use tidewater_client::{Client, Date, Error, FsError, Name, Time};
 use tidewater_metrics::http::{self, HeaderValue, Request, Response, StatusCode, respond, say};
 use tokio::net::TcpListener;
@@ -13,10 +14,13 @@ use crate::overview::Overview;
 use crate::sample::Sampler;
 use crate::{files, snapshots, spans};
 
+/// How many of the busiest users, machines and directories are shown.
+const TOP_ROWS: usize = 10;
+
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// The page holds nothing of the cluster, so it needs no token.
-const ASSETS: [(&str, &str, &str); 8] = [
+const ASSETS: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../page/console.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
@@ -24,6 +28,7 @@ const ASSETS: [(&str, &str, &str); 8] = [
     ("/draw.js", SCRIPT, include_str!("../page/draw.js")),
     ("/overview.js", SCRIPT, include_str!("../page/overview.js")),
     ("/traffic.js", SCRIPT, include_str!("../page/traffic.js")),
+    ("/top.js", SCRIPT, include_str!("../page/top.js")),
     ("/files.js", SCRIPT, include_str!("../page/files.js")),
 ];
 
@@ -84,6 +89,7 @@ impl Console {
                 let from = query.number("from")?.unwrap_or(0);
                 json(&spans::file(client, &path, from as usize).await?)
             }
+            "/api/top" => json(&Top::of(&self.client, TOP_ROWS).await?),
             "/api/snapshots" => json(&snapshots::list(client).await?),
             _ => say(StatusCode::NOT_FOUND, "there is no such page"),
         })

@@ -17,6 +17,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use serde::{Deserialize, Serialize};
 use tidewater_namespace::shard::{Position, Query};
 use tidewater_net::{Charge, Context, Router};
+use tidewater_protocol::busiest::GetAncestors;
 use tidewater_protocol::read::{
     Answer, ListRemoved, Locate, RemovedPage, Scope, When, Whereabouts,
 };
@@ -144,6 +145,9 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, |node, _, call: GetChain| async move {
         node.position(call).await?;
         Ok(node.climb(call).await)
+    });
+    router.on(node, async |node, _, GetAncestors { dir, time }| {
+        Ok(node.chain_at(dir, time).await?.map(|chain| chain.ids))
     });
 }
 

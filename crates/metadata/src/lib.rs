@@ -17,10 +17,11 @@
 //! 5. In the background: `pruning`, which waits for `replication` and `holds`, the `upkeep` of blocks, the
 //!    `registry` with its `census`, `racks`, `map` and `stored_map`, `dates`, `founding`, `vouch`, `divergence`, and `reconcile`
 //!    with its `pass` and `erased`.
-//! 6. For operators: `status`, `data_disk`, `vitals` and `inspect`.
+//! 6. For operators: `status`, `data_disk`, `vitals`, `busiest` and `inspect`.
 //! 7. `snapshots`, which has types of its own.
 
 mod ancestry;
+mod busiest;
 mod census;
 mod data_disk;
 mod dates;
@@ -151,6 +152,7 @@ impl MetadataServer {
             racks::routes,
             status::routes,
             vitals::routes,
+            busiest::routes,
             vouch::routes,
         ] {
             routes(&node, &mut router);

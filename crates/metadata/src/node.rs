@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ancestry::AncestorCache;
+use crate::busiest::CallerCounts;
 use crate::census::Census;
 use crate::dates::Dates;
 use crate::detached::DetachedSteps;
@@ -75,6 +76,7 @@ pub struct Node {
     pub wants_pass: watch::Sender<()>,
     pub requests: Requests,
     pub reads: ShardCounts,
+    pub callers: CallerCounts,
     /// What it has found out about the cluster's past, for as long as it holds none itself.
     pub past: RwLock<Past>,
     /// Whether an operator has told this process that the cluster is new.
@@ -132,6 +134,7 @@ impl Node {
             wants_pass: watch::Sender::default(),
             requests: Requests::default(),
             reads: ShardCounts::new(map.shards),
+            callers: CallerCounts::default(),
             may_bootstrap: watch::Sender::new(false),
             past: RwLock::new(Past::UnusedHere),
             map: RwLock::new(map),

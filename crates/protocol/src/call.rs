@@ -102,6 +102,10 @@ methods! {
     8 TakeNumber: Reader | Storage,
     9 Vitals: Admin | Storage,
 
+    // Who makes the most calls.
+    250 GetBusiest: Admin,
+    251 GetAncestors: Admin,
+
     // Leave to send datagrams, from any metadata node.
     106 GetTicket: Reader,
 

@@ -19,6 +19,7 @@
 
 mod access;
 pub mod block;
+pub mod busiest;
 pub mod by_path;
 pub mod calendar;
 mod call;

@@ -92,6 +92,20 @@ def history_leads_to_what_was_removed(page):
     expect(page.locator(".block.good")).to_have_count(6)
 
 
+def the_busiest_directory_is_named(page):
+    tidewater("mkdir", "-p", "/<b>hot/inner")
+    stat = [PROGRAM, "--cluster", f"{CLUSTER}/cluster.toml", "stat", "/<b>hot/inner/missing"]
+    again = ["sh", "-c", 'while :; do "$@"; done', "sh", *stat]
+    with subprocess.Popen(again, stderr=subprocess.DEVNULL) as load:
+        try:
+            page.get_by_role("link", name="Top").click()
+            expect(page.locator("#top-directories")).to_contain_text("/<b>hot/inner")
+            expect(page.locator("#top-machines")).to_contain_text("127.")
+        finally:
+            load.kill()
+    tidewater("rm", "-r", "/<b>hot")
+
+
 def a_snapshot_leads_to_its_files(page):
     tidewater("snapshot", "create", "/jobs", "monday")
     page.get_by_role("link", name="Snapshots").click()
@@ -137,6 +151,7 @@ with sync_playwright() as playwright:
         signing_in,
         load_shows_on_its_shard,
         hostile_names_are_only_text,
+        the_busiest_directory_is_named,
         a_snapshot_leads_to_its_files,
         history_leads_to_what_was_removed,
         lost_nodes_change_the_verdict,

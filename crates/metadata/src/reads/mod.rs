@@ -71,6 +71,7 @@ impl Node {
         let mut read = Read::begin(self, role, Present::of(self), query)?;
         if !context.line.is_repeat() {
             self.reads.count(read.shard);
+            self.callers.count_read(Instant::now(), context.line.machine(), query.scope());
         }
         loop {
             match read.step(self, role, query)? {

@@ -103,7 +103,7 @@ impl PortReads {
         waited: Duration,
         reply: Reply<'_>,
     ) -> Result<Progress, RpcError> {
-        let (group, is_repeat) = (read.shard.into(), reply.is_repeat);
+        let (group, is_repeat, machine) = (read.shard.into(), reply.is_repeat, reply.machine);
         let answer = loop {
             if let Some(pending) = confirmation {
                 match self.confirmer.poll(group, pending)? {
@@ -146,6 +146,7 @@ impl PortReads {
         // Only now, since a handler counts the reads that are left to it.
         if !is_repeat {
             self.node.reads.count(read.shard);
+            self.node.callers.count_read(self.now, Some(machine), query.scope());
         }
         Ok(progress)
     }

@@ -187,6 +187,11 @@ impl Table {
 }
 
 impl Caller {
+    /// The address that its ticket was given to.
+    pub fn machine(&self) -> IpAddr {
+        self.0.machine
+    }
+
     /// What it has proven itself to be.
     pub fn role(&self) -> &Role {
         &self.0.role

@@ -4,6 +4,7 @@
 //! stopped. So only a caller that has hung up is known to be gone, or else to be able to call again.
 
 use std::io::{self, ErrorKind};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -17,21 +18,31 @@ pub struct Line(Arc<State>);
 struct State {
     has_hung_up: AtomicBool,
     origin: Option<Origin>,
+    machine: Option<IpAddr>,
     is_repeat: bool,
 }
 
 impl Line {
     pub(super) fn new(origin: Option<Origin>) -> Line {
-        Line(Arc::new(State { origin, ..State::default() }))
+        Line(Arc::new(State {
+            origin,
+            machine: origin.map(|it| it.address.ip()),
+            ..State::default()
+        }))
     }
 
-    pub(super) fn of_datagram(is_repeat: bool) -> Line {
-        Line(Arc::new(State { is_repeat, ..State::default() }))
+    pub(super) fn of_datagram(machine: IpAddr, is_repeat: bool) -> Line {
+        Line(Arc::new(State { machine: Some(machine), is_repeat, ..State::default() }))
     }
 
     /// Whether the call is a datagram that has come before, and so should not be counted again.
     pub fn is_repeat(&self) -> bool {
         self.0.is_repeat
+    }
+
+    /// The caller's address, unless the call was made within this process.
+    pub fn machine(&self) -> Option<IpAddr> {
+        self.0.machine
     }
 
     pub(crate) fn origin(&self) -> Option<Origin> {

@@ -39,6 +39,7 @@ mod seeds;
 mod spreading;
 mod status;
 mod subtrees;
+mod top;
 mod versions;
 
 use std::ops::{ControlFlow, Range};

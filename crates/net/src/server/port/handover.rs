@@ -31,7 +31,7 @@ pub fn hand_over(
     let (env, shared) = (&shared.env, shared.clone());
     env.spawn(async move {
         let (role, _charge) = (Arc::new(to.caller.role().clone()), charge);
-        let line = Line::of_datagram(arrival.is_repeat);
+        let line = Line::of_datagram(to.caller.machine(), arrival.is_repeat);
         let handled = match (shared.router.call(&role, &line, &budget, frame), turns) {
             (Ok(handling), Some(turns)) => turns.pace(handling).await,
             (Ok(handling), None) => handling.await,

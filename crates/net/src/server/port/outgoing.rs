@@ -28,6 +28,8 @@ pub struct Reply<'a> {
     id: u64,
     /// Whether the call has come before, and so should not be counted again.
     pub is_repeat: bool,
+    /// The caller's address.
+    pub machine: std::net::IpAddr,
 }
 
 impl Reply<'_> {
@@ -52,8 +54,8 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
-    pub fn reply(&mut self, id: u64, is_repeat: bool) -> Reply<'_> {
-        Reply { replies: &mut self.replies, id, is_repeat }
+    pub fn reply(&mut self, to: &ReplyTo, id: u64, is_repeat: bool) -> Reply<'_> {
+        Reply { replies: &mut self.replies, id, is_repeat, machine: to.caller.machine() }
     }
 
     /// All replies since the last seal must be for this caller.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidewater_protocol::vitals::PortCounts;
-use tidewater_protocol::{Method, PrimaryEpoch, Role, RpcError, Serial};
+use tidewater_protocol::{Method, PrimaryEpoch, RpcError, Serial};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -173,7 +173,7 @@ impl<F: FastPath> Round<F> {
         let opened = self.open(packet, source).filter(|(to, _)| to.caller.role().node().is_some());
         let Some((to, calls)) = opened else { return };
         for call in calls {
-            match self.start(to.caller.role(), call, false) {
+            match self.start(&to, call, false) {
                 Ok((Progress::Answered(_), _)) => {
                     self.answered.push(Answered::new(self.arrival_of(call), None));
                 }
@@ -200,7 +200,7 @@ impl<F: FastPath> Round<F> {
                     continue;
                 }
                 Admission::LeaveToHandler => Ok((Progress::LeftToHandler, None)),
-                Admission::Serve => self.start(to.caller.role(), call, is_repeat),
+                Admission::Serve => self.start(&to, call, is_repeat),
             };
             let has_room = self.waiting.len() + self.arrivals.len() < MAX_WAITING_CALLS;
             let arrival = Arrival { is_repeat, ..self.arrival_of(call) };
@@ -222,17 +222,18 @@ impl<F: FastPath> Round<F> {
 
     fn start(
         &mut self,
-        role: &Role,
+        to: &ReplyTo,
         CallRef { id, method, message, .. }: CallRef,
         is_repeat: bool,
     ) -> Result<(Progress, Option<F::Call>), RpcError> {
+        let role = to.caller.role();
         // This comes first, so that a client's bytes never reach the decoders meant for nodes.
         let method = Method::from_number(method).filter(|method| method.allows(role));
         let method = method.ok_or(RpcError::Forbidden)?;
         let Some(mut call) = self.fast_path.begin(role, method, message)? else {
             return Ok((Progress::LeftToHandler, None));
         };
-        let reply = self.outgoing.reply(id, is_repeat);
+        let reply = self.outgoing.reply(to, id, is_repeat);
         Ok((self.fast_path.poll(role, &mut call, Default::default(), reply)?, Some(call)))
     }
 
@@ -248,8 +249,10 @@ impl<F: FastPath> Round<F> {
         let mut unsealed: Option<ReplyTo> = None;
         waiting.retain_mut(|Waiting { call, to, arrival, epoch, message }| {
             unsealed.take_if(|it| !it.is(to)).inspect(|it| self.outgoing.seal(it));
-            let (waited, reply) =
-                (self.now - arrival.arrived, self.outgoing.reply(arrival.id, arrival.is_repeat));
+            let (waited, reply) = (
+                self.now - arrival.arrived,
+                self.outgoing.reply(to, arrival.id, arrival.is_repeat),
+            );
             let is_costly = || Method::from_number(arrival.method).is_some_and(Method::is_costly);
             let polled = match self.intake.has_had_its_share(to.uid) && is_costly() {
                 true => Ok(Progress::LeftToHandler),
