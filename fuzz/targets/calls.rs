@@ -23,6 +23,7 @@ use tidewater_protocol::read::{
     AwaitChange, GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup,
     NameOpenFiles, Pin, Resolve, StatDir,
 };
+use tidewater_protocol::slice::{GetSlice, IsSliceReplicated, ReadSlice, ReportSliceDamage};
 use tidewater_protocol::snapshot::manifest::ReadSnapshot;
 use tidewater_protocol::snapshot::{AwaitSnapshot, FindSnapshot, ListSnapshots};
 use tidewater_protocol::unfinished::ListUnfinished;
@@ -116,6 +117,10 @@ impl Attacker<'_> {
             Method::ReportLeftover => self.call::<ReportLeftover>(Storage).await,
             Method::FetchBlock => self.call::<FetchBlock>(Storage).await,
             Method::ReportDamage => self.call::<ReportDamage>(Storage).await,
+            Method::GetSlice => self.call::<GetSlice>(Meta).await,
+            Method::IsSliceReplicated => self.call::<IsSliceReplicated>(Meta).await,
+            Method::ReadSlice => self.call::<ReadSlice>(Storage).await,
+            Method::ReportSliceDamage => self.call::<ReportSliceDamage>(Storage).await,
             other => panic!("clients may call {other:?}, so it belongs here"),
         }
     }

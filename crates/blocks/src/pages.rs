@@ -61,11 +61,27 @@ fn sums_of(
     data: &[u8],
     hashes: impl Iterator<Item = Hash>,
 ) -> impl Iterator<Item = [u8; SUM_BYTES]> {
-    let binding = crc32c(name::of(block).as_bytes());
+    let binding = binding(block);
     let pages = data.chunks(PAGE_BYTES).zip(hashes).zip(first_page..);
     pages.map(move |((page, hash), number)| {
         (crc32c(page) ^ crc32c(&hash) ^ binding.wrapping_add(number)).to_le_bytes()
     })
+}
+
+fn binding(block: BlockId) -> u32 {
+    crc32c(name::of(block).as_bytes())
+}
+
+/// The `sums` of a read of `block` from `first_page` on, as they would be if the block were called `alias`.
+pub fn rebind_sums(sums: &[u8], first_page: u32, block: BlockId, alias: BlockId) -> Bytes {
+    let (old, new, mut sums) = (binding(block), binding(alias), sums.to_vec());
+    let rows_bytes = sums.len().saturating_sub(footer_bytes(block));
+    let numbers = first_page - first_page % GROUP_PAGES as u32..;
+    for (row, number) in sums[..rows_bytes].chunks_mut(ROW_BYTES).zip(numbers) {
+        let change = (old.wrapping_add(number) ^ new.wrapping_add(number)).to_le_bytes();
+        row.iter_mut().zip(change).for_each(|(byte, change)| *byte ^= change);
+    }
+    sums.into()
 }
 
 pub(crate) fn group_count(block: BlockId) -> usize {

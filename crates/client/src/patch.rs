@@ -1,14 +1,33 @@
-//! A version that shares the unchanged bytes of the one before, and stores only the rest.
+//! A version that shares the unchanged spans of the one before, and stores only the rest.
 //!
-//! It is saved as a list of extents: slices of earlier records, slices of its own, and holes. A record stays whole for
-//! as long as any slice of it does, and each extent costs a reader a request. So some unchanged bytes are stored again.
+//! It is saved as a list of extents: slices of earlier records, slices of its own, and holes. Whoever can read some of a
+//! span can read all of it, so a span is shared only if all of it is kept. A record stays whole for as long as any slice
+//! of it does, and each extent costs a reader a request. So some unchanged spans are stored again too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_blocks::crc32c;
+use tidewater_protocol::read::Found;
+use tidewater_protocol::slice::SliceKey;
 use tidewater_protocol::write::NewContents;
-use tidewater_protocol::{Extent, FileId, Stored};
+use tidewater_protocol::{Extent, FileId, Stored, Timed};
+
+use crate::{Client, Error, Result};
+
+/// A patch shares no more than about so many extents of its base. A log can have millions. A guess.
+const MAX_BASE_EXTENTS: usize = 16_384;
+
+/// How many layouts of the base are read at once. A guess.
+const PARALLEL_LAYOUTS: usize = 16;
+
+/// What has changed tends to change again. So what is stored again goes into spans of this length, and each change
+/// into its own, of a multiple of the second length. Neither makes more than so many spans. The first is the
+/// shortest span that 10+4 codes, and the others are guesses.
+const SHORT_SPAN_BYTES: u64 = 640 << 10;
+const CHANGE_BYTES: u64 = 32 << 10;
+const MAX_SHORT_SPANS: u64 = 160;
 
 /// A file may have an extent for each so many bytes, within the bounds below. Each save writes a row for each. Guesses.
 const BYTES_PER_EXTENT: u64 = 256 << 10;
@@ -30,10 +49,94 @@ pub enum Part {
     New,
 }
 
-/// Whether a version with these permissions may lend its bytes to the next. Whoever can read a slice can read its whole
-/// record. So bytes that were overwritten or cut off before a `chmod` would be shown to the users that it lets in.
-pub fn may_share_bytes(mode: u16) -> bool {
-    mode & 0o444 == 0o444
+/// The version that is patched.
+#[derive(Default)]
+pub(crate) struct Base {
+    /// Each with where it ends in the file. They may stop short.
+    extents: Vec<(u64, Extent)>,
+    /// Offsets in the file that are within no span. In an extent that is partly kept, these are all there are.
+    span_ends: BTreeSet<u64>,
+    /// What lets the save name its slices.
+    pub source: Option<SliceKey>,
+}
+
+impl Base {
+    fn new(extents: impl Iterator<Item = Extent>) -> Base {
+        let place = |end: &mut u64, extent: Extent| {
+            *end += extent.size();
+            Some((*end, extent))
+        };
+        let extents: Vec<_> = extents.scan(0, place).collect();
+        let span_ends = extents.iter().map(|(end, _)| *end).chain([0]).collect();
+        Base { extents, span_ends, source: None }
+    }
+
+    /// Reads as much of a version's layout as a patch with these `parts` needs.
+    pub async fn read(
+        client: &Client,
+        found: &Timed<Found>,
+        parts: &[(Range<u64>, Part)],
+    ) -> Result<Base> {
+        let extents = crate::join::extents_of(client, found, MAX_BASE_EXTENTS).await?;
+        let (extents, keys): (Vec<_>, Vec<_>) = extents.into_iter().unzip();
+        let mut base = Base::new(extents.into_iter());
+        let inner_ends = parts.iter().map(|it| it.0.end).filter(|it| !base.span_ends.contains(it));
+        let split: BTreeSet<_> = inner_ends.map(|end| base.position(end)).collect();
+        let (extents, keys) = (&base.extents, &keys);
+        let span_ends = |position: usize| async move {
+            let Some((end, extent)) = extents.get(position) else { return Ok(Vec::new()) };
+            let (mut offset, spans) = match (extent, keys[position]) {
+                (_, Some(key)) => client.slice_layout(key).await.map(|it| (it.start, it.spans))?,
+                (Extent::Stored(id, stored), _) => match &stored.layout {
+                    Some(layout) => (0, layout.spans.clone()),
+                    None => (0, client.layout(*id, found.time).await?.spans),
+                },
+                _ => return Ok(Vec::new()),
+            };
+            let in_file = spans.iter().filter_map(|span| {
+                offset += u64::from(span.len);
+                Some(end - extent.size() + offset.checked_sub(extent.start_in_record())?)
+            });
+            Ok::<_, Error>(in_file.filter(|it| it < end).collect())
+        };
+        let span_ends = stream::iter(split).map(span_ends).buffered(PARALLEL_LAYOUTS);
+        let span_ends = span_ends.try_concat().await?;
+        base.span_ends.extend(span_ends);
+        Ok(Base { source: keys.iter().find_map(|key| *key), ..base })
+    }
+
+    /// The position of the extent that holds `offset`.
+    fn position(&self, offset: u64) -> usize {
+        self.extents.partition_point(|&(end, _)| end <= offset)
+    }
+
+    /// How `file` gets the first bytes of a `range` that is kept, and where those end.
+    fn share(&self, file: FileId, range: &Range<u64>) -> (u64, Origin) {
+        let Some((extent_end, extent)) = self.extents.get(self.position(range.start)) else {
+            return (range.end, Origin::New);
+        };
+        let (start, end) = (range.start, range.end.min(*extent_end));
+        // Shares are counted at one shard, and inline bytes are cheap to copy.
+        let (id, stored) = match (extent, extent.record()) {
+            (Extent::Hole(_), _) => return (end, Origin::Shared(Extent::Hole(end - start))),
+            (_, Some((id, stored))) if id.home() == file.home() => (id, stored),
+            _ => return (end, Origin::New),
+        };
+        let mut span_ends = self.span_ends.range(start..=end).copied();
+        match (span_ends.next(), span_ends.next_back()) {
+            (Some(first), _) if first > start => (first, Origin::New),
+            (_, Some(last)) => {
+                let slice = Extent::Slice {
+                    id,
+                    stored: Stored { size: stored.size, layout: None },
+                    start: extent.start_in_record() + extent.size() - (extent_end - start),
+                    len: last - start,
+                };
+                (last, Origin::Shared(slice))
+            }
+            _ => (end, Origin::New),
+        }
+    }
 }
 
 /// A range of the new file, and where its bytes are.
@@ -50,25 +153,17 @@ enum Origin {
 pub(crate) struct Patch(Vec<Piece>);
 
 impl Patch {
-    /// `parts` follow one another from offset 0 on, and so do the extents of the `base`. Those may stop short.
-    pub fn plan(file: FileId, base: &[Extent], parts: &[(Range<u64>, Part)]) -> Patch {
-        let ends = base.iter().scan(0, |end, it| {
-            *end += it.size();
-            Some(*end)
-        });
-        let (ends, mut pieces): (Vec<u64>, Vec<Piece>) = (ends.collect(), Vec::new());
+    /// `parts` follow one another from offset 0 on.
+    pub fn plan(file: FileId, base: &Base, parts: &[(Range<u64>, Part)]) -> Patch {
+        let mut pieces = Vec::new();
         for (mut range, part) in parts.iter().cloned() {
             while !range.is_empty() {
-                let at = ends.partition_point(|&end| end <= range.start);
-                let (end, origin) = match (part, base.get(at)) {
-                    (Part::Kept, Some(extent)) => {
-                        let (start, end) = (ends[at] - extent.size(), ends[at].min(range.end));
-                        (end, share(file, extent, range.start - start..end - start))
-                    }
-                    (Part::Hole, _) if len(&range) >= BYTES_PER_EXTENT => {
+                let (end, origin) = match part {
+                    Part::Kept => base.share(file, &range),
+                    Part::Hole if len(&range) >= BYTES_PER_EXTENT => {
                         (range.end, Origin::Shared(Extent::Hole(len(&range))))
                     }
-                    (Part::Written, _) => (range.end, Origin::Written),
+                    Part::Written => (range.end, Origin::Written),
                     _ => (range.end, Origin::New),
                 };
                 pieces.push((std::mem::replace(&mut range.start, end)..end, origin));
@@ -131,6 +226,32 @@ impl Patch {
         self.ranges(Origin::New).collect()
     }
 
+    /// Where among its own bytes spans are to end. No span has bytes of two pieces, so each slice is whole spans.
+    pub fn span_ends(&self, parts: &[(Range<u64>, Part)]) -> BTreeSet<u64> {
+        let changes = parts.iter().filter(|it| it.1 == Part::New).map(|(it, _)| {
+            [it.start - it.start % CHANGE_BYTES, it.end.next_multiple_of(CHANGE_BYTES)]
+        });
+        let mut wanted: BTreeSet<_> = changes.flatten().take(MAX_SHORT_SPANS as usize).collect();
+        let missing = self.missing();
+        if missing.iter().map(len).sum::<u64>() <= MAX_SHORT_SPANS * SHORT_SPAN_BYTES {
+            let is_kept =
+                |at: &u64| parts[parts.partition_point(|it| it.0.end <= *at)].1 == Part::Kept;
+            let grid = |it: &Range<u64>| {
+                (it.start.next_multiple_of(SHORT_SPAN_BYTES)..it.end)
+                    .step_by(SHORT_SPAN_BYTES as usize)
+            };
+            wanted.extend(missing.iter().flat_map(grid).filter(is_kept));
+        }
+        let mut offset = self.ranges(Origin::Written).map(|it| len(&it)).sum();
+        let mut ends = BTreeSet::from([offset]);
+        for range in missing {
+            ends.extend(wanted.range(range.clone()).map(|at| offset + at - range.start));
+            offset += len(&range);
+            ends.insert(offset);
+        }
+        ends
+    }
+
     /// What to save as `file`, whose `own` bytes are the written ones, the missing ones, and any more for its end.
     /// Nothing if those are too few.
     pub fn apply(&self, file: FileId, own: NewContents) -> Option<NewContents> {
@@ -173,20 +294,6 @@ impl Patch {
     }
 }
 
-/// How `file` gets a `range` of an extent. Shares are counted at one shard, and inline bytes are cheap to copy.
-fn share(file: FileId, extent: &Extent, range: Range<u64>) -> Origin {
-    match (extent, extent.record()) {
-        (Extent::Hole(_), _) => Origin::Shared(Extent::Hole(len(&range))),
-        (_, Some((id, stored))) if id.home() == file.home() => Origin::Shared(Extent::Slice {
-            id,
-            stored: Stored { size: stored.size, layout: None },
-            start: extent.start_in_record() + range.start,
-            len: len(&range),
-        }),
-        _ => Origin::New,
-    }
-}
-
 fn len(range: &Range<u64>) -> u64 {
     range.end - range.start
 }
@@ -204,57 +311,97 @@ mod tests {
         FileId::new(ShardId(0), Time::ZERO, number)
     }
 
-    fn whole(size: u64) -> Vec<Extent> {
-        vec![Extent::Stored(id(0), Stored { size, layout: None })]
+    const FULL_SPAN: u64 = 10 * MIB;
+
+    /// A file, and where the spans of each of its records end.
+    struct File {
+        extents: Vec<Extent>,
+        records: BTreeMap<FileId, BTreeSet<u64>>,
     }
 
-    /// Saves version `number`. Returns its extents, and how many bytes it had yet to be given.
-    fn save(number: u64, base: &[Extent], parts: &[(Range<u64>, Part)]) -> (Vec<Extent>, u64) {
-        let patch = Patch::plan(id(number), base, parts);
-        let missing: u64 = patch.missing().iter().map(len).sum();
-        let size = missing + patch.ranges(Origin::Written).map(|it| len(&it)).sum::<u64>();
-        let span = Span { volume: VolumeId(0), len: size as u32, crc: 0, digest: <_>::default() };
-        let own = NewContents::Stored(Layout { origin: RegionId(0), crc: 0, spans: vec![span] });
-        let contents = patch.apply(id(number), own).unwrap();
-        assert_eq!(contents.size(), parts.last().map(|it| it.0.end));
-        match contents {
-            NewContents::Patched(_, extents) => (extents, missing),
-            _ => (vec![Extent::Stored(id(number), Stored { size, layout: None })], missing),
+    impl File {
+        fn whole(size: u64) -> File {
+            let ends = (0..=size).step_by(FULL_SPAN as usize).collect();
+            let extents = vec![Extent::Stored(id(0), Stored { size, layout: None })];
+            File { extents, records: [(id(0), ends)].into() }
+        }
+
+        /// Saves the next version, checks that it opens no byte that it lacks, and returns how many it had yet to be given.
+        fn save(&mut self, parts: &[(Range<u64>, Part)]) -> u64 {
+            let (file, mut base) =
+                (id(self.records.len() as u64), Base::new(self.extents.drain(..)));
+            for (end, extent) in &base.extents {
+                let Some((id, _)) = extent.record() else { continue };
+                let last = extent.start_in_record() + extent.size();
+                let ends = self.records[&id].range(extent.start_in_record()..last);
+                base.span_ends.extend(ends.map(|it| end - (last - it)));
+            }
+            let patch = Patch::plan(file, &base, parts);
+            let missing: u64 = patch.missing().iter().map(len).sum();
+            let size = missing + patch.ranges(Origin::Written).map(|it| len(&it)).sum::<u64>();
+            let full = (0..size).step_by(FULL_SPAN as usize);
+            self.records.insert(file, full.chain(patch.span_ends(parts)).collect());
+            let span =
+                Span { volume: VolumeId(0), len: size as u32, crc: 0, digest: <_>::default() };
+            let own =
+                NewContents::Stored(Layout { origin: RegionId(0), crc: 0, spans: vec![span] });
+            let contents = patch.apply(file, own).unwrap();
+            assert_eq!(contents.size(), parts.last().map(|it| it.0.end));
+            self.extents = match contents {
+                NewContents::Patched(_, extents) => extents,
+                _ => vec![Extent::Stored(file, Stored { size, layout: None })],
+            };
+            for extent in &self.extents {
+                let Some((id, _)) = extent.record() else { continue };
+                let ends = [0, extent.size()].map(|it| extent.start_in_record() + it);
+                assert!(self.records[&id].is_superset(&ends.into()), "{extent:?} splits a span");
+            }
+            missing
         }
     }
 
     #[test]
-    fn of_a_file_of_100_mib_this_much_is_stored_in_so_many_extents() {
+    fn of_a_file_of_ten_spans_this_much_is_stored_in_so_many_extents() {
         // Each part comes with where it ends, in MiB.
         let check = |parts: &[(Part, u64)], stored: u64, extents: usize| {
             let starts = [0].into_iter().chain(parts.iter().map(|it| it.1));
             let parts = starts.zip(parts).map(|(start, it)| (start * MIB..it.1 * MIB, it.0));
-            let (found, missing) = save(1, &whole(100 * MIB), &parts.collect::<Vec<_>>());
-            assert_eq!((missing / MIB, found.len()), (stored, extents), "{found:?}");
+            let mut file = File::whole(100 * MIB);
+            let missing = file.save(&parts.collect::<Vec<_>>());
+            assert_eq!(
+                (missing / MIB, file.extents.len()),
+                (stored, extents),
+                "{:?}",
+                file.extents
+            );
         };
-        check(&[(New, 1), (Kept, 100)], 1, 2);
-        check(&[(Kept, 40), (New, 41), (Kept, 100), (New, 102)], 3, 4);
+        check(&[(New, 1), (Kept, 100)], 10, 2);
+        check(&[(Kept, 40), (New, 41), (Kept, 100), (New, 102)], 12, 4);
+        check(&[(Kept, 39), (New, 41), (Kept, 100)], 20, 3);
         check(&[(Kept, 50)], 0, 1);
+        check(&[(Kept, 59)], 9, 2);
         check(&[(Kept, 49)], 49, 1);
         check(&[(New, 51), (Kept, 100)], 100, 1);
         check(&[(Kept, 100), (Hole, 900), (New, 901)], 1, 3);
-        check(&[(New, 1), (Kept, 100), (Written, 300), (New, 301)], 2, 4);
+        check(&[(Kept, 95), (Hole, 900)], 5, 3);
+        check(&[(New, 1), (Kept, 100), (Written, 300), (New, 301)], 11, 4);
         check(&[(Written, 96), (Kept, 100)], 4, 1);
     }
 
     #[test]
     fn however_often_a_file_is_patched_its_extents_and_its_space_stay_bounded() {
-        let (size, mut extents, mut sent) = (100 * MIB, whole(100 * MIB), 0);
+        let (size, mut file, mut sent) = (100 * MIB, File::whole(100 * MIB), 0);
         for number in 1..=1000 {
             let at = (number * 7919 % 25_000 + 2) * 4096;
-            let parts =
-                [(0..4096, New), (4096..at, Kept), (at..at + 4096, New), (at + 4096..size, Kept)];
-            let missing;
-            (extents, missing) = save(number, &extents, &parts);
-            let records: BTreeMap<_, _> = extents.iter().filter_map(Extent::record).collect();
+            sent += file.save(&[
+                (0..4096, New),
+                (4096..at, Kept),
+                (at..at + 4096, New),
+                (at + 4096..size, Kept),
+            ]);
+            let records: BTreeMap<_, _> = file.extents.iter().filter_map(Extent::record).collect();
             assert!(records.values().map(|it| it.size).sum::<u64>() <= 2 * size);
-            assert!(extents.len() <= 400);
-            sent += missing;
+            assert!(file.extents.len() <= 400);
         }
         assert!(sent <= 1000 * MIB, "a save costs a hundredth of the file: {sent}");
     }

@@ -1,12 +1,14 @@
 //! Waiting until files would outlast the loss of the region that they were written in.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::node::Status;
 use tidewater_protocol::read::{Found, GetExtents, Listed};
+use tidewater_protocol::slice::{IsSliceReplicated, SliceKey};
 use tidewater_protocol::upkeep::AreReplicated;
-use tidewater_protocol::{Entry, FileId, FsError, GroupId, Kind, RpcError, Time, Timed};
+use tidewater_protocol::{Entry, Extent, FileId, FsError, GroupId, Kind, RpcError, Time, Timed};
 use tokio::time::{Instant, sleep};
 
 use crate::path::Path;
@@ -20,6 +22,29 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How many files are looked up at once, and how many calls ask about their copies. Both are guesses.
 const PARALLEL_LOOKUPS: usize = 128;
 const PARALLEL_POLLS: usize = 16;
+
+/// Records that are waited for.
+#[derive(Default)]
+struct Records {
+    whole: Vec<FileId>,
+    /// Those that are known only by an alias, each with the key of one of its slices.
+    sliced: BTreeMap<FileId, SliceKey>,
+}
+
+impl Records {
+    fn count(&self) -> usize {
+        self.whole.len() + self.sliced.len()
+    }
+}
+
+impl Extend<Records> for Records {
+    fn extend<I: IntoIterator<Item = Records>>(&mut self, others: I) {
+        for Records { whole, sliced } in others {
+            self.whole.extend(whole);
+            self.sliced.extend(sliced);
+        }
+    }
+}
 
 impl Client {
     /// Like [`Client::sync`], and also waits until the file at `path`, or every file below it, is
@@ -36,13 +61,13 @@ impl Client {
         }
         let mut progressed = Instant::now();
         loop {
-            let before = waiting.len();
+            let before = waiting.count();
             waiting = self.unreplicated(waiting, time, began).await?;
             // Names, and the bytes of tiny files, travel in the shards' logs.
-            if waiting.is_empty() && self.is_shown_abroad(time).await? {
+            if waiting.count() == 0 && self.is_shown_abroad(time).await? {
                 return Ok(time);
             }
-            if waiting.len() < before {
+            if waiting.count() < before {
                 progressed = Instant::now();
             }
             if progressed.elapsed() > self.timeout.max(ALL_DISKS_HEARD) {
@@ -52,8 +77,8 @@ impl Client {
         }
     }
 
-    /// The ids of the records of all files at or below `path`.
-    async fn stored_below(&self, path: impl AsPath) -> Result<Vec<FileId>> {
+    /// The records of all files at or below `path`.
+    async fn stored_below(&self, path: impl AsPath) -> Result<Records> {
         let top = self.find(&Path::new(path)?, LastLink::Follow).await?;
         let Entry::Directory(dir) = top.value.entry else { return self.records_of(top).await };
         let mut files = self.list_tree(dir).await?.value;
@@ -61,21 +86,27 @@ impl Client {
         let look_up = |file: crate::TreeEntry| async move {
             self.records_of(self.lookup((dir, &file.path[..])).await?).await
         };
-        stream::iter(files).map(look_up).buffer_unordered(PARALLEL_LOOKUPS).try_concat().await
+        stream::iter(files).map(look_up).buffer_unordered(PARALLEL_LOOKUPS).try_collect().await
     }
 
-    async fn records_of(&self, Timed { time: seen, value }: Timed<Found>) -> Result<Vec<FileId>> {
-        let Entry::File(file) = value.entry else { return Ok(Vec::new()) };
+    async fn records_of(&self, Timed { time: seen, value }: Timed<Found>) -> Result<Records> {
+        let Entry::File(file) = value.entry else { return Ok(Records::default()) };
         if file.id == file.id.veiled() {
             return Err(Error::FsError(FsError::AccessDenied, seen));
         }
-        let mut records = Vec::from_iter(file.whole_record());
+        let mut records = Records { whole: Vec::from_iter(file.whole_record()), ..<_>::default() };
         let mut next = Some(0);
         while let Some((tail, offset)) = file.tail.zip(next) {
             let call = GetExtents { tail, offset, seen };
             // A tail that has been purged since has nothing left to wait for.
             let page = self.call_replica(tail.id.home().into(), &call).await?.unwrap_or_default();
-            records.extend(tail.records_on(&page));
+            for (end, extent) in &page {
+                if let &Extent::Slice { id, len, .. } = extent {
+                    records.sliced.insert(id, SliceKey { tail, offset: end - len, seen });
+                } else {
+                    records.whole.extend(extent.record().map(|(id, _)| id));
+                }
+            }
             next = tail.goes_on_at(&page).filter(|&next| next > offset);
         }
         Ok(records)
@@ -83,17 +114,24 @@ impl Client {
 
     async fn unreplicated(
         &self,
-        files: Vec<FileId>,
+        records: Records,
         saved_by: Time,
         began: Instant,
-    ) -> Result<Vec<FileId>> {
+    ) -> Result<Records> {
         let ask = |mut call: AreReplicated| async move {
             let mut replies = self.call_replica(call.shard.into(), &call).await?.into_iter();
             call.files.retain(|_| replies.next() != Some(true));
-            Ok(call.files)
+            Ok::<_, Error>(call.files)
         };
-        let calls = stream::iter(AreReplicated::calls(files, saved_by, began.elapsed()));
-        calls.map(ask).buffer_unordered(PARALLEL_POLLS).try_concat().await
+        let calls = stream::iter(AreReplicated::calls(records.whole, saved_by, began.elapsed()));
+        let whole = calls.map(ask).buffer_unordered(PARALLEL_POLLS).try_concat().await?;
+        let ask = |(alias, key): (FileId, SliceKey)| async move {
+            let call = IsSliceReplicated { key, saved_by, heard_within: began.elapsed() };
+            let is_replicated = self.call_replica(alias.home().into(), &call).await;
+            is_replicated.map(|yes| BTreeMap::from_iter((!yes).then_some((alias, key))))
+        };
+        let sliced = stream::iter(records.sliced).map(ask).buffer_unordered(PARALLEL_POLLS);
+        Ok(Records { whole, sliced: sliced.try_concat().await? })
     }
 
     /// Whether a region other than the primary shows the tree at `time`.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::lease::Lease;
 use tidewater_protocol::read::{Found, GetExtents};
+use tidewater_protocol::slice::SliceKey;
 use tidewater_protocol::write::{Change, Made, Mutate, NewContents, NewFile, Onto, Op, Opened};
 use tidewater_protocol::{
     Entry, Extent, FileId, FsError, MAX_SYMLINK_BYTES, RpcError, ShardId, Special, Time, Timed,
@@ -15,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::contents::{UnsavedSpans, Upload};
 use crate::error::IsNo;
-use crate::patch::{Part, Patch, may_share_bytes};
+use crate::patch::{Base, Part, Patch};
 use crate::path::Path;
 use crate::read::LastLink;
 use crate::retry::{Purpose, deadline_after};
@@ -26,9 +27,6 @@ const SYMLINK_MODE: u16 = 0o777;
 
 /// How often a save is sent without a pause while the sites of its volumes keep changing. A guess.
 const PROMPT_SAVES: usize = 4;
-
-/// A patch shares no more than about so many extents of its base. A log can have millions. A guess.
-const MAX_BASE_EXTENTS: usize = 16_384;
 
 /// A file that is being written. Dropping it saves nothing.
 #[must_use = "a file is saved only by `close`"]
@@ -46,6 +44,8 @@ pub struct Writer {
     lock: Option<Box<Lease>>,
     upload: Upload,
     patch: Option<Patch>,
+    /// See [`NewFile::sources`].
+    sources: Vec<SliceKey>,
     /// What the upload came to, once it is finished.
     contents: Option<NewContents>,
     /// The request of a save whose outcome is unknown.
@@ -113,6 +113,7 @@ impl Client {
             lock: None,
             upload: Upload::new(self.clone(), id, key),
             patch: None,
+            sources: Vec::new(),
             contents: None,
             in_doubt: None,
         })
@@ -136,6 +137,7 @@ impl Client {
             lock,
             upload: Upload::new(self.clone(), file.id, file.key?),
             patch: None,
+            sources: file.sources,
             contents: Some(file.contents),
             in_doubt: Some(Box::new(Mutate { not_after: Time::ZERO, ..request })),
         })
@@ -284,8 +286,9 @@ impl Writer {
     /// All that have stored bytes must have one home, as those do that were created in one directory. It becomes
     /// the new file's too, so [`Writer::id`] changes.
     pub async fn join(&mut self, files: &[Timed<Found>]) -> Result<()> {
-        let (home, contents) =
-            crate::join::contents(&self.client, files).await.map_err(Error::before_write)?;
+        let (home, contents) = crate::join::contents(&self.client, files, &mut self.sources)
+            .await
+            .map_err(Error::before_write)?;
         self.id = FileId::new(home.unwrap_or(self.id.home()), self.id.born(), self.key.id_part());
         self.contents = Some(contents);
         Ok(())
@@ -377,8 +380,9 @@ impl Writer {
     }
 
     /// Has the file consist of these `parts`, which follow one another from offset 0 on. Returns the ranges of it that
-    /// the caller must now write, in that order. Those include kept bytes that cannot be shared with the `base`, or
-    /// are not worth sharing. Checking the right to read that is up to the caller.
+    /// the caller must now write, in that order. Those include the kept bytes of each span of the `base` that is not
+    /// kept whole, and others that are not worth sharing. At most one part may be written already.
+    /// Checking the right to read that is up to the caller.
     ///
     /// If the base has been purged meanwhile, the save ends in [`FsError::Fenced`].
     pub async fn patch(
@@ -388,20 +392,22 @@ impl Writer {
     ) -> Result<Vec<Range<u64>>> {
         let follow =
             |end, (it, _): &(Range<u64>, _)| (it.start == end && end <= it.end).then_some(it.end);
-        let written =
-            parts.iter().filter(|it| it.1 == Part::Written).map(|(it, _)| it.end - it.start);
-        if parts.iter().try_fold(0, follow).is_none() || written.sum::<u64>() != self.upload.len() {
+        let written = parts.iter().filter(|it| it.1 == Part::Written && !it.0.is_empty());
+        let written = written.map(|(it, _)| it.end - it.start);
+        if parts.iter().try_fold(0, follow).is_none()
+            || written.ne(Some(self.upload.len()).filter(|&len| len > 0))
+        {
             return Err(FsError::Invalid.into());
         }
-        let mut extents = Vec::new();
-        if let Some(base) = base
-            && matches!(&base.value.entry, Entry::File(file) if may_share_bytes(file.access.mode))
-        {
-            let listed =
-                crate::join::append_extents(&self.client, base, &mut extents, MAX_BASE_EXTENTS);
-            listed.await.map_err(Error::before_write)?;
-        }
-        Ok(self.patch.insert(Patch::plan(self.id, &extents, parts)).missing())
+        let base = match base {
+            Some(found) => Base::read(&self.client, found, parts).await,
+            None => Ok(Base::default()),
+        };
+        let base = base.map_err(Error::before_write)?;
+        let patch = self.patch.insert(Patch::plan(self.id, &base, parts));
+        self.sources = Vec::from_iter(base.source);
+        self.upload.end_spans_at(patch.span_ends(parts));
+        Ok(patch.missing())
     }
 
     async fn finish_upload(&mut self) -> Result<NewContents> {
@@ -586,6 +592,7 @@ impl Writer {
                 continues_overwrite,
                 remembers_branch: onto.appends(),
                 contents,
+                sources: self.sources.clone(),
                 epochs,
             };
             let outcome = match walk.file_place(FsError::IsDirectory).await {

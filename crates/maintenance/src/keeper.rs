@@ -27,6 +27,7 @@ use crate::mirror::VolumeCache;
 use crate::node::NewDisks;
 use crate::pace::Throttle;
 use crate::rollback::{Occasion, Standing};
+use crate::slices::SliceCache;
 use crate::strays::Visits;
 
 /// The connections to each node that carry what readers wait for. Lane 0 is left to small calls.
@@ -103,6 +104,7 @@ pub struct Maintenance {
     pub mirror: VolumeCache,
     pub courier: SpanFetcher,
     pub lending: Lending,
+    pub slices: SliceCache,
     pub pace: Throttle,
     pub postdated: Postdated,
     /// The disks that worked at the last heartbeat.
@@ -128,6 +130,7 @@ impl Maintenance {
             mirror: VolumeCache::new(node),
             courier: SpanFetcher::new(),
             lending: Lending::new(),
+            slices: SliceCache::new(),
             pace: Throttle::new(storage.clone()),
             postdated: Postdated::default(),
             working: Mutex::default(),

@@ -42,6 +42,7 @@ mod repair;
 mod restarts;
 mod rollback;
 mod scrub;
+mod slices;
 mod strays;
 mod tide;
 mod volume_table;

@@ -17,6 +17,7 @@ use tidewater_storage::Storage;
 use tokio::time::sleep;
 
 use crate::keeper::{Maintenance, disk_reports};
+use crate::slices;
 
 /// How long one of the keeper's calls to the metadata nodes goes on trying. Its loops try again.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -59,6 +60,15 @@ impl StorageNode {
         });
         router.on_with(&started, |started, _, call| async move {
             started.get().ok_or(RpcError::Unreachable)?.lend_block(call).await
+        });
+        router.on_with(&started, |started, context, call| async move {
+            slices::read(started.get().ok_or(RpcError::Unreachable)?, context, call).await
+        });
+        let told = started.clone();
+        router.on_notice(move |_, report| {
+            if let Some(keeper) = told.get() {
+                slices::note_damage(keeper, report);
+            }
         });
         router.on(&started, |started, _, call| async move {
             started.get().ok_or(RpcError::Unreachable)?.copy_span(call).await

@@ -55,6 +55,7 @@ mod reserve;
 mod revocations;
 mod routing;
 mod seals;
+mod slices;
 mod snapshots;
 mod status;
 mod steps;
@@ -141,6 +142,7 @@ impl MetadataServer {
             primary::routes,
             writes::routes,
             layouts::routes,
+            slices::routes,
             steps::routes,
             upkeep::routes,
             open_files::routes,

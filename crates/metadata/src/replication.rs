@@ -26,7 +26,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 impl Node {
-    async fn are_replicated(
+    pub async fn are_replicated(
         self: Arc<Self>,
         _: Context,
         AreReplicated { shard, files, saved_by, heard_within }: AreReplicated,

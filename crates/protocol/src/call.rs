@@ -237,6 +237,12 @@ methods! {
     130 ReadBlocks: Meta | Storage,
     131 WriteBlocks: Meta | Storage,
     132 ReadBehindUsers: Meta | Storage,
+
+    // Slices of records. Storage nodes answer the last two.
+    133 GetSlice: Reader | Storage,
+    134 IsSliceReplicated: Reader,
+    135 ReadSlice: Reader,
+    136 ReportSliceDamage: Reader,
 }
 
 impl Method {
@@ -245,7 +251,7 @@ impl Method {
         use Method::*;
         let is_listing = matches!(self, List | ListByPath | ListRemoved | GetLayout | GetExtents);
         is_listing
-            || matches!(self, ListSnapshots | ReadSnapshot)
+            || matches!(self, ListSnapshots | ReadSnapshot | GetSlice | IsSliceReplicated)
             || matches!(self, Hello | Status | GetCalendar | AreReplicated | ListDoubts)
             || matches!(self, GetTailAt | Pin | FindMetadata | ListUnfinished)
             || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)

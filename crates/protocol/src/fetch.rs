@@ -31,7 +31,8 @@ pub const SHORT_SPAN_BYTES: u32 = 256 << 10;
 pub fn couriers(map: &ClusterMap, region: RegionId, span: SpanId) -> Vec<NodeId> {
     let key = match span.len <= SHORT_SPAN_BYTES {
         true => span.file.home().0.into(),
-        false => span.file.random() ^ u64::from(span.number),
+        // Not the file's id, which the reader of a slice does not know.
+        false => u64::from(span.volume.0) << u32::BITS | u64::from(span.crc ^ span.number),
     };
     by_claim(map, region, key)
 }

@@ -47,6 +47,7 @@ pub mod read;
 pub mod reconcile;
 pub mod registry;
 mod role;
+pub mod slice;
 pub mod snapshot;
 mod time;
 pub mod txn;

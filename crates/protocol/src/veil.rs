@@ -23,6 +23,12 @@ impl FileId {
             _ => self,
         }
     }
+
+    /// What the reader of a [slice](crate::slice) knows this record by. It is veiled too, but unlike a veiled id it
+    /// differs between the attempts that a writer makes with one key.
+    pub fn alias(self) -> FileId {
+        FileId::new(self.home(), Time::ZERO, hash(&self.0)).veiled()
+    }
 }
 
 impl DirId {

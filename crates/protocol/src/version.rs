@@ -142,9 +142,9 @@ pub enum Extent {
     /// Bytes on storage nodes. They have an id and a record of their own, so they are copied,
     /// repaired and erased just as a whole file's are.
     Stored(FileId, Stored),
-    /// Some of the bytes of a record. Only a join makes one, and the whole record lasts as long as it does.
+    /// Some of the spans of a record. Only a join makes one, and the whole record lasts as long as it does.
     Slice {
-        /// The record.
+        /// The record. A client is told only its [alias](crate::slice).
         id: FileId,
         /// All of its bytes.
         stored: Stored,

@@ -374,6 +374,10 @@ pub struct NewFile {
     pub remembers_branch: bool,
     /// What it holds.
     pub contents: NewContents,
+    /// The first slice of each version whose slices the contents name by their aliases. The first node takes
+    /// these out, and puts in the true ids.
+    #[serde(default, with = "crate::codec::Added::<3400>")]
+    pub sources: Vec<crate::slice::SliceKey>,
     /// The epochs of the sites on which its writer found its blocks. The primary takes them out if the
     /// registry confirms them. A save that is logged with any left ends in [`FsError::SiteChanged`].
     pub epochs: BTreeMap<VolumeId, Epoch>,
@@ -438,6 +442,9 @@ pub enum NewContents {
 }
 
 impl NewContents {
+    /// The most extents in a join: as many as an upload to S3 can have parts. One command writes two rows for each.
+    pub const MAX_EXTENTS: usize = 10_000;
+
     /// No bytes.
     pub const EMPTY: NewContents = NewContents::Inline { bytes: Bytes::new(), crc: 0 };
 
@@ -468,6 +475,7 @@ impl NewFile {
             continues_overwrite,
             remembers_branch: false,
             contents,
+            sources: Vec::new(),
             epochs,
         }
     }

@@ -65,7 +65,7 @@ impl Storage {
             .on(self, Storage::ask_witness)
             .on(self, Storage::tell_witness)
             .on_notice(move |_, report| for_leftovers.note_leftover(report))
-            .on_notice(move |_, ReportDamage { disk, block }| for_damage.suspects.add(disk, block));
+            .on_notice(move |_, report| for_damage.take_report(report));
         router
     }
 
@@ -122,6 +122,11 @@ impl Storage {
         if context.role.keeps(self.region) { Ok(()) } else { Err(RpcError::Forbidden) }
     }
 
+    /// Takes a [`ReportDamage`].
+    pub fn take_report(&self, ReportDamage { disk, block }: ReportDamage) {
+        self.suspects.add(disk, block);
+    }
+
     fn note_leftover(&self, ReportLeftover { disk, block, key }: ReportLeftover) {
         if key.fits(block.span.file) && block.is_valid() {
             let mut leftovers = self.leftovers.lock();
@@ -130,7 +135,8 @@ impl Storage {
         }
     }
 
-    async fn try_read(
+    /// Answers [`TryReadBlock`].
+    pub async fn try_read(
         self: Arc<Self>,
         context: Context,
         TryReadBlock(call): TryReadBlock,
@@ -154,7 +160,8 @@ impl Storage {
         self.read(context, call).await
     }
 
-    pub(crate) async fn read(
+    /// Answers [`ReadBlock`].
+    pub async fn read(
         self: Arc<Self>,
         context: Context,
         ReadBlock { disk, block, pages }: ReadBlock,

@@ -13,9 +13,10 @@ use tidewater_blocks::{Block, Pages};
 use tidewater_net::{Env, Peer, Peers};
 use tidewater_protocol::block::{
     BlockId, BlockServiceError, BorrowBlock, ConfirmBlock, FetchBlock, PAGE_BYTES, ReadBehindUsers,
-    ReadBlock, ReplaceBlock, TryReadBlock, WriteBlock, WriteKey, WriterProof,
+    ReadBlock, ReplaceBlock, ReportDamage, TryReadBlock, WriteBlock, WriteKey, WriterProof,
 };
 use tidewater_protocol::fetch::lenders;
+use tidewater_protocol::slice::{PageSource, ReadSlice, ReportSliceDamage, SliceKey};
 use tidewater_protocol::volume::{DiskAt, Epoch};
 use tidewater_protocol::{Call, ClusterMap, NodeId, RegionId, RpcError};
 use tokio::time::{Instant, timeout};
@@ -101,6 +102,8 @@ pub struct BlockIo {
     pub(super) latencies: Arc<Latencies>,
     requests: Arc<AtomicU64>,
     pub(super) key: WriteKey,
+    /// What opens the blocks that it reads, if their ids have an alias.
+    pub(super) slice: Option<Arc<SliceKey>>,
     is_behind_users: bool,
     /// Who is told when the bytes of a call move.
     watchers: Vec<Progress>,
@@ -119,6 +122,7 @@ impl BlockIo {
             latencies,
             requests,
             key,
+            slice: None,
             is_behind_users,
             watchers,
         }
@@ -248,28 +252,47 @@ impl BlockIo {
         (node, peer): (NodeId, &Peer),
         call: ReadBlock,
     ) -> Result<Pages, BlockError> {
-        let (sums, data) = match self.call(peer, &TryReadBlock(call.clone()), Bytes::new()).await {
+        let read = |source| self.get_pages(peer, source, call.block, call.pages.clone());
+        match read(PageSource::DiskUnlessCrowded(call.disk)).await {
             Err(BlockError::Refused(BlockServiceError::Crowded(count))) => {
-                if let Some(pages) = self.borrow_pages(map, node, count, &call).await {
-                    return Ok(pages);
+                match self.borrow_pages(map, node, count, &call).await {
+                    Some(pages) => Ok(pages),
+                    None => read(PageSource::Disk(call.disk)).await,
                 }
-                self.call(peer, &call, Bytes::new()).await?
             }
-            answer => answer?,
-        };
-        self.accept(call.block, call.pages, (sums, data)).await
+            answer => answer,
+        }
     }
 
-    /// Checks pages that are to reach a user. No node is trusted with that, so CRCs will not do.
-    async fn accept(
+    /// Gets and checks pages that are to reach a user. No node is trusted with that, so CRCs will not do.
+    async fn get_pages(
         &self,
+        peer: &Peer,
+        source: PageSource,
         block: BlockId,
-        pages: Range<u32>,
-        (sums, data): (Bytes, Bytes),
+        wanted: Range<u32>,
     ) -> Result<Pages, BlockError> {
+        let (pages, none) = (wanted.clone(), Bytes::new());
+        let (sums, data) = match (self.slice.as_deref(), source) {
+            (Some(&key), _) => {
+                self.call(peer, &ReadSlice { key, block, pages, source }, none).await
+            }
+            (None, PageSource::Disk(disk)) => {
+                self.call(peer, &ReadBlock { disk, block, pages }, none).await
+            }
+            (None, PageSource::DiskUnlessCrowded(disk)) => {
+                self.call(peer, &TryReadBlock(ReadBlock { disk, block, pages }), none).await
+            }
+            (None, PageSource::Memory) => {
+                self.call(peer, &BorrowBlock { block, pages }, none).await
+            }
+            (None, PageSource::Region(origin)) => {
+                self.call(peer, &FetchBlock { origin, block, pages }, none).await
+            }
+        }?;
         let bytes = data.len();
         Ok(self
-            .compute(bytes, move || Pages::check(block, pages, sums, data)?.authenticate())
+            .compute(bytes, move || Pages::check(block, wanted, sums, data)?.authenticate())
             .await?)
     }
 
@@ -284,13 +307,21 @@ impl BlockIo {
         let lenders = lenders(map, map.nodes.get(&holder)?.region, block);
         let turn = (self.env.random() as usize).checked_rem(lenders.len().min(count.into()))?;
         let peer = self.peer(map, lenders[turn], pages.len() * PAGE_BYTES).ok()?;
-        let call = BorrowBlock { block, pages: pages.clone() };
-        let (sums, data) = tokio::select! {
+        tokio::select! {
             biased;
-            answer = self.call(&peer, &call, Bytes::new()) => answer.ok()?,
-            () = peer.until_silent(self.patience.read_silence) => return None,
+            answer = self.get_pages(&peer, PageSource::Memory, block, pages.clone()) => answer.ok(),
+            () = peer.until_silent(self.patience.read_silence) => None,
+        }
+    }
+
+    /// Tells a disk's node that its block is damaged or missing.
+    pub(super) fn report_damage(&self, map: &ClusterMap, at: DiskAt, block: BlockId) {
+        let Ok(peer) = self.peer(map, at.node, 0) else { return };
+        let report = ReportDamage { disk: at.disk, block };
+        match self.slice.as_deref() {
+            Some(&key) => peer.notify(&ReportSliceDamage(key, report)),
+            None => peer.notify(&report),
         };
-        self.accept(block, call.pages, (sums, data)).await.ok()
     }
 
     /// Has `courier` get pages from another region.
@@ -303,9 +334,7 @@ impl BlockIo {
         pages: Range<u32>,
     ) -> Result<Pages, BlockError> {
         let peer = self.peer(map, courier, pages.len() * PAGE_BYTES)?;
-        let call = FetchBlock { origin, block, pages };
-        let (sums, data) = self.call(&peer, &call, Bytes::new()).await?;
-        self.accept(block, call.pages, (sums, data)).await
+        self.get_pages(&peer, PageSource::Region(origin), block, pages).await
     }
 
     /// The connection for a call that moves that many bytes.

@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewater_protocol::{FileId, FsError, RpcError, Stored, Time};
+use tidewater_protocol::slice::{GetSlice, SliceKey, SliceLayout};
+use tidewater_protocol::{FileId, FsError, Layout, RpcError, Stored, Time};
 
 use super::download::{Download, mismatch};
 use super::stored_file::StoredFile;
-use crate::error::IsNo;
 use crate::{Client, Error, Result};
 
 pub(crate) enum Body {
@@ -32,8 +32,18 @@ impl Body {
             Some(layout) => layout,
             None => client.layout(file, seen).await?,
         };
-        let file = StoredFile { client: client.clone(), id: file, layout };
+        let file = StoredFile { client: client.clone(), id: file, layout, slice: None };
         Ok(Body::Stored(Download::new(file, stored.size)?, seen))
+    }
+
+    /// The spans of a slice, and where they begin in their record.
+    pub async fn slice(client: &Client, key: SliceKey) -> Result<(Body, u64)> {
+        let SliceLayout { record, origin, first, start, spans } = client.slice_layout(key).await?;
+        let (layout, slice) =
+            (Layout { origin, crc: 0, spans }, Some((key.into(), first as usize)));
+        let size = layout.size();
+        let file = StoredFile { client: client.clone(), id: record, layout, slice };
+        Ok((Body::Stored(Download::new(file, size)?, key.seen), start))
     }
 
     /// Reads a range that is within it, and gives its chunks to `take` in order.
@@ -52,10 +62,16 @@ impl Body {
     }
 }
 
+impl Client {
+    pub(crate) async fn slice_layout(&self, key: SliceKey) -> Result<SliceLayout> {
+        let reply = self.call_replica(key.tail.id.home().into(), &GetSlice(key)).await?;
+        reply.map_err(|no| Error::FsError(no, key.seen))
+    }
+}
+
 /// Blocks that cannot be read may come back, unless their file has been purged. Its home knows.
 async fn unless_purged(download: &Download, seen: Time, error: Error) -> Error {
-    let (client, file) = download.file();
     let is_purged = error == Error::RetryLater(RpcError::Unreadable)
-        && Box::pin(client.layout(file, seen)).await.is_no(FsError::NotFound);
+        && Box::pin(download.is_purged(seen)).await;
     if is_purged { Error::FsError(FsError::NotFound, seen) } else { error }
 }

@@ -5,10 +5,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_blocks::crc32c_extend;
-use tidewater_protocol::{FileId, RpcError};
+use tidewater_protocol::{FileId, FsError, RpcError, Time};
 
 use super::stored_file::StoredFile;
-use crate::{Client, Error, Result};
+use crate::error::IsNo;
+use crate::{Error, Result};
 
 /// How many spans one long read fetches at a time.
 const PARALLEL_SPANS: usize = 4;
@@ -32,9 +33,13 @@ impl Download {
         Ok(Download { ends: ends.collect(), file })
     }
 
-    /// The client that reads, and the file.
-    pub fn file(&self) -> (&Client, FileId) {
-        (&self.file.client, self.file.id)
+    /// Whether its home says that it has been purged.
+    pub async fn is_purged(&self, seen: Time) -> bool {
+        let StoredFile { client, id, slice, .. } = &self.file;
+        let Some((key, _)) = slice else {
+            return client.layout(*id, seen).await.is_no(FsError::NotFound);
+        };
+        client.slice_layout(**key).await.is_no(FsError::NotFound)
     }
 
     /// Reads a range that is within the file, and gives its stretches to `take` in order.
@@ -53,10 +58,11 @@ impl Download {
 
     /// The cache is given only what has been checked against the span's digest.
     async fn read_span(&self, number: usize, range: Range<usize>) -> Result<Vec<Bytes>> {
-        let StoredFile { client, id, layout } = &self.file;
+        let StoredFile { client, id, layout, .. } = &self.file;
         let fetch = |range| self.file.read_span(number, range);
         let Some(cache) = client.disk_cache() else { return fetch(range).await };
-        Box::pin(cache.read_through((*id, number, layout.spans[number]), range, fetch)).await
+        let span = (*id, self.file.number_in_record(number), layout.spans[number]);
+        Box::pin(cache.read_through(span, range, fetch)).await
     }
 
     /// Fails unless the checksums of the spans add up to that of the file.

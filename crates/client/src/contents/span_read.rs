@@ -7,7 +7,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_blocks::CodedSpan;
 use tidewater_net::{Peer, Turn};
-use tidewater_protocol::block::{BlockServiceError, PAGE_BYTES, ReadBlock, ReportDamage, SpanId};
+use tidewater_protocol::block::{BlockServiceError, PAGE_BYTES, ReadBlock, SpanId};
 use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{ClusterMap, NodeId, RpcError};
 use tokio::time::{Instant, timeout_at};
@@ -54,8 +54,8 @@ impl BlockIo {
             // If too many are missing, the span has simply not been copied here yet.
             let is_damage = *error == BlockServiceError::Damaged.into()
                 || error.is_loss() && assembly.is_some();
-            if is_damage && let Ok(peer) = self.peer(map, disks[*index].node, 0) {
-                peer.notify(&ReportDamage { disk: disks[*index].disk, block: span.block(*index) });
+            if is_damage {
+                self.report_damage(map, disks[*index], span.block(*index));
             }
         }
         let assembly = assembly.ok_or(Unreadable { errors })?;

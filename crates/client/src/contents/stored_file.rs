@@ -2,14 +2,16 @@
 //! another region's, by way of a courier.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewater_blocks::{Piece, pieces};
-use tidewater_protocol::block::{BlockServiceError, ReportDamage, SpanId};
+use tidewater_protocol::block::{BlockServiceError, SpanId};
 use tidewater_protocol::fetch::couriers;
-use tidewater_protocol::volume::Volume;
+use tidewater_protocol::slice::SliceKey;
+use tidewater_protocol::volume::{Geometry, Volume};
 use tidewater_protocol::{FileId, Layout, NodeId, RpcError};
 use tokio::time::{Instant, sleep_until};
 
@@ -31,6 +33,8 @@ pub(super) struct StoredFile {
     pub client: Client,
     pub id: FileId,
     pub layout: Layout,
+    /// If the layout is that of a slice: its key, and the number of its first span in the record.
+    pub slice: Option<(Arc<SliceKey>, usize)>,
 }
 
 /// Why one round of attempts did not get the bytes.
@@ -41,6 +45,15 @@ enum Miss {
 }
 
 impl StoredFile {
+    /// The number that a span of the layout has in its record.
+    pub fn number_in_record(&self, number: usize) -> usize {
+        self.slice.as_ref().map_or(0, |(_, first)| *first) + number
+    }
+
+    fn span_id(&self, number: usize, geometry: Geometry) -> SpanId {
+        SpanId::new(self.id, self.number_in_record(number), self.layout.spans[number], geometry)
+    }
+
     /// Reads the bytes in `range` of span `number`, in stretches. At the timeout no new round
     /// begins, but one whose bytes are moving may end.
     pub async fn read_span(&self, number: usize, range: Range<usize>) -> Result<Vec<Bytes>> {
@@ -48,6 +61,7 @@ impl StoredFile {
         let mut retry = self.client.retry(Purpose::Read, deadline);
         let unreadable = Error::RetryLater(RpcError::Unreadable);
         let (mut io, progress) = self.client.shared.contents.io.watched();
+        io.slice = self.slice.as_ref().map(|(key, _)| key.clone());
         if self.layout.origin != self.client.region() {
             io.patience.after_missing = UNCOPIED_PATIENCE;
         }
@@ -58,7 +72,7 @@ impl StoredFile {
                 Some(Ok(stretches)) => return Ok(stretches),
                 // The first round may have gone by a mirror alone.
                 Some(Err(Miss::Lost)) if !is_first && began.elapsed() >= LOSS_PATIENCE => {
-                    self.report_loss(number, deadline).await;
+                    self.report_loss(&io, number, deadline).await;
                     return Err(unreadable);
                 }
                 Some(Err(_)) => self.client.refresh_aside(),
@@ -71,14 +85,13 @@ impl StoredFile {
 
     /// Tells a span's disks in this region that it can be read nowhere, so that `status` comes to know.
     /// Blocks that have all vanished leave the scrub nothing to find.
-    async fn report_loss(&self, number: usize, deadline: Instant) {
+    async fn report_loss(&self, io: &BlockIo, number: usize, deadline: Instant) {
         let (client, span) = (&self.client, self.layout.spans[number]);
         let Ok(Some(volume)) = client.volume(span.volume, deadline).await else { return };
         let Some(site) = volume.sites.get(&client.region()) else { return };
-        let (map, span) = (client.map(), SpanId::new(self.id, number, span, volume.geometry));
+        let (map, span) = (client.map(), self.span_id(number, volume.geometry));
         for (index, at) in site.disks.iter().enumerate() {
-            let report = ReportDamage { disk: at.disk, block: span.block(index) };
-            _ = client.shared.contents.io.peer(&map, at.node, 0).map(|peer| peer.notify(&report));
+            io.report_damage(&map, *at, span.block(index));
         }
     }
 
@@ -94,7 +107,7 @@ impl StoredFile {
         let Some(volume) = self.client.volume(span.volume, deadline).await? else {
             return Ok(Err(Miss::OutOfReach));
         };
-        let mut span = SpanId::new(self.id, number, span, volume.geometry);
+        let mut span = self.span_id(number, volume.geometry);
         let mut here = self.read_here(io, &volume, span, range.clone()).await;
         let newer = match here {
             Ok(_) => None,

@@ -2,14 +2,14 @@
 //!
 //! A tail can have millions of extents, so they are fetched a page at a time, as reads reach them.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::read::{GetExtents, GetTailAt};
+use tidewater_protocol::slice::SliceKey;
 use tidewater_protocol::{Extent, File, FileId, FsError, Tail, Time, Timed};
 use tokio::sync::OnceCell;
 
@@ -28,8 +28,8 @@ struct Placed {
     /// Its offsets in the tail.
     covers: Range<u64>,
     extent: Extent,
-    /// Opened by its first read. The slices of a record share it.
-    body: Arc<OnceCell<Body>>,
+    /// Opened by its first read, with where it begins in its record.
+    body: OnceCell<(Body, u64)>,
 }
 
 impl Client {
@@ -150,11 +150,9 @@ impl TailReader {
         let call = GetExtents { tail, offset, seen };
         let extents = self.client.call_replica(self.id.home().into(), &call).await?;
         let extents = extents.map_err(|no| Error::FsError(no, seen))?.into_iter();
-        let mut bodies = BTreeMap::<FileId, Arc<OnceCell<Body>>>::new();
         let place = |(end, extent): (u64, Extent)| {
-            let body = extent.record().map(|(id, _)| bodies.entry(id).or_default().clone());
             let covers = end.checked_sub(extent.size())?..end;
-            Some(Placed { covers, extent, body: body.unwrap_or_default() })
+            Some(Placed { covers, extent, body: OnceCell::new() })
         };
         let page: Option<Page> = extents.map(place).collect();
         let has_no_gap =
@@ -176,16 +174,24 @@ impl TailReader {
             offset.clamp(covers.start, covers.end) - covers.start + extent.start_in_record()
         };
         let range = within(range.start)..within(range.end);
-        let body = match extent {
+        let (body, start) = match extent {
             Extent::Hole(_) => return Ok(zeros(range.end - range.start).collect()),
-            Extent::Inline { bytes, crc } => &Body::inline(self.id, bytes.clone(), *crc)?,
-            Extent::Stored(id, stored) | Extent::Slice { id, stored, .. } => {
-                body.get_or_try_init(|| Body::stored(&self.client, *id, stored.clone(), seen))
-                    .await?
+            Extent::Inline { bytes, crc } => &(Body::inline(self.id, bytes.clone(), *crc)?, 0),
+            Extent::Stored(id, stored) => {
+                let open = || Body::stored(&self.client, *id, stored.clone(), seen);
+                body.get_or_try_init(|| open().map_ok(|body| (body, 0))).await?
+            }
+            Extent::Slice { .. } => {
+                let open = async || {
+                    let Timed { time, value: tail } = self.proven_longest().await?;
+                    let key = SliceKey { tail, offset: covers.start, seen: seen.max(time) };
+                    Body::slice(&self.client, key).await
+                };
+                body.get_or_try_init(open).await?
             }
         };
         let mut chunks = Vec::new();
-        body.read_at(range, |chunk| chunks.push(chunk)).await?;
+        body.read_at(range.start - start..range.end - start, |chunk| chunks.push(chunk)).await?;
         Ok(chunks)
     }
 }

@@ -42,7 +42,12 @@ impl UnsavedSpans {
         range: Range<u64>,
         take: impl FnMut(Bytes),
     ) -> Result<()> {
-        let file = StoredFile { client: client.clone(), id: self.file, layout: self.layout() };
+        let file = StoredFile {
+            client: client.clone(),
+            id: self.file,
+            layout: self.layout(),
+            slice: None,
+        };
         let size = Some(file.layout.size()).filter(|&size| range.end <= size);
         let download = Download::new(file, size.ok_or_else(|| mismatch(self.file))?)?;
         let is_old = || client.now().since(self.file.born()) > client.map().care.abandon_after;

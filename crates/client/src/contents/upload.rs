@@ -1,6 +1,6 @@
 //! Cuts a stream of bytes into spans, and stores several of them at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -45,6 +45,8 @@ pub(crate) struct Upload {
     digest: Digest,
     /// Where each span ends that has been sent.
     ends: Vec<u64>,
+    /// Where spans are yet to end, even if they are not full.
+    early_ends: BTreeSet<u64>,
     /// The spans on their way, each of which ends with how long it took.
     storing: VecDeque<Task<Result<(Placed, Duration)>>>,
     /// How many of those there may be.
@@ -63,6 +65,7 @@ impl Upload {
             stretches: Vec::new(),
             joined: Bytes::new(),
             ends: Vec::new(),
+            early_ends: BTreeSet::new(),
             digest: Digest::new(CrcAlgorithm::Crc32Iscsi),
             storing: VecDeque::new(),
             window: FIRST_WINDOW,
@@ -83,6 +86,11 @@ impl Upload {
         self.end_step(result)
     }
 
+    /// Has a span end at each of these offsets that more bytes follow.
+    pub fn end_spans_at(&mut self, mut ends: BTreeSet<u64>) {
+        self.early_ends = ends.split_off(&self.len());
+    }
+
     /// If the caller drops its future before [`Upload::end_step`], the upload stays broken.
     fn begin_step(&mut self) -> Result<()> {
         self.broken.clone().map_or(Ok(()), Err)?;
@@ -97,12 +105,16 @@ impl Upload {
 
     async fn take(&mut self, mut bytes: Bytes) -> Result<()> {
         while !bytes.is_empty() {
+            if self.early_ends.remove(&self.len()) && self.unsent_len() > 0 {
+                self.send_next().await?;
+            }
+            let to_end = self.early_ends.first().map_or(u64::MAX, |end| end - self.len()) as usize;
             let room = FULL_BLOCK_BYTES - self.unsent_len() % FULL_BLOCK_BYTES;
-            let part = bytes.split_to(bytes.len().min(room));
+            let part = bytes.split_to(bytes.len().min(room).min(to_end));
             let (ends_block, is_long) = (part.len() == room, self.len() >= FULL_BLOCK_BYTES as u64);
             self.digest.update(&part);
             if part.len() < SHORT_BYTES || !self.joined.is_empty() {
-                let expected_len = if is_long { self.joined.len() + room } else { 0 };
+                let expected_len = if is_long { self.joined.len() + room.min(to_end) } else { 0 };
                 append(&mut self.joined, part, expected_len);
             } else {
                 self.stretches.push(part);

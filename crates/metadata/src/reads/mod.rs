@@ -175,11 +175,27 @@ impl Node {
     ) -> Result<Result<Vec<(u64, Extent)>, FsError>, RpcError> {
         let GetExtents { tail, offset, seen } = call;
         let needs_key = !matches!(*context.role, Role::Meta(_));
+        let read = |files: &Files, state: &dyn State| files.extents(state, tail, offset);
+        let mut page = self.read_tail(tail, needs_key, seen, read).await?;
+        if needs_key {
+            page.iter_mut().flatten().for_each(|(_, extent)| extent.hide_record());
+        }
+        Ok(page)
+    }
+
+    /// Reads what a version of a tail has, unless the caller `needs_key` and lacks it.
+    pub async fn read_tail<T: Send>(
+        &self,
+        tail: Tail,
+        needs_key: bool,
+        seen: Time,
+        read: impl Fn(&Files, &dyn State) -> Result<Option<T>, KvError> + Send + Sync,
+    ) -> Result<Result<T, FsError>, RpcError> {
         let read = |files: &Files, state: &dyn State| match needs_key
             && !files.has_tail_key(state, tail)?
         {
             true => Ok(None),
-            false => files.extents(state, tail, offset),
+            false => read(files, state),
         };
         let (home, page) = (tail.id.home(), self.read_immutable(tail.id.home(), seen, read).await?);
         // A home that has lost writes gets the keys and the branches of its tails back from a pass.

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rangemap::{RangeMap, RangeSet};
 use tidewater_client::contents::zeros;
 use tidewater_client::{
-    Client, FileId, Found, FsError, Part, Pin, Reader, Time, Timed, User, Version, may_share_bytes,
+    Client, FileId, Found, FsError, Part, Pin, Reader, Time, Timed, User, Version,
 };
 use tidewater_protocol::{Access, Entry};
 use tokio::sync::OnceCell;
@@ -125,11 +125,6 @@ impl Fetch {
     }
 }
 
-/// Whether a file of that `size` and `mode` is changed without storing it all again.
-pub fn is_patched(size: u64, mode: u16) -> bool {
-    size >= MIN_PATCHED_BYTES && may_share_bytes(mode)
-}
-
 impl Body {
     pub fn new(client: Client, room: Arc<Room>) -> Body {
         let (spool, backing) = (Spool::new(room.clone()), Backings::new());
@@ -155,9 +150,14 @@ impl Body {
         std::mem::replace(self, Body { kept, base: base.map(Arc::new), ..empty }).spool.discard();
     }
 
-    /// Whether it is to keep its spool once all of that has been saved as a file of that `size` and `mode`.
-    pub fn stays_local(&self, size: u64, mode: u16) -> bool {
-        self.is_updated_in_place && self.backing.is_empty() && !is_patched(size, mode)
+    /// Whether it is to keep its spool once all of that has been saved as a file of that `size`.
+    pub fn stays_local(&self, size: u64) -> bool {
+        self.is_updated_in_place && self.backing.is_empty() && !self.is_patched(size)
+    }
+
+    /// Whether a saved file of that `size` is changed without storing it all again.
+    pub fn is_patched(&self, size: u64) -> bool {
+        size >= MIN_PATCHED_BYTES && self.proxy.is_none() && !self.is_copied_by_proxy
     }
 
     /// The ranges beyond the first `kept` bytes that only the cluster has.

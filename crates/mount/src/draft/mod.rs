@@ -336,12 +336,15 @@ impl Draft {
         let written = async {
             require_seen(thread).and(admitted)?;
             let Work { upload, body, .. } = &mut *work;
-            let mode = self.outline.lock().stat.access.mode;
-            if offset < body.kept && body::is_patched(body.kept, mode) {
-                body.overlay(size).await?;
-            } else if offset < body.kept {
+            if offset < body.kept {
                 self.prepare_rewrite(body);
-                *body = self.copy_in_time(thread, body).await?;
+                if body.is_patched(body.kept) {
+                    // The save will need the rest of the span, and trouble must show now.
+                    self.fetch_in_time(thread, || body.read(offset, 1)).await?;
+                    body.overlay(size).await?;
+                } else {
+                    *body = self.fetch_in_time(thread, || body.copy(size)).await?;
+                }
             }
             match upload.write(self, body, offset, bytes.clone()).await {
                 Err(Error(libc::ENOSPC)) if body.spool.awaits_note() => {}
@@ -377,11 +380,15 @@ impl Draft {
 
     /// Unlike a read, a write gives up after the timeout. The kernel keeps its inode locked, and a rename of the
     /// file waits for that with both directories locked.
-    async fn copy_in_time(&self, thread: Pid, body: &Body) -> Result<Body> {
+    async fn fetch_in_time<T, F: Future<Output = Result<T>>>(
+        &self,
+        thread: Pid,
+        fetch: impl Fn() -> F,
+    ) -> Result<T> {
         let began = Instant::now();
-        let attempt = async || match body.copy(self.size()).await {
+        let attempt = async || match fetch().await {
             Err(Error::OUT_OF_REACH) if began.elapsed() >= self.desk.client.timeout() => Ok(None),
-            copy => copy.map(Some),
+            fetched => fetched.map(Some),
         };
         self.desk.outages.ride_out(thread, attempt).await?.ok_or(Error(libc::EROFS))
     }

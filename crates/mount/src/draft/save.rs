@@ -436,10 +436,7 @@ impl Draft {
             }
             (outline.pending, outline.has_pending_xattrs, outline.is_reopened) = Default::default();
             outline.opened.access_changes = None;
-            if !work.body.stays_local(size, outline.stat.access.mode)
-                || from != 0
-                || version.size != size
-            {
+            if !work.body.stays_local(size) || from != 0 || version.size != size {
                 work.body.reset(Some(Base::saved(version, place, time)));
             }
             work.upload.restart(version.size);

@@ -2,18 +2,15 @@
 //!
 //! Bytes that are written in order are sent as they come, a span at a time, so that the save has little left to wait
 //! for, and the spool can let go of them. If the writer goes back on some, the save stores their spans again.
-//! What is unchanged of a large saved file is not sent at all, and neither are holes.
+//! The unchanged spans of a large saved file are not sent at all, and neither are holes.
 
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
 use rangemap::{RangeMap, RangeSet};
-use tidewater_client::{Kind, Onto, Part, Stat, Time, Version, Writer, may_share_bytes};
-use tidewater_protocol::Entry;
+use tidewater_client::{Onto, Part, Time, Writer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::backing::Backing;
@@ -223,10 +220,7 @@ impl Upload {
     ) -> Result<Sending> {
         let ((onto, from), size) = (plan, draft.size());
         let may_patch = !onto.appends();
-        let shares = match body.base_to_share().filter(|_| may_patch && !self.is_wary) {
-            Some(base) => Box::pin(draft.is_public(base)).await?,
-            None => false,
-        };
+        let shares = may_patch && !self.is_wary && body.base_to_share().is_some();
         let parts = may_patch.then(|| body.parts(size, shares));
         let stream = self.stream.take().filter(|it| it.from == from || shares);
         self.run = None;
@@ -319,23 +313,6 @@ async fn send(writer: &mut Writer, body: &Body, range: Range<u64>) -> Result<()>
 }
 
 impl Draft {
-    /// Whether every user can read `version` by the draft's path. Whoever reads a later version that shares its bytes can
-    /// get all of them, so no other may lend any. The mount's idea of the path is only a hint, which this checks.
-    async fn is_public(&self, version: Version) -> Result<bool> {
-        let (client, path) = (&self.desk.client, PathBuf::from(self.path()));
-        let above =
-            try_join_all(path.ancestors().skip(1).map(|it| client.lstat(it)).collect::<Vec<_>>());
-        let (above, found) = match try_join(above, client.lookup(&path)).await {
-            Err(tidewater_client::Error::FsError(..)) => return Ok(false),
-            answers => answers?,
-        };
-        let Entry::File(file) = found.value.entry else { return Ok(false) };
-        let is_open = |it: &Stat| it.kind == Kind::Directory && it.access.mode & 0o555 == 0o555;
-        Ok(above.iter().all(is_open)
-            && file.version().id == version.id
-            && may_share_bytes(file.access.mode))
-    }
-
     /// Frees the memory of a writer that has paused. And the cluster erases the spans of a file that stays unsaved, so
     /// those of which the spool has no copy are stored anew in good time.
     pub async fn tend_upload(self: Arc<Draft>) {

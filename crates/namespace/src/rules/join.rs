@@ -4,18 +4,15 @@
 //! an id and a record of its own. So a joined file is an empty one with a tail, whose extents are records that are
 //! there already. Reading, copying and repair know no difference. `shard/files/shares.rs` keeps those records.
 //!
-//! A *patched* file is joined from slices of its last version's records, and of one new record with the bytes that changed.
+//! A *patched* file is joined from slices of its last version's records, and of one new record with the spans that changed.
 
 use tidewater_protocol::txn::Effect;
-use tidewater_protocol::write::NewFile;
+use tidewater_protocol::write::{NewContents, NewFile};
 use tidewater_protocol::{
     Branch, Extent, File, FileId, FsError, Layout, MAX_INLINE_BYTES, Place, Tail,
 };
 
 use super::OpContext;
-
-/// As many as an upload to S3 can have parts. One command writes two rows for each.
-const MAX_EXTENTS: usize = 10_000;
 
 /// It keeps the request far below the limit of a log entry.
 const MAX_ALL_INLINE_BYTES: u64 = 256 << 10;
@@ -44,7 +41,7 @@ pub(super) fn validate(file: &NewFile) -> Result<(), FsError> {
     let holes = extents.iter().filter(|it| matches!(it, Extent::Hole(_)));
     if extents.is_empty() || !extents.iter().all(is_valid) || !are_at_home || !uses_own {
         Err(FsError::Invalid)
-    } else if extents.len() > MAX_EXTENTS
+    } else if extents.len() > NewContents::MAX_EXTENTS
         || inline.map(Extent::size).sum::<u64>() > MAX_ALL_INLINE_BYTES
         || holes.map(Extent::size).fold(0, u64::saturating_add) > MAX_ALL_HOLE_BYTES
     {

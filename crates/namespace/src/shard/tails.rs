@@ -52,7 +52,7 @@ const PURGING: Table<(u64, FileId), (u64, u64)> = Table::in_runs(b'p');
 const ONE_RUN: u64 = 0;
 
 /// A page of extents ends at either limit. They are those of a page of a listing, give or take.
-const MAX_PAGE_EXTENTS: usize = 1024;
+pub const MAX_PAGE_EXTENTS: usize = 1024;
 const MAX_PAGE_BYTES: usize = 256 << 10;
 
 /// Begins the tail of `file`. Bytes that are `moved` here from its entry were in every version.
@@ -186,6 +186,7 @@ pub fn page(
     state: &dyn State,
     tail: Tail,
     offset: u64,
+    max_extents: usize,
 ) -> Result<Option<Vec<(u64, Extent)>>, KvError> {
     let (mut branch, mut len) = (tail.branch, tail.len);
     while offset < branch.start {
@@ -193,7 +194,7 @@ pub fn page(
         (branch, len) = (parent, branch.start);
     }
     let (mut page, mut bytes, mut reached) = (Vec::new(), 0, offset);
-    for row in after(state, tail.id, branch.id, offset).take(MAX_PAGE_EXTENTS) {
+    for row in after(state, tail.id, branch.id, offset).take(max_extents) {
         let (end, Appended { extent, .. }) = row?;
         // Transactions can be resolved here out of order, which leaves a gap for a moment.
         if end.saturating_sub(extent.size()) > reached || end > len || bytes >= MAX_PAGE_BYTES {

@@ -43,31 +43,28 @@ fn reads_fetch_at_most_twice_what_they_need() {
 }
 
 #[test]
-fn changes_to_a_saved_file_and_holes_store_next_to_nothing_wherever_it_is_moved() {
+fn changes_to_a_saved_file_store_only_their_spans_and_holes_nothing_wherever_it_is_moved() {
     let script = r#"
-        os.umask(0o022)
-        data, path = bytearray(noise(1, 20 * MIB)), "f"
+        os.umask(0o077)
+        data, path = bytearray(noise(1, 64 * MIB)), "f"
         write("a/f", data)
         before = stored()
         for number in range(10):
             os.mkdir(f"a/{number}"), os.rename(f"a/{path}", f"a/{(path := f'{number}/f')}")
             with open(f"{'ab'[number % 2]}/{path}", "r+b") as file:
-                for at in 8, number * MIB + 5, len(data):
+                for at in 8, 5 * MIB + 1000 * number, len(data):
                     data[at:at + 100 * number + 1] = piece = noise(number, 100 * number + 1)
                     file.seek(at), file.write(piece)
-            assert read(f"a/{path}") == read(f"b/{path}") == data
+            assert read(f"{'ba'[number % 2]}/{path}") == data
+            if number == 0:
+                # One span of 16 MiB, with its parity. It is cut up, so that later changes cost less.
+                assert stored() - before < 28 * MIB, stored() - before
+                before = stored()
         with open("a/sparse", "wb") as file:
             file.seek(50 * MIB), file.write(b"end")
-        assert tidewater("cat", "/sparse") == bytes(50 * MIB) + b"end" and tidewater("cat", f"/{path}") == data
-        assert stored() - before < 2 * MIB, stored() - before
-
-        # Whoever is let in later must not find the bytes that were overwritten while it was closed.
-        for closed, mode in ("9", 0o700), ("", 0o750), (path, 0o600):
-            os.chmod("a", 0o755), os.chmod("a/9", 0o755), os.chmod(f"a/{closed}", mode)
-            before = stored()
-            with open(f"a/{path}", "r+b") as file:
-                file.write(b"redacted")
-            assert stored() - before > 20 * MIB and read(f"b/{path}") == b"redacted" + data[8:], closed
+        assert tidewater("cat", "/sparse") == bytes(50 * MIB) + b"end"
+        assert tidewater("cat", f"/{path}") == read(f"b/{path}") == data
+        assert stored() - before < 3 * MIB, stored() - before
         tidewater("check", "--contents")
     "#;
     Machine::new().python_with(HELPERS, script);

@@ -103,13 +103,12 @@ fn a_read_of_a_file_that_is_gone_for_good_does_not_wait() {
 fn an_update_whose_bytes_are_out_of_reach_gives_up() {
     with_a_file(
         r#"
-        # Only the update of a file that is closed to some needs its bytes.
         write("a/open", contents), os.chmod("a/open", 0o644), os.chmod("a/f", 0o600)
-        fd, patched = os.open("b/f", os.O_RDWR), os.open("b/open", os.O_RDWR)
+        private, public = os.open("b/f", os.O_RDWR), os.open("b/open", os.O_RDWR)
         outage(), signal.alarm(120)
-        with raises(errno.EROFS):
-            os.write(fd, b"x")
-        os.write(patched, b"x"), os.close(patched)
+        for it in private, public:
+            with raises(errno.EROFS):
+                os.write(it, b"x")
         os.rename("a/f", "a/g")
         "#,
     );

@@ -17,6 +17,7 @@ use tidewater_kv::{KvError, State};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::losses::RecordPage;
 use tidewater_protocol::reconcile::{ListedFile, Progress};
+use tidewater_protocol::slice::SliceLayout;
 use tidewater_protocol::txn::Lock;
 use tidewater_protocol::upkeep::{ChoreKind, Task};
 use tidewater_protocol::{
@@ -152,7 +153,21 @@ impl Files {
         tail: Tail,
         offset: u64,
     ) -> Result<Option<Vec<(u64, Extent)>>, KvError> {
-        tails::page(state, tail, offset)
+        tails::page(state, tail, offset, tails::MAX_PAGE_EXTENTS)
+    }
+
+    /// The spans of the slice that holds `offset` in `tail`, if there is such a slice.
+    pub fn slice(
+        &self,
+        state: &dyn State,
+        tail: Tail,
+        offset: u64,
+    ) -> Result<Option<SliceLayout>, KvError> {
+        let page = tails::page(state, tail, offset, 1)?;
+        let Some(&[(_, Extent::Slice { id, start, len, .. })]) = page.as_deref() else {
+            return Ok(None);
+        };
+        Ok(self.layout(state, id)?.map(|layout| SliceLayout::new(id, &layout, start..start + len)))
     }
 
     /// Whether `tail` has the right key for its length, as far as that version is here.
