@@ -3,3 +3,24 @@
 1. **Does the rate grow with the replica sets?** On one machine more sets share the same cores. With a few hundred busy clients over TLS it was 62% of linear at three sets. Reads now come as datagrams, from independent clients.
 2. **Do consensus in rounds, the durable mark and packed blocks outlast a real loss of power?** A kill drops no unsynced write, and the simulator's disk is our own idea of one.
 3. **Do datagrams work at an MTU of 1,500, with 1% loss?** Loopback has neither.
+
+All runs are on virtual machines with an MTU of 1,500, whose traffic passes through tunnels that use their own cores. A bare echo by UDP took 2 ms, and 3 to 12 at its slowest 1%. Builds had no link-time optimisation.
+
+## Power cuts
+
+Commit a1d841e4, on three regions of three machines with one core each, 60 and 100 ms from the primary. Each machine ran a metadata node and a storage node. 180 clients offered 1,200 calls a second for 235 s, with ten times the main job's writes.
+Power was cut 13 times for 3 s, which dropped all that was not synced on the data's device: six times on one voter, twice in the primary, once in another region, and four times everywhere. The marks in shared memory were removed each time, as by a reboot.
+
+No answer was wrong, and the load's ledgers matched the tree at the end. `check --contents` found no problem in 52,901 files and 34,362 blocks in each region. No node took its disk for an old one.
+1,364 writes were refused or left unknown, and the longest wait was 17 s. The primary's volumes counted as degraded for over a minute after the last cut, and were sound within two.
+
+**Not shown:** the marks' own device kept its unsynced writes, so a missing sync of a mark would have passed.
+
+## Loss
+
+On that cluster, with 1% of every machine's packets lost, 360 clients were served all of 3,000 calls a second, at 1.12 requests each. `stat` took 4 ms, and 48 at its slowest 1%.
+The slowest 1% of publishes took 4.5 s. Our guess is TCP between regions, which carries about 150 kB/s at that loss and distance.
+
+## Growth
+
+The first try, at a1d841e4, could not measure a peak. One set of one-core machines served 8,000 calls a second, and when offered 16,000 it served 7,100 and did not recover in time for the next run.
