@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tidewater_client::Snapshots;
@@ -18,6 +19,9 @@ use crate::process::{block_on_threads, notify_ready, outlive_hangups, stop_signa
 
 /// A mount shares its machine with the jobs, and the allocator keeps megabytes for each thread.
 const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+
+/// What may be older than this belongs in a snapshot.
+const MAX_CACHE_TIME: Duration = Duration::from_hours(24);
 
 /// Mount the cluster at a directory, until SIGTERM or umount
 ///
@@ -39,6 +43,9 @@ pub struct Mount {
     /// Mount only this snapshot, read-only. The kernel caches all of it, so a warm program asks nobody
     #[arg(long, value_name = "NAME", conflicts_with = "metrics")]
     snapshot: Option<OsString>,
+    /// Let reads go by names, attributes and listings up to this old, such as 250ms. Writes never do, and a lock's grant empties the cache
+    #[arg(long, value_name = "TIME", value_parser = cache_time, conflicts_with = "snapshot")]
+    cache: Option<Duration>,
     /// Refuse every change
     #[arg(long)]
     read_only: bool,
@@ -81,6 +88,7 @@ impl Mount {
             dir,
             spool,
             snapshot,
+            cache,
             read_only,
             no_exec,
             allow_other,
@@ -110,6 +118,7 @@ impl Mount {
             no_exec,
             no_prefetch,
             local_locks: locks == Locks::Local,
+            cache_time: cache.unwrap_or_default(),
         };
         let stop = stop_signal()?;
         // Other users' unsaved files must not go with the terminal of whoever mounted.
@@ -123,7 +132,7 @@ impl Mount {
             announce(&dir);
             return mounted.serve(async { drop(stop.await) }).await.context("the mount failed");
         }
-        let mounted = mount::Mount::new(Snapshots::of(&client).left_out(), &dir, how).await;
+        let mounted = mount::Mount::new(client, &dir, how).await;
         let mounted = mounted.map_err(cannot_mount)?;
         if let Some(listener) = listener {
             tokio::spawn(mount_metrics::serve(
@@ -134,6 +143,13 @@ impl Mount {
         }
         announce(&dir);
         mounted.serve(async { drop(stop.await) }).await.context("the mount failed")
+    }
+}
+
+fn cache_time(text: &str) -> Result<Duration, String> {
+    match crate::times::duration(text) {
+        Ok(time) if time <= MAX_CACHE_TIME => Ok(time),
+        _ => Err("expected a time of up to 24h, such as 250ms".into()),
     }
 }
 

@@ -89,7 +89,7 @@ impl Helper {
                 ("region" | "timeout" | "spool" | "locks" | "metrics" | "snapshot", _) => {
                     command.arg(format!("--{option}"))
                 }
-                ("cache-dir" | "cache-size", _) => command.arg(format!("--{option}")),
+                ("cache" | "cache-dir" | "cache-size", _) => command.arg(format!("--{option}")),
                 ("log", file) => command.stderr(open_log(file)?),
                 ("ro", _) => command.arg("--read-only"),
                 ("noexec", _) => command.arg("--no-exec"),

@@ -21,11 +21,19 @@ pub struct Attributes {
     pub stat: Stat,
     /// False once it is known to have been removed or replaced.
     pub has_name: bool,
+    pub lifetimes: Lifetimes,
+}
+
+/// For how long the kernel may rely on an answer.
+#[derive(Clone, Copy, Default)]
+pub struct Lifetimes {
+    pub name: Duration,
+    pub attributes: Duration,
 }
 
 impl Attributes {
     pub fn new(ino: Ino, stat: Stat) -> Attributes {
-        Attributes { ino, stat, has_name: true }
+        Attributes { ino, stat, has_name: true, lifetimes: Lifetimes::default() }
     }
 
     /// As programs see them: with the number that the entry has on every mount, whichever inode
@@ -36,7 +44,7 @@ impl Attributes {
 }
 
 impl From<Attributes> for FileAttr {
-    fn from(Attributes { ino, stat, has_name }: Attributes) -> FileAttr {
+    fn from(Attributes { ino, stat, has_name, .. }: Attributes) -> FileAttr {
         let Stat { kind, size, access, times, .. } = stat;
         let ctime = system_time(stat.ctime.0);
         FileAttr {

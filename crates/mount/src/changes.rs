@@ -1,17 +1,32 @@
 //! Which names this mount has changed since some moment. Names share counters, so it errs towards yes.
 
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, Hash, RandomState};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 
+use tidewater_client::DirId;
+
+use crate::cache::Leases;
 use crate::inodes::Place;
 
-const COUNTERS: usize = 4096;
+const COUNTERS: usize = 1 << 16;
 
 /// How many changes there had been at some moment.
 #[derive(Clone, Copy, Default)]
 pub struct Stamp(u64);
 
+/// What an answer is about.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum Subject {
+    /// What is under that name.
+    Name(Place),
+    /// Its attributes and its listing. Changes to those are counted only for a cache.
+    Directory(DirId),
+}
+
 pub struct Changes {
+    /// Those of the cache, if there is one.
+    pub leases: OnceLock<Arc<Leases>>,
     count: AtomicU64,
     /// The number of the last change to any of the names that hash here.
     latest: Vec<AtomicU64>,
@@ -21,7 +36,12 @@ pub struct Changes {
 impl Changes {
     pub fn new() -> Changes {
         let latest = (0..COUNTERS).map(|_| AtomicU64::new(0)).collect();
-        Changes { count: AtomicU64::new(0), latest, hasher: RandomState::new() }
+        Changes {
+            leases: OnceLock::new(),
+            count: AtomicU64::new(0),
+            latest,
+            hasher: RandomState::new(),
+        }
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -30,14 +50,33 @@ impl Changes {
 
     /// Must come after the cluster has made the change, and before the kernel is told.
     pub fn note(&self, place: &Place) {
-        self.counter(place).fetch_max(self.count.fetch_add(1, SeqCst) + 1, SeqCst);
+        self.note_about(&Subject::Name(place.clone()));
+        if self.leases.get().is_some() {
+            self.note_about(&Subject::Directory(place.dir));
+        }
+    }
+
+    pub fn note_about(&self, subject: &Subject) {
+        self.counter_of(subject).fetch_max(self.count.fetch_add(1, SeqCst) + 1, SeqCst);
+        self.leases.get().inspect(|leases| leases.take_back(subject));
+    }
+
+    pub fn may_concern(&self, subject: &Subject, since: Stamp) -> bool {
+        self.counter_of(subject).load(SeqCst) > since.0
     }
 
     pub fn may_include(&self, place: &Place, since: Stamp) -> bool {
         self.counter(place).load(SeqCst) > since.0
     }
 
-    fn counter(&self, place: &Place) -> &AtomicU64 {
-        &self.latest[self.hasher.hash_one(place) as usize % COUNTERS]
+    fn counter_of(&self, subject: &Subject) -> &AtomicU64 {
+        match subject {
+            Subject::Name(place) => self.counter(place),
+            Subject::Directory(dir) => self.counter(dir),
+        }
+    }
+
+    fn counter(&self, key: &impl Hash) -> &AtomicU64 {
+        &self.latest[self.hasher.hash_one(key) as usize % COUNTERS]
     }
 }

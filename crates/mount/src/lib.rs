@@ -2,15 +2,16 @@
 //!
 //! * The kernel is told to remember no name and no attribute, so it asks for every step of a path.
 //!   `scout` answers them all with one request to the cluster. The kernel does keep contents, which
-//!   never change.
+//!   never change. With `--cache` both keep more: see `cache`.
 //! * A file that is open to write is a `draft`: its last saved version, with this machine's changes. The
 //!   rules in `close` say which calls save it as the next version.
 //! * `locks` exclude between processes and between mounts, and `procfs` is all that looks into other processes.
 //!
 //! `fuse` translates the kernel's requests into calls of `fs`, where they get their meaning.
-//! A mount of one `snapshot` needs none of that, and is a server of its own.
+//! A `snapshot` needs none of that, and has a server of its own.
 
 mod attributes;
+mod cache;
 mod caller;
 mod changes;
 mod close;

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use tidewater_client::{Client, DirId, FsError, Listing, Name, Stat, Time};
 
+use crate::cache::Asked;
 use crate::draft::Draft;
 use crate::error::{Error, Result};
 use crate::inodes::{Place, number_of, stat_of};
@@ -24,8 +25,10 @@ pub enum Item {
 
 pub struct Cursor {
     /// Acts for whoever opened the directory.
-    client: Client,
+    pub client: Client,
     dir: DirId,
+    /// When its snapshot was asked for, if the mount has a cache.
+    pub asked: Option<Asked>,
     /// The drafts that there were when the snapshot was taken.
     drafts: BTreeMap<Name, Arc<Draft>>,
     page: Option<Page>,
@@ -46,6 +49,7 @@ impl Cursor {
         Cursor {
             client,
             dir,
+            asked: None,
             drafts: BTreeMap::new(),
             page: None,
             ahead: None,
@@ -57,14 +61,16 @@ impl Cursor {
         self.page.is_some()
     }
 
-    /// Takes a new snapshot, and returns its time. The `drafts` are older, so one that is saved meanwhile is in one or the other.
-    pub async fn rewind(&mut self, drafts: BTreeMap<Name, Arc<Draft>>) -> Result<Time> {
-        self.drafts = drafts;
-        let listing = self.client.list_page(self.dir, None).await?;
-        let time = listing.time;
+    /// Begins a snapshot at its `first` page. The `drafts` were gathered before, so one that is saved meanwhile is in one or the other.
+    pub fn rewind(
+        &mut self,
+        drafts: BTreeMap<Name, Arc<Draft>>,
+        first: Listing,
+        asked: Option<Asked>,
+    ) -> Result<()> {
+        (self.drafts, self.asked) = (drafts, asked);
         self.read.clear();
-        self.turn_to(self.page(0, None, listing))?;
-        Ok(time)
+        self.turn_to(self.page(0, None, first))
     }
 
     /// Some items from `position` on. None only at the end.

@@ -5,17 +5,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{
     FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite,
+    ReplyXattr,
 };
 use tidewater_protocol::MAX_NAME_BYTES;
 use tidewater_protocol::volume::RegionHealth;
 
-use crate::attributes::Attributes;
+use crate::attributes::{Attributes, Lifetimes};
 use crate::error::Result;
 use crate::locks::Lock;
-
-/// For how long the kernel may rely on a name or on attributes.
-const NO_TIME: Duration = Duration::ZERO;
 
 /// The unit in which `df` is told about space.
 const BLOCK_BYTES: u32 = 4096;
@@ -44,13 +42,17 @@ macro_rules! replies {
 replies! {
     ReplyEmpty: |reply, (): ()| reply.ok(),
     ReplyDirectory: |reply, (): ()| reply.ok(),
+    ReplyDirectoryPlus: |reply, (): ()| reply.ok(),
     ReplyData: |reply, bytes: Bytes| reply.data(&bytes),
     ReplyWrite: |reply, len: u32| reply.written(len),
-    ReplyAttr: |reply, found: Attributes| reply.attr(&NO_TIME, &found.shown()),
-    ReplyEntry: |reply, found: Attributes| reply.entry(&NO_TIME, &found.into(), Generation(0)),
+    ReplyAttr: |reply, found: Attributes| reply.attr(&found.lifetimes.attributes, &found.shown()),
+    ReplyEntry: |reply, found: Attributes| {
+        let Lifetimes { name, attributes } = found.lifetimes;
+        reply.entry_with_ttls(&attributes, &name, &found.into(), Generation(0))
+    },
     ReplyOpen: |reply, (handle, flags): (FileHandle, FopenFlags)| reply.opened(handle, flags),
     ReplyCreate: |reply, (made, (handle, flags)): (Attributes, (FileHandle, FopenFlags))| {
-        reply.created(&NO_TIME, &made.into(), Generation(0), handle, flags)
+        reply.created(&Duration::ZERO, &made.into(), Generation(0), handle, flags)
     },
     ReplyLock: |reply, held: Option<Lock>| match held {
         Some(Lock { first, last, is_exclusive, process, .. }) => {

@@ -11,15 +11,16 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidewater_client::{Client, Found, FsError, Name, Time, Timed, Trace};
 use tidewater_protocol::Entry;
 
+use crate::cache::Asked;
 use crate::caller::Caller;
-use crate::changes::{Changes, Stamp};
+use crate::changes::Changes;
 use crate::inodes::Place;
 use crate::procfs::{Pid, SystemCall, WritingCall};
 
@@ -43,11 +44,20 @@ pub struct PathPrefetcher {
 
 /// The lookups that a thread's system call has yet to make, with their answers.
 pub struct Trail {
-    call: Arc<SystemCall>,
-    client: Client,
+    /// The call, and the client that acts for it. Nothing for one answer from the cache.
+    owner: Option<(Arc<SystemCall>, Client)>,
     steps: VecDeque<(Place, Answer)>,
-    stamp: Stamp,
-    begun_at: Instant,
+    asked: Asked,
+}
+
+impl Trail {
+    pub fn recalled(place: &Place, answer: Answer, asked: Asked) -> Trail {
+        Trail { owner: None, steps: [(place.clone(), answer)].into(), asked }
+    }
+
+    pub fn is_recalled(&self) -> bool {
+        self.owner.is_none()
+    }
 }
 
 impl PathPrefetcher {
@@ -61,7 +71,7 @@ impl PathPrefetcher {
     }
 
     pub fn drop_old(&self) {
-        self.trails.lock().retain(|_, trail| trail.begun_at.elapsed() < LIFETIME);
+        self.trails.lock().retain(|_, trail| trail.asked.at.elapsed() < LIFETIME);
     }
 
     /// Answers a lookup from the caller's `trail`, or from a new one, unless it must be made alone.
@@ -71,26 +81,27 @@ impl PathPrefetcher {
         trail: Option<Trail>,
         place: &Place,
         changes: &Changes,
-    ) -> Option<Answer> {
+    ) -> Option<(Answer, Asked)> {
         let mut trail = match trail {
             Some(trail) if self.goes_on(caller, &trail, place).await => trail,
-            _ => Box::pin(self.trace(caller, place, changes.stamp())).await?,
+            _ => Box::pin(self.trace(caller, place, Asked::now(changes))).await?,
         };
-        caller.go_on_with(&trail.client);
-        let (_, answer) = trail.steps.pop_front()?;
+        trail.owner.iter().for_each(|(_, client)| caller.go_on_with(client));
+        let ((_, answer), asked) = (trail.steps.pop_front()?, trail.asked);
         // The kernel knows of its own changes, and would take an older answer for a newer change.
-        if changes.may_include(place, trail.stamp) {
+        if changes.may_include(place, asked.stamp) {
             return None;
         }
         if answer.is_ok() && !trail.steps.is_empty() {
             self.trails.lock().insert(caller.thread, trail);
         }
-        Some(answer)
+        Some((answer, asked))
     }
 
     async fn goes_on(&self, caller: &Caller, trail: &Trail, place: &Place) -> bool {
+        let Some((own, _)) = &trail.owner else { return true };
         trail.steps.front().is_some_and(|(next, _)| next == place)
-            && self.call_of(caller).await.is_some_and(|call| call == trail.call)
+            && self.call_of(caller).await.is_some_and(|call| call == *own)
     }
 
     /// The system call that the caller is in, if that can be read now.
@@ -104,7 +115,7 @@ impl PathPrefetcher {
         window.may_be_writing().await.then_some(window)?.call_within(PATIENCE).await?.if_writing()
     }
 
-    async fn trace(&self, caller: &Caller, from: &Place, stamp: Stamp) -> Option<Trail> {
+    async fn trace(&self, caller: &Caller, from: &Place, asked: Asked) -> Option<Trail> {
         let call = self.call_of(caller).await?;
         let routes = routes(&call.paths, from.name.as_bytes());
         if routes.iter().all(|names| names.len() == 1) {
@@ -113,13 +124,7 @@ impl PathPrefetcher {
         let client = caller.client().with_timeout(PATIENCE);
         let walks = in_time_order(routes.len(), |n| walk(&client, from, &routes[n])).await.ok()?;
         let steps = in_order(walks.into_iter().zip(routes.iter().map(Vec::len)));
-        Some(Trail {
-            call,
-            client: caller.client().clone(),
-            steps,
-            stamp,
-            begun_at: Instant::now(),
-        })
+        Some(Trail { owner: Some((call, caller.client().clone())), steps, asked })
     }
 }
 

@@ -1,4 +1,4 @@
-//! Calls that take hold of a directory or a file, and the writes that start from one, outside the primary.
+//! Calls that take hold of a directory or a file, and the writes that start from one, outside the primary or with a cache.
 //!
 //! A write from a working directory or a descriptor has no path left to check. So the path is checked when the
 //! directory is entered or opened. Where that cannot be done, its lookups are kept for the write to judge.
@@ -34,7 +34,7 @@ impl FileSystem {
     /// Checks the path of a `chdir`, for which the kernel asks whether the caller may search `ino`.
     pub async fn check_entering(&self, caller: &Caller, ino: Ino) -> Result<()> {
         let Id::Directory(dir) = self.inode(ino)?.stat.id else { return Ok(()) };
-        if !self.writes_from_afar() {
+        if !self.lookups_may_lag() {
             return Ok(());
         }
         let walked = match grip_of(caller).await {
@@ -59,7 +59,7 @@ impl FileSystem {
         let Ok(Attributes { ino, stat: Stat { id: Id::Directory(dir), .. }, .. }) = found else {
             return found;
         };
-        if !self.writes_from_afar() {
+        if !self.lookups_may_lag() {
             return found;
         }
         let may_be_last = |call: Option<Arc<SystemCall>>| {
@@ -70,7 +70,7 @@ impl FileSystem {
             Grip::Unseen => true,
             _ => return found,
         };
-        let walked = self.walks.so_far(caller.thread);
+        let walked = self.walk_so_far(caller, ino);
         if is_glimpse && Box::pin(self.client.suspects_outage()).await {
             note_outage(&self.client, &walked.steps);
         }
@@ -92,7 +92,7 @@ impl FileSystem {
         end: (Ino, DirId),
         flags: i32,
     ) -> Result<()> {
-        if !self.writes_from_afar() || caller.walked.steps.is_empty() {
+        if !self.lookups_may_lag() || caller.walked.steps.is_empty() {
             return Ok(());
         }
         let seen = match caller.window() {
@@ -110,7 +110,7 @@ impl FileSystem {
     }
 
     pub(super) async fn note_opening(&self, caller: &Caller, handle: Handle, end: (Ino, DirId)) {
-        if self.writes_from_afar() {
+        if self.lookups_may_lag() {
             let steps = self.whole_path(caller, &caller.walked, end).await;
             self.openings.open(handle, self.process_of(caller.thread), end.0, steps);
         }
@@ -124,7 +124,7 @@ impl FileSystem {
         (ino, dir): (Ino, DirId),
     ) -> Result<()> {
         let (steps, _) = trace(&walked.steps, (ino, dir));
-        let checked = if walked.hops.is_empty() {
+        let checked = if walked.hops.is_empty() || !self.may_lag(walked) {
             Some(Ok(()))
         } else {
             let on_path = caller.client().after_hops(walked.hops.clone());
@@ -184,7 +184,7 @@ impl FileSystem {
     /// Ends a thread's walk, because it has made another request.
     pub fn take_walk(&self, thread: Pid) -> Walked {
         let walked = self.walks.take(thread);
-        if self.writes_from_afar() && walked.end.is_some() {
+        if self.lookups_may_lag() && walked.end.is_some() {
             self.past_walks.note(thread, &walked);
         }
         walked
@@ -192,7 +192,7 @@ impl FileSystem {
 
     /// Notes a rename by this mount, which is known to have come after the lookups so far.
     pub(super) fn note_own_move(&self, places: [&Place; 2], time: Time) {
-        if self.writes_from_afar() {
+        if self.lookups_may_lag() {
             self.openings.moved(places, time);
             self.doubts.moved(places, time);
             for open in self.files.all() {
@@ -203,7 +203,7 @@ impl FileSystem {
 
     /// Refuses a write in or to `ino` if it starts at a directory or a file that the caller came to by a stale path.
     pub async fn require_current_start(&self, caller: &Caller, ino: Ino) -> Result<()> {
-        if !self.writes_from_afar() {
+        if !self.lookups_may_lag() {
             return Ok(());
         }
         let steps = match self.end_of_walk(caller, ino)? {
@@ -247,6 +247,11 @@ impl FileSystem {
     async fn steps_to(&self, caller: &Caller, starts: HashSet<(Ino, DirId)>) -> Steps {
         let mut steps = Steps::new();
         for start in starts.into_iter().filter(|it| it.1 != DirId::ROOT) {
+            if let Some(caching) = self.caching()
+                && self.openings.steps_to(self.process_of(caller.thread), start).is_none()
+            {
+                steps.extend(caching.steps_to_descriptor(caller, start.0).unwrap_or_default());
+            }
             let visits = self
                 .desk
                 .inodes

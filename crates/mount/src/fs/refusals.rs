@@ -34,8 +34,9 @@ impl FileSystem {
         (parent, place): (Ino, &Place),
     ) -> Result<Attributes> {
         let found = self.find(caller, trail, parent, place.clone()).await;
-        if self.writes_from_afar()
+        if self.lookups_may_lag()
             && let Some(call) = self.scout.writing_call_of(caller).await
+            && (self.writes_from_afar() || self.walk_so_far(caller, parent).is_cached)
         {
             return Box::pin(self.confirm_refusal(caller, &call, (parent, place), found)).await;
         }
@@ -143,7 +144,7 @@ impl FileSystem {
         call: &WritingCall,
         (parent, place): (Ino, &Place),
     ) -> bool {
-        let (steps, starts) = trace(&self.walks.so_far(caller.thread).steps, (parent, place.dir));
+        let (steps, starts) = trace(&self.walk_so_far(caller, parent).steps, (parent, place.dir));
         let names = steps.iter().map(|it| &it.hop.name).chain([&place.name]);
         let has_link = steps.iter().any(|it| matches!(it.hop.to, Passed::Link(_)));
         let before = call.before(&names.map(Name::as_bytes).collect::<Vec<_>>());
@@ -164,7 +165,7 @@ impl FileSystem {
         call: &WritingCall,
         (parent, place): (Ino, &Place),
     ) -> Result<bool> {
-        let steps = self.walks.so_far(caller.thread).steps;
+        let steps = self.walk_so_far(caller, parent).steps;
         let source = self.walks.source(caller.thread).map(|it| (it.parent, it.place.dir));
         let source = source.filter(|_| matches!(call.action, Action::Rename { .. }));
         let is_here = |it: &Step| (it.hop.dir, &it.hop.name) == (place.dir, &place.name);

@@ -23,7 +23,7 @@ use crate::caller::Caller;
 use crate::changes::Stamp;
 use crate::draft::Draft;
 use crate::error::{Error, Result};
-use crate::inodes::{Ino, Inode, Place, Trail, stat_of_found};
+use crate::inodes::{Ino, Inode, Place, Trail, is_veiled, stat_of_found};
 use crate::procfs::Pid;
 use crate::reading::Reading;
 
@@ -49,17 +49,29 @@ impl FileSystem {
             return Ok(file);
         }
         let place = inode.place.as_ref().ok_or(Error::WALK_AGAIN)?;
+        let walk_again = || {
+            // The cache must not give the same answer again.
+            self.cache.iter().for_each(|_| self.desk.changes.note(place));
+            Error::WALK_AGAIN
+        };
         let found = match caller.client().lookup(place).await {
             // It is for the kernel's walk to find the name free, since an open may then create the file.
-            Err(error) if error.is(FsError::NotFound) => return Err(Error::WALK_AGAIN),
+            Err(error) if error.is(FsError::NotFound) => return Err(walk_again()),
             found => found?,
         };
         let stat = stat_of_found(&found);
         match found.value.entry {
             Entry::File(file) if inode.is(&stat, Some(&file)) => {
-                Ok(self.desk.inodes.lock().get(ino)?.learn_file(file).clone())
+                let mut inodes = self.desk.inodes.lock();
+                let inode = inodes.get(ino)?;
+                // Other users come to a kept name without a lookup of their own.
+                let is_for_all = inode.kept.is_none() || !is_veiled(&file);
+                if !is_for_all && inode.file.is_none() {
+                    inode.stat.access = file.access;
+                }
+                Ok(if is_for_all { inode.learn_file(file).clone() } else { file.into() })
             }
-            _ => Err(Error::WALK_AGAIN),
+            _ => Err(walk_again()),
         }
     }
 

@@ -4,30 +4,72 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::{
-    AccessFlags, Errno, FileHandle, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
-    IoctlFlags, KernelConfig, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyDirectoryPlus,
+    AccessFlags, Errno, FileHandle, Filesystem, FopenFlags, INodeNo, InitFlags, IoctlFlags,
+    KernelConfig, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyDirectoryPlus,
     ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyOpen, ReplyStatfs, ReplyXattr, Request,
 };
 use futures::FutureExt;
 use tidewater_client::{FsError, Name};
+use tidewater_protocol::Access;
 use tidewater_protocol::MAX_NAME_BYTES;
 use tokio::runtime::Handle as Runtime;
+use tokio::time::sleep;
 
-use super::tree::{FOR_GOOD, Tree};
+use super::inodes::SNAPSHOTS;
+use super::tree::{Checker, Row, Tree};
+use crate::attributes::file_type;
+use crate::cache::add_row;
+use crate::caller::Caller;
+use crate::draft::Desk;
 use crate::error::Error;
+use crate::fs::permissions_for;
 use crate::fuse::{MAX_BACKGROUND_REQUESTS, MAX_REQUEST_BYTES};
 use crate::reply::Reply;
+
+/// The pause before a read that could not be served is tried again. A guess.
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 pub struct Fuse {
     pub tree: Arc<Tree>,
     pub runtime: Runtime,
+    /// That of the mount of the whole tree, if this serves its `/.snapshots`.
+    pub desk: Option<Arc<Desk>>,
 }
 
 impl Fuse {
+    /// Nothing unless the tree checks permissions.
+    fn caller(&self, request: &Request) -> Option<Caller> {
+        let desk = self.desk.as_ref().filter(|_| self.tree.checker == Checker::Tree)?;
+        Some(Caller::new(
+            request.pid(),
+            desk,
+            desk.client.clone(),
+            request.uid().zip(request.gid()),
+        ))
+    }
+
+    /// Gives the `answer` to a caller who has the `wanted` permissions.
+    fn allow<R: Reply<Value: Send>>(
+        &self,
+        (request, reply): (&Request, R),
+        (ino, wanted): (INodeNo, u16),
+        answer: R::Value,
+    ) {
+        let caller = self.caller(request);
+        self.run(async move |tree| {
+            reply.send(tree.require_access(caller.as_ref(), ino.0, wanted).await.map(|()| answer));
+        });
+    }
+
     /// What the client has cached is answered on the thread that took the request.
     fn run<F: Future<Output = ()> + Send + 'static>(&self, work: impl FnOnce(Arc<Tree>) -> F) {
+        if self.desk.as_ref().is_some_and(|it| it.outages.is_cut_off()) {
+            // The runtime may be gone. A reply that is dropped says `EIO`.
+            return;
+        }
         let (_inside, mut work) = (self.runtime.enter(), Box::pin(work(self.tree.clone())));
         if work.as_mut().now_or_never().is_none() {
             self.runtime.spawn(work);
@@ -49,11 +91,10 @@ impl Filesystem for Fuse {
         if accepted { Ok(()) } else { Err(io::ErrorKind::InvalidInput.into()) }
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let name = Name::new(name.as_bytes());
-        self.run(async move |tree| match async { tree.lookup(parent.0, name?).await }.await {
-            Ok(attributes) => reply.entry(&FOR_GOOD, &attributes, Generation(0)),
-            Err(error) => reply.error(error.into()),
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (caller, name) = (self.caller(request), Name::new(name.as_bytes()));
+        self.run(async move |tree| {
+            reply.send(async { tree.lookup(caller.as_ref(), parent.0, name?).await }.await);
         });
     }
 
@@ -63,7 +104,7 @@ impl Filesystem for Fuse {
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         self.run(async move |tree| match tree.attributes(ino.0).await {
-            Ok(attributes) => reply.attr(&FOR_GOOD, &attributes),
+            Ok(found) => reply.attr(&found.lifetimes.attributes, &found.into()),
             Err(error) => reply.error(error.into()),
         });
     }
@@ -73,22 +114,25 @@ impl Filesystem for Fuse {
     }
 
     /// `ENOSYS` tells the kernel to open all files by itself from now on.
-    fn open(&self, _: &Request, ino: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        if self.tree.kernel_checks {
+    fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if self.tree.checker == Checker::Kernel {
             return reply.error(Errno::ENOSYS);
         }
-        let opened = (FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE);
-        self.run(async move |tree| reply.send(tree.require_open(ino.0).await.map(|()| opened)));
+        let opened = (FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH);
+        self.allow((request, reply), (ino, permissions_for(flags.0)), opened);
     }
 
-    fn access(&self, _: &Request, ino: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
-        self.run(async move |tree| {
-            reply.send(tree.require_access(ino.0, wanted.bits() as u16).await)
-        });
+    fn access(&self, request: &Request, ino: INodeNo, wanted: AccessFlags, reply: ReplyEmpty) {
+        self.allow((request, reply), (ino, wanted.bits() as u16), ());
     }
 
-    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        reply.error(Errno::ENOSYS);
+    fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        if self.desk.is_none() {
+            return reply.error(Errno::ENOSYS);
+        }
+        let mut flags = FopenFlags::empty();
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_CACHE_DIR, ino.0 != SNAPSHOTS);
+        self.allow((request, reply), (ino, Access::READ), (FileHandle(0), flags));
     }
 
     fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
@@ -101,48 +145,100 @@ impl Filesystem for Fuse {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         ino: INodeNo,
         _: FileHandle,
         offset: u64,
         len: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        self.run(async move |tree| reply.send(tree.read(ino.0, offset, len as usize).await));
+        let (desk, thread) = (self.desk.clone(), request.pid());
+        let noted = desk.as_ref().map(|it| it.outages.note_read(thread, owner.is_some()));
+        // A read cannot say "retry later", so it waits.
+        self.run(async move |tree| {
+            let read = || tree.read(ino.0, offset, len as usize);
+            let bytes = match desk {
+                Some(desk) => desk.outages.ride_out(thread, read).await,
+                None => loop {
+                    match read().await {
+                        Err(Error::OUT_OF_REACH) => sleep(RETRY_PAUSE).await,
+                        bytes => break bytes,
+                    }
+                },
+            };
+            drop(noted);
+            reply.send(bytes);
+        });
+    }
+
+    fn readdir(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        mut reply: ReplyDirectory,
+    ) {
+        let caller = self.caller(request);
+        self.run(async move |tree| {
+            let take = |Row { next, name, shown }: Row| {
+                !reply.add(
+                    INodeNo(shown.ino),
+                    next,
+                    file_type(shown.stat.kind),
+                    OsStr::from_bytes(name),
+                )
+            };
+            let listed = tree.list(caller.as_ref(), (ino.0, offset), false, take).await;
+            reply.send(listed);
+        });
     }
 
     fn readdirplus(
         &self,
-        _: &Request,
+        request: &Request,
         ino: INodeNo,
         _: FileHandle,
         offset: u64,
         mut reply: ReplyDirectoryPlus,
     ) {
-        self.run(async move |tree| match tree.list(ino.0, offset, &mut reply).await {
-            Ok(()) => reply.ok(),
-            Err(error) => reply.error(error.into()),
+        let caller = self.caller(request);
+        self.run(async move |tree| {
+            let take = |Row { next, name, shown }: Row| {
+                add_row(&mut reply, next, OsStr::from_bytes(name), shown)
+            };
+            let listed = tree.list(caller.as_ref(), (ino.0, offset), true, take).await;
+            reply.send(listed);
         });
     }
 
-    fn getxattr(&self, _: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+    fn getxattr(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        name: &OsStr,
+        room: u32,
+        reply: ReplyXattr,
+    ) {
         if !name.as_bytes().starts_with(b"user.") {
             return reply.error(Errno::EOPNOTSUPP);
         }
-        let name = name.to_owned();
+        let (caller, name) = (self.caller(request), name.to_owned());
         self.run(async move |tree| {
-            let value = tree.xattrs(ino.0).await.map(|all| all.get(name.as_bytes()));
+            let value =
+                tree.xattrs(caller.as_ref(), ino.0).await.map(|all| all.get(name.as_bytes()));
             reply.send(
                 value.and_then(|value| Ok((value.ok_or(Error::from(FsError::NoXattr))?, room))),
             );
         });
     }
 
-    fn listxattr(&self, _: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
+    fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
+        let caller = self.caller(request);
         self.run(async move |tree| {
-            let xattrs = tree.xattrs(ino.0).await;
+            let xattrs = tree.xattrs(caller.as_ref(), ino.0).await;
             reply.send(
                 xattrs.map(|all| {
                     (all.names().flat_map(|it| it.into_iter().chain([0])).collect(), room)
@@ -153,7 +249,7 @@ impl Filesystem for Fuse {
 
     fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
         const BLOCK_BYTES: u32 = 4096;
-        let totals = self.tree.snapshot.totals;
+        let totals = self.tree.snapshot.as_ref().map(|it| it.totals).unwrap_or_default();
         let (blocks, inodes) =
             (totals.bytes.div_ceil(BLOCK_BYTES.into()), totals.directories + totals.files);
         reply.statfs(blocks, 0, 0, inodes, 0, BLOCK_BYTES, MAX_NAME_BYTES as u32, BLOCK_BYTES);

@@ -1,8 +1,11 @@
-//! A read-only mount of one snapshot.
+//! A read-only mount of one snapshot, and `/.snapshots` on a mount of the whole tree.
 //!
 //! Nothing in a snapshot changes, so the kernel keeps its names, absences, attributes, listings and contents for good,
 //! checks permissions and grants locks itself, and opens files without asking. A warm program reaches neither the
 //! cluster nor this process. `fuse` takes the requests, `tree` answers them, and `inodes` is what the kernel has been given.
+//!
+//! A mount of the whole tree passes the requests for `/.snapshots` to the same code. Its kernel checks no permissions,
+//! so there each open is asked about, and so is each name in a directory that is closed to anybody.
 
 mod fuse;
 mod inodes;
@@ -15,13 +18,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{MountOption, Session, SessionUnmounter};
-use tidewater_client::{Client, Snapshot, User};
+use tidewater_client::{Client, Snapshot};
 use tidewater_net::Task;
 use tokio::runtime::Handle as Runtime;
 use tokio::time::{sleep, timeout};
 
-use self::fuse::Fuse;
-use self::tree::Tree;
+pub use self::fuse::Fuse;
+pub use self::inodes::{SNAPSHOTS, is_in_snapshots};
+pub use self::tree::{Checker, Tree};
 use crate::guard::Guard;
 use crate::mount::{
     GRACE, Options, clear_dead_mount, device_of, require_outside, widen_read_ahead,
@@ -58,10 +62,12 @@ impl SnapshotMount {
         let kernel_checks = options.speaks_for_anyone();
         let mut config = Options { read_only: true, ..options }.config();
         config.mount_options.extend(kernel_checks.then_some(MountOption::DefaultPermissions));
-        let client = if kernel_checks { client.as_user(User::ROOT) } else { client };
-        let tree = Arc::new(Tree::new(client, snapshot, kernel_checks));
-        let (fuse, at) =
-            (Fuse { tree: tree.clone(), runtime: Runtime::current() }, directory.clone());
+        let checker = if kernel_checks { Checker::Kernel } else { Checker::Client };
+        let tree = Arc::new(Tree::new(client, Some(snapshot), checker));
+        let (fuse, at) = (
+            Fuse { tree: tree.clone(), runtime: Runtime::current(), desk: None },
+            directory.clone(),
+        );
         let mut session = env.blocking(move || Session::new(fuse, at, &config)).await?;
         let (device, connection) = (device_of(&directory)?, session.as_fd().try_clone_to_owned()?);
         let kernel =
@@ -84,7 +90,7 @@ impl SnapshotMount {
         let SnapshotMount { tree, kernel, mut unmounter, mut session, _guard } = self;
         tokio::select! {
             ended = &mut session => return ended,
-            () = tidy(&tree, &kernel) => {}
+            () = tidy(tree.clone(), kernel.clone()) => {}
             () = stop => {}
         }
         // Unmounting goes by path, and after `umount -l` another mount may have taken that.
@@ -97,7 +103,7 @@ impl SnapshotMount {
     }
 }
 
-async fn tidy(tree: &Tree, kernel: &Arc<Kernel>) {
+pub async fn tidy(tree: Arc<Tree>, kernel: Arc<Kernel>) {
     // The kernel keeps what programs hold, which may be any number.
     let mut fewest = 0;
     loop {

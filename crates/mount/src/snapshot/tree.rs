@@ -1,30 +1,32 @@
 //! What each of the kernel's requests finds in the snapshot.
 
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fuser::{FileAttr, Generation, INodeNo, ReplyDirectoryPlus};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tidewater_client::{
-    Client, DirId, Error as ClientError, FsError, Id, Listed, Listing, Name, Reader, Snapshot,
-    Stat, Xattrs,
+    Client, DirId, Error as ClientError, FsError, Id, Kind, Listed, Listing, Name, Reader,
+    Snapshot, Snapshots, Stat, User, Xattrs,
 };
 use tidewater_protocol::read::List;
-use tidewater_protocol::{HashMap, RpcError, is_closed_to};
+use tidewater_protocol::snapshot::MAX_ENTRIES;
+use tidewater_protocol::{Access, HashMap, RpcError};
 use tokio::sync::OnceCell;
-use tokio::time::sleep;
 
 use super::inodes::{Inodes, Node};
-use crate::attributes::Attributes;
+use crate::attributes::{Attributes, Lifetimes};
+use crate::caller::Caller;
 use crate::error::{Error, Result};
-use crate::inodes::{Ino, ROOT, number_of};
+use crate::inodes::{Ino, ROOT, stat_of};
 
 /// For how long the kernel may rely on any answer.
-pub const FOR_GOOD: Duration = Duration::from_secs(u32::MAX as u64);
+pub const FOR_GOOD: Lifetimes = Lifetimes { name: LONGEST, attributes: LONGEST };
+const LONGEST: Duration = Duration::from_secs(u32::MAX as u64);
+
+/// For how long it keeps a snapshot's own name, which goes when that is deleted. As long as the client does.
+const SNAPSHOT_NAME_LIFETIME: Duration = Duration::from_secs(1);
 
 /// So many directories can be listed at once before any page is made twice. A guess: each takes up to 150 kB.
 const CACHED_PAGES: usize = 256;
@@ -32,14 +34,11 @@ const CACHED_PAGES: usize = 256;
 /// With more open files than this, those that no read is using are closed at once. A guess.
 const MAX_OPEN_FILES: usize = 1024;
 
-/// The pause before a read that could not be served is tried again. A guess.
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
-
 pub struct Tree {
     pub client: Client,
-    pub snapshot: Arc<Snapshot>,
-    /// Whether the kernel checks each caller's permissions. Otherwise the client checks its own user's.
-    pub kernel_checks: bool,
+    /// Nothing if it is all of `/.snapshots`.
+    pub snapshot: Option<Arc<Snapshot>>,
+    pub checker: Checker,
     pub inodes: Mutex<Inodes>,
     /// Pages of listings by their numbers. The kernel goes by offsets, and the client by names.
     pages: Cache<(DirId, usize), Arc<Listing>>,
@@ -49,10 +48,35 @@ pub struct Tree {
 
 type SharedReader = Arc<OnceCell<Reader>>;
 
+/// Who checks permissions.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Checker {
+    Kernel,
+    /// All callers act as its one user.
+    Client,
+    /// It checks each caller. The kernel then keeps no name in a directory that is closed to anybody.
+    Tree,
+}
+
+/// One line of a listing.
+pub struct Row<'a> {
+    /// Where the listing goes on after it.
+    pub next: u64,
+    pub name: &'a [u8],
+    pub shown: Attributes,
+}
+
 impl Tree {
-    pub fn new(client: Client, snapshot: Arc<Snapshot>, kernel_checks: bool) -> Tree {
-        let (inodes, pages) = (Inodes::new(snapshot.top()).into(), Cache::new(CACHED_PAGES));
-        Tree { client, snapshot, kernel_checks, inodes, pages, open: Mutex::default() }
+    pub fn new(client: Client, snapshot: Option<Arc<Snapshot>>, checker: Checker) -> Tree {
+        let client = if checker == Checker::Client { client } else { client.as_user(User::ROOT) };
+        let top = snapshot.as_ref().map_or(DirId::SNAPSHOTS, |it| it.top());
+        let (inodes, pages) = (Inodes::new(top).into(), Cache::new(CACHED_PAGES));
+        Tree { client, snapshot, checker, inodes, pages, open: Mutex::default() }
+    }
+
+    /// Acts for the `caller`, if the tree has to check that.
+    fn client_for(&self, caller: Option<&Caller>) -> Client {
+        caller.map_or_else(|| self.client.clone(), |it| self.client.as_user(it.user().clone()))
     }
 
     fn path(&self, ino: Ino) -> Result<(DirId, Vec<u8>)> {
@@ -62,84 +86,129 @@ impl Tree {
         })
     }
 
-    pub async fn attributes(&self, ino: Ino) -> Result<FileAttr> {
+    pub async fn attributes(&self, ino: Ino) -> Result<Attributes> {
         let mut stat = self.client.lstat(self.path(ino)?).await?;
-        if ino == ROOT && self.kernel_checks {
-            stat.access = self.snapshot.ancestors.folded_into(stat.access);
+        if let (ROOT, Checker::Kernel, Some(snapshot)) = (ino, self.checker, &self.snapshot) {
+            stat.access = snapshot.ancestors.folded_into(stat.access);
         }
-        Ok(Attributes::new(ino, stat).into())
+        Ok(Attributes { lifetimes: FOR_GOOD, ..Attributes::new(ino, stat) })
+    }
+
+    /// For how long the kernel may keep the names in a directory with these attributes.
+    fn name_lifetime(&self, directory: &Stat) -> Duration {
+        let is_closed =
+            self.checker == Checker::Tree && !directory.access.allows_all(Access::SEARCH);
+        if is_closed || directory.id == Id::Directory(DirId::SNAPSHOTS) {
+            Duration::ZERO
+        } else {
+            LONGEST
+        }
     }
 
     /// For a name that is absent the inode is zero, which the kernel remembers like any other answer.
-    pub async fn lookup(&self, parent: Ino, name: Name) -> Result<FileAttr> {
-        let (dir, _) = self.path(parent)?;
-        match self.client.lstat((dir, &name)).await {
-            Err(error) if error.is(FsError::NotFound) => {
-                Ok(FileAttr { ino: INodeNo(0), ..self.attributes(parent).await? })
+    pub async fn lookup(
+        &self,
+        caller: Option<&Caller>,
+        parent: Ino,
+        name: Name,
+    ) -> Result<Attributes> {
+        let ((dir, _), directory) = (self.path(parent)?, self.attributes(parent).await?);
+        caller.map_or(Ok(()), |it| it.require(directory.stat.access, Access::SEARCH))?;
+        let mut lifetimes = Lifetimes { name: self.name_lifetime(&directory.stat), ..FOR_GOOD };
+        if dir == DirId::SNAPSHOTS {
+            let snapshot = Snapshots::of(&self.client_for(caller)).find(name.as_bytes()).await?;
+            if caller.is_none() || snapshot.ancestors.restrictions() == 0 {
+                lifetimes.name = SNAPSHOT_NAME_LIFETIME;
             }
-            stat => Ok(self.give((parent, dir), &name, stat?)),
         }
+        let found = match self.client.lstat((dir, &name)).await {
+            Err(error) if error.is(FsError::NotFound) => Attributes { ino: 0, ..directory },
+            stat => self.give((parent, dir), &name, stat?),
+        };
+        Ok(Attributes { lifetimes, ..found })
     }
 
-    fn give(&self, (parent, dir): (Ino, DirId), name: &Name, stat: Stat) -> FileAttr {
+    fn give(&self, (parent, dir): (Ino, DirId), name: &Name, stat: Stat) -> Attributes {
         let node = match stat.id {
             Id::Directory(id) => Node::Directory(id),
             Id::File(_) => Node::File(dir, name.clone()),
         };
-        Attributes::new(self.inodes.lock().add(number_of(&stat), parent, node), stat).into()
+        Attributes::new(self.inodes.lock().add(&stat, parent, node), stat)
     }
 
-    /// Fills `reply` with the entries from `offset` on. The first two are `.` and `..`.
-    pub async fn list(&self, ino: Ino, offset: u64, reply: &mut ReplyDirectoryPlus) -> Result<()> {
+    /// Offers the rows from `offset` on, until `take` refuses one. The first two are `.` and `..`.
+    /// If the listing `gives_inodes`, each other row that is taken counts as a lookup.
+    pub async fn list(
+        &self,
+        caller: Option<&Caller>,
+        (ino, offset): (Ino, u64),
+        gives_inodes: bool,
+        mut take: impl FnMut(Row) -> bool,
+    ) -> Result<()> {
+        const PAGE: usize = List::MAX_LIMIT as usize;
         let (Node::Directory(dir), parent) = self.inodes.lock().get(ino)? else {
             return Err(FsError::NotDirectory.into());
         };
-        let mut is_full = |index: u64, name: &[u8], attributes: FileAttr| {
-            let name = OsStr::from_bytes(name);
-            reply.add(attributes.ino, index + 1, name, &FOR_GOOD, &attributes, Generation(0))
-        };
-        for (index, name, number) in [(0, ".", ino), (1, "..", parent)] {
-            if index >= offset {
-                let attributes = FileAttr { ino: INodeNo(number), ..self.attributes(ino).await? };
-                is_full(index, name.as_bytes(), attributes);
+        let directory = self.attributes(ino).await?;
+        let lifetimes = Lifetimes { name: self.name_lifetime(&directory.stat), ..FOR_GOOD };
+        for (next, name, ino) in [(1, ".", ino), (2, "..", parent)] {
+            if next > offset {
+                take(Row { next, name: name.as_bytes(), shown: Attributes { ino, ..directory } });
             }
         }
-        for index in offset.max(2).. {
-            let (name, stat) = match self.entry(dir, index as usize - 2).await {
-                Ok(Some(entry)) => entry,
-                Err(error) if index == offset => return Err(error),
+        let mut page = None;
+        for index in offset.max(2) as usize - 2.. {
+            let row = async {
+                if page.is_none() || index % PAGE == 0 {
+                    page = self.page(caller, dir, index / PAGE).await?;
+                }
+                let Some((time, (name, listed))) = page
+                    .as_ref()
+                    .and_then(|it| Some((it.time, it.entries.get(index % PAGE)?.clone())))
+                else {
+                    return Ok::<_, Error>(None);
+                };
+                Ok(Some(match listed {
+                    // One snapshot that is damaged must not hide the others.
+                    Listed::Directory(id) if gives_inodes && dir != DirId::SNAPSHOTS => {
+                        (name, self.client.stat(id).await?, lifetimes)
+                    }
+                    Listed::Directory(_) => (name, stat_of(listed, time), Lifetimes::default()),
+                    Listed::File(_) => (name, stat_of(listed, time), lifetimes),
+                }))
+            };
+            let next = index as u64 + 3;
+            let (name, stat, lifetimes) = match row.await {
+                Ok(Some(row)) => row,
+                Err(error) if next - 1 == offset => return Err(error),
                 // The lookups so far have been counted, so the kernel must get them.
                 Ok(None) | Err(_) => break,
             };
-            let attributes = self.give((ino, dir), &name, stat);
-            if is_full(index, name.as_bytes(), attributes) {
-                self.inodes.lock().forget(attributes.ino.0, 1);
+            let shown = match gives_inodes {
+                true => Attributes { lifetimes, ..self.give((ino, dir), &name, stat) },
+                false => Attributes::new(self.inodes.lock().number_of(&stat), stat),
+            };
+            if !take(Row { next, name: name.as_bytes(), shown }) {
+                self.inodes.lock().forget(shown.ino, gives_inodes.into());
                 break;
             }
         }
         Ok(())
     }
 
-    async fn entry(&self, dir: DirId, index: usize) -> Result<Option<(Name, Stat)>> {
-        const PAGE: usize = List::MAX_LIMIT as usize;
-        let page = self.page(dir, index / PAGE).await?;
-        let Some((name, listed)) = page.as_ref().and_then(|it| it.entries.get(index % PAGE)) else {
-            return Ok(None);
-        };
-        let stat = match *listed {
-            Listed::Directory(id) => self.client.stat(id).await?,
-            Listed::File(file) => Stat::of_file(file, self.snapshot.published),
-        };
-        Ok(Some((name.clone(), stat)))
-    }
-
-    /// In a snapshot every page but the last is full.
-    async fn page(&self, dir: DirId, wanted: usize) -> Result<Option<Arc<Listing>>> {
+    /// Every page but the last is full. Those of `/.snapshots` change, and differ from user to user.
+    async fn page(
+        &self,
+        caller: Option<&Caller>,
+        dir: DirId,
+        wanted: usize,
+    ) -> Result<Option<Arc<Listing>>> {
         // A program can seek to any offset.
-        let totals = self.snapshot.totals;
-        if wanted as u64 > (totals.directories + totals.files) / u64::from(List::MAX_LIMIT) {
+        if wanted as u64 > MAX_ENTRIES / u64::from(List::MAX_LIMIT) {
             return Ok(None);
         }
+        let is_fixed = dir != DirId::SNAPSHOTS;
+        let client = self.client_for(caller.filter(|_| !is_fixed));
         let mut known = (0..=wanted).rev().find_map(|it| Some((it, self.pages.get(&(dir, it))?)));
         loop {
             let (number, after) = match known {
@@ -148,8 +217,10 @@ impl Tree {
                 Some((number, page)) => (number + 1, page.entries.last().map(|it| it.0.clone())),
                 None => (0, None),
             };
-            let page = Arc::new(self.client.list_page(dir, after).await?);
-            self.pages.insert((dir, number), page.clone());
+            let page = Arc::new(client.list_page(dir, after).await?);
+            if is_fixed {
+                self.pages.insert((dir, number), page.clone());
+            }
             known = Some((number, page));
         }
     }
@@ -158,39 +229,44 @@ impl Tree {
         Ok(self.client.read_link(self.path(ino)?).await?.value)
     }
 
-    pub async fn xattrs(&self, ino: Ino) -> Result<Xattrs> {
-        Ok(self.client.xattrs(self.path(ino)?).await?.value)
+    pub async fn xattrs(&self, caller: Option<&Caller>, ino: Ino) -> Result<Xattrs> {
+        Ok(self.client_for(caller).xattrs(self.path(ino)?).await?.value)
     }
 
-    /// Fails unless the client's user may read or run the file.
-    pub async fn require_open(&self, ino: Ino) -> Result<()> {
-        let Stat { kind, access, .. } = self.client.lstat(self.path(ino)?).await?;
-        require(!is_closed_to(self.client.user(), kind, access))
-    }
-
-    pub async fn require_access(&self, ino: Ino, wanted: u16) -> Result<()> {
-        require(self.client.lstat(self.path(ino)?).await?.access.allows(self.client.user(), wanted))
-    }
-
-    /// A read cannot say "retry later", so it waits for as long as the bytes may yet come.
-    pub async fn read(&self, ino: Ino, offset: u64, len: usize) -> Result<Bytes> {
-        let path = self.path(ino)?;
-        loop {
-            let shared = self.reader_of(ino);
-            let open = || async { self.client.open_found(self.client.lookup(&path).await?).await };
-            let read = async { shared.get_or_try_init(open).await?.read_at(offset, len).await };
-            match read.await {
-                Ok(bytes) => return Ok(bytes),
-                Err(ClientError::RetryLater(failure)) if failure != RpcError::Purged => {
-                    tracing::warn!(%failure, "a read has to wait");
-                    sleep(RETRY_PAUSE).await;
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "a read failed");
-                    return Err(Error::GONE);
-                }
-            }
+    /// Fails unless the `caller`, or else the client's user, has the `wanted` permissions.
+    pub async fn require_access(
+        &self,
+        caller: Option<&Caller>,
+        ino: Ino,
+        wanted: u16,
+    ) -> Result<()> {
+        if wanted & Access::WRITE != 0 {
+            return Err(FsError::ReadOnly.into());
         }
+        let Stat { kind, access, .. } = self.client.lstat(self.path(ino)?).await?;
+        let runs = wanted & Access::SEARCH != 0 && kind != Kind::Directory;
+        require(!runs || access.mode & 0o111 != 0)?;
+        match caller {
+            Some(caller) => caller.require(access, wanted),
+            None => require(access.allows(self.client.user(), wanted)),
+        }
+    }
+
+    /// Says [`Error::OUT_OF_REACH`] for as long as the bytes may yet come.
+    pub async fn read(&self, ino: Ino, offset: u64, len: usize) -> Result<Bytes> {
+        let (path, shared) = (self.path(ino)?, self.reader_of(ino));
+        let open = || async { self.client.open_found(self.client.lookup(&path).await?).await };
+        let read = async { shared.get_or_try_init(open).await?.read_at(offset, len).await };
+        read.await.map_err(|error| match error {
+            ClientError::RetryLater(failure) if failure != RpcError::Purged => {
+                tracing::warn!(%failure, "a read has to wait");
+                Error::OUT_OF_REACH
+            }
+            error => {
+                tracing::warn!(%error, "a read failed");
+                Error::GONE
+            }
+        })
     }
 
     fn reader_of(&self, ino: Ino) -> SharedReader {

@@ -3,6 +3,7 @@
 //! Scripts run in the cluster's scratch directory, where `a` and `b` are two mounts of it.
 
 mod afar;
+mod cache;
 mod close;
 mod corpus;
 mod faults;

@@ -3,21 +3,48 @@
 use super::{Machine, ONE_REGION};
 
 #[test]
-fn a_mount_of_the_live_tree_says_that_it_does_not_serve_snapshots() {
-    let machine = Machine::up(ONE_REGION, &["a"]);
-    machine.bash("mkdir a/env; echo one > a/env/f; ln -s .snapshots/s a/link");
-    machine.cluster.ok("snapshot create /env s");
+fn a_mount_of_the_whole_tree_serves_snapshots_and_changes_none() {
+    let machine = Machine::up(ONE_REGION, &["a", "b --cache 1s"]);
     machine.bash(
         r#"
-        [ "$(ls -A a | xargs)" = 'env link' ]
-        fails 'not supported' ls a/.snapshots
-        fails 'not supported' cat a/.snapshots/s/f
-        fails 'not supported' cat a/link/f
-        fails 'not supported' mkdir a/.snapshots
-        fails 'not supported' touch a/.snapshots/s/new
-        fails 'not supported' mv a/env a/.snapshots
+        mkdir -p env/many; (cd env/many; touch $(seq 1200))
+        echo one > env/f; cp /bin/echo env/program; ln -s f env/link; head -c 3000000 /dev/urandom > env/long
+        $TIDEWATER put -r env /env; $TIDEWATER snapshot create /env s; $TIDEWATER snapshot create /env gone
+        echo two > a/env/f; ln -s .snapshots/s a/link
+        for m in a b; do
+          [ "$(ls -A $m | xargs)" = 'env link' ]
+          [ "$(ls -A $m/.snapshots | xargs)" = 'gone s' ]
+          diff -r --no-dereference env $m/.snapshots/s
+          holds $m/link/f one; holds $m/.snapshots/gone/f one; absent $m/.snapshots/new
+          [ "$($m/link/program ran)" = ran ]
+          flock -s $m/link/f true
+          fails 'not permitted' flock $m/link/f true
+          for write in touch rm 'chmod 0' 'truncate -s 0' "mv $m/env/f" "mv -t $m"; do fails 'not permitted' $write $m/link/f; done
+          for write in touch mkdir; do fails 'not permitted' $write $m/link/new; fails 'not permitted' $write $m/.snapshots/new; done
+          fails 'not permitted' rmdir $m/.snapshots
+          fails 'exists' mkdir $m/.snapshots
+        done
+        $TIDEWATER snapshot create /env new; $TIDEWATER snapshot delete gone
+        for m in a b; do
+          holds $m/.snapshots/new/f two
+          [ "$(ls -A $m/.snapshots | xargs)" = 'new s' ]
+          while [ -e $m/.snapshots/gone ]; do sleep 0.1; done
+        done
         "#,
     );
+    let pid = machine.mounts[0].process.id();
+    machine.python(&format!(
+        r#"
+        fd = os.open("a/.snapshots/s", os.O_RDONLY)
+        def look() -> None:
+            assert os.stat("many/7", dir_fd=fd).st_size == 0 and os.stat("link", dir_fd=fd).st_size == 4
+            with raises(errno.ENOENT):
+                os.stat("many/none", dir_fd=fd)
+        look(), os.kill({pid}, signal.SIGKILL)
+        eventually(lambda: subprocess.run(["stat", "-f", "a"], capture_output=True).returncode)
+        look()
+        "#
+    ));
 }
 
 #[test]
@@ -80,11 +107,16 @@ fn a_mounted_snapshot_lets_nobody_past_a_closed_directory_in_it_or_above_it() {
     machine.bash(
         r#"
         as() { setpriv --reuid $1 --regid $1 --clear-groups "${@:2}"; }
-        for file in home/private home/closed/env/f env/f; do
+        for file in {,a/.snapshots/}{home/private,home/closed/env/f,env/f}; do
           [ "$(as 1001 cat $file)" = secret ]
           fails 'Permission denied' as 1002 cat $file
         done
         [ "$(as 1002 cat home/open)" = secret ]
+        [ "$(as 1002 cat a/.snapshots/home/open)" = secret ]
+        [ "$(as 1002 ls a/.snapshots)" = home ]
+        for path in home/closed/env/f home/closed/env env/f; do fails 'Permission denied' as 1002 stat a/.snapshots/$path; done
+        as 1001 ls a/.snapshots/home/closed
+        fails 'Permission denied' as 1002 ls a/.snapshots/home/closed
         holds bobs/open secret
         fails 'Permission denied' cat bobs/private
         fails 'Permission denied' ls bobs/closed
