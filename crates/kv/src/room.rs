@@ -18,6 +18,8 @@ pub struct Room {
     pub promised_bytes: u64,
     /// What the store's tables take.
     pub held_bytes: u64,
+    /// What compactions take beside those until they have ended. It is counted only for a small store.
+    pub borrowed_bytes: u64,
     /// The keys and the size of each table, but for the newest few, which each span all keys.
     pub tables: Vec<(RangeInclusive<Bytes>, u64)>,
 }

@@ -68,7 +68,11 @@ impl Level {
         let promised = room.promised_bytes.min(room.size_bytes / 3);
         let for_compaction = room.held_bytes.min(Room::SMALL_STORE_BYTES);
         let limit = |level, bytes: u64| if self >= level { bytes + bytes / 4 } else { bytes };
-        match room.free_bytes.saturating_sub(promised + for_compaction) {
+        match room
+            .free_bytes
+            .saturating_add(room.borrowed_bytes)
+            .saturating_sub(promised + for_compaction)
+        {
             free if free < limit(Level::Exhausted, reserve / 3) => Level::Exhausted,
             free if free < limit(Level::Short, reserve) => Level::Short,
             _ => Level::Ample,
@@ -265,11 +269,11 @@ fn level_of_set(node: &Node, own: Level) -> Level {
 }
 
 /// What has been pruned keeps its room until a compaction drops it, and with no new files none would be due.
+/// A voter does this even if the others have room: it would otherwise be left behind with a full disk.
 async fn reclaim(node: &Node, store: &Arc<dyn Store>) {
     while store.room().is_some() {
         let (began, store) = (Instant::now(), store.clone());
-        if node.reserve.refuses_growth()
-            && node.reserve.is_own_disk_short()
+        if node.reserve.is_own_disk_short()
             && let Err(fault) = node.env.blocking(move || store.compact()).await
         {
             node.stop(fault);
@@ -301,8 +305,11 @@ mod tests {
             let [size_bytes, held_bytes, free_bytes, promised_bytes] =
                 [size, held, free, promised].map(|mib: u64| mib << 20);
             let room =
-                Room { size_bytes, held_bytes, free_bytes, promised_bytes, tables: Vec::new() };
+                Room { size_bytes, held_bytes, free_bytes, promised_bytes, ..Room::default() };
             assert_eq!(before.after(&room), level, "{before:?} {size} {held} {free}");
+            let compacting =
+                Room { free_bytes: free_bytes / 2, borrowed_bytes: free_bytes / 2, ..room };
+            assert_eq!(before.after(&compacting), level, "a compaction changes nothing");
         }
     }
 

@@ -16,6 +16,7 @@ use fjall::{AbstractTree, Database, Keyspace, PersistMode};
 use parking_lot::Mutex;
 
 use super::plan::{Aim, FIRST_LEVEL_TABLES, MIN_TABLE_BYTES, plan};
+use super::usage::{live_bytes, look};
 use crate::Room;
 
 /// As many as fjall would have. Each but the first works only with room for this share of the store more,
@@ -37,6 +38,9 @@ const MAX_SEALED: usize = 1;
 /// [`MAX_RUNS`] of them under half of it, but this much in any case.
 const MEMTABLE_SHARE: u64 = 32;
 const MIN_MEMTABLE_BYTES: u64 = 2 << 20;
+
+/// Writing a store anew leaves this much for the memtables that are yet to be flushed.
+const REWRITE_MARGIN_BYTES: u64 = 4 * MIN_MEMTABLE_BYTES;
 
 /// Bulk writes wait for compactions while the upper levels take this share of the free room. A guess.
 const UPPER_SHARE: u64 = 2;
@@ -61,8 +65,10 @@ pub struct Compactor {
 struct Shared {
     database: Database,
     keys: Keyspace,
-    /// As of the last step. It is locked only to be cloned or replaced.
+    /// As of the last step or full memtable. It is locked only to be cloned or replaced.
     room: Mutex<Arc<Room>>,
+    /// How much of the disk writers may yet take while the store is written anew.
+    spare_bytes: Mutex<Option<u64>>,
     aim: Mutex<Aim>,
     last_bulk_write: Mutex<Instant>,
     /// The last version of the tree in which there was nothing to do.
@@ -80,6 +86,7 @@ impl Compactor {
             database: database.clone(),
             keys: keys.clone(),
             room: Mutex::new(Arc::new(look(keys)?)),
+            spare_bytes: Mutex::default(),
             aim: Mutex::new(Aim::Usual),
             last_bulk_write: Mutex::new(Instant::now()),
             idle_version: u64::MAX.into(),
@@ -106,16 +113,24 @@ impl Compactor {
 
     /// Returns once fjall will take one write without halting.
     pub fn admit_write(&self) -> fjall::Result<()> {
-        let keys = &self.shared.keys;
+        let Shared { keys, room, spare_bytes, .. } = &*self.shared;
         let most_bytes = MIN_MEMTABLE_BYTES.max(self.room().free_bytes / MEMTABLE_SHARE);
-        if keys.tree.active_memtable().size() > most_bytes {
+        let bytes = keys.tree.active_memtable().size();
+        if bytes > most_bytes {
             keys.rotate_memtable()?;
+            // Each row goes to the journal and to a table.
+            spare_bytes.lock().iter_mut().for_each(|it| *it = it.saturating_sub(2 * bytes));
+            // Writers can use up a small disk's reserve between two looks of an idle thread.
+            let now = Arc::new(look(keys)?);
+            *room.lock() = now;
         }
         if keys.l0_table_count() >= FIRST_LEVEL_TABLES.into() {
             self.wake();
         }
         self.wait_while(|| {
-            keys.tree.l0_run_count() > MAX_RUNS || keys.tree.sealed_memtable_count() > MAX_SEALED
+            keys.tree.l0_run_count() > MAX_RUNS
+                || keys.tree.sealed_memtable_count() > MAX_SEALED
+                || *spare_bytes.lock() == Some(0)
         })
     }
 
@@ -153,18 +168,31 @@ impl Compactor {
 
     /// The tombstones of a small store fit in a table or two, which span all keys, so that no step of the plan
     /// can take them down. Such a store is written anew, if enough has been removed to make that worth it.
-    pub fn drop_removed(&self) -> fjall::Result<()> {
+    pub fn drop_removed(&self, settle: impl FnOnce() -> fjall::Result<()>) -> fjall::Result<()> {
         let (tree, room) = (&self.shared.keys.tree, look(&self.shared.keys)?);
         if tree.tombstone_count() < tree.approximate_len() as u64 / TOMBSTONE_SHARE {
             return Ok(());
         }
-        let needed_bytes = room.held_bytes + 4 * MIN_MEMTABLE_BYTES;
-        if room.held_bytes > Room::SMALL_STORE_BYTES || room.free_bytes < needed_bytes {
-            return self.reclaim();
-        }
-        tree.major_compact(MIN_TABLE_BYTES, self.shared.free_old_versions()?)?;
+        let usable_bytes = room.free_bytes.saturating_sub(REWRITE_MARGIN_BYTES);
+        let needed_bytes = match room.held_bytes {
+            bytes if bytes > Room::SMALL_STORE_BYTES => return self.reclaim(),
+            bytes if bytes <= usable_bytes => Some(bytes),
+            _ => live_bytes(&self.shared.keys, usable_bytes)?,
+        };
+        let Some(needed_bytes) = needed_bytes else { return self.reclaim() };
+        // What was found removed must be so in the tables.
+        settle()?;
+        let unread = self.shared.free_old_versions()?;
+        let free_bytes = look(&self.shared.keys)?.free_bytes;
+        let Some(spare_bytes) = free_bytes.checked_sub(needed_bytes + REWRITE_MARGIN_BYTES) else {
+            return Ok(());
+        };
+        *self.shared.spare_bytes.lock() = Some(spare_bytes);
+        let compacted = tree.major_compact(MIN_TABLE_BYTES, unread);
+        let freed = self.shared.free_old_versions();
+        *self.shared.spare_bytes.lock() = None;
         self.wake();
-        Ok(())
+        freed.and(Ok(compacted?))
     }
 
     /// It fails if a compaction or a flush has.
@@ -265,23 +293,6 @@ impl Shared {
         }
         Ok(tracker.get_seqno_safe_to_gc())
     }
-}
-
-pub fn look(keys: &Keyspace) -> std::io::Result<Room> {
-    let (disk, version) = (rustix::fs::statvfs(keys.path())?, keys.tree.current_version());
-    let runs = version.iter_levels().skip(1).flat_map(|level| level.iter());
-    let tables = runs.flat_map(|run| run.iter()).map(|table| {
-        let (keys, copy) = (&table.metadata.key_range, Bytes::copy_from_slice);
-        (copy(keys.min())..=copy(keys.max()), table.metadata.file_size)
-    });
-    Ok(Room {
-        // A file system that does not know its size says that it has none.
-        free_bytes: if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail * disk.f_frsize },
-        size_bytes: disk.f_blocks * disk.f_frsize,
-        promised_bytes: keys.path().ancestors().nth(2).map_or(0, super::journal::bytes_to_come),
-        held_bytes: keys.disk_space(),
-        tables: tables.collect(),
-    })
 }
 
 #[cfg(test)]

@@ -40,10 +40,10 @@ pub fn journals(directory: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(numbers.iter().map(|number| directory.join(format!("{number}.jnl"))).collect())
 }
 
-/// How much more of the disk the newest journal will take. It is a sparse file, and may be replaced meanwhile.
+/// How much more of the disk the journal will take. The newest is a sparse file, and gets the room of any older one.
 pub fn bytes_to_come(directory: &Path) -> u64 {
-    let newest = journals(directory).ok().and_then(|mut all| all.pop()?.metadata().ok());
-    FULL_BYTES.saturating_sub(newest.map_or(0, |file| file.blocks() * 512))
+    let files = journals(directory).into_iter().flatten().filter_map(|it| it.metadata().ok());
+    FULL_BYTES.saturating_sub(files.map(|file| file.blocks() * 512).sum())
 }
 
 /// Checks that the numbers of the batches rise, from that of the journal before, and returns the last.

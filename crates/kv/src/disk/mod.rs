@@ -11,6 +11,7 @@ mod read_ahead;
 mod rebuild;
 mod recovery;
 mod salvage;
+mod usage;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -93,6 +94,14 @@ impl DiskStore {
 
     fn sync(&self) -> fjall::Result<()> {
         self.database.persist(PersistMode::SyncData)
+    }
+
+    /// Returns once all writes so far are in tables.
+    fn flush(&self) -> fjall::Result<()> {
+        let last = self.writes().last;
+        self.compactor.admit_write()?;
+        self.tree.keys.rotate_memtable()?;
+        self.compactor.wait_while(|| self.writes().settled < last)
     }
 
     fn commit(&self, changes: &Batch) -> fjall::Result<()> {
@@ -194,13 +203,7 @@ impl Store for DiskStore {
     }
 
     fn settle(&self) -> Result<(), KvError> {
-        let last = self.writes().last;
-        let flush = || {
-            self.compactor.admit_write()?;
-            self.tree.keys.rotate_memtable()?;
-            self.compactor.wait_while(|| self.writes().settled < last)
-        };
-        flush().map_err(|error| self.tree.fault(error))
+        self.flush().map_err(|error| self.tree.fault(error))
     }
 
     fn room(&self) -> Option<Arc<Room>> {
@@ -226,7 +229,7 @@ impl Store for DiskStore {
 
     fn compact(&self) -> Result<(), KvError> {
         self.settle()?;
-        self.compactor.drop_removed().map_err(|error| self.tree.fault(error))
+        self.compactor.drop_removed(|| self.flush()).map_err(|error| self.tree.fault(error))
     }
 
     fn reclaim(&self) -> Result<(), KvError> {

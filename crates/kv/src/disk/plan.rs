@@ -122,8 +122,8 @@ mod tests {
     use xxhash_rust::xxh3::xxh3_128;
 
     use super::*;
-    use crate::disk::compactor::look;
     use crate::disk::recovery::options;
+    use crate::disk::usage::look;
 
     /// A tree that is flushed and compacted in step with its writes, on a disk of a pretended size.
     struct Disk {
