@@ -65,11 +65,8 @@ const NOTE_FOLLOWS_WITHIN: Duration = Duration::from_secs(10);
 const PENDING_PREFIX: &str = "tidewater-pending-";
 const NOTE: &str = "note";
 
-/// How the name of a note begins while it is being written.
+/// How the name of a note begins until it has replaced the last. Its writer holds a lock on it meanwhile.
 const NEW_NOTE_PREFIX: &str = "tidewater-unfinished-";
-
-/// Such a file that is this old was left by a mount that was killed. A guess.
-const NEW_NOTE_LIFE: Duration = Duration::from_secs(60);
 
 /// The first line of a note that has been synced. That of any other is the id of the boot in which it was written:
 /// a power cut may bring back a note that had been replaced, or one whose bytes never reached the disk.
@@ -125,27 +122,7 @@ impl Room {
 
     async fn drop_kept(&self, min_age: Duration) {
         let directory = self.directory.clone();
-        let remove = move || {
-            for entry in directory.read_dir().into_iter().flatten().flatten() {
-                let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
-                let is_old = |prefix: &str, min_age| {
-                    entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes())
-                        && age().unwrap_or_default() >= min_age
-                };
-                let path = entry.path();
-                let has_note = || note_of(&path).is_some_and(|it| it.try_exists().unwrap_or(true));
-                // In a shared directory it may be another user's.
-                if is_old(KEPT_PREFIX, min_age)
-                    && !has_note()
-                    && std::fs::remove_file(&path).is_ok()
-                {
-                    tracing::warn!(kept = %path.display(), "bytes without a note are evicted from the spool");
-                } else if is_old(NEW_NOTE_PREFIX, NEW_NOTE_LIFE) {
-                    drop(std::fs::remove_file(path));
-                }
-            }
-        };
-        self.env.blocking(remove).await;
+        self.env.blocking(move || clean(&directory, min_age)).await;
     }
 
     /// The spools that mounts of this user have left with a note, if `read` makes something of that and of their
@@ -233,6 +210,29 @@ impl Drop for Name {
     }
 }
 
+/// Removes the unsaved files of at least `min_age` that have no note, and the notes that killed mounts left half written.
+fn clean(directory: &Path, min_age: Duration) {
+    for entry in directory.read_dir().into_iter().flatten().flatten() {
+        let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
+        let has_prefix =
+            |prefix: &str| entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes());
+        let path = entry.path();
+        let has_note = || note_of(&path).is_some_and(|it| it.try_exists().unwrap_or(true));
+        // In a shared directory it may be another user's.
+        if has_prefix(KEPT_PREFIX)
+            && age().unwrap_or_default() >= min_age
+            && !has_note()
+            && std::fs::remove_file(&path).is_ok()
+        {
+            tracing::warn!(kept = %path.display(), "bytes without a note are evicted from the spool");
+        } else if has_prefix(NEW_NOTE_PREFIX)
+            && open_own(&path).is_some_and(|file| file.try_lock().is_ok())
+        {
+            drop(std::fs::remove_file(path));
+        }
+    }
+}
+
 /// Opens a file that nobody else can have made or changed. The directory may be one that all users share.
 pub fn open_own(path: &Path) -> Option<File> {
     let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
@@ -254,16 +254,27 @@ pub fn read_note(path: &Path) -> Option<Option<Vec<u8>>> {
 pub fn write_note(path: &Path, bytes: &File, note: &[u8], outlives: Outlives) -> io::Result<()> {
     let directory = path.parent().expect("a note is in the spool");
     let boot = THIS_BOOT.as_deref().filter(|_| outlives == Outlives::TheMount);
-    let mut new = tempfile::NamedTempFile::with_prefix_in(NEW_NOTE_PREFIX, directory)?;
-    new.write_all(&[boot.unwrap_or(ANY_BOOT), note].concat())?;
+    let mut file = tempfile::tempfile_in(directory)?;
+    file.try_lock()?;
+    file.set_permissions(Permissions::from_mode(0o600))?;
+    file.write_all(&[boot.unwrap_or(ANY_BOOT), note].concat())?;
+    let new = tempfile::Builder::new()
+        .prefix(NEW_NOTE_PREFIX)
+        .make_in(directory, |at| link(&file, at))?;
     if boot.is_some() {
         // A plain rename over a file has ext4 write the new one to its disk.
         return renameat_with(CWD, new.path(), CWD, path, RenameFlags::EXCHANGE)
-            .or_else(|_| Ok(new.persist(path).map(drop)?));
+            .or_else(|_| Ok(new.persist(path)?));
     }
-    bytes.sync_data().and(new.as_file().sync_data())?;
+    bytes.sync_data().and(file.sync_all())?;
     new.persist(path)?;
     File::open(directory)?.sync_all()
+}
+
+/// Gives a name to a file that was made without one.
+fn link(file: &File, path: &Path) -> io::Result<()> {
+    let open = format!("/proc/self/fd/{}", file.as_raw_fd());
+    Ok(linkat(CWD, open, CWD, path, AtFlags::SYMLINK_FOLLOW)?)
 }
 
 impl Spool {
@@ -575,9 +586,7 @@ impl Spool {
         let path = self.room.directory.join(format!("{prefix}{:016x}", self.room.env.random()));
         file.set_permissions(Permissions::from_mode(0o600))?;
         file.set_modified(std::time::SystemTime::now())?;
-        let open = format!("/proc/self/fd/{}", file.as_raw_fd());
-        linkat(CWD, open, CWD, &path, AtFlags::SYMLINK_FOLLOW)?;
-        Ok(path)
+        link(file, &path).map(|()| path)
     }
 
     /// Its file, which is made if there is none yet.
@@ -597,4 +606,17 @@ impl Spool {
         }
         Ok(self.file.insert(file.into()).clone())
     }
+}
+
+#[test]
+fn a_half_written_note_goes_as_soon_as_its_writer_has() {
+    let directory = tempfile::tempdir().unwrap();
+    let new = tempfile::NamedTempFile::with_prefix_in(NEW_NOTE_PREFIX, &directory).unwrap();
+    let (writers, path) = new.into_parts();
+    writers.lock().unwrap();
+    clean(directory.path(), KEEP_FOR);
+    assert!(path.exists());
+    writers.unlock().unwrap();
+    clean(directory.path(), KEEP_FOR);
+    assert!(!path.exists());
 }
