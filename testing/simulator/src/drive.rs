@@ -27,7 +27,9 @@ pub async fn perform(client: &Client, op: &Op) -> Outcome {
         Err(Error::Refused(_)) if op.is_write() => Outcome::Refused,
         Err(Error::OutcomeUnknown(_)) if op.is_write() => Outcome::Unknown,
         Err(Error::RetryLater(_)) if !op.is_write() => Outcome::RetryLater,
-        Err(Error::InstantLost) if !op.is_write() && began.elapsed() >= client.map().retention => {
+        Err(Error::InstantLost)
+            if matches!(op, Op::List { .. }) && began.elapsed() >= client.map().retention =>
+        {
             Outcome::RetryLater
         }
         Err(error) => panic!("{op} ended in: {error}"),

@@ -8,7 +8,7 @@ use futures::future::{join, try_join3};
 use tidewater_check::{Depth, Findings, Problem};
 use tidewater_client::{Error, FsError, Snapshots};
 use tidewater_protocol::planted::Bug;
-use tidewater_protocol::{Method, NodeKind, ShardId};
+use tidewater_protocol::{FileId, Method, NodeKind, ShardId};
 use tidewater_simulator::cluster::Shape;
 use tidewater_simulator::sim::{Route, Trouble};
 use tokio::time::sleep;
@@ -210,7 +210,7 @@ fn none_is_wrong_or_loses_a_file_in_silence_among_moves_purges_and_restores() {
     run(0..8, three_sets(), async |shelf| {
         let (world, east, is_over) = (shelf.world, shelf.client(EAST), Cell::new(false));
         let (made, restored) = (RefCell::new(BTreeMap::new()), Cell::new(0));
-        let mut ids = Vec::new();
+        let (mut ids, sent_away) = (Vec::new(), RefCell::new(Vec::new()));
         for number in 0..40 {
             east.make_dir(format!("/d{number}"), 0o755).await.unwrap();
             ids.push(
@@ -227,6 +227,7 @@ fn none_is_wrong_or_loses_a_file_in_silence_among_moves_purges_and_restores() {
                     made.borrow_mut().insert(name, 3 * number);
                 }
                 let moved = format!("/moved-{number}");
+                sent_away.borrow_mut().push(ids[number as usize]);
                 _ = east.rename(format!("{dir}/{}", 3 * number), &moved).await;
                 _ = east.remove(&moved).await;
                 sleep(world.draw_ms(0..1500)).await;
@@ -240,12 +241,13 @@ fn none_is_wrong_or_loses_a_file_in_silence_among_moves_purges_and_restores() {
                 back_up(shelf.cluster, shelf.cluster.voters(ShardId(restored.get()).into()));
             let in_backup = made.borrow().clone();
             sleep(world.draw_ms(0..8000)).await;
+            let moved_before = sent_away.borrow().clone();
             restore(shelf.cluster, backup).await;
             reboot_at_random(shelf, 2).await;
             is_over.set(true);
-            Ok(in_backup)
+            Ok((in_backup, moved_before))
         };
-        let ((), (), in_backup) = try_join3(work(0), work(1), storm).await?;
+        let ((), (), (in_backup, moved_before)) = try_join3(work(0), work(1), storm).await?;
         pass_s(120).await;
         let listed = Snapshots::of(east).list().await.map_err(violation)?.value;
         let whole: Vec<_> =
@@ -261,18 +263,21 @@ fn none_is_wrong_or_loses_a_file_in_silence_among_moves_purges_and_restores() {
             east.remove_all(format!("/d{number}")).await.unwrap();
         }
         pass_s(60).await;
-        // With or without snapshots, a restore can leave a file with no name or two, if it was moved between that set and another.
-        let has_crossed = |home: u16| home != 0 && [0, home].contains(&restored.get());
+        // With or without snapshots, a restore can leave a file with no name or two, if it had been moved between that set and another.
+        let has_crossed = |file: &FileId| {
+            let home = file.home().0 % 3;
+            moved_before.contains(file) && home != 0 && [0, home].contains(&restored.get())
+        };
         let found = tidewater_check::check(&shelf.cluster.operator().await?, Depth::Contents).await;
         let Findings { problems, blocks, .. } = found.map_err(violation)?;
         for problem in &problems {
             assert!(
-                matches!(problem, Problem::Unlisted { file } if has_crossed(file.home().0 % 3)),
+                matches!(problem, Problem::Unlisted { file } if has_crossed(file)),
                 "{problem}"
             );
         }
         assert_eq!(shelf.blocks(EAST).len() as u64, blocks, "a block has outlived its record");
-        for id in ids.into_iter().filter(|id| !has_crossed(id.home().0 % 3)) {
+        for id in ids.into_iter().filter(|id| !has_crossed(id)) {
             assert!(
                 east.layout(id, east.seen()).await.is_err_and(|it| it.is(FsError::NotFound)),
                 "{id} is left"
