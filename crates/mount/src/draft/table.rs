@@ -144,6 +144,10 @@ impl Desk {
         }
     }
 
+    pub fn has_drafts_at(&self, place: &Place) -> bool {
+        [&self.drafts, &self.failed].iter().any(|table| !table.lock().at(place).is_empty())
+    }
+
     /// The drafts at `place` that the thread is kin to, and that can never be saved.
     pub fn failed_at(&self, place: &Place, thread: Pid) -> Vec<Arc<Draft>> {
         let mut failed = self.failed.lock().at(place);
