@@ -41,5 +41,6 @@ Not read: the datagrams' channel, tickets and replay window, `reads/asks.rs`, th
 - The prefix is [1403](bugs/1403-restarted-mount-publishes-a-prefix.md), fixed, with a script on a shared spool.
 - The script of the unsaved file's directory now waits by a refused `rmdir` on its own mount and a `sync`, which take no lease.
 - A reply with a higher leap empties the client's caches at once. No test forces that.
-- The two loose checks are as they were.
+- `InstantLost` is now forgiven only in a listing. The check of space exempts only files whose move began before the restore.
+  We also tried to demand that `check` reports each file that is left. It does not, on purpose: a file that has had two names keeps its room for good.
 - `slow-listing-goes-on-if-what-it-read-is-unchanged.py` failed once with a whole listing of the old instant, which is a right answer. We think that a replica had yet to prune. The script now waits until twenty reads in a row find that instant pruned.
