@@ -6,12 +6,14 @@
 //! So a buffer goes round: [`BufferPool::take`] gives it out, [`BufferPool::lend`] turns it into `Bytes` once it
 //! is filled, and it comes back when the last slice of those is dropped.
 
+mod footprint;
 mod prefetch;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use footprint::{Footprint, touch, touch_shared, touch_start};
 use parking_lot::Mutex;
 pub use prefetch::prefetch;
 
@@ -125,4 +127,12 @@ mod tests {
         let again = spares.take(101_000);
         assert_eq!((again.as_ptr(), again.len()), (address, 0));
     }
+}
+
+/// TRIAL: which changes are off.
+pub static TRIALS_OFF: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
+/// TRIAL
+#[inline]
+pub fn trial(bit: u32) -> bool {
+    TRIALS_OFF.load(std::sync::atomic::Ordering::Relaxed) >> bit & 1 == 0
 }

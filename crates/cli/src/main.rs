@@ -4,6 +4,7 @@
 //! doc comment is its help. [`exit::report`] turns its error into an exit code.
 
 mod admin;
+mod allocator;
 mod bench;
 mod cache;
 mod change;
@@ -49,7 +50,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::options::Options;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 const AFTER_HELP: &str = "\
 Example:
@@ -166,6 +167,16 @@ fn main() -> ExitCode {
 fn run() -> Result<()> {
     let Cli { command, options } = Cli::parse();
     process::prepare(matches!(command, Command::Node(_)));
+    if let Ok(path) = std::env::var("TRIAL") {
+        std::thread::spawn(move || {
+            loop {
+                if let Ok(off) = std::fs::read_to_string(&path).unwrap_or_default().parse() {
+                    tidewater_buffers::TRIALS_OFF.store(off, std::sync::atomic::Ordering::Relaxed);
+                }
+                std::thread::sleep(std::time::Duration::from_millis(40));
+            }
+        });
+    }
     command.run(&options)
 }
 

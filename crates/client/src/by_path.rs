@@ -49,12 +49,14 @@ impl Walk<'_> {
         let shard = shared.routing.shards.of(unknown.fold(known_id, expected));
         let Walked { dirs, answer } = self.send(shard.into(), &call).await?;
         shared.clock.saw(dirs.time);
-        if answer.is_none() {
-            self.bypasses_cache = false;
-            shared.paths.count_need();
-        } else if !self.bypasses_cache {
-            shared.paths.count_miss();
+        match answer {
+            Some(answer) if self.bypasses_cache => {
+                return Ok(Some((Resolved::along(dirs), self.take_in(answer)?)));
+            }
+            Some(_) => shared.paths.count_miss(),
+            None => shared.paths.count_need(),
         }
+        self.bypasses_cache = false;
 
         let (mut reached, mut dir) =
             (0, Resolved { at: dirs.time, ..Resolved::handle(DirId::ROOT) });
@@ -65,7 +67,7 @@ impl Walk<'_> {
             dir.via.push(id);
             // A directory on the way is worth caching only if it has moved. Otherwise the shards of
             // those below it follow from the names anyway.
-            if (has_moved || reached == end) && !self.bypasses_cache {
+            if has_moved || reached == end {
                 shared.paths.insert(&self.client.user, &self.path, reached, dir.clone());
             }
         }

@@ -8,6 +8,7 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quick_cache::{Equivalent, Weighter};
+use tidewater_buffers::touch;
 use tidewater_protocol::{DirId, Resolved, User};
 
 use crate::path::Path;
@@ -60,7 +61,7 @@ impl Default for PathCache {
 impl PathCache {
     /// Whether the next read by path should neither look here nor add anything.
     pub fn should_bypass(&self) -> bool {
-        let credit = self.credit.load(Relaxed);
+        let credit = touch(&self.credit).load(Relaxed);
         if credit < 0 {
             self.credit.store(credit + 1, Relaxed);
         }
