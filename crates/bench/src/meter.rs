@@ -146,7 +146,7 @@ impl Meter {
 impl Tally {
     fn add_wait(&mut self, op: Option<Op>, wait: Duration) {
         self.unsorted.push((op, wait.as_micros() as u64));
-        if self.unsorted.len() >= WAITS_AT_ONCE || !tidewater_buffers::trial(7) {
+        if self.unsorted.len() >= WAITS_AT_ONCE {
             self.sort_waits();
         }
     }

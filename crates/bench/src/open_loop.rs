@@ -155,9 +155,7 @@ impl OpenLoop {
         let Seat { job, room, backlog, footprint, .. } = &mut state.seats[seat];
         let (Some(_), 1..) = (job, *room) else { return backlog.push_back(due) };
         *room -= 1;
-        if tidewater_buffers::trial(3) {
-            footprint.prefetch();
-        }
+        footprint.prefetch();
         let call = Some((seat, due));
         if let Some((worker, waker)) = state.idle.pop() {
             state.mailboxes[worker] = call;
@@ -183,11 +181,9 @@ impl OpenLoop {
                         return footprint.record(begin, Poll::is_pending);
                     }
                     // By the time that an answer comes, the client and the call are cold again.
-                    if tidewater_buffers::trial(3) {
-                        footprint.prefetch();
-                        prefetch(&*call);
-                        prefetch(&self.0.lock().seats[seat]);
-                    }
+                    footprint.prefetch();
+                    prefetch(&*call);
+                    prefetch(&self.0.lock().seats[seat]);
                     call.as_mut().poll(context)
                 });
                 let (op, checked) = answer.await;

@@ -24,9 +24,7 @@ thread_local! {
 pub(crate) fn install(builder: &mut Builder) {
     WOKE.set(Some(Instant::now()));
     builder.on_thread_park(|| {
-        std::thread::sleep(WOKE.get().map_or(TICK, |woke| {
-            (TICK * if tidewater_buffers::trial(4) { 1 } else { 2 }).saturating_sub(woke.elapsed())
-        }));
+        std::thread::sleep(WOKE.get().map_or(TICK, |woke| TICK.saturating_sub(woke.elapsed())));
         WOKE.set(Some(Instant::now()));
         SLEEPER.take().into_iter().for_each(Waker::wake);
     });

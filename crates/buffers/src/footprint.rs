@@ -29,13 +29,6 @@ pub fn touch<T: ?Sized>(value: &T) -> &T {
     value
 }
 
-/// The same for just the first line of a large value, which has its lock or its variant.
-#[inline]
-pub fn touch_start<T>(value: &T) -> &T {
-    note(std::ptr::from_ref(value).addr(), 1);
-    value
-}
-
 /// The same for a shared value, with the counts of references that lie before it.
 #[inline]
 pub fn touch_shared<T: ?Sized>(value: &Arc<T>) {
@@ -44,9 +37,6 @@ pub fn touch_shared<T: ?Sized>(value: &Arc<T>) {
 }
 
 fn note(address: usize, bytes: usize) {
-    if !crate::trial(6) {
-        return; // TRIAL
-    }
     let offset = address % CACHE_LINE_BYTES;
     let place =
         address - offset + (offset + bytes).div_ceil(CACHE_LINE_BYTES).min(CACHE_LINE_BYTES - 1);

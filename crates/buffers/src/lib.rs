@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub use footprint::{Footprint, touch, touch_shared, touch_start};
+pub use footprint::{Footprint, touch, touch_shared};
 use parking_lot::Mutex;
 pub use prefetch::prefetch;
 
@@ -127,12 +127,4 @@ mod tests {
         let again = spares.take(101_000);
         assert_eq!((again.as_ptr(), again.len()), (address, 0));
     }
-}
-
-/// TRIAL: which changes are off.
-pub static TRIALS_OFF: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-/// TRIAL
-#[inline]
-pub fn trial(bit: u32) -> bool {
-    TRIALS_OFF.load(std::sync::atomic::Ordering::Relaxed) >> bit & 1 == 0
 }

@@ -63,7 +63,6 @@ impl Class {
         STACKS.with(|stacks| {
             let Stack { len, blocks } = &stacks[self.0];
             let has_room = len.get() < MAX_BLOCKS
-                && tidewater_buffers::trial(0) // TRIAL
                 && (len.get() + 1) * self.layout().size() <= MAX_CLASS_BYTES
                 && REAPER.try_with(|_| ()).is_ok();
             if has_room {
@@ -136,7 +135,10 @@ mod tests {
 
     #[test]
     fn the_block_that_was_freed_last_is_used_next() {
-        let address = |bytes| black_box(Vec::<u8>::with_capacity(bytes)).as_ptr().addr();
+        let address = |bytes| {
+            let block = black_box(Vec::<u8>::with_capacity(bytes));
+            block.as_ptr().addr()
+        };
         assert_eq!(address(100), address(112));
     }
 

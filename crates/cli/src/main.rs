@@ -167,16 +167,6 @@ fn main() -> ExitCode {
 fn run() -> Result<()> {
     let Cli { command, options } = Cli::parse();
     process::prepare(matches!(command, Command::Node(_)));
-    if let Ok(path) = std::env::var("TRIAL") {
-        std::thread::spawn(move || {
-            loop {
-                if let Ok(off) = std::fs::read_to_string(&path).unwrap_or_default().parse() {
-                    tidewater_buffers::TRIALS_OFF.store(off, std::sync::atomic::Ordering::Relaxed);
-                }
-                std::thread::sleep(std::time::Duration::from_millis(40));
-            }
-        });
-    }
     command.run(&options)
 }
 

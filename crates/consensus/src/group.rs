@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_buffers::{touch, touch_start};
 use tidewater_kv::Overlay;
 use tidewater_protocol::node::Marks;
 use tidewater_protocol::{GroupId, RpcError, ShardCount, ShardId, Time};
@@ -47,13 +46,9 @@ pub struct Group<M> {
 impl<M> Group<M> {
     /// The time that `read` is given is that of the last command, or of a later seal.
     pub fn read<R>(&self, read: impl FnOnce(&M, &Overlay, Time) -> R) -> Result<R, RpcError> {
-        let contents = touch_start(&self.contents).read();
+        let contents = self.contents.read();
         let Contents { machine, state, applied } = contents.as_ref().ok_or(RpcError::NotHere)?;
-        Ok(read(
-            touch_start(machine),
-            state,
-            Time(touch(&self.sealed_ns).load(Ordering::Acquire)).max(*touch(&applied.time)),
-        ))
+        Ok(read(machine, state, Time(self.sealed_ns.load(Ordering::Acquire)).max(applied.time)))
     }
 
     /// Raises the time that is shown. Usually nobody waits for it, and then the wake-up is skipped.

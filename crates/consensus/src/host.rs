@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_buffers::touch;
 use tidewater_kv::{KvError, Overlay, State};
 use tidewater_net::{Env, Peers, Router, Task};
 use tidewater_protocol::node::{Committed, Marks, Trust};
@@ -329,7 +328,7 @@ impl<M: Machine> Host<M> {
     /// The group, having told its replica that it has a reader, and so must let no entries gather.
     pub(crate) fn for_reader(&self, group: GroupId) -> Result<&Group<M>, RpcError> {
         let shown = self.0.shared.group(group)?;
-        if touch(&shown.is_withheld).load(Relaxed) {
+        if shown.is_withheld.load(Relaxed) {
             return Err(RpcError::Behind);
         }
         if !shown.is_read.load(Relaxed) && !shown.is_read.swap(true, Relaxed) {

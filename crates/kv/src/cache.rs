@@ -10,9 +10,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use foldhash::fast::FixedState;
 use quick_cache::sync::DefaultLifecycle;
-use quick_cache::{Equivalent, OptionsBuilder, Weighter};
+use quick_cache::{OptionsBuilder, Weighter};
 use smallvec::SmallVec;
-use tidewater_buffers::touch;
 
 use crate::front::Front;
 use crate::row::Row;
@@ -52,16 +51,6 @@ pub struct Cache {
     /// Whether the room for runs has ever been nearly full. It stays set, since finding out anew
     /// would take the lock of every part.
     has_filled: AtomicBool,
-}
-
-/// Finds what the key inside does in a `quick_cache`, and [`touch`]es the slot that has it.
-#[derive(Hash)]
-pub struct Touching<K>(pub K);
-
-impl<K: Eq> Equivalent<K> for Touching<K> {
-    fn equivalent(&self, key: &K) -> bool {
-        self.0 == *touch(key)
-    }
 }
 
 type Items<K, V> = quick_cache::sync::Cache<K, V, BySize, FixedState>;

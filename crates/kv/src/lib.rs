@@ -35,7 +35,7 @@ mod state;
 mod store;
 mod stored;
 
-pub use cache::{Cache, Touching};
+pub use cache::Cache;
 pub use damage::{CorruptionGuard, Trouble};
 pub use disk::{DiskStore, Salvage};
 pub use overlay::{Changes, Overlay};

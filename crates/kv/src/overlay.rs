@@ -17,7 +17,7 @@ pub struct Overlay {
     pub(crate) below: Arc<Stored>,
     dirty: Layer,
     /// On its way to the store. Until it is there, it answers for its keys.
-    pub(crate) flushing: Arc<Layer>,
+    flushing: Arc<Layer>,
 }
 
 /// The writes that an [`Overlay`] has handed over for the store.

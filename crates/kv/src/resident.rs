@@ -9,7 +9,6 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_buffers::{touch, touch_shared};
 
 use crate::cache::Key;
 use crate::stored::{Stored, Wanted};
@@ -32,8 +31,6 @@ impl Overlay {
     /// Runs `read`, unless the store is slow and it needs a row or a run from there. Scans that no
     /// cache could answer still go to the store.
     pub fn if_resident<R>(&self, read: impl FnOnce(&dyn State) -> R) -> Result<R, Miss> {
-        touch_shared(&touch(self).below);
-        touch_shared(&self.flushing);
         if !self.below.is_slow() {
             return Ok(read(self));
         }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use tidewater_buffers::touch_shared;
 
 use crate::cache::Owner;
 
@@ -33,7 +32,6 @@ impl Row {
 
     /// Nothing if this is another row. Otherwise its value, or that it has none.
     pub fn value_of(&self, owner: Owner, key: &[u8]) -> Option<Option<Bytes>> {
-        touch_shared(&self.0);
         let rest = self.0.strip_prefix(&head(owner, key))?.strip_prefix(key)?;
         Some(rest.strip_prefix(&[PRESENT]).map(Bytes::copy_from_slice))
     }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use tidewater_buffers::{prefetch, touch};
 
 use crate::layer::Change;
 
@@ -24,9 +23,6 @@ const ROW_OVERHEAD_BYTES: usize = size_of::<u16>() + size_of::<Place>();
 
 /// How many fingerprints a search passes over at a time.
 const STRIDE: usize = 64;
-
-/// How much of the fingerprints, and of the places, a search asks for at once. A guess.
-const PREFETCHED_BYTES: usize = 512;
 
 /// The head of the run that `key` is in, if it is in one.
 pub fn head_of(key: &[u8]) -> Option<Head> {
@@ -75,10 +71,6 @@ impl Segment {
 
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
         let wanted = fingerprint_of(key);
-        touch(&self.fingerprints[..self.rows().min(PREFETCHED_BYTES / size_of::<u16>())]);
-        if size_of_val(&*self.places) <= PREFETCHED_BYTES {
-            touch(&*self.places);
-        }
         for (fingerprints, places) in
             self.fingerprints.chunks(STRIDE).zip(self.places.chunks(STRIDE))
         {
@@ -90,11 +82,9 @@ impl Segment {
                 let mut alike = fingerprints
                     .iter()
                     .zip(places)
-                    .filter(|(fingerprint, _)| **fingerprint == wanted)
-                    .inspect(|(_, place)| prefetch(&self.bytes[place.value()]));
+                    .filter(|(fingerprint, _)| **fingerprint == wanted);
                 if let Some((_, place)) = alike.find(|(_, place)| self.bytes[place.key()] == *key) {
-                    // A slice would cost a miss for its count of references, which all readers would write.
-                    return Some(Bytes::copy_from_slice(&self.bytes[place.value()]));
+                    return Some(self.bytes.slice(place.value()));
                 }
             }
         }

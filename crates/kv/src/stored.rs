@@ -7,9 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tidewater_buffers::touch_shared;
 
-use crate::cache::{Cache, Key, Owner, Touching};
+use crate::cache::{Cache, Key, Owner};
 use crate::front::Front;
 use crate::layer::Layer;
 use crate::row::{Row, place_of};
@@ -65,7 +64,7 @@ impl Stored {
 
     /// The front of the run of `key`, if that is cached.
     pub fn front(&self, key: &[u8]) -> Option<Arc<Front>> {
-        self.cache.runs.get(&Touching((self.owner, head_of(key)?))).inspect(touch_shared)
+        self.cache.runs.get(&(self.owner, head_of(key)?))
     }
 
     /// Gives the cached front of a run a note. No flush may be changing that run.
@@ -78,15 +77,13 @@ impl Stored {
 
     /// The value at `key`, or what to read for it.
     pub fn cached(&self, key: &[u8]) -> Result<Option<Bytes>, Wanted> {
-        let front =
-            |head| self.cache.runs.peek(&Touching((self.owner, head))).inspect(touch_shared);
-        let run = head_of(key).map(|head| (head, front(head)));
+        let run = head_of(key).map(|head| (head, self.cache.runs.peek(&(self.owner, head))));
         if let Some((_, Some(front))) = &run
             && front.covers(key)
         {
             return Ok(front.get(key));
         }
-        let row = self.cache.rows.get(&Touching(place_of(self.owner, key)));
+        let row = self.cache.rows.get(&place_of(self.owner, key));
         row.and_then(|row| row.value_of(self.owner, key)).ok_or_else(|| match run {
             Some((head, None)) if self.cache.has_spare_room() => Wanted::Run(head),
             _ => Wanted::Row(Key::from_slice(key)),

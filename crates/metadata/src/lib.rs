@@ -200,7 +200,7 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(node.clone().sync_tide(stored_mark)));
             tasks.push(env.spawn_owned(node.clone().report_to_primary()));
         }
-        let server = serve_with_port(env, &config.listen, router, reads::PortReads::maker(&node));
+        let server = serve_with_port(env, &config.listen, router, || reads::PortReads::new(&node));
         let server = server.map_err(|error| StartError::Listen(config.listen, error))?;
         Ok(MetadataServer { node, _server: server, _tasks: tasks })
     }

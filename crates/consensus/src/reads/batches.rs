@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_buffers::touch;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{GroupId, NodeId, RpcError};
 use tokio::time::Instant;
@@ -91,8 +90,7 @@ impl<M: Machine> BatchConfirmer<M> {
         if matches!(*stage, Stage::Asking { events, .. } if events == self.events) {
             return Ok(Confirming::Asking);
         }
-        let (standing, asks) =
-            (touch(&self.host.for_reader(group)?.standing).lock(), &mut self.asks);
+        let (standing, asks) = (self.host.for_reader(group)?.standing.lock(), &mut self.asks);
         let (arrival, has_retried) = match *stage {
             Stage::New => {
                 standing.admit_reader()?;

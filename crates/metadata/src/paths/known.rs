@@ -7,8 +7,6 @@ use foldhash::fast::FixedState;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use smallvec::SmallVec;
-use tidewater_buffers::touch_shared;
-use tidewater_kv::Touching;
 use tidewater_protocol::by_path::Link;
 use tidewater_protocol::{Name, Time, Timed};
 
@@ -63,7 +61,7 @@ impl KnownPaths {
 
     /// The links along the whole of `names`.
     pub fn chain(&self, names: &[Name]) -> Option<Chain> {
-        self.0.get(&Touching(key_of(names))).inspect(|chain| touch_shared(&chain.value))
+        self.0.get(&key_of(names))
     }
 
     /// Takes in all the `links` that the coordinator had along `names` at `time`.

@@ -7,7 +7,6 @@
 //! `rules` decides whether a read is ready and what it finds. This file does the waiting, for calls that come over
 //! connections and for those that the `port` could not answer at once.
 
-mod footprints;
 mod port;
 mod rules;
 

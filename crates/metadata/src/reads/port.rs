@@ -13,7 +13,6 @@ use tidewater_protocol::{FsError, Method, NodeId, Role, RpcError, codec};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::footprints::{Footprints, Subject};
 use super::rules::{Obstacle, Present, Read, Step};
 use crate::hindsight::PastRead;
 use crate::machine::Machine;
@@ -29,14 +28,7 @@ const BLOCKED_PATIENCE: Duration = Duration::from_millis(3);
 /// Nothing tells the thread that a replica has applied more, so it looks again this often while a call waits for that.
 const POLL_PERIOD: Duration = Duration::from_micros(100);
 
-/// Keeps the [`Footprints`] of the calls of a crowd, which the `reader` answers.
 pub struct PortReads {
-    reader: Reader,
-    footprints: Arc<Footprints>,
-    is_batch_prefetched: bool,
-}
-
-struct Reader {
     node: Arc<Node>,
     confirmer: BatchConfirmer<Machine>,
     /// Both as of the last batch's arrival, or later.
@@ -67,22 +59,10 @@ pub struct DirectoryRead<Q: PastRead> {
 }
 
 impl PortReads {
-    /// Makes one for each thread of the node's port.
-    pub fn maker(node: &Arc<Node>) -> impl Fn() -> PortReads {
-        let footprints = Arc::<Footprints>::default();
-        move || PortReads {
-            reader: Reader::new(node),
-            footprints: footprints.clone(),
-            is_batch_prefetched: false,
-        }
-    }
-}
-
-impl Reader {
-    fn new(node: &Arc<Node>) -> Reader {
+    pub fn new(node: &Arc<Node>) -> PortReads {
         let mut seats = node.host.seats();
         seats.mark_changed();
-        Reader {
+        PortReads {
             node: node.clone(),
             confirmer: BatchConfirmer::new(node.host.clone(), node.id),
             now: Instant::now(),
@@ -183,6 +163,10 @@ impl Reader {
         self.next_look.get_or_insert(self.now + POLL_PERIOD);
         if has_patience { Progress::Waiting } else { Progress::LeftToHandler }
     }
+}
+
+impl FastPath for PortReads {
+    type Call = PortCall;
 
     fn handle_time(&mut self, now: Instant) -> News {
         (self.now, self.present) = (now, Present::of(&self.node));
@@ -229,75 +213,31 @@ impl Reader {
             PortCall::Ask(ask) => Ok(reply.send(&self.node.host.answer_ask(*ask))),
         }
     }
-}
-
-impl FastPath for PortReads {
-    type Call = (PortCall, Option<Subject>);
-
-    fn handle_time(&mut self, now: Instant) -> News {
-        self.is_batch_prefetched = false;
-        self.reader.handle_time(now)
-    }
-
-    fn prefetch<'a>(&mut self, calls: impl Iterator<Item = (Method, &'a [u8])>) {
-        self.is_batch_prefetched = true;
-        self.footprints.prefetch(calls);
-    }
-
-    fn begin(
-        &mut self,
-        role: &Role,
-        method: Method,
-        message: &[u8],
-    ) -> Result<Option<Self::Call>, RpcError> {
-        let subject =
-            self.is_batch_prefetched.then(|| self.footprints.claim(method, message)).flatten();
-        let mut begin =
-            || Ok(self.reader.begin(role, method, message)?.map(|call| (call, subject)));
-        match subject.and_then(|it| self.footprints.slot(it)) {
-            Some(slot) => slot.way.record(begin, Result::is_ok),
-            None => begin(),
-        }
-    }
-
-    fn poll(
-        &mut self,
-        role: &Role,
-        (call, subject): &mut Self::Call,
-        waited: Duration,
-        reply: Reply<'_>,
-    ) -> Result<Progress, RpcError> {
-        let poll = || self.reader.poll(role, call, waited, reply);
-        match subject.and_then(|it| self.footprints.slot(it)) {
-            Some(slot) => slot.read.record(poll, |it| matches!(it, Ok(Progress::Answered(_)))),
-            None => poll(),
-        }
-    }
 
     fn deadline(&self) -> Instant {
         // A timer may have run out in the middle of a round, after some calls had been polled.
-        let timers = self.reader.next_look.into_iter().chain(self.reader.confirmer.deadline());
-        timers.min().unwrap_or(self.reader.now + POLL_PERIOD)
+        let timers = self.next_look.into_iter().chain(self.confirmer.deadline());
+        timers.min().unwrap_or(self.now + POLL_PERIOD)
     }
 
     fn poll_peer_call(&mut self) -> Option<PeerCall> {
-        let (to, id, ask) = self.reader.confirmer.poll_ask()?;
+        let (to, id, ask) = self.confirmer.poll_ask()?;
         Some(PeerCall { to, id, method: Method::Ask, message: codec::encode_message(&ask) })
     }
 
     fn peer(&self, node: NodeId) -> Option<Peer> {
-        self.reader.node.peer(node).ok()
+        self.node.peer(node).ok()
     }
 
     fn handle_peer_reply(&mut self, from: NodeId, id: u64, message: &[u8]) {
         match codec::decode_message(message) {
-            Ok(answer) => self.reader.confirmer.handle_answer(from, id, answer),
+            Ok(answer) => self.confirmer.handle_answer(from, id, answer),
             Err(_) => self.handle_peer_failure(from),
         }
     }
 
     fn handle_peer_failure(&mut self, at: NodeId) {
-        self.reader.confirmer.handle_failure(at);
-        self.reader.next_look.get_or_insert(self.reader.now + POLL_PERIOD);
+        self.confirmer.handle_failure(at);
+        self.next_look.get_or_insert(self.now + POLL_PERIOD);
     }
 }

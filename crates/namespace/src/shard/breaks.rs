@@ -8,7 +8,6 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_buffers::touch;
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{DirId, HashMap, Resolved, Time};
@@ -53,7 +52,7 @@ impl PathInvalidations {
             let first_after = times.get(times.partition_point(|&time| time <= dir.at));
             first_after.is_some_and(|&time| time <= until)
         };
-        (touch(self).forgotten..until).contains(&dir.at) && !dir.relied_on().any(broke)
+        (self.forgotten..until).contains(&dir.at) && !dir.relied_on().any(broke)
     }
 
     pub fn add(&mut self, state: &mut dyn State, time: Time, dir: DirId) {

@@ -1,7 +1,6 @@
 //! A directory's first page, kept encoded beside its cached entries. The store drops it when any of those changes.
 
 use bytes::Buf;
-use tidewater_buffers::touch;
 use tidewater_kv::State;
 use tidewater_protocol::read::Page;
 use tidewater_protocol::{DirId, Entries, Time};
@@ -18,7 +17,6 @@ pub fn keep(state: &dyn State, dir: DirId, page: &Page, newest: Time) {
 /// The kept page, if all its entries were there at `time`. The caller must know that none has left since.
 pub fn at(state: &dyn State, dir: DirId, time: Time) -> Option<Page> {
     let mut note = ENTRIES.note(state, &dir)?;
-    touch(&note[..]);
     let (newest, more) = (Time(note.get_u64()), note.get_u8() != 0);
     (newest <= time).then(|| Page { entries: Entries::unpack(note), more })
 }

@@ -12,7 +12,6 @@
 //! Both treat a transaction that is about to break their path in the same way. Neither waits for
 //! intents that keep coming, so a read is never starved.
 
-use tidewater_buffers::touch;
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::read::{Answer, When};
@@ -95,7 +94,7 @@ impl<Q: Query> Reading<Q> {
         if dir.via.len() > MAX_DEPTH {
             return Ok(Polled::Ready(Timed { time: Time::ZERO, value: Err(FsError::NameTooLong) }));
         }
-        let on_path = touch(&shard.intents).on_path(dir);
+        let on_path = shard.intents.on_path(dir);
         let on_target = match query.name() {
             _ if planted::is(Bug::ReadPastIntent) => None,
             Some(name) => shard.intents.locks().on_name(dir.id, name),
@@ -109,7 +108,7 @@ impl<Q: Query> Reading<Q> {
         };
         let stale = |time| Ok(Polled::Ready(Timed { time, value: Err(FsError::StalePath) }));
         let mut answer = |read_at, time| {
-            answer(query, &mut self.progress, state, read_at, time, *touch(&shard.history_begins))
+            answer(query, &mut self.progress, state, read_at, time, shard.history_begins)
         };
         loop {
             self.stage = match self.stage {

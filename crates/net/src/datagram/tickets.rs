@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tidewater_buffers::touch_shared;
 use tidewater_protocol::{HashMap, Role, Serial, call};
 use tokio::time::{Instant, sleep};
 
@@ -133,15 +132,6 @@ impl Tickets {
             key: Key::new(&secret),
         }));
         self.table.write().add(caller).then(|| Grant { id, secret, port, lifetime: expires - now })
-    }
-
-    /// Starts to load what opening these packets will need into the processor's cache.
-    pub(crate) fn prefetch<'a>(&self, packets: impl Iterator<Item = &'a [u8]>) {
-        let tickets = Vec::from_iter(packets.filter_map(Header::read).map(|header| header.ticket));
-        let table = self.table.read();
-        // A loop that does nothing else lets the misses of its probes overlap.
-        let callers = Vec::from_iter(tickets.iter().filter_map(|ticket| table.by_id.get(ticket)));
-        callers.iter().for_each(|caller| touch_shared(&caller.0));
     }
 
     /// Decrypts a packet where it lies. Each packet is opened at most once.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use tidewater_buffers::touch_shared;
+use tidewater_buffers::prefetch;
 use tidewater_protocol::{Method, RpcError};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -71,7 +71,7 @@ impl Link {
         }
         match &mut state.datagrams {
             Datagrams::Open(channel) => {
-                touch_shared(channel);
+                prefetch(&**channel);
                 Way::Datagram(channel.clone())
             }
             Datagrams::Pending => Way::Connection,

@@ -7,8 +7,8 @@ mod added;
 mod tests;
 
 use bytes::Bytes;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 pub use added::{ADDED_FIELD, Added, Field, Required, Unstored};
 use added::{as_message, decode_with, first_pass, trailer_of};
@@ -65,12 +65,6 @@ pub fn encode_message_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>
 /// Decodes a call, a reply or news. It skips the fields of later releases, unless they are [`Required`].
 pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     as_message(|| decode(bytes))
-}
-
-/// The value that a message begins with, and its bytes.
-pub fn peek<'a, T: Deserialize<'a>>(message: &'a [u8]) -> Option<(T, &'a [u8])> {
-    let (value, rest) = first_pass(|| postcard::take_from_bytes(message)).0.ok()?;
-    Some((value, &message[..message.len() - rest.len()]))
 }
 
 /// Encodes `value` to be stored or logged.

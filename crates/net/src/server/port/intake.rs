@@ -94,10 +94,6 @@ impl Intake {
         self.last_shed.is_some_and(|last| now - last <= OVERLOAD_MEMORY)
     }
 
-    pub fn is_crowd(&self) -> bool {
-        self.is_crowd
-    }
-
     pub fn calls_in_round(&self) -> usize {
         self.calls_in_round
     }
@@ -140,7 +136,7 @@ impl Intake {
                 callers >= CROWD_CALLERS && calls < 2 * callers && now - began < OVERLOAD_MEMORY;
         }
         if self.is_crowd && calls > 0 && !has_backlog {
-            self.next_round = now + GATHER_PERIOD * if tidewater_buffers::trial(5) { 1 } else { 2 }; // TRIAL
+            self.next_round = now + GATHER_PERIOD;
         }
 
         self.backlog_since = self.backlog_since.or(Some(now)).filter(|_| has_backlog);

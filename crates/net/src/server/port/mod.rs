@@ -38,9 +38,6 @@ pub trait FastPath: Send + 'static {
     /// Returns what the replies are to say of the server.
     fn handle_time(&mut self, now: Instant) -> News;
 
-    /// A hint that these calls of a crowd are about to begin. Nothing has checked that their callers may make them.
-    fn prefetch<'a>(&mut self, calls: impl Iterator<Item = (Method, &'a [u8])>);
-
     /// Takes on a call that `role` may make, or gives `None` to leave it to its handler.
     fn begin(
         &mut self,

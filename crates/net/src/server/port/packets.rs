@@ -21,13 +21,6 @@ impl Packets {
         self.items.iter().map(|(other_end, range)| (*other_end, &self.bytes[range.clone()]))
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (Source, &mut [u8])> {
-        let mut rest = &mut self.bytes[..];
-        self.items.iter().map_while(move |(other_end, range)| {
-            Some((*other_end, rest.split_off_mut(..range.len())?))
-        })
-    }
-
     pub fn clear(&mut self) {
         self.items.clear();
         self.bytes.clear();

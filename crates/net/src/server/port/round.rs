@@ -14,7 +14,6 @@ use tokio::time::Instant;
 use super::handover::hand_over;
 use super::intake::{Admission, Intake};
 use super::outgoing::{Outgoing, ReplyTo};
-use super::packets::Packets;
 use super::peers::PeerPorts;
 use super::{FastPath, Progress, Shared};
 use crate::datagram::{CallRef, Calls, DatagramSocket, PacketKind, Rejection, Source, Take, peek};
@@ -50,7 +49,6 @@ pub struct Round<F: FastPath> {
     fast_path: F,
     intake: Intake,
     peers: PeerPorts,
-    received: Packets,
     outgoing: Outgoing,
     waiting: Vec<Waiting<F::Call>>,
     /// Those that have begun to wait in this round.
@@ -84,7 +82,6 @@ impl<F: FastPath> Round<F> {
             fast_path,
             intake,
             peers,
-            received: Packets::default(),
             outgoing,
             waiting,
             arrivals,
@@ -109,10 +106,7 @@ impl<F: FastPath> Round<F> {
         if self.intake.gathers_until(now).is_none() {
             let mut packets = 0;
             loop {
-                let batch = match self.intake.is_crowd() {
-                    true => self.take_crowds_batch(&mut receive),
-                    false => self.take_batch(Side::Clients, &mut receive),
-                };
+                let batch = self.take_batch(Side::Clients, &mut receive);
                 (packets, has_backlog) = (packets + batch, batch >= FULL_BATCH_PACKETS);
                 if !has_backlog || packets.max(self.intake.calls_in_round()) >= ROUND_CALLS {
                     break;
@@ -153,29 +147,6 @@ impl<F: FastPath> Round<F> {
         })
     }
 
-    /// The same for a crowd, whose tickets and directories are cold. Each step is prefetched for the whole batch.
-    fn take_crowds_batch(&mut self, receive: &mut impl FnMut(Side, Take) -> usize) -> usize {
-        let mut received = std::mem::take(&mut self.received);
-        let count = receive(Side::Clients, &mut |packet, source| received.push(source, packet));
-        if tidewater_buffers::trial(1) {
-            self.shared.tickets.prefetch(received.iter().map(|(_, packet)| packet));
-        }
-        self.now = Instant::now();
-        self.tell_time();
-        let opened =
-            Vec::from_iter(received.iter_mut().filter_map(|(from, it)| self.open(it, from)));
-        let calls = opened.iter().flat_map(|(_, calls)| calls.clone()).take(ROUND_CALLS);
-        if tidewater_buffers::trial(2) {
-            self.fast_path.prefetch(
-                calls.filter_map(|it| Some((Method::from_number(it.method)?, it.message))),
-            );
-        }
-        opened.into_iter().for_each(|(to, calls)| self.handle_calls(to, calls));
-        received.clear();
-        self.received = received;
-        count
-    }
-
     fn tell_time(&mut self) {
         self.outgoing.news = self.fast_path.handle_time(self.now);
         self.outgoing.news.is_crowded = self.intake.is_overloaded(self.now);
@@ -214,10 +185,6 @@ impl<F: FastPath> Round<F> {
 
     fn handle_client_packet(&mut self, packet: &mut [u8], source: Source) {
         let Some((to, calls)) = self.open(packet, source) else { return };
-        self.handle_calls(to, calls);
-    }
-
-    fn handle_calls(&mut self, to: ReplyTo, calls: Calls<'_>) {
         for call in calls {
             let method = Method::from_number(call.method).filter(|it| it.may_go_by_datagram());
             let is_costly = method.is_some_and(Method::is_costly);
