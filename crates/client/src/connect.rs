@@ -3,20 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tidewater_net::{ClusterFile, Env, Peer, Peers};
 use tidewater_protocol::node::{FindMetadata, Hello, Welcome};
 use tidewater_protocol::{
     ClientId, ClusterMap, GroupId, Method, NodeId, NodeKind, Role, RpcError, Time, User, codec,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::client::Shared;
 use crate::clock::{Clock, Reading};
 use crate::contents::Contents;
-use crate::retry::{Pace, Purpose, Retry, deadline_after};
+use crate::retry::{Pace, Purpose, Retry, SILENCE_LIMIT, deadline_after};
 use crate::routing::Routing;
 use crate::spread::Spread;
 use crate::{Client, Error, Result};
@@ -131,20 +131,30 @@ impl Client {
     /// Opens the connections and sockets that reads will take, and learns who leads each group, so that no call
     /// has to wait for either.
     pub async fn connect_ahead(&self) -> Result<()> {
-        let map = self.map();
-        let one_of_each_set = map.shards.all().take(map.sets(self.region()).len());
         let prepare = async |group| {
             self.greet(group).await?;
-            self.reader_of(group).prepare_datagrams().await;
-            Ok(())
+            let Shared { routing, peers, pace, .. } = &*self.shared;
+            let route = routing.choose(peers, pace, Purpose::Read, group, Instant::now(), false);
+            route.peer.prepare_datagrams().await;
+            Ok::<_, Error>(())
         };
-        try_join_all(one_of_each_set.map(|shard| prepare(shard.into()))).await.map(drop)
+        let map = self.map();
+        let one_of_each_set = map.shards.all().take(map.sets(self.region()).len());
+        try_join_all(one_of_each_set.map(|shard| prepare(shard.into()))).await?;
+        // A standby that is slow to answer goes on being prepared.
+        _ = timeout(SILENCE_LIMIT, self.prepare_standbys()).await;
+        Ok(())
     }
 
-    /// The node that a read of `group` would go to.
-    fn reader_of(&self, group: GroupId) -> Peer {
-        let Shared { routing, peers, pace, .. } = &*self.shared;
-        routing.choose(peers, pace, Purpose::Read, group, Instant::now(), false).peer
+    /// Gets a ticket from the [standby](crate::standby) of each set that is read by datagram.
+    fn prepare_standbys(&self) -> impl Future<Output = ()> + use<> {
+        let standbys = self.shared.routing.second_choices(self.peers());
+        join_all(standbys.into_iter().map(|it| async move { it.prepare_datagrams().await }))
+            .map(drop)
+    }
+
+    pub(crate) fn prepare_standbys_aside(&self) {
+        self.env().spawn(self.prepare_standbys());
     }
 
     /// Asks a node for the newest map that it has, and for the time.

@@ -138,7 +138,18 @@ impl Client {
         request: &Mutate,
         deadline: Instant,
     ) -> Result<Timed<Option<Made>>> {
-        let outcome = self.call_once(request, deadline).await.map_err(|error| match error {
+        let mut retry = self.retry(Purpose::Write, deadline);
+        let outcome = async {
+            loop {
+                match self.call_once(request, deadline).await {
+                    Err(Error::Refused(it @ RpcError::Deferred { .. })) => {
+                        retry.recover(it, 1).await?
+                    }
+                    outcome => return outcome,
+                }
+            }
+        };
+        let outcome = outcome.await.map_err(|error| match error {
             Error::Refused(failure) | Error::OutcomeUnknown(failure) => {
                 Error::OutcomeUnknown(failure)
             }
@@ -188,6 +199,7 @@ impl Client {
                     self.refresh_aside();
                     retry.recover(RpcError::Behind, 1).await?;
                 }
+                Err(Error::Refused(it @ RpcError::Deferred { .. })) => retry.recover(it, 1).await?,
                 Ok(Timed { value: Err(FsError::TooLate), .. }) => {
                     retry.recover(RpcError::Behind, 2).await?
                 }

@@ -30,6 +30,7 @@ mod divergence;
 mod erased;
 mod fetcher;
 mod founding;
+mod gate;
 mod hindsight;
 mod holds;
 mod inspect;
@@ -60,6 +61,7 @@ mod snapshots;
 mod status;
 mod steps;
 mod stored_map;
+mod succession;
 mod tide;
 mod transactions;
 mod upkeep;
@@ -176,6 +178,7 @@ impl MetadataServer {
         tasks.extend(snapshots::start(&node, &mut router, config.limits.cache_bytes / 8));
         if node.is_primary() {
             seals::routes(&node, &mut router);
+            succession::routes(&node, &mut router);
             leaps::routes(&node, &mut router);
             reconcile::routes(&node, &mut router);
             tasks.push(env.spawn_owned(reserve::keep(node.clone(), store.clone())));

@@ -23,6 +23,7 @@ use crate::dates::Dates;
 use crate::detached::DetachedSteps;
 use crate::divergence::FollowedLeaps;
 use crate::fetcher::{Admission, Fetcher};
+use crate::gate::WriteGate;
 use crate::holds::Holds;
 use crate::layouts::FoundSpans;
 use crate::machine::{Group, Machine};
@@ -68,6 +69,7 @@ pub struct Node {
     pub dates: Dates,
     pub seals: Seals,
     pub pace: Pace,
+    pub gate: WriteGate,
     pub uptime: UnloggedUptime,
     pub tide: watch::Sender<Tide>,
     pub known_commits: KnownCommits,
@@ -127,6 +129,7 @@ impl Node {
             dates: Dates::default(),
             seals: Seals::default(),
             pace: Pace::default(),
+            gate: WriteGate::default(),
             uptime: UnloggedUptime::default(),
             tide: watch::Sender::new(tide),
             known_commits: KnownCommits::default(),

@@ -175,6 +175,16 @@ impl Peer {
         self.link.is_connected()
     }
 
+    /// Whether a read would go by datagram.
+    pub fn takes_datagrams(&self) -> bool {
+        self.link.has_channel()
+    }
+
+    /// When the server last said that it is crowded, or until when it has deferred a read.
+    pub fn busy_until(&self) -> Option<Instant> {
+        self.link.busy_until()
+    }
+
     /// Has all that is sent from now until then leave together, unless an earlier hold is still in force.
     pub fn hold_until(&self, until: Instant) {
         self.link.hold_until(until);
@@ -224,16 +234,18 @@ impl Peer {
     }
 
     /// Like [`Peer::call`] on lane 0, but a read goes [by datagram](crate::datagram) where it can. Its reply then brings
-    /// news. Nothing is sent until the future is polled.
+    /// news. At a crowded server it takes the turn of the user `uid`. Nothing is sent until the future is polled.
     pub async fn call_cheaply<C: Call>(
         &self,
         call: &C,
+        uid: u32,
     ) -> Result<(C::Reply, Option<News>), RpcError> {
         let call = frame(FrameKind::Call, call, Bytes::new())?;
         let way = C::METHOD.may_go_by_datagram().then(|| self.link.way_for_read(false));
         match &way {
             Some(Way::Datagram(channel)) => {
-                if let Some((answer, news)) = self.link.call_by_datagram(channel, &call).await {
+                if let Some((answer, news)) = self.link.call_by_datagram(channel, &call, uid).await
+                {
                     return Ok((read_reply(answer)?.0, Some(news)));
                 }
             }

@@ -109,6 +109,9 @@ methods! {
     // Leave to send datagrams, from any metadata node.
     106 GetTicket: Reader,
 
+    // Who succeeds a leader, from any voter.
+    107 AwaitLeader: Reader,
+
     // The tree.
     10 Resolve: Reader,
     11 Lookup: Reader,

@@ -130,6 +130,9 @@ pub enum RpcError {
     /// Stands for an error or a reply that this release cannot read.
     #[error("the node's answer is of a later release; upgrade this program")]
     LaterRelease { may_have_applied: bool, is_transient: bool },
+    /// Like `Busy`, from a node that says when to come back.
+    #[error("the node is overloaded")]
+    Deferred { pause_ms: u16 },
 }
 
 impl RpcError {

@@ -33,6 +33,16 @@ pub struct Welcome {
     pub leap: u64,
 }
 
+/// Asks a voter who leads `group`, once that is another node than `suspect`. The reply is empty if none soon does.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitLeader {
+    /// The group.
+    pub group: GroupId,
+    /// The node that has not answered the caller's write.
+    pub suspect: NodeId,
+}
+call!(AwaitLeader => Option<NodeId>);
+
 /// Asks a storage node for the addresses of its region's metadata nodes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FindMetadata;

@@ -62,8 +62,8 @@ pub struct PortCounts {
     pub answered: u64,
     /// Those that had to wait, and were left to an ordinary handler.
     pub handed_over: u64,
-    /// Those that got no answer because the node was overloaded.
-    pub dropped: u64,
+    /// Those that waited too long at an overloaded node, and whose callers were told when to come back.
+    pub deferred: u64,
     /// The packets that were garbled or replayed, or had no good ticket.
     pub rejected_packets: u64,
 }
@@ -75,7 +75,7 @@ impl PortCounts {
             rounds: self.rounds + other.rounds,
             answered: self.answered + other.answered,
             handed_over: self.handed_over + other.handed_over,
-            dropped: self.dropped + other.dropped,
+            deferred: self.deferred + other.deferred,
             rejected_packets: self.rejected_packets + other.rejected_packets,
         }
     }

@@ -8,7 +8,7 @@
 //! is not answered, so only [reads](tidewater_protocol::Method::may_go_by_datagram) go this way.
 //!
 //! `packet` is the format. `tickets` and `replies` are the server's end, and `session` is the caller's. None of those
-//! has a socket inside; `socket` says what a platform provides. `channel` and `repeats` are a client's use of a socket,
+//! has a socket inside; `socket` says what a platform provides. `channel`, `repeats` and `windows` are a client's use of a socket,
 //! and `link/datagrams.rs` chooses between that and the connection. See docs/security.md and journal/datagrams.md.
 
 mod channel;
@@ -21,8 +21,9 @@ mod socket;
 #[cfg(test)]
 mod tests;
 mod tickets;
+mod windows;
 
-pub(crate) use channel::{Channel, Ending};
+pub(crate) use channel::{Channel, Ending, Event};
 pub(crate) use packet::first_packet_bytes;
 pub use packet::{Answer, CallRef, Calls, News, Outcome, PACKET_BYTES, PacketKind, peek};
 pub(crate) use repeats::{Schedule, Signs, Step};

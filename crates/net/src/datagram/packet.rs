@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! header    kind: u8, index: u8, count: u8, packet bytes: u16, ticket: u64, number: u64
-//! calls     header, sealed(record...)
+//! calls     header, sealed(uid: u32, record...)
 //! reply     header, sealed(news, a piece of a train)
 //! refusal   header, with the ticket and the number of the packet that is refused
 //!
@@ -13,6 +13,8 @@
 //! A *train* is some answers' records, cut into `count` packets with consecutive numbers. Each is sealed by itself, so a
 //! forged one spoils nothing. Each end numbers its own packets, and the nonce is the kind and the number.
 
+use std::time::Duration;
+
 use bytes::{Buf, BufMut};
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use tidewater_protocol::PrimaryEpoch;
@@ -22,6 +24,7 @@ pub const PACKET_BYTES: usize = 1200;
 
 pub const HEADER_BYTES: usize = 21;
 pub const TAG_BYTES: usize = 16;
+pub const UID_BYTES: usize = 4;
 pub const NEWS_BYTES: usize = 17;
 pub const RECORD_HEAD_BYTES: usize = 12;
 
@@ -132,7 +135,7 @@ pub struct News {
     pub map_version: u64,
     /// As in its [`Welcome`](tidewater_protocol::node::Welcome).
     pub leap: u64,
-    /// Whether it is dropping calls for lack of time, so that repeating them soon would only make things worse.
+    /// Whether these calls waited in a queue, so that their user should keep only one packet under way.
     pub is_crowded: bool,
 }
 
@@ -156,6 +159,8 @@ pub enum RecordKind {
     Reply = 2,
     Failure = 3,
     Declined = 4,
+    /// Its message is a `u16` of milliseconds.
+    Deferred = 5,
 }
 
 pub struct Record<'a> {
@@ -187,7 +192,10 @@ impl<'a> Record<'a> {
     /// A kind that only a later release knows sends the caller to its connection.
     pub fn answer(self) -> Answer<'a> {
         let Record { id, kind, method: class, message } = self;
-        let outcome = match kind {
+        let outcome = match message {
+            &[low, high] if kind == RecordKind::Deferred as u8 => {
+                Outcome::Deferred(Duration::from_millis(u16::from_le_bytes([low, high]).into()))
+            }
             _ if kind == RecordKind::Reply as u8 => Outcome::Reply(message),
             _ if kind == RecordKind::Failure as u8 => Outcome::Failure { class, message },
             _ => Outcome::Declined,
@@ -211,13 +219,24 @@ pub struct CallRef<'a> {
 
 /// The calls in one packet.
 #[derive(Clone)]
-pub struct Calls<'a>(pub(super) &'a [u8]);
+pub struct Calls<'a> {
+    /// The user whom the caller says that they are for. It decides only whose turn they take.
+    pub uid: u32,
+    pub(crate) records: &'a [u8],
+}
+
+impl<'a> Calls<'a> {
+    pub(super) fn read(body: &'a [u8]) -> Option<Calls<'a>> {
+        let (uid, records) = body.split_first_chunk()?;
+        Some(Calls { uid: u32::from_le_bytes(*uid), records })
+    }
+}
 
 impl<'a> Iterator for Calls<'a> {
     type Item = CallRef<'a>;
 
     fn next(&mut self) -> Option<CallRef<'a>> {
-        let Record { id, method, message, .. } = Record::take(&mut self.0)?;
+        let Record { id, method, message, .. } = Record::take(&mut self.records)?;
         let (epoch, id) = PrimaryEpoch::split(id);
         Some(CallRef { id, method, epoch, message })
     }
@@ -246,4 +265,6 @@ pub enum Outcome<'a> {
     },
     /// The call must go over the connection.
     Declined,
+    /// The server has had no time for the call. Its user is to send nothing for this long, and then repeat it.
+    Deferred(Duration),
 }

@@ -17,10 +17,13 @@ const ANSWERS_PER_REPEAT: u32 = 8;
 const MAX_SAVED_REPEATS: u32 = 4;
 const EARLY_REPEATS: u8 = 2;
 
-/// From this age on a call is looked at this often, and may be repeated each time that its age has doubled.
+/// From this age on a call is looked at this often, and may be repeated each time that its age has doubled, or grown by the second figure.
 const LATE: Duration = Duration::from_millis(100);
+const MAX_REPEAT_GAP: Duration = Duration::from_millis(400);
 
-/// At this age it goes over the connection, where it costs the server several times as much.
+/// A call goes over the connection, where it costs the server several times as much, once it has been repeated this
+/// often to a server that is alive and not busy, and is this old. A stall, however long, uses up no repeats.
+const LATE_REPEATS: u8 = 2;
 const GIVE_UP: Duration = Duration::from_millis(800);
 
 /// The best that has come from a server since a call was last sent.
@@ -29,8 +32,8 @@ pub enum Signs {
     None,
     Connection,
     Datagrams,
-    /// Datagrams which say that it drops calls for lack of time.
-    Shedding,
+    /// Either, and it has lately said that it is crowded.
+    Busy,
 }
 
 /// What to do about a call that is still unanswered.
@@ -51,12 +54,27 @@ pub struct Schedule {
     /// The waits are added up, so that a pause of this process is not blamed on the network.
     age: Duration,
     early_repeats: u8,
+    late_repeats: u8,
     repeated_at: Duration,
 }
 
 impl Schedule {
     pub fn new(timeout: Duration) -> Schedule {
-        Schedule { timeout, age: Duration::ZERO, early_repeats: 0, repeated_at: Duration::ZERO }
+        Schedule {
+            timeout,
+            age: Duration::ZERO,
+            early_repeats: 0,
+            late_repeats: 0,
+            repeated_at: Duration::ZERO,
+        }
+    }
+
+    pub fn age(&self) -> Duration {
+        self.age
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.age >= LATE
     }
 
     pub fn next_wait(&mut self) -> Duration {
@@ -70,17 +88,21 @@ impl Schedule {
     }
 
     pub fn handle_timeout(&mut self, signs: Signs) -> Step {
+        let is_hopeless = self.age >= GIVE_UP.max(self.repeated_at + 2 * LATE)
+            && self.late_repeats >= LATE_REPEATS;
+        let next_repeat = self.repeated_at + self.repeated_at.min(MAX_REPEAT_GAP);
         match signs {
-            _ if self.age < LATE => {
+            _ if !self.is_late() => {
                 self.early_repeats += 1;
                 Step::RepeatEarly
             }
             Signs::None => Step::Wait,
-            Signs::Connection if self.age >= GIVE_UP => Step::Close,
-            Signs::Datagrams if self.age >= GIVE_UP => Step::UseConnection,
-            _ if self.age < self.timeout.max(2 * self.repeated_at) => Step::Wait,
+            Signs::Connection if is_hopeless => Step::Close,
+            Signs::Datagrams if is_hopeless => Step::UseConnection,
+            _ if self.age < self.timeout.max(next_repeat) => Step::Wait,
             _ => {
                 self.repeated_at = self.age;
+                self.late_repeats = self.late_repeats.saturating_add(1);
                 Step::Repeat
             }
         }
@@ -137,5 +159,15 @@ fn what_is_sent_again_depends_on_the_signs_of_life() {
     check(Signs::None, &[]);
     check(Signs::Connection, &[(100, Repeat), (200, Repeat), (400, Repeat), (800, Close)]);
     check(Signs::Datagrams, &[(100, Repeat), (200, Repeat), (400, Repeat), (800, UseConnection)]);
-    check(Signs::Shedding, &[(100, Repeat), (200, Repeat), (400, Repeat), (800, Repeat)]);
+    check(Signs::Busy, &[(100, Repeat), (200, Repeat), (400, Repeat), (800, Repeat)]);
+}
+
+#[test]
+fn a_pong_that_ends_a_long_stall_does_not_show_that_datagrams_are_blocked() {
+    let mut schedule = Schedule::new(MIN_SLACK);
+    while schedule.age < 3 * GIVE_UP {
+        schedule.next_wait();
+        schedule.handle_timeout(Signs::None);
+    }
+    assert_eq!(schedule.handle_timeout(Signs::Connection), Step::Repeat);
 }

@@ -1,5 +1,7 @@
 //! A server's answers to one caller, packed and sealed.
 
+use std::time::Duration;
+
 use bytes::BufMut;
 use tidewater_protocol::{RpcError, codec};
 
@@ -34,6 +36,12 @@ impl Replies {
     /// Tells the caller to send that call over its connection.
     pub fn decline(&mut self, id: u64) {
         self.records.put_slice(&Record::head(id, RecordKind::Declined, 0, 0));
+    }
+
+    /// Tells the caller to send that call again after `pause`.
+    pub fn defer(&mut self, id: u64, pause: Duration) {
+        let pause_ms = pause.as_millis().try_into().unwrap_or(u16::MAX);
+        self.add(id, RecordKind::Deferred, 0, |bytes| bytes.put_u16_le(pause_ms));
     }
 
     fn add(&mut self, id: u64, kind: RecordKind, class: u8, write: impl FnOnce(&mut Vec<u8>)) {

@@ -36,22 +36,31 @@ impl Ticket {
     }
 }
 
+/// Where the first call of a packet begins.
+const FIRST_CALL: usize = HEADER_BYTES + UID_BYTES;
+
 /// The calls that will go in one packet.
 pub struct CallPacket {
+    /// The user whom all of them are for.
+    pub uid: u32,
     bytes: [u8; PACKET_BYTES],
     len: usize,
 }
 
 impl Default for CallPacket {
     fn default() -> CallPacket {
-        CallPacket { bytes: [0; PACKET_BYTES], len: HEADER_BYTES }
+        CallPacket::of_user(0)
     }
 }
 
 impl CallPacket {
     /// The longest message that fits in an empty packet.
-    pub const MAX_MESSAGE_BYTES: usize =
-        PACKET_BYTES - HEADER_BYTES - RECORD_HEAD_BYTES - TAG_BYTES;
+    pub const MAX_MESSAGE_BYTES: usize = PACKET_BYTES - FIRST_CALL - RECORD_HEAD_BYTES - TAG_BYTES;
+
+    /// An empty packet.
+    pub fn of_user(uid: u32) -> CallPacket {
+        CallPacket { uid, bytes: [0; PACKET_BYTES], len: FIRST_CALL }
+    }
 
     /// Adds a call, if it fits.
     pub fn push(&mut self, CallRef { id, method, epoch, message }: CallRef<'_>) -> bool {
@@ -67,7 +76,7 @@ impl CallPacket {
 
     /// Whether it holds no call.
     pub fn is_empty(&self) -> bool {
-        self.len == HEADER_BYTES
+        self.len == FIRST_CALL
     }
 }
 
@@ -123,9 +132,10 @@ impl Session {
 
     /// Returns the bytes to send, and leaves `packet` empty for its next use.
     pub fn seal<'a>(&mut self, packet: &'a mut CallPacket) -> &'a [u8] {
-        let len = std::mem::replace(&mut packet.len, HEADER_BYTES) + TAG_BYTES;
+        let len = std::mem::replace(&mut packet.len, FIRST_CALL) + TAG_BYTES;
         self.sent += 1;
         let bytes = &mut packet.bytes[..len];
+        bytes[HEADER_BYTES..FIRST_CALL].copy_from_slice(&packet.uid.to_le_bytes());
         self.key.seal(Header::single(PacketKind::Call, self.ticket, self.sent), bytes);
         bytes
     }

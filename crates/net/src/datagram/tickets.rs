@@ -154,7 +154,7 @@ impl Tickets {
         };
         let records = caller.0.key.open(header, packet);
         let records = records.filter(|_| caller.0.calls.lock().is_new(header.number));
-        Ok((caller, Calls(records.ok_or(Rejection::Ignore)?)))
+        Ok((caller, records.and_then(Calls::read).ok_or(Rejection::Ignore)?))
     }
 
     /// Whether the caller's credential has been revoked. Ask again before answering a call that has waited.

@@ -1,7 +1,8 @@
 //! A link's use of [datagrams](crate::datagram), and its falling back on the connection.
 //!
 //! Reads go over the connection until a probe has shown that datagrams get through, so a firewall costs no call any
-//! time. Whether the server is alive is still judged by the connection: a datagram that is late has it pinged.
+//! time. Neither a stall nor a queue sends them back there. A late datagram counts toward the link's silence, and has the
+//! server pinged.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -9,13 +10,14 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use futures::future::select;
 use tidewater_buffers::prefetch;
-use tidewater_protocol::{Method, RpcError};
+use tidewater_protocol::RpcError;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::{Link, PING_INTERVAL, SILENCE, State};
-use crate::datagram::{CallRef, Channel, Ending, GetTicket, Schedule, Signs, Step, Ticket};
+use crate::datagram::{Channel, Ending, Event, GetTicket, Schedule, Signs, Step, Ticket};
 use crate::peer::{frame, read_reply};
 use crate::{Frame, FrameKind};
 
@@ -26,8 +28,10 @@ const READS_BEFORE_TICKET: u8 = 4;
 const REST: Duration = Duration::from_secs(1);
 const REST_IF_BLOCKED: Duration = Duration::from_secs(30);
 
-/// With 15 s, the crowd of `simulated/overload.rs` goes back to datagrams before the set has recovered.
-const CONGESTION_COUNTS_FOR: Duration = Duration::from_secs(60);
+/// For this long after a server has said that it is crowded, a datagram that it does not answer is no sign of a firewall,
+/// and is no sign of anything before it has the second age. Guesses.
+const BUSY_COUNTS_FOR: Duration = Duration::from_secs(3);
+const BUSY_PATIENCE: Duration = Duration::from_millis(700);
 
 pub enum Datagrams {
     Unused {
@@ -53,12 +57,11 @@ pub enum Way {
 }
 
 impl State {
-    /// Where packets are short the connection does better, since it gathers calls and TCP backs off.
-    fn seems_congested(&self) -> bool {
-        self.lag
-            .late_pong(Duration::ZERO)
-            .is_some_and(|came| came.elapsed() < CONGESTION_COUNTS_FOR)
-            || self.silent_since.is_some_and(|since| since.elapsed() > PING_INTERVAL)
+    pub(super) fn channel(&self) -> Option<&Channel> {
+        match &self.datagrams {
+            Datagrams::Open(channel) => Some(channel),
+            Datagrams::Unused { .. } | Datagrams::Pending => None,
+        }
     }
 }
 
@@ -66,7 +69,7 @@ impl Link {
     /// A read that is `eager` asks for a channel however few have come before it.
     pub fn way_for_read(&self, is_eager: bool) -> Way {
         let state = &mut *self.state.lock();
-        if state.down.is_some() || state.seems_congested() {
+        if state.down.is_some() {
             return Way::Connection;
         }
         match &mut state.datagrams {
@@ -113,8 +116,9 @@ impl Link {
         let channel =
             channel.inspect_err(|error| tracing::debug!(%error, "no socket for datagrams"));
         let Ok(channel) = channel else { return Ok(None) };
-        // The probe has no method, so the server declines it.
-        self.call_by_datagram(&channel, &Frame::empty(FrameKind::Call, 0)).await;
+        // The probe has no method, so the server declines it. If it is deferred first, the channel's task sends it again.
+        let probe = Frame::empty(FrameKind::Call, 0);
+        select(pin!(self.call_by_datagram(&channel, &probe, 0)), pin!(channel.run())).await;
         Ok(channel.heard().map(|_| (channel, renew_at)))
     }
 
@@ -136,63 +140,87 @@ impl Link {
     }
 
     /// Sends a call, and repeats it until it is answered or had better go over the connection.
-    pub async fn call_by_datagram(&self, channel: &Channel, call: &Frame) -> Ending {
-        let Frame { method, ref message, .. } = *call;
-        let is_costly = Method::from_number(method).is_some_and(Method::is_costly);
-        let mut open =
-            channel.call(CallRef { id: 0, method, epoch: self.env.epoch(), message }, is_costly)?;
+    pub async fn call_by_datagram(&self, channel: &Channel, call: &Frame, uid: u32) -> Ending {
+        let mut open = channel.call(call, uid)?;
         let mut schedule = Schedule::new(open.timeout);
-        let (mut timer, mut last_sent) =
-            (pin!(sleep_until(open.sent + schedule.next_wait())), open.sent);
+        let mut last_sent = open.sent.unwrap_or_else(Instant::now);
+        let (mut timer, mut was_silent) =
+            (pin!(sleep_until(last_sent + schedule.next_wait())), false);
         loop {
-            let wait = poll_fn(|context| match open.poll_ending(context) {
-                Poll::Ready(ending) => Poll::Ready(Some(ending)),
-                Poll::Pending => timer.as_mut().poll(context).map(|()| None),
+            let event = poll_fn(|context| match open.poll_event(context) {
+                Poll::Pending if open.sent.is_some() => timer.as_mut().poll(context).map(|()| None),
+                event => event.map(Some),
             });
-            if let Some(ending) = wait.await {
-                return ending;
+            match event.await {
+                Some(Event::Ended(ending)) => {
+                    if was_silent && ending.is_some() {
+                        self.state.lock().silent_since = None;
+                    }
+                    return ending;
+                }
+                Some(Event::Held) => continue,
+                Some(Event::Sent(sent)) => {
+                    (schedule, last_sent) = (Schedule::new(open.timeout), sent)
+                }
+                None => {
+                    let signs = self.signs_of_life(channel, &schedule, last_sent)?;
+                    if schedule.is_late() && matches!(signs, Signs::None) {
+                        open.handle_silence();
+                        was_silent = true;
+                    }
+                    let is_repeated = match schedule.handle_timeout(signs) {
+                        Step::Wait => false,
+                        Step::RepeatEarly => open.repeat(true),
+                        Step::Repeat => {
+                            last_sent = Instant::now();
+                            open.repeat(false)
+                        }
+                        Step::UseConnection => return None,
+                        Step::Close => {
+                            channel.close();
+                            return None;
+                        }
+                    };
+                    self.state.lock().repeats += u64::from(is_repeated);
+                }
             }
-            let step = schedule.handle_timeout(self.signs_of_life(channel, open.sent, last_sent)?);
-            let is_repeated = match step {
-                Step::Wait => false,
-                Step::RepeatEarly => open.repeat(true),
-                Step::Repeat => {
-                    last_sent = Instant::now();
-                    open.repeat(false)
-                }
-                Step::UseConnection => return None,
-                Step::Close => {
-                    channel.close();
-                    return None;
-                }
-            };
-            self.state.lock().repeats += u64::from(is_repeated);
             timer.as_mut().reset(Instant::now() + schedule.next_wait());
         }
     }
 
-    /// What has come from the server since a call was `last_sent`, unless the link is down or congested. It pings a server that has
-    /// been silent for too long since the call `began`.
+    /// What has come from the server since a call was `last_sent`, unless the link is down. If nothing has and the call is
+    /// late, the server is silent, and is pinged in time.
     fn signs_of_life(
         &self,
         channel: &Channel,
-        began: Instant,
+        schedule: &Schedule,
         last_sent: Instant,
     ) -> Option<Signs> {
-        let (answered, is_crowded, now) = (channel.heard(), channel.is_crowded(), Instant::now());
+        let (answered, busy_until, now) = (channel.heard(), channel.busy_until(), Instant::now());
         let mut state = self.state.lock();
-        let silent_since = answered.max(state.flow.heard).map_or(began, |heard| heard.max(began));
-        if now - silent_since >= PING_INTERVAL && state.lag.is_ping_due(now) && !self.is_backed_up()
-        {
-            self.ping(&mut state, now);
-            state.silent_since = state.silent_since.map(|since| since.min(silent_since));
+        let heard = answered.max(state.flow.heard);
+        if state.down.is_some() {
+            return None;
         }
-        let is_congested = state.lag.late_pong(Duration::ZERO) > Some(began);
-        (state.down.is_none() && !is_congested).then_some(match () {
-            () if answered > Some(last_sent) && is_crowded => Signs::Shedding,
-            () if answered > Some(last_sent) => Signs::Datagrams,
-            () if state.flow.heard > Some(last_sent) => Signs::Connection,
-            () => Signs::None,
-        })
+        let is_busy = busy_until.is_some_and(|until| now < until + BUSY_COUNTS_FOR);
+        if is_busy && schedule.age() < BUSY_PATIENCE {
+            return Some(Signs::None);
+        }
+        if heard > Some(last_sent) {
+            return Some(match () {
+                () if is_busy => Signs::Busy,
+                () if answered > Some(last_sent) => Signs::Datagrams,
+                () => Signs::Connection,
+            });
+        }
+        if schedule.is_late() {
+            let silence = heard.map_or(Duration::MAX, |heard| now - heard).min(schedule.age());
+            if silence >= PING_INTERVAL && state.lag.is_ping_due(now) && !self.is_backed_up() {
+                self.ping(&mut state, now);
+            }
+            state.silent_since = Some(state.silent_since.unwrap_or(now).min(now - silence));
+            self.used.notify_one();
+        }
+        Some(Signs::None)
     }
 }

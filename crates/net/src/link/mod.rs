@@ -24,6 +24,7 @@ use tidewater_protocol::{HashMap, NodeId, Role, RpcError};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
+use crate::datagram::Channel;
 use crate::exchange::{End, exchange};
 use crate::outbox::Outbox;
 use crate::{Connection, Env, Frame, FrameKind, Origin};
@@ -177,10 +178,20 @@ impl Link {
         self.outbox.withdraw(id);
     }
 
-    /// Since when the server has owed a sign of life, and given none here or to the witness.
+    /// Since when the server has owed a sign of life, and given none here, by datagram or to the witness.
     pub fn silent_since(&self) -> Option<Instant> {
-        let since = self.state.lock().silent_since?;
-        Some(self.witnessed().map_or(since, |witnessed| witnessed.max(since)))
+        let state = self.state.lock();
+        let since = Some(state.silent_since?).max(state.channel().and_then(Channel::heard));
+        drop(state);
+        since.max(self.witnessed())
+    }
+
+    pub fn busy_until(&self) -> Option<Instant> {
+        self.state.lock().channel()?.busy_until()
+    }
+
+    pub fn has_channel(&self) -> bool {
+        self.state.lock().channel().is_some()
     }
 
     /// The place of the latest call.
@@ -300,7 +311,7 @@ impl Link {
             drop(caller.send(Err(RpcError::Lost)));
         }
         // A server with a crowd closes idle connections, and its tickets outlast those.
-        if let (Some(_), Datagrams::Open(channel)) = (&down, &state.datagrams) {
+        if let (Some(_), Some(channel)) = (&down, state.channel()) {
             channel.close();
         }
         let last_tried = state.down.as_ref().map_or_else(Instant::now, |down| down.last_tried);

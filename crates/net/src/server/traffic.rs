@@ -42,7 +42,7 @@ impl Answered {
         Answered {
             arrival,
             has_failed: failure.is_some(),
-            was_busy: matches!(failure, Some(RpcError::Busy)),
+            was_busy: matches!(failure, Some(RpcError::Busy | RpcError::Deferred { .. })),
         }
     }
 }

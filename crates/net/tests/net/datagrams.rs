@@ -30,6 +30,7 @@ struct Switches {
     is_blocked: AtomicBool,
     has_forgotten_tickets: AtomicBool,
     to_lose: AtomicUsize,
+    defers_one: AtomicBool,
     packets: AtomicUsize,
 }
 
@@ -64,6 +65,9 @@ impl Port {
                     let mut replies = Replies::default();
                     for call in calls {
                         match codec::decode_message(call.message) {
+                            _ if set.defers_one.swap(false, SeqCst) => {
+                                replies.defer(call.id, Duration::from_millis(20))
+                            }
                             Ok(Count(len)) => {
                                 replies.reply(call.id, |it| codec::encode_into(&counted(len), it))
                             }
@@ -95,7 +99,7 @@ impl Port {
 
     /// Makes a read, checks its answer, and says which way that came.
     async fn is_by_datagram(&self, len: usize) -> bool {
-        let (reply, news) = self.peer.call_cheaply(&Count(len)).await.unwrap();
+        let (reply, news) = self.peer.call_cheaply(&Count(len), 0).await.unwrap();
         assert_eq!(reply, counted(len));
         news.inspect(|&news| assert_eq!(news, NEWS)).is_some()
     }
@@ -110,7 +114,7 @@ async fn only_reads_that_fit_go_by_datagram_and_not_the_first_few() {
     for len in [0, 1200, 20_000, MAX_REPLY_BYTES - 3, MAX_REPLY_BYTES, 5] {
         assert_eq!(port.is_by_datagram(len).await, len < MAX_REPLY_BYTES, "{len}");
     }
-    assert_eq!(port.peer.call_cheaply(&Write(1)).await, Ok((counted(1), None)));
+    assert_eq!(port.peer.call_cheaply(&Write(1), 0).await, Ok((counted(1), None)));
 }
 
 #[tokio::test]
@@ -145,6 +149,16 @@ async fn a_caller_that_is_not_polled_or_gives_up_holds_up_no_other() {
     assert!(port.is_by_datagram(8).await && stalled.await);
     assert!(futures::FutureExt::now_or_never(port.is_by_datagram(9)).is_none());
     assert!(port.is_by_datagram(10).await);
+}
+
+#[tokio::test]
+async fn a_probe_or_a_read_that_is_deferred_comes_back() {
+    let port = Port::new();
+    for _ in 0..2 {
+        port.switches.defers_one.store(true, SeqCst);
+        port.until_by_datagram().await;
+        assert!(!port.switches.defers_one.load(SeqCst) && port.peer.busy_until().is_some());
+    }
 }
 
 #[tokio::test]

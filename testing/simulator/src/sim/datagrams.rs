@@ -95,6 +95,7 @@ impl DatagramSocket for Socket {
         let index = ip.to_bits().wrapping_sub(FIRST_ADDRESS) as usize;
         let machine = self.process.machine.world().machine_at(index);
         let machine = machine.ok_or(io::ErrorKind::HostUnreachable)?;
+        self.process.spend(self.process.machine.time_per_datagram_byte() * packets.len() as u32);
         if self.process.try_step() {
             packets
                 .chunks(PACKET_BYTES)

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_net::{Env, Frame};
@@ -39,6 +40,7 @@ struct State {
     tamper: Option<Tamper>,
     clock_error_ns: i64,
     disk_latency_ms: RangeInclusive<u64>,
+    time_per_datagram_byte: Duration,
 }
 
 /// How a process ends.
@@ -63,8 +65,18 @@ impl Machine {
             tamper: None,
             clock_error_ns: 0,
             disk_latency_ms: Self::DISK_LATENCY_MS,
+            time_per_datagram_byte: Duration::ZERO,
         });
         Machine(Arc::new(Shared { world, index, name: name.into(), region, state }))
+    }
+
+    /// Gives it one core, which is busy for `time` for each byte that it sends in a datagram. It must not be paused meanwhile.
+    pub fn set_time_per_datagram_byte(&self, time: Duration) {
+        self.0.state.lock().time_per_datagram_byte = time;
+    }
+
+    pub(super) fn time_per_datagram_byte(&self) -> Duration {
+        self.0.state.lock().time_per_datagram_byte
     }
 
     /// Starts a process with that credential. `on_death` is where its disks learn of its end.

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use futures::future::{BoxFuture, poll_fn};
 use parking_lot::Mutex;
@@ -33,6 +34,8 @@ struct State {
     frozen: Option<Vec<Waker>>,
     tasks: BTreeMap<u64, AbortHandle>,
     spawned: u64,
+    /// Work that it has done, and has yet to stand still for.
+    debt: Duration,
     port: Option<Port>,
     sockets: BTreeMap<u16, Weak<Socket>>,
 }
@@ -57,6 +60,24 @@ impl Process {
         match is_paused {
             true => drop(state.frozen.get_or_insert_default()),
             false => state.frozen.take().into_iter().flatten().for_each(Waker::wake),
+        }
+    }
+
+    /// Runs no further task for `time`. Timers count whole milliseconds, so the rest is carried over.
+    pub fn spend(self: &Arc<Self>, time: Duration) {
+        const TICK: Duration = Duration::from_millis(1);
+        let mut state = self.state.lock();
+        state.debt += time;
+        if state.debt >= TICK && state.frozen.is_none() {
+            state.frozen = Some(Vec::new());
+            let process = self.clone();
+            tokio::spawn(async move {
+                while process.state.lock().debt >= TICK {
+                    process.state.lock().debt -= TICK;
+                    sleep(TICK).await;
+                }
+                process.set_paused(false);
+            });
         }
     }
 

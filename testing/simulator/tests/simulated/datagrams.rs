@@ -5,13 +5,13 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tidewater_client::Client;
 use tidewater_protocol::vitals::{RoleStats, Vitals};
-use tidewater_protocol::{GroupId, Method};
+use tidewater_protocol::{GroupId, Method, NodeKind};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Shape};
 use tidewater_simulator::sim::{Death, Route, Side, Trouble};
 use tokio::time::{Instant, sleep};
 
-use crate::{EAST, check};
+use crate::{EAST, WEST, check};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -98,6 +98,47 @@ fn a_node_that_stops_is_left_although_the_connection_to_it_was_idle() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_client_that_has_lived_a_while_leaves_a_paused_node_for_its_standby() {
+    check(0..6, Shape { regions: 2, learners: 3, ..Shape::default() }, async |cluster| {
+        let caller = cluster.caller(WEST).await?;
+        caller.must("put /file 1").await?;
+        for _ in 0..20 {
+            waits(&caller.client, 1).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+        let mut longest = Duration::ZERO;
+        for node in cluster.nodes(WEST, NodeKind::Meta) {
+            node.machine.set_paused(true);
+            longest = longest.max(waits(&caller.client, 5).await[4]);
+            node.machine.set_paused(false);
+            sleep(Duration::from_secs(2)).await;
+        }
+        assert!((100 * MS..160 * MS).contains(&longest), "{longest:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_stall_of_all_nodes_does_not_send_reads_to_the_connection() {
+    check(0..2, Shape::default(), async |cluster| {
+        let (client, voters) = (reader(cluster).await?, cluster.voters(GroupId::Coordinator));
+        for stall_ms in [150, 450, 1000, 2500] {
+            voters.iter().for_each(|it| it.machine.set_paused(true));
+            let resume = async {
+                sleep(stall_ms * MS).await;
+                voters.iter().for_each(|it| it.machine.set_paused(false));
+            };
+            tokio::join!(waits(&client, 1), resume);
+            sleep(Duration::from_secs(1)).await;
+            let (before, _) = counts(cluster).await;
+            waits(&client, 100).await;
+            assert!(counts(cluster).await.0 >= before + 90, "after {stall_ms} ms");
+        }
+        Ok(())
+    });
 }
 
 #[test]

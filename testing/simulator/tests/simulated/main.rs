@@ -11,6 +11,7 @@ mod cut_off_regions;
 mod datagrams;
 mod disks;
 mod failover;
+mod floods;
 mod founding;
 mod hostile;
 mod late_requests;

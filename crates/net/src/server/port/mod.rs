@@ -4,9 +4,10 @@
 //! The server says how, in a [`FastPath`]. Any other call is passed to its ordinary handler (`handover`).
 //!
 //! A `round` takes packets in and puts packets out, and is the same on a real `thread` and in a simulator's `task`.
-//! `intake` says when to receive and what to drop, `outgoing` gathers replies, and `peers` calls the ports of
+//! `intake` says when to receive, `backlog` whose turn it is and what to shed, `outgoing` gathers replies, and `peers` calls the ports of
 //! other nodes. See journal/read-port.md.
 
+mod backlog;
 mod handover;
 mod intake;
 mod outgoing;
@@ -18,16 +19,19 @@ mod thread;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidewater_protocol::{Method, NodeId, Role, RpcError};
 use tokio::time::Instant;
 
 use crate::datagram::{DatagramSocket, News, Tickets};
 use crate::{Env, Peer, Router, Task};
+use backlog::Backlog;
 pub use outgoing::Reply;
-use round::Round;
+use round::{Queued, Round};
 
 /// A server's way to answer calls without waiting. Each thread of the port has its own. No method may block.
 pub trait FastPath: Send + 'static {
@@ -101,6 +105,9 @@ struct Shared {
     tickets: Arc<Tickets>,
     /// One queue for all threads, so that as few work as the load needs and none has a backlog of its own.
     clients: Arc<dyn DatagramSocket>,
+    backlog: Mutex<Backlog<Queued>>,
+    /// How many calls are with handlers.
+    handed_over: AtomicUsize,
 }
 
 /// A port that is open until this is dropped.
@@ -124,8 +131,14 @@ impl Port {
         tickets.routes(&mut router, move |role| Some(ports[usize::from(role.node().is_some())]));
 
         let router = Arc::new(router);
-        let shared =
-            Arc::new(Shared { env: env.clone(), router: router.clone(), tickets, clients });
+        let shared = Arc::new(Shared {
+            env: env.clone(),
+            router: router.clone(),
+            tickets,
+            clients,
+            backlog: Mutex::default(),
+            handed_over: 0.into(),
+        });
         let round = |nodes| Round::new(shared.clone(), nodes, fast_path());
         let port = match shared.clients.fd() {
             None => Port::Task { _task: env.spawn_owned(task::run(round(nodes))) },

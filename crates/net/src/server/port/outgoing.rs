@@ -14,6 +14,10 @@ pub struct ReplyTo {
     pub source: Source,
     /// The user that the caller's credential is bound to, if any.
     pub uid: Option<u32>,
+    /// Whose turn it takes: that user's, or the one named by a caller who speaks for any.
+    pub share: u32,
+    /// Whether its packet waited long in the backlog.
+    pub is_crowded: bool,
 }
 
 impl ReplyTo {
@@ -60,7 +64,8 @@ impl Outgoing {
 
     /// All replies since the last seal must be for this caller.
     pub fn seal(&mut self, to: &ReplyTo) {
-        self.replies.seal(&to.caller, self.news, |train| self.trains.push(to.source, train));
+        let news = News { is_crowded: to.is_crowded, ..self.news };
+        self.replies.seal(&to.caller, news, |train| self.trains.push(to.source, train));
     }
 
     pub fn send(&mut self, socket: &dyn DatagramSocket) {

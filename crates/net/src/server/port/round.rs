@@ -11,12 +11,15 @@ use tidewater_protocol::{Method, PrimaryEpoch, RpcError, Serial};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::handover::hand_over;
-use super::intake::{Admission, Intake};
+use super::backlog::Verdict;
+use super::handover::{are_handlers_full, hand_over};
+use super::intake::Intake;
 use super::outgoing::{Outgoing, ReplyTo};
 use super::peers::PeerPorts;
 use super::{FastPath, Progress, Shared};
-use crate::datagram::{CallRef, Calls, DatagramSocket, PacketKind, Rejection, Source, Take, peek};
+use crate::datagram::{
+    CallRef, Calls, DatagramSocket, News, PacketKind, Rejection, Source, Take, peek,
+};
 use crate::server::traffic::{Answered, Arrival};
 
 /// A socket that gives this many packets at once may have more.
@@ -24,6 +27,12 @@ const FULL_BATCH_PACKETS: usize = 32;
 
 /// A round receives no more once it has this many calls or packets, so that peers wait about a millisecond at most.
 const ROUND_CALLS: usize = 96;
+
+/// A round that sorts receives up to this many packets, which takes about a millisecond too.
+const SORTED_PACKETS: usize = 512;
+
+/// A round sorts the rest of a batch that has more calls than this, as one can whose packets the kernel has joined.
+const MAX_ROUND_CALLS: usize = 512;
 
 /// Further calls wait in their handlers, where each user has a budget. This is over 100 ms of a crowd's calls to one thread.
 const MAX_WAITING_CALLS: usize = 8192;
@@ -53,12 +62,28 @@ pub struct Round<F: FastPath> {
     waiting: Vec<Waiting<F::Call>>,
     /// Those that have begun to wait in this round.
     arrivals: Vec<Waiting<F::Call>>,
+    /// Whether packets go to the backlog, and those that are about to.
+    is_sorting: bool,
+    sorted: Vec<Queued>,
     revoked: watch::Receiver<BTreeSet<Serial>>,
     /// The last reading of the clock.
     now: Instant,
     /// Both of this round, and added to the server's counts at its end.
     answered: Vec<Answered>,
     counts: PortCounts,
+}
+
+/// A packet in the backlog.
+pub struct Queued {
+    to: ReplyTo,
+    came: Instant,
+    records: Vec<u8>,
+}
+
+impl Queued {
+    fn calls(&self) -> Calls<'_> {
+        Calls { uid: self.to.share, records: &self.records }
+    }
 }
 
 struct Waiting<C> {
@@ -85,6 +110,8 @@ impl<F: FastPath> Round<F> {
             outgoing,
             waiting,
             arrivals,
+            is_sorting: false,
+            sorted: Vec::new(),
             now,
             answered,
             counts,
@@ -104,14 +131,7 @@ impl<F: FastPath> Round<F> {
 
         let mut has_backlog = false;
         if self.intake.gathers_until(now).is_none() {
-            let mut packets = 0;
-            loop {
-                let batch = self.take_batch(Side::Clients, &mut receive);
-                (packets, has_backlog) = (packets + batch, batch >= FULL_BATCH_PACKETS);
-                if !has_backlog || packets.max(self.intake.calls_in_round()) >= ROUND_CALLS {
-                    break;
-                }
-            }
+            has_backlog = self.take_calls(&mut receive);
             self.intake.end_round(now, has_backlog);
         }
 
@@ -129,7 +149,67 @@ impl<F: FastPath> Round<F> {
         self.shared.router.traffic.count_at_port(std::mem::take(&mut self.counts));
         let due = (!self.waiting.is_empty()).then(|| self.fast_path.deadline());
         let gathering = self.intake.gathers_until(now);
-        Rest { until: gathering.or(due), wakes_for_clients: gathering.is_none(), has_backlog }
+        let until = has_backlog.then_some(now).or(gathering).or(due);
+        Rest { until, wakes_for_clients: gathering.is_none(), has_backlog }
+    }
+
+    /// Begins a round's worth of clients' calls, and says whether any are left.
+    fn take_calls(&mut self, receive: &mut impl FnMut(Side, Take) -> usize) -> bool {
+        self.is_sorting =
+            self.intake.should_sort(self.now) || !self.shared.backlog.lock().is_empty();
+        let mut packets = 0;
+        let has_more = loop {
+            let batch = self.take_batch(Side::Clients, receive);
+            packets += batch;
+            let has_enough = match self.is_sorting {
+                true => packets >= SORTED_PACKETS,
+                false => packets.max(self.intake.calls_in_round()) >= ROUND_CALLS,
+            };
+            if batch < FULL_BATCH_PACKETS || has_enough {
+                break batch >= FULL_BATCH_PACKETS;
+            }
+        };
+        (self.is_sorting && self.take_from_backlog()) || has_more
+    }
+
+    /// The same, for calls that have been sorted.
+    fn take_from_backlog(&mut self) -> bool {
+        let mut backlog = self.shared.backlog.lock();
+        self.sorted.drain(..).for_each(|packet| {
+            backlog.push(packet.to.share, packet.came, packet.calls().count() as u32, packet)
+        });
+        let (mut taken, mut calls) = (Vec::new(), self.intake.calls_in_round());
+        self.now = Instant::now();
+        while calls < ROUND_CALLS
+            && let Some((packet, verdict)) = backlog.pop(self.now)
+        {
+            calls += match verdict {
+                Verdict::Serve { .. } => packet.calls().count().max(1),
+                Verdict::Defer(_) => 1,
+            };
+            taken.push((packet, verdict));
+        }
+        let has_more = !backlog.is_empty();
+        drop(backlog);
+        // Another thread may have received some of them since this one last looked at the present.
+        self.tell_time();
+        for (packet, verdict) in taken {
+            match verdict {
+                _ if self.shared.tickets.is_revoked(&packet.to.caller) => {}
+                Verdict::Serve { is_crowded } => {
+                    let to = ReplyTo { is_crowded, ..packet.to.clone() };
+                    self.serve(&to, packet.calls(), packet.came);
+                }
+                Verdict::Defer(pause) => {
+                    for call in packet.calls() {
+                        self.outgoing.replies.defer(call.id, pause);
+                        self.counts.deferred += 1;
+                    }
+                    self.outgoing.seal(&packet.to);
+                }
+            }
+        }
+        has_more
     }
 
     fn take_batch(&mut self, side: Side, receive: &mut impl FnMut(Side, Take) -> usize) -> usize {
@@ -149,14 +229,22 @@ impl<F: FastPath> Round<F> {
 
     fn tell_time(&mut self) {
         self.outgoing.news = self.fast_path.handle_time(self.now);
-        self.outgoing.news.is_crowded = self.intake.is_overloaded(self.now);
     }
 
     fn open<'a>(&mut self, packet: &'a mut [u8], source: Source) -> Option<(ReplyTo, Calls<'a>)> {
         match self.shared.tickets.open(packet, source.address.ip(), self.now) {
             Ok((caller, calls)) => {
                 let uid = caller.role().user().map(|user| user.uid);
-                return Some((ReplyTo { caller, source, uid }, calls));
+                return Some((
+                    ReplyTo {
+                        caller,
+                        source,
+                        uid,
+                        share: uid.unwrap_or(calls.uid),
+                        is_crowded: false,
+                    },
+                    calls,
+                ));
             }
             Err(Rejection::Refuse(refusal)) => self.outgoing.trains.push(source, &refusal),
             Err(Rejection::Ignore) => {}
@@ -185,35 +273,38 @@ impl<F: FastPath> Round<F> {
 
     fn handle_client_packet(&mut self, packet: &mut [u8], source: Source) {
         let Some((to, calls)) = self.open(packet, source) else { return };
+        self.is_sorting |= self.intake.calls_in_round() >= MAX_ROUND_CALLS;
+        if !self.is_sorting {
+            return self.serve(&to, calls, self.now);
+        }
+        self.sorted.push(Queued { to, came: self.now, records: calls.records.to_vec() });
+    }
+
+    fn serve(&mut self, to: &ReplyTo, calls: Calls<'_>, arrived: Instant) {
         for call in calls {
+            self.intake.handle_call(to.caller.ticket(), to.uid);
             let method = Method::from_number(call.method).filter(|it| it.may_go_by_datagram());
-            let is_costly = method.is_some_and(Method::is_costly);
-            let admission = self.intake.admit(to.caller.ticket(), to.uid, is_costly);
-            let is_repeat = admission != Admission::Drop && to.caller.is_repeat(call.id);
-            let started = match admission {
-                Admission::Drop => {
-                    self.counts.dropped += 1;
-                    continue;
-                }
-                _ if method.is_none() => {
-                    self.outgoing.replies.decline(call.id);
-                    continue;
-                }
-                Admission::LeaveToHandler => Ok((Progress::LeftToHandler, None)),
-                Admission::Serve => self.start(&to, call, is_repeat),
+            let Some(method) = method else {
+                self.outgoing.replies.decline(call.id);
+                continue;
+            };
+            let is_repeat = to.caller.is_repeat(call.id);
+            let started = match method.is_costly() && self.intake.has_had_its_share(to.uid) {
+                true => Ok((Progress::LeftToHandler, None)),
+                false => self.start(to, call, is_repeat),
             };
             let has_room = self.waiting.len() + self.arrivals.len() < MAX_WAITING_CALLS;
-            let arrival = Arrival { is_repeat, ..self.arrival_of(call) };
+            let arrival = Arrival { is_repeat, arrived, ..self.arrival_of(call) };
             let CallRef { epoch, message, .. } = call;
             match started {
                 Ok((Progress::Waiting, Some(call))) if has_room => {
                     let (to, message) = (to.clone(), SmallVec::from_slice(message));
                     self.arrivals.push(Waiting { call, to, arrival, epoch, message });
                 }
-                ended => self.finish(&to, arrival, epoch, message, ended.map(|it| it.0)),
+                ended => self.finish(to, arrival, epoch, message, ended.map(|it| it.0)),
             }
         }
-        self.outgoing.seal(&to);
+        self.outgoing.seal(to);
     }
 
     fn arrival_of(&self, CallRef { id, method, .. }: CallRef) -> Arrival {
@@ -281,8 +372,13 @@ impl<F: FastPath> Round<F> {
         match &result {
             Ok(Progress::Answered(bytes)) => self.intake.charge_reply(to.uid, *bytes),
             Err(failure) => self.outgoing.replies.fail(arrival.id, failure),
+            Ok(_) if are_handlers_full(&self.shared) => {
+                let pause = self.shared.backlog.lock().book_return(to.share, 1, self.now);
+                self.counts.deferred += 1;
+                return self.outgoing.replies.defer(arrival.id, pause);
+            }
             Ok(Progress::Waiting | Progress::LeftToHandler) => {
-                let news = self.outgoing.news;
+                let news = News { is_crowded: to.is_crowded, ..self.outgoing.news };
                 match hand_over(&self.shared, to.clone(), arrival, epoch, message, news) {
                     Ok(()) => self.counts.handed_over += 1,
                     Err(failure) => self.finish(to, arrival, epoch, message, Err(failure)),

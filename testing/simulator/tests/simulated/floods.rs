@@ -1,0 +1,94 @@
+//! More calls than a node has time for.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidewater_client::Client;
+use tidewater_protocol::vitals::{RoleStats, Vitals};
+use tidewater_protocol::{GroupId, Method};
+use tidewater_simulator::check::Violation;
+use tidewater_simulator::cluster::{Cluster, Shape};
+use tidewater_simulator::sim::{Detail, Machine, World};
+use tokio::time::{Instant, sleep};
+
+use crate::{ALICE, EAST};
+
+const MS: Duration = Duration::from_millis(1);
+
+/// Runs `flood` with so many clients, on a cluster with one voter.
+fn check(count: usize, flood: impl AsyncFn(&Cluster, &Machine, &[Client])) {
+    let report = World::run(0, Detail::from_environment(), async |world| {
+        let shape = Shape { limits: Default::default(), voters: 1, ..Shape::default() };
+        let cluster = Cluster::found(world, shape).await?;
+        cluster.caller(EAST).await?.must("put /file 1").await?;
+        let mut clients = Vec::new();
+        for _ in 0..count {
+            let client = cluster.caller(EAST).await?.client.with_timeout(Duration::from_secs(30));
+            client.connect_ahead().await.unwrap();
+            clients.push(client);
+        }
+        flood(&cluster, &cluster.voters(GroupId::Coordinator)[0].machine, &clients).await;
+        Ok::<_, Violation>(())
+    });
+    report.assert_passed();
+}
+
+#[test]
+fn a_flood_of_reads_keeps_to_datagrams_and_spares_another_user_of_the_same_client() {
+    const CALLS: usize = 20_000;
+    const CALLS_PER_MS: usize = 100;
+    check(400, async |cluster, node, clients| {
+        let counts =
+            async || match cluster.observer.call(node.name(), &Vitals).await.unwrap().duties {
+                RoleStats::Meta { port, .. } => port,
+                RoleStats::Storage { .. } => unreachable!("it is a voter"),
+            };
+        let (before, is_over, began) = (counts().await, Cell::new(false), Instant::now());
+        node.set_time_per_datagram_byte(Duration::from_nanos(250));
+        let calls = (0..CALLS).map(async |number| {
+            sleep((number / CALLS_PER_MS) as u32 * MS).await;
+            assert_eq!(clients[number % clients.len()].stat("/file").await.unwrap().size, 9);
+        });
+        let flood = async {
+            FuturesUnordered::from_iter(calls).collect::<()>().await;
+            is_over.set(true);
+        };
+        let (alice, mut waits) = (clients[0].as_user(ALICE), Vec::new());
+        let light_user = async {
+            while !is_over.get() {
+                let began = Instant::now();
+                alice.stat("/file").await.unwrap();
+                waits.push(began.elapsed());
+            }
+        };
+        tokio::join!(flood, light_user);
+        let (took, after) = (began.elapsed(), counts().await);
+        assert!(took > 2 * (CALLS / CALLS_PER_MS) as u32 * MS, "it was no flood: {took:?}");
+        assert!(waits.iter().all(|&wait| wait < 20 * MS), "{waits:?}");
+        let again = after.answered - before.answered - (CALLS + waits.len()) as u64;
+        assert!(again < CALLS as u64 / 10, "{again} were answered twice");
+        assert!((1..CALLS as u64).contains(&after.deferred), "{after:?}");
+    });
+}
+
+#[test]
+fn writes_that_are_deferred_all_take_effect() {
+    const WRITES: usize = 1000;
+    check(50, async |cluster, node, clients| {
+        node.set_disk_latency(400..=400);
+        let calls = (0..WRITES).map(async |number| {
+            sleep(2 * number as u32 * MS).await;
+            clients[number % clients.len()].put(format!("/{number}").as_str(), "x").await.unwrap();
+        });
+        FuturesUnordered::from_iter(calls).collect::<()>().await;
+        let vitals = cluster.observer.call(node.name(), &Vitals).await.unwrap();
+        let writes = vitals.calls[&(Method::Mutate as u8)];
+        assert!(writes.busy > 0);
+        assert_eq!(writes.calls() - writes.failures, WRITES as u64 + 1);
+        for number in 0..WRITES {
+            assert_eq!(clients[0].stat(format!("/{number}").as_str()).await.unwrap().size, 1);
+        }
+    });
+}
