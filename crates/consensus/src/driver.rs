@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_kv::KvError;
-use tidewater_net::{Env, Task};
+use tidewater_net::{Env, Peer, Task};
 use tidewater_protocol::NodeId;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -16,7 +16,7 @@ use crate::applier::Progress;
 use crate::job::Done;
 use crate::links::PULSE;
 use crate::message::Envelope;
-use crate::node::{Node, Request};
+use crate::node::{Node, Request, TICK};
 use crate::{Disks, Machine};
 
 /// How much one turn takes in.
@@ -47,14 +47,17 @@ impl<M: Machine> Driver<M> {
     ) -> Result<(), KvError> {
         let mut pulses = interval(PULSE);
         pulses.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // The first patient proposal is held here. The others stay in their queue, and wake nobody.
         let (mut waiting, mut patience) = (None, pin!(sleep(PULSE)));
         loop {
             let (mut pulse_is_due, round_in) = (false, self.node.next_round_in());
-            let (mut is_round_due, mut first_request) = (false, None);
+            let (mut tick_is_due, mut is_round_due, mut first_request) = (false, false, None);
             tokio::select! {
                 biased;
                 _ = pulses.tick() => pulse_is_due = true,
+                _ = ticks.tick(), if self.node.wants_ticks() => tick_is_due = true,
                 () = &mut patience, if waiting.is_some() => is_round_due = true,
                 Some((deadline, first)) = patient.recv(), if waiting.is_none() => {
                     waiting = Some(first);
@@ -93,6 +96,10 @@ impl<M: Machine> Driver<M> {
             // After the envelopes, so that nobody is thought silent whose beat was waiting here.
             if pulse_is_due {
                 self.node.handle_pulse(self.env.wall_time());
+            }
+            if tick_is_due {
+                let known = self.addresses.all();
+                self.node.handle_tick(|node| known.get(&node).is_some_and(Peer::is_connected));
             }
             self.node.turn();
             self.apply()?;

@@ -24,6 +24,11 @@ impl Payload {
         data.first() == Some(&0)
     }
 
+    /// Likewise.
+    pub fn is_command(data: &[u8]) -> bool {
+        data.first() == Some(&2)
+    }
+
     /// The time in an entry's data, if it has one.
     pub fn stamp(data: &[u8]) -> Option<Time> {
         match codec::decode(data).ok()? {

@@ -10,8 +10,12 @@ use tokio::time::timeout;
 
 use crate::node::{Node, within};
 
-/// A node that shows no sign of life for this long is given up, about when its groups would replace it.
+/// A node that shows no sign of life for this long is given up. Its groups have replaced it by then.
 const MAX_SILENCE: Duration = Duration::from_millis(500);
+
+/// A leader that has been replaced is given up once it is this much quieter than its distance explains. One that has
+/// handed over still answers. A guess.
+const DEPOSED_SILENCE: Duration = Duration::from_millis(30);
 
 /// The longest wait for a node that is alive. A frame can be lost.
 const MAX_WAIT: Duration = Duration::from_secs(5);
@@ -43,7 +47,7 @@ impl Node {
                 self.leaders.0.lock().insert(group, voter);
                 break;
             }
-            let failure = match self.call_node(target, call).await {
+            let failure = match self.call_while_leading(target, group, call).await {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => failure,
             };
@@ -61,6 +65,48 @@ impl Node {
             }
         }
         Err(RpcError::NotLeader { hint: None })
+    }
+
+    /// Like [`Node::call_leader`], for a call that may be repeated. If it is lost with its leader, the next one gets it.
+    pub async fn call_leader_or_successor<C: Call>(
+        &self,
+        group: GroupId,
+        call: &C,
+    ) -> Result<C::Reply, RpcError> {
+        let first = self.likely_leader(group);
+        let is_gone = || {
+            self.likely_leader(group) != first
+                || self.peer(first).is_ok_and(|it| !it.is_connected())
+        };
+        match self.call_leader(group, call).await {
+            Err(RpcError::Lost) if is_gone() => {
+                Box::pin(self.call_leader(group, call)).await.or(Err(RpcError::Lost))
+            }
+            reply => reply,
+        }
+    }
+
+    /// Like [`Node::call_node`], but gives up sooner on a silent node once `group` has another leader.
+    pub async fn call_while_leading<C: Call>(
+        &self,
+        node: NodeId,
+        group: GroupId,
+        call: &C,
+    ) -> Result<C::Reply, RpcError> {
+        let peer = self.peer(node)?;
+        let deposed = async {
+            let limit = self.regions.least_round_trip() + DEPOSED_SILENCE;
+            peer.until_silent(limit).await;
+            match Box::pin(self.other_leader(group, node)).await {
+                Some(_) => peer.until_silent(limit).await,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = self.call_peer(peer.clone(), call) => reply,
+            () = deposed => Err(RpcError::Lost),
+        }
     }
 
     /// The node that is most likely to lead `group`.
@@ -122,13 +168,17 @@ impl Node {
     /// only point back at it, a round trip each. So this waits for that, as long as for a silent node.
     async fn successor_of(&self, group: GroupId, node: NodeId) -> NodeId {
         let silence = self.peer(node).map_or(MAX_SILENCE, |peer| peer.silence());
+        let elected = timeout(MAX_SILENCE.saturating_sub(silence), self.other_leader(group, node));
+        elected.await.ok().flatten().unwrap_or_else(|| self.voter_after(group, node))
+    }
+
+    /// Waits until `group` is known to have another leader than `node`, unless it is not held here.
+    async fn other_leader(&self, group: GroupId, node: NodeId) -> Option<NodeId> {
         let other = |seat: &RoleState| seat.leader.filter(|&leader| leader != node);
         let mut seats = self.host.seats();
         let elected =
             seats.wait_for(|seats| seats.get(&group).is_none_or(|it| other(it).is_some()));
-        let seats = timeout(MAX_SILENCE.saturating_sub(silence), elected).await;
-        let leader = seats.ok().and_then(|seats| other(seats.ok()?.get(&group)?));
-        leader.unwrap_or_else(|| self.voter_after(group, node))
+        other(elected.await.ok()?.get(&group)?)
     }
 
     fn voter_after(&self, group: GroupId, node: NodeId) -> NodeId {

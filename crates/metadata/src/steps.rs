@@ -135,7 +135,10 @@ impl Node {
     async fn send_wave(&self, leader: NodeId, wave: Wave) -> Returned {
         let replies = match leader == self.id {
             true => self.log_wave(wave.0.clone()).await,
-            false => self.call_node(leader, &wave).await.unwrap_or_default(),
+            false => self
+                .call_while_leading(leader, wave.0[0].shard.into(), &wave)
+                .await
+                .unwrap_or_default(),
         };
         Returned::Wave(leader, wave, replies)
     }
@@ -145,7 +148,7 @@ impl Node {
     async fn send_straggler(&self, steps: Steps) -> Returned {
         let group = steps.shard.into();
         loop {
-            if let Ok(votes) = self.call_leader(group, &steps).await {
+            if let Ok(votes) = self.call_leader_or_successor(group, &steps).await {
                 return Returned::Straggler(steps, votes);
             }
             // Two nodes that have lost only each other both go on leading. A third reaches both.

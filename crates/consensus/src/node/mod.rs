@@ -11,6 +11,7 @@ mod resting;
 mod schedule;
 mod seals;
 mod serials;
+mod suspicion;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
@@ -31,6 +32,8 @@ use schedule::Schedule;
 use seals::Seals;
 use serials::Serials;
 pub use serials::{Serial, StoredSerials};
+use suspicion::Suspicion;
+pub use suspicion::TICK;
 
 /// What a [`Host`](crate::Host) asks of its node. Each is described at the method that sends it.
 pub enum Request<M: Machine> {
@@ -62,6 +65,7 @@ pub struct Node<M: Machine> {
     seals: Seals,
     feeding: Feeding,
     serials: Serials,
+    suspicion: Suspicion,
     /// The newest setting heard of. The next write of the log stores it.
     trust: Trust,
     /// Whether any replica had diverged at the last pulse.
@@ -138,6 +142,7 @@ impl<M: Machine> Node<M> {
             self.distrust_disk("another voter has heard of writes that this disk lacks");
         }
         self.hear_trust(envelope.trust);
+        self.suspicion.handle_envelope(&self.cx.links, from, envelope.from_boot);
         if self.cx.links.handle_envelope(from, &envelope, &self.cx.shared.clock) {
             self.wake_all(|replica, cx| replica.handle_restart(cx, from));
         }

@@ -7,7 +7,7 @@ use tidewater_kv::KvError;
 use tidewater_protocol::{GroupId, HashMap, codec};
 
 use super::marks::{Verdict, judge};
-use super::{Feeding, Node, Resting, Schedule, Seals, Serials};
+use super::{Feeding, Node, Resting, Schedule, Seals, Serials, Suspicion};
 use crate::group::Shared;
 use crate::job::Job;
 use crate::layout::{self, Applied, Checkpoint, Header, Record};
@@ -96,6 +96,7 @@ impl<M: Machine> Node<M> {
             seals,
             feeding: Feeding::default(),
             serials,
+            suspicion: Suspicion::default(),
             trust: marks.trust,
             voters,
             partners,

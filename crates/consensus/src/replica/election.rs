@@ -80,6 +80,19 @@ impl<M: Machine> Replica<M> {
         }
     }
 
+    /// Acts as if the leader's heartbeats had been missed. A pre-vote is repeated, since the other voters come to
+    /// suspect the leader a moment apart.
+    pub fn hasten_election(&mut self, cx: &mut Context<M>) {
+        if self.leader().is_some() {
+            self.raft.leader_id = raft::INVALID_ID;
+            self.timers.silent_pulses = SILENCE_PULSES;
+        }
+        let is_free = self.timers.wait_pulses == 0 || self.raft.state == StateRole::PreCandidate;
+        if is_free && self.may_stand() && self.is_my_turn(cx) {
+            self.stand(cx);
+        }
+    }
+
     pub(super) fn handle_lead(
         &mut self,
         cx: &mut Context<M>,
@@ -126,6 +139,9 @@ impl<M: Machine> Replica<M> {
             Message::RequestVote { last, .. } => {
                 if last >= self.tail().last() {
                     self.wait_for_election(cx);
+                } else if self.timers.silent_pulses >= SILENCE_PULSES {
+                    // The candidate is refused, so its turn need not be waited out.
+                    self.timers.silent_pulses += TURN_PULSES;
                 }
                 true
             }
@@ -177,7 +193,7 @@ impl<M: Machine> Replica<M> {
         let is_willing =
             |voter| if voter == cx.me { cx.willing } else { cx.links.is_willing(voter, 0) };
         let mut order: Vec<_> = self.members().succession(self.group).collect();
-        order.retain(|&voter| cx.links.is_in_touch(voter));
+        order.retain(|&voter| cx.links.is_in_touch(voter) && !cx.links.is_suspect(voter));
         order.sort_by_key(|&voter| !is_willing(voter));
         let turns = order.iter().take_while(|&&voter| voter != cx.me).count() as u64;
         self.timers.silent_pulses >= SILENCE_PULSES + turns * TURN_PULSES

@@ -21,7 +21,7 @@ use crate::job::Job;
 use crate::links::PULSE;
 use crate::memory::MemoryDisks;
 use crate::message::{Envelope, Message};
-use crate::node::Node;
+use crate::node::{Node, TICK};
 use crate::reads::{Ask, RETRY_PERIOD, ReadIndexResponse, Reads, RoundId};
 use crate::{Config, Disks, Limits, Placement};
 
@@ -223,8 +223,10 @@ impl Cluster {
         let handle = self.runtime.handle().clone();
         let _virtual_time = handle.enter();
         let mut sent = Vec::new();
+        let running = self.servers.iter().filter(|(_, server)| server.process.is_some());
+        let running: Vec<_> = running.map(|(&id, _)| NodeId(id)).collect();
         for (&id, server) in self.servers.iter_mut().filter(|(_, server)| !server.is_paused) {
-            if let Err(fault) = server.turn(id, self.now_ms, &mut self.rng, &mut sent) {
+            if let Err(fault) = server.turn(id, self.now_ms, &running, &mut self.rng, &mut sent) {
                 (server.process, server.fault) = (None, Some(fault));
             }
         }
@@ -268,6 +270,7 @@ impl Server {
         &mut self,
         id: u32,
         now_ms: u64,
+        running: &[NodeId],
         rng: &mut StdRng,
         sent: &mut Vec<Parcel>,
     ) -> Result<(), KvError> {
@@ -297,6 +300,11 @@ impl Server {
         if now_ms >= *next_pulse_ms {
             *next_pulse_ms = now_ms + PULSE.as_millis() as u64;
             node.handle_pulse(wall);
+        }
+        if node.wants_ticks()
+            && (now_ms + 3 * u64::from(id)).is_multiple_of(TICK.as_millis() as u64)
+        {
+            node.handle_tick(|peer| running.contains(&peer));
         }
         node.turn();
         while let Some(batch) = node.poll_batch() {

@@ -38,6 +38,86 @@ fn a_dead_nodes_groups_are_shared_out_within_600_ms_in_one_term() {
     }
 }
 
+/// Runs for so long, with a write every 10 ms.
+fn run_with_writes(cluster: &mut Cluster, ms: u64) {
+    for _ in 0..ms / 10 {
+        cluster.leader_of(FIRST).map(|leader| cluster.propose(leader, FIRST, "line"));
+        cluster.run(10);
+    }
+}
+
+fn stall(cluster: &mut Cluster, ids: &[u32], ms: u64) {
+    ids.iter().for_each(|&id| cluster.server(id).is_paused = true);
+    cluster.run(ms);
+    ids.iter().for_each(|&id| cluster.server(id).is_paused = false);
+}
+
+/// How many terms all groups have had.
+fn terms(cluster: &mut Cluster) -> u64 {
+    cluster.statuses(2).iter().map(|status| status.seat.term).sum()
+}
+
+#[test]
+fn under_writes_a_killed_leader_is_replaced_within_80_ms_and_a_paused_one_within_200() {
+    for voters in [&[1, 2, 3][..], &[1, 2, 3, 4, 5]] {
+        for is_killed in [true, false] {
+            let mut cluster = Cluster::found(placement(1, voters, &[]), 30, Limits::default());
+            run_with_writes(&mut cluster, 300);
+            let expected = terms(&mut cluster) + led(&cluster, 1) as u64;
+            match is_killed {
+                true => cluster.kill(1),
+                false => cluster.server(1).is_paused = true,
+            }
+            cluster.run(if is_killed { 80 } else { 200 });
+            cluster.kill(1);
+            assert!(is_spread_over(&cluster, &voters[1..]));
+            assert_eq!(terms(&mut cluster), expected);
+        }
+    }
+}
+
+#[test]
+fn a_successor_that_lacks_an_entry_does_not_hold_up_the_election() {
+    for lacking in 0..2 {
+        let mut cluster = Cluster::of(3);
+        let [leader, second, third] = cluster.cast();
+        run_with_writes(&mut cluster, 300);
+        cluster.cuts.insert((leader, [second, third][lacking]));
+        run_with_writes(&mut cluster, 10);
+        cluster.kill(leader);
+        cluster.run(80);
+        assert_eq!(cluster.leader_of(FIRST), Some([third, second][lacking]));
+    }
+}
+
+#[test]
+fn stalls_of_100_ms_start_no_election_and_longer_ones_only_once() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 30, Limits::default());
+    let mut elections_in_stalls_of = |ms| {
+        let before = terms(&mut cluster);
+        for round in 0..12 {
+            run_with_writes(&mut cluster, 100 + 10 * round);
+            stall(&mut cluster, &[1], ms);
+        }
+        run_with_writes(&mut cluster, 2000);
+        terms(&mut cluster) - before
+    };
+    // Ten groups move away, and back.
+    assert_eq!([100, 250, 250].map(&mut elections_in_stalls_of), [0, 20, 0]);
+}
+
+#[test]
+fn voters_that_stall_themselves_are_patient_with_their_leader() {
+    let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 30, Limits::default());
+    let before = terms(&mut cluster);
+    for (ids, ms) in [(&[2, 3][..], 100), (&[1], 250)] {
+        run_with_writes(&mut cluster, 500);
+        stall(&mut cluster, ids, ms);
+    }
+    run_with_writes(&mut cluster, 500);
+    assert_eq!(terms(&mut cluster), before);
+}
+
 #[test]
 fn leaders_move_back_to_a_returning_node_without_losing_a_call() {
     let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 30, Limits::default());

@@ -20,11 +20,23 @@ const HELD_FOR: Duration = Duration::from_millis(400);
 /// How long it lasts by its giver's, from when that ticket arrived.
 const GIVEN_FOR: Duration = Duration::from_millis(500);
 
-/// An instant that only the process that made it can read.
+/// While the mark has risen this often in the last [`GIVEN_FOR`], and last did so this lately, a node asks for leases of half
+/// the length. Gossip renews them in good time then, and its death holds up the region's writes for only half as long.
+const BRISK_MARKS: usize = 12;
+const BRISK_GAP: Duration = Duration::from_millis(60);
+
+/// An instant that only the process that made it can read, and the length of the lease that it asks for.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct LeaseToken {
     boot: u64,
     after: Duration,
+    is_short: bool,
+}
+
+impl LeaseToken {
+    fn share_of(&self, full: Duration) -> Duration {
+        if self.is_short { full / 2 } else { full }
+    }
 }
 
 #[derive(Debug)]
@@ -45,11 +57,12 @@ pub struct Leases {
 /// Another member of the set, or one that was lately.
 #[derive(Debug)]
 struct LeasePeer {
-    heard: Instant,
+    /// When the last lease that it may have from this node runs out.
+    given_until: Instant,
     mark: Time,
     ticket: Option<LeaseToken>,
-    /// When the last ticket that it has echoed was sent.
-    echoed: Option<Instant>,
+    /// When the last lease that this node has from it runs out.
+    held_until: Option<Instant>,
 }
 
 impl Leases {
@@ -73,8 +86,12 @@ impl Leases {
             (self.set, self.held_until) = (set.to_vec(), None);
             // The process before this one may have given any of them a lease.
             for &node in set.iter().filter(|&&node| node != self.me) {
-                let mate =
-                    LeasePeer { heard: self.started, mark: Time::ZERO, ticket: None, echoed: None };
+                let mate = LeasePeer {
+                    given_until: self.started + GIVEN_FOR,
+                    mark: Time::ZERO,
+                    ticket: None,
+                    held_until: None,
+                };
                 self.mates.entry(node).or_insert(mate);
             }
         }
@@ -92,14 +109,17 @@ impl Leases {
             return;
         };
         let own = echo.filter(|echo| echo.boot == self.boot);
-        let echoed = own.and_then(|echo| self.started.checked_add(echo.after)).max(mate.echoed);
-        *mate = LeasePeer { heard: now, mark, ticket: Some(ticket), echoed };
+        let end =
+            |it: LeaseToken| self.started.checked_add(it.after.checked_add(it.share_of(HELD_FOR))?);
+        let held_until = own.and_then(end).max(mate.held_until);
+        let given_until = mate.given_until.max(now + ticket.share_of(GIVEN_FOR));
+        *mate = LeasePeer { given_until, mark, ticket: Some(ticket), held_until };
 
-        let mut echoes: Vec<_> =
-            self.set.iter().filter_map(|it| self.mates.get(it)?.echoed).collect();
-        echoes.push(now);
-        echoes.sort_unstable_by(|a, b| b.cmp(a));
-        self.held_until = echoes.get(self.set.len() / 2).map(|&sent| sent + HELD_FOR);
+        let mut ends: Vec<_> =
+            self.set.iter().filter_map(|it| self.mates.get(it)?.held_until).collect();
+        ends.push(now + HELD_FOR);
+        ends.sort_unstable_by(|a, b| b.cmp(a));
+        self.held_until = ends.get(self.set.len() / 2).copied();
     }
 
     pub fn holds(&self, now: Instant) -> bool {
@@ -107,7 +127,9 @@ impl Leases {
     }
 
     pub fn ticket(&self, now: Instant) -> LeaseToken {
-        LeaseToken { boot: self.boot, after: now - self.started }
+        let is_short = self.recent_marks.len() >= BRISK_MARKS
+            && self.recent_marks.back().is_some_and(|&(at, _)| now - at < BRISK_GAP);
+        LeaseToken { boot: self.boot, after: now - self.started, is_short }
     }
 
     pub fn echo_to(&self, node: NodeId) -> Option<LeaseToken> {
@@ -124,7 +146,7 @@ impl Leases {
             self.old_mark = old;
         }
         // Those who are silent no longer count, and need no news until they are heard again.
-        for mate in self.mates.values_mut().filter(|mate| now - mate.heard >= GIVEN_FOR) {
+        for mate in self.mates.values_mut().filter(|mate| now >= mate.given_until) {
             mate.mark = Time::MAX;
         }
         self.lowest_mark().max(self.old_mark).min(mark)
@@ -164,6 +186,21 @@ mod tests {
         assert!(one.holds(at(1399)) && !one.holds(at(1400)));
         assert_eq!(two.covered(Time(9), at(1500)), Time(5));
         assert_eq!(two.covered(Time(9), at(1501)), Time(9));
+    }
+
+    #[test]
+    fn while_the_mark_rises_briskly_leases_are_half_as_long_but_cut_no_earlier_one_short() {
+        for (first_ms, held_ms, given_ms) in [(0, 1200, 1251), (950, 1350, 1451)] {
+            let (mut one, mut two, at) = pair();
+            for ms in [first_ms, 1000] {
+                tell(&one, &mut two, 5, at(ms), at(ms + 1));
+                tell(&two, &mut one, 5, at(ms + 2), at(ms + 3));
+                (970..990).for_each(|ms| _ = one.covered(Time(ms), at(ms)));
+            }
+            assert!(one.holds(at(held_ms - 1)) && !one.holds(at(held_ms)));
+            assert_eq!(two.covered(Time(9), at(given_ms - 1)), Time(5));
+            assert_eq!(two.covered(Time(9), at(given_ms)), Time(9));
+        }
     }
 
     #[test]
