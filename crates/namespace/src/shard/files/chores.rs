@@ -13,6 +13,7 @@ use tidewater_kv::{KvError, State};
 use tidewater_protocol::upkeep::{ChoreKind, Finished, ReplicationTask};
 use tidewater_protocol::{FileId, Layout, RegionId, Time};
 
+use super::recent_chores::RecentChores;
 use super::{COUNTS, Files, SPANS_PER_COMMAND};
 use crate::table::Table;
 
@@ -32,6 +33,7 @@ pub struct Queue {
     first: AtomicU64,
     first_copy: AtomicU64,
     first_unexpired: AtomicU64,
+    recent: RecentChores,
 }
 
 /// It seldom changes, unlike the counts.
@@ -70,22 +72,26 @@ pub fn is_lost(state: &dyn State, region: RegionId, number: u64) -> Result<bool,
 impl Files {
     /// The chores of `region`, from number `from` on.
     pub fn chores<'a>(
-        &self,
+        &'a self,
         state: &'a dyn State,
         region: RegionId,
         from: u64,
     ) -> impl Iterator<Item = Result<ReplicationTask, KvError>> + use<'a> {
-        let first = self.queues.get(usize::from(region.0)).map(|queue| &queue.first);
+        let queue = self.queues.get(usize::from(region.0));
+        let first = queue.map(|queue| &queue.first);
         let known = first.map_or(0, |first| first.load(Relaxed));
-        let mut rows = CHORES.scan(state, &region, &from.max(known)).peekable();
+        let recent = queue.and_then(|queue| queue.recent.since(from.max(known)));
+        let stored = recent.is_none().then(|| CHORES.scan(state, &region, &from.max(known)));
+        let stored = stored.into_iter().flatten().map(|row| Ok(row?.1));
+        let mut rows = recent.into_iter().flatten().cloned().map(Ok).chain(stored).peekable();
         if let Some(first) = first.filter(|_| from <= known) {
             match rows.peek() {
-                Some(Ok(((_, number), _))) => first.store(*number, Relaxed),
+                Some(Ok(chore)) => first.store(chore.number, Relaxed),
                 Some(Err(_)) => {}
                 None => first.store(self.counts.next_chore, Relaxed),
             }
         }
-        rows.map(|row| Ok(row?.1))
+        rows
     }
 
     /// The number that the next chore will have.
@@ -173,7 +179,7 @@ impl Files {
                 due.map(|it| it.map(|it| (it.number, it.kind))).collect::<Result<_, _>>()?;
             let Some(&(last, _)) = due.last() else { continue };
             due.retain(|&(_, kind)| kind == ChoreKind::Erase || self.is_retired(region));
-            due.iter().for_each(|&(number, _)| CHORES.delete(state, &(region, number)));
+            due.iter().for_each(|&(number, _)| self.delete_chore(state, region, number));
             self.change_queue(state, region, |queue| {
                 queue.expired_below = last + 1;
                 if !due.is_empty() {
@@ -203,7 +209,7 @@ impl Files {
     }
 
     fn unexpired<'a>(
-        &self,
+        &'a self,
         state: &'a dyn State,
         region: RegionId,
     ) -> impl Iterator<Item = Result<ReplicationTask, KvError>> + use<'a> {
@@ -226,6 +232,9 @@ impl Files {
             if !self.is_retired(region) && (kind == ChoreKind::Erase || region != layout.origin) {
                 CHORES.insert(state, &(region, number), &chore);
                 self.counts.backlog_bytes[usize::from(region.0)] += bytes_to_copy(&chore);
+                self.queues[usize::from(region.0)].recent.add(&chore);
+            } else {
+                self.queues[usize::from(region.0)].recent.skip(number);
             }
         }
         self.counts.next_chore += 1;
@@ -272,7 +281,7 @@ impl Files {
     ) -> Result<Option<ChoreKind>, KvError> {
         let chore = self.counted_chore(state, region, number)?;
         let Some(chore) = chore.filter(|chore| chore.file == file) else { return Ok(None) };
-        CHORES.delete(state, &(region, number));
+        self.delete_chore(state, region, number);
         self.leave_backlog(state, region, &chore);
         if chore.kind == ChoreKind::CopyLost {
             self.change_queue(state, region, |queue| queue.lost_files -= 1);
@@ -290,10 +299,10 @@ impl Files {
         if let Some(chore) = chore.filter(|it| it.file == file && it.kind == ChoreKind::Copy) {
             self.leave_backlog(state, region, &chore);
             self.change_queue(state, region, |queue| queue.lost_files += 1);
-            CHORES.put(
+            self.change_chore(
                 state,
-                &(region, number),
-                &ReplicationTask { kind: ChoreKind::CopyLost, ..chore },
+                region,
+                ReplicationTask { kind: ChoreKind::CopyLost, ..chore },
             );
         }
         Ok(())
@@ -308,7 +317,7 @@ impl Files {
                 COUNTS.put(state, &(), &self.counts);
                 self.change_queue(state, region, |queue| queue.lost_files -= 1);
                 self.queue(region).first_copy.fetch_min(number, Relaxed);
-                CHORES.put(state, &(region, number), &chore);
+                self.change_chore(state, region, chore);
             }
         }
         Ok(())
@@ -321,7 +330,23 @@ impl Files {
         region: RegionId,
         number: u64,
     ) -> Result<Option<ReplicationTask>, KvError> {
-        if self.is_retired(region) { Ok(None) } else { CHORES.get(state, &(region, number)) }
+        if self.is_retired(region) {
+            return Ok(None);
+        }
+        match self.queue(region).recent.since(number) {
+            Some(mut recent) => Ok(recent.next().filter(|chore| chore.number == number).cloned()),
+            None => CHORES.get(state, &(region, number)),
+        }
+    }
+
+    fn delete_chore(&mut self, state: &mut dyn State, region: RegionId, number: u64) {
+        self.queues[usize::from(region.0)].recent.remove(number);
+        CHORES.delete(state, &(region, number));
+    }
+
+    fn change_chore(&mut self, state: &mut dyn State, region: RegionId, chore: ReplicationTask) {
+        self.queues[usize::from(region.0)].recent.forget_through(chore.number);
+        CHORES.put(state, &(region, chore.number), &chore);
     }
 
     fn leave_backlog(&mut self, state: &mut dyn State, region: RegionId, chore: &ReplicationTask) {

@@ -8,6 +8,7 @@ mod chores;
 pub(super) mod holds;
 pub(super) mod owners;
 mod pins;
+mod recent_chores;
 mod shares;
 
 use std::time::Duration;
