@@ -14,6 +14,11 @@ use tokio::time::Instant;
 /// syncs. It is a fifth of a write's wait bound.
 const ROUND: Duration = Duration::from_millis(10);
 
+/// Only every other round is held while a period has writes from this many clients. Other regions always aim at
+/// those, since their writes wait for a seal, and a crowd's seals follow only those.
+const LONG_ROUND: Duration = ROUND.saturating_mul(2);
+const LONG_ROUND_WRITERS: usize = 24;
+
 /// A round begins at the coordinator. A shard's own writes wait this much longer, to be logged with its steps.
 pub const STEPS_ARRIVE: Duration = Duration::from_millis(2);
 
@@ -32,9 +37,9 @@ pub fn until_next(period: Duration, now: Time) -> Duration {
     period - Duration::from_nanos(now.0 % period.as_nanos() as u64)
 }
 
-/// When the first round after `now` begins.
-pub fn next_round(now: Time) -> Instant {
-    Instant::now() + until_next(ROUND, now)
+/// When the first long round after `now` begins.
+pub fn next_long_round(now: Time) -> Instant {
+    Instant::now() + until_next(LONG_ROUND, now)
 }
 
 /// Who has lately written through this node.
@@ -69,6 +74,12 @@ impl Pace {
         let is_occasional = *writes + last.writes.get(&client).unwrap_or(&0) <= FEW_WRITES;
         current.occasional_writers += usize::from(is_occasional && *writes == 1);
         is_occasional && last.occasional_writers >= CROWD_WRITERS
+    }
+
+    /// When the first round after `now` begins.
+    pub fn next_round(&self, now: Time) -> Instant {
+        let is_long = self.0.lock().up_to_date().last.occasional_writers >= LONG_ROUND_WRITERS;
+        Instant::now() + until_next(if is_long { LONG_ROUND } else { ROUND }, now)
     }
 
     pub fn has_crowd(&self) -> bool {
