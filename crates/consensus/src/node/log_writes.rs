@@ -47,11 +47,19 @@ pub struct LogWrites {
     /// The oldest first.
     running: VecDeque<Running>,
     has_stages: bool,
+    /// The pulses since the oldest began its present stage, or became the oldest.
+    stage_pulses: u64,
 }
 
 impl LogWrites {
     pub fn handle_pulse(&mut self) {
         self.running.iter_mut().for_each(|write| write.pulses += 1);
+        self.stage_pulses += u64::from(!self.running.is_empty());
+    }
+
+    /// For how long one device has held up the oldest.
+    pub fn stage_pulses(&self) -> u64 {
+        self.stage_pulses
     }
 
     /// For how long the oldest has been under way, if any is.
@@ -82,7 +90,7 @@ impl LogWrites {
     pub fn poll_mark(&mut self) -> Option<Job> {
         let write = self.running.front_mut()?;
         let Stage::Between(marks) = write.stage else { return None };
-        write.stage = Stage::Mark;
+        (write.stage, self.stage_pulses) = (Stage::Mark, 0);
         Some(Job::WriteMark(marks))
     }
 
@@ -90,6 +98,7 @@ impl LogWrites {
     pub fn handle_marked(&mut self, is_mark_slow: bool, has_more: bool) -> Awaited {
         let write = self.running.pop_front().expect("a write is under way");
         assert!(matches!(write.stage, Stage::Both | Stage::Mark));
+        self.stage_pulses = 0;
         self.has_stages = is_mark_slow && (has_more || !self.running.is_empty());
         write.awaited
     }
