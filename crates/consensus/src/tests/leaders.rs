@@ -93,6 +93,7 @@ fn a_successor_that_lacks_an_entry_does_not_hold_up_the_election() {
 #[test]
 fn stalls_of_100_ms_start_no_election_and_longer_ones_only_once() {
     let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 30, Limits::default());
+    let away_and_back = 2 * led(&cluster, 1) as u64;
     let mut elections_in_stalls_of = |ms| {
         let before = terms(&mut cluster);
         for round in 0..12 {
@@ -102,8 +103,7 @@ fn stalls_of_100_ms_start_no_election_and_longer_ones_only_once() {
         run_with_writes(&mut cluster, 2000);
         terms(&mut cluster) - before
     };
-    // Ten groups move away, and back.
-    assert_eq!([100, 250, 250].map(&mut elections_in_stalls_of), [0, 20, 0]);
+    assert_eq!([100, 250, 250].map(&mut elections_in_stalls_of), [0, away_and_back, 0]);
 }
 
 #[test]

@@ -51,7 +51,14 @@ fn a_power_cut_of_all_loses_nothing() {
 /// A bare majority saves a file. One of them forgets it, and the others go away. Those who are left
 /// are a majority too, and none of them has the file, so they must not serve.
 fn old_disk_while_the_other_holders_are_away(voters: usize, death: Death) {
-    let caught = (Bug::VoteWhileUnproven, "get /x -> NotFound");
+    old_disk_after_a_cut(voters, death, Duration::from_secs(1), "get /x -> NotFound");
+    // A leader that was left out has yet to step down, and takes the copy of the save that the cut held up. So
+    // the planted bug may show only as replicas that differ.
+    old_disk_after_a_cut(voters, death, Duration::ZERO, "");
+}
+
+fn old_disk_after_a_cut(voters: usize, death: Death, lasts_on: Duration, symptom: &str) {
+    let caught = (Bug::VoteWhileUnproven, symptom);
     check_and_catch(caught, 0..8, Shape { voters, ..Shape::default() }, async |cluster| {
         let (caller, nodes) = (cluster.caller(EAST).await?, cluster.voters(GroupId::Coordinator));
         let (left_out, holders) = nodes.split_at(voters / 2);
@@ -62,6 +69,7 @@ fn old_disk_while_the_other_holders_are_away(voters: usize, death: Death) {
         let left_out = Side::of(left_out.iter().map(|node| &node.machine));
         let cut = cluster.world.afflict(Route::around(left_out), Trouble::Cut);
         caller.must("put /x 1").await?;
+        tokio::time::sleep(lasts_on).await;
         forgetful.machine.stop(death);
         stop(away, Death::PowerCut);
         disks.restore_both(old);
