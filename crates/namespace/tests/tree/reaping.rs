@@ -12,7 +12,8 @@ use crate::world::*;
 const WEST: RegionId = RegionId(1);
 
 fn chores(world: &World, region: RegionId) -> Vec<(ChoreKind, FileId)> {
-    let chores = world.shard(0).files().chores(&world.shards[0].state, region, 0);
+    let shard = world.shard(0);
+    let chores = shard.files().chores(&world.shards[0].state, region, 0);
     chores.map(|chore| chore.map(|it| (it.kind, it.file)).unwrap()).collect()
 }
 
@@ -208,4 +209,37 @@ fn a_purge_away_from_home_is_kept_until_it_has_been_relayed() {
     world.on_shard(0, Command::Upkeep(Task::Purge(vec![file(1)])));
     world.on_shard(1, Command::Relayed(vec![file(1)]));
     assert!(unrelayed(&world).is_empty() && !is_kept(&world, file(1)));
+}
+
+#[test]
+fn a_shard_that_keeps_running_has_the_same_chores_as_its_store_and_reads_the_newest_from_memory() {
+    let mut world = World::new();
+    let mut running = world.shard(0);
+    let chore = |number: u64| vec![(number, file(number))];
+    for number in 0..400 {
+        let request = world.request(save(at(A, &number.to_string()), file(number)));
+        let and_then = match number {
+            50 | 60 => Command::Upkeep(Task::Lost(WEST, chore(number - 2))),
+            70 => Command::Upkeep(Task::Found(vec![file(48)])),
+            100 => Command::ExpireChores(Time::MAX),
+            399 => Command::Upkeep(Task::Purge(vec![file(1), file(397)])),
+            _ => done(chore(number / 7 * 5), Time::ZERO),
+        };
+        for command in [Command::Mutate(Box::new(request)), and_then] {
+            let replica = &mut world.shards[0];
+            replica.now = replica.now.next();
+            running
+                .apply(&mut replica.state, &mut replica.now, Default::default(), command)
+                .unwrap();
+        }
+        let (loaded, state) = (world.shard(0), &world.shards[0].state);
+        for (region, from) in [(WEST, number / 2), (WEST, 0), (RegionId::FIRST, 0)] {
+            let [kept, stored] = [&running, &loaded].map(|it| {
+                Vec::from_iter(it.files().chores(state, region, from).map(Result::unwrap))
+            });
+            assert_eq!(kept, stored, "after {number}, from {from}");
+        }
+    }
+    let no_store = tidewater_kv::MemoryState::default();
+    assert_eq!(running.files().chores(&no_store, WEST, 390).count(), 11);
 }
