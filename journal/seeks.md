@@ -46,7 +46,12 @@ The user reads fifty bytes for each that is written, and saves 130 files a secon
 They lose only when disks do nothing but save, so that seeks are shared and bytes decide. No layout in the table that reads four times as fast keeps 80% there. The middle three were not built for this:
 2+2 needs a third pool of volumes, and a copy with a code needs blocks of unequal length. We had guessed that packing would bring saves to 80%, since the earlier attempt blamed the files' syncs. It brought them to 60%.
 
-Both settings are off by default. On flash copies only cost bytes, and the median file would go from four failures to two unasked.
+Both settings were at first off by default, since on flash copies only cost bytes, and the median file would go from four failures to two unasked.
+**A hosts file now has both on.** The user's disks spin, and the wrong default cost them four fifths of their reads, where it costs flash a third of its saves of such files and 0.4% of its room. P1 promises two failures, and each of three regions bears that many.
+A dev cluster keeps them off, and so does a cluster that exists.
+
+Saves stay at 60%. Three copies of 2 MB allow 400 a second on these 16 disks, or 87%, so the aim needs them moving bytes 92% of the time. A batch's three seeks take a fifth of it, and the rest goes to disks that chance leaves idle.
+Writing the next batch during those seeks would gain only in the capped model, and not on a disk with one arm, so we did not build it.
 
 **A local scrub.** Since blocks carry a hash tree up to the span's digest, a disk can prove its own block, and the disks that took a span from its writer have checked its parity by fingerprints. So the audit over
 the network found nothing that this does not, and is gone. Each byte is read once: for 16 TB in 14 days that is 12% of a disk's time.

@@ -41,13 +41,22 @@ pub struct Hosts {
     #[serde(default, deserialize_with = "setting")]
     pub region_grace: Option<Duration>,
     /// Whether the storage nodes' disks have to seek.
-    #[serde(default)]
+    #[serde(default = "disks_spin")]
     pub spinning_disks: bool,
     /// Spans up to this length are kept as three copies.
-    #[serde(default)]
+    #[serde(default = "one_full_block")]
     pub copies_up_to: bytesize::ByteSize,
     /// The regions, the primary first.
     pub regions: Vec<RegionHosts>,
+}
+
+/// Flash loses less by the settings for spinning disks than those do without them (journal/seeks.md).
+fn disks_spin() -> bool {
+    true
+}
+
+fn one_full_block() -> bytesize::ByteSize {
+    bytesize::ByteSize(tidewater_protocol::block::FULL_BLOCK_BYTES as u64)
 }
 
 /// The nodes of one region.

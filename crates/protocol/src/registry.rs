@@ -25,12 +25,12 @@ pub struct StoragePolicy {
     /// How long a region that is away may keep the others from freeing space.
     pub region_grace: Duration,
     /// Whether the disks have to seek. They then pack more blocks, and ration repair and scrub by their own time.
-    /// It is off because that would slow flash down. Turn it on for spinning disks (journal/seeks.md).
+    /// A hosts file turns it on by default. A dev cluster has it off, since it would slow flash down (journal/seeks.md).
     #[serde(default, with = "Added::<2300>")]
     pub spinning_disks: bool,
-    /// New spans up to this length are kept as three copies, which are read with one seek and not ten. It is zero
-    /// because they take twice the room, and bear two failures and not four. For spinning disks that are read
-    /// more than written, make it 4 MiB (journal/seeks.md).
+    /// New spans up to this length are kept as three copies, which are read with one seek and not ten. They take twice
+    /// the room, and bear two failures and not four. A hosts file makes it 4 MiB by default, and a dev cluster, which
+    /// has no seeks to save, zero (journal/seeks.md).
     #[serde(default, with = "Added::<2301>")]
     pub copies_up_to_bytes: u64,
 }
