@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidewater_namespace::registry::{DiskLiveness, StorageView};
 use tidewater_protocol::registry::{Heartbeat, Summons};
 use tidewater_protocol::volume::{Probe, RegionHealth};
-use tidewater_protocol::{ClusterMap, HashMap, NodeId, RpcError};
+use tidewater_protocol::{ClusterMap, GroupId, HashMap, NodeId, RpcError};
 use tokio::time::{Instant, sleep};
 
 use crate::machine::TheRegistry;
@@ -23,8 +23,19 @@ const SUMMONS_PERIOD: Duration = Duration::from_secs(2);
 /// How long a drain waits to hear how full the disks are. It is less than a client waits before it asks again.
 const HEARTBEAT_PATIENCE: Duration = Heartbeat::PERIOD.saturating_mul(2);
 
+/// Writers ask for open volumes every 30 s, so after this long there are none.
+const WRITERS_LINGER: Duration = Duration::from_secs(120);
+
+/// How often a reader looks whether the registry has applied its entries. Timers are no finer.
+const APPLY_POLL: Duration = Duration::from_millis(1);
+
+/// After so many looks it queues for the lock, since a replica that catches up is always applying.
+const MAX_APPLY_POLLS: usize = 16;
+
 #[derive(Default)]
 pub struct Census {
+    /// When this replica was last asked for open volumes.
+    last_writer: Mutex<Option<Instant>>,
     heard: Mutex<Heard>,
     /// Held through each long survey for a caller, so that all callers take one thread between them. It has the last
     /// answer to `Health`, which every `statfs` asks for, and when that was begun.
@@ -40,6 +51,15 @@ struct Heard {
 }
 
 impl Census {
+    pub fn note_writer(&self) {
+        *self.last_writer.lock() = Some(Instant::now());
+    }
+
+    /// Whether the cluster is in use, so that the registry's bulk work has to leave room for others.
+    pub fn has_writers(&self) -> bool {
+        self.last_writer.lock().is_some_and(|last| last.elapsed() < WRITERS_LINGER)
+    }
+
     /// Returns whether the heartbeat could be used.
     pub fn hear(&self, map: &ClusterMap, heartbeat: &Heartbeat) -> bool {
         let mut heard = self.heard.lock();
@@ -77,6 +97,7 @@ impl Census {
 pub async fn count_ticks(node: Arc<Node>) {
     loop {
         sleep(DiskLiveness::TICK).await;
+        until_applied(&node).await;
         // A node that holds no replica of the registry has nothing to count.
         _ = node.read(TheRegistry, |registry, _, _| {
             registry.tick(Arc::make_mut(&mut node.census.heard.lock().disks));
@@ -99,8 +120,19 @@ pub async fn summon_the_silent(node: Arc<Node>) {
     }
 }
 
+/// An entry of a plan takes milliseconds to apply. So many ask meanwhile that every thread would wait for its lock.
+async fn until_applied(node: &Node) {
+    for _ in 0..MAX_APPLY_POLLS {
+        if !node.host.is_applying(GroupId::Registry) {
+            break;
+        }
+        sleep(APPLY_POLL).await;
+    }
+}
+
 /// For a question that takes microseconds, however far behind this replica is.
-pub fn survey<R>(node: &Node, read: impl FnOnce(StorageView) -> R) -> Result<R, RpcError> {
+pub async fn survey<R>(node: &Node, read: impl FnOnce(StorageView) -> R) -> Result<R, RpcError> {
+    until_applied(node).await;
     node.read(TheRegistry, |registry, _, _| Ok(read(registry.survey(&node.census.latest()))))
 }
 
@@ -109,6 +141,7 @@ pub async fn survey_aside<R: Send + 'static>(
     node: &Node,
     read: impl FnOnce(StorageView) -> R + Send + 'static,
 ) -> Result<R, RpcError> {
+    until_applied(node).await;
     let snapshot = node.read(TheRegistry, |it, _, _| Ok(it.snapshot(node.census.latest())))?;
     Ok(node.env.blocking(move || read(snapshot.survey())).await)
 }

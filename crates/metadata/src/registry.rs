@@ -23,7 +23,7 @@ use tidewater_protocol::{
     Call, ClusterMap, GroupId, MAX_SPANS, RegionId, Role, RpcError, Timed, VolumeId,
 };
 use tokio::sync::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::census::{health, survey, survey_aside, survey_in_turn};
 use crate::machine::TheRegistry;
@@ -36,6 +36,12 @@ const PLAN_PERIOD: Duration = Duration::from_millis(250);
 /// a millisecond, so nodes that start together take less than a thread between them.
 const LONG_PAGE_DISKS: usize = 8192;
 const LONG_PAGE_PAUSE: Duration = Duration::from_millis(2);
+
+/// While the cluster is in use, these leave pages, plans and their entries about a fifth of a thread each.
+/// An amendment takes 20 to 50 µs to apply (journal/large-registry.md).
+const BUSY_PAGE_PAUSE: Duration = Duration::from_millis(8);
+const REST_PER_PLANNING: u32 = 4;
+const REST_PER_AMENDMENT: Duration = Duration::from_micros(150);
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::set_map);
@@ -62,6 +68,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     });
     router.on(node, async |node, _, call: OpenVolumes| {
         let random = node.env.random();
+        node.census.note_writer();
         survey_aside(&node, move |survey| survey.opening(&call, random)).await
     });
     router.on(node, async |node, _, Health| health(&node).await);
@@ -87,7 +94,7 @@ async fn volume_changes(
 ) -> Result<Changes, RpcError> {
     // This is read first, so that the changes are at least as new.
     let leap = node.host.seats().borrow().get(&GroupId::Registry).map_or(0, |seat| seat.leap);
-    let changes = survey(node, |survey| Changes { leap, ..survey.changes(&call) })?;
+    let changes = survey(node, |survey| Changes { leap, ..survey.changes(&call) }).await?;
     let of_volumes = changes.volumes.iter().map(|it| it.sites.len() * it.geometry.width());
     let of_edits = changes.edits.iter().map(|edit| match &**edit {
         VolumeEdit::Opened(..) => 0,
@@ -95,14 +102,14 @@ async fn volume_changes(
     });
     if of_volumes.chain(of_edits).sum::<usize>() >= LONG_PAGE_DISKS {
         let _turn = turn.lock().await;
-        sleep(LONG_PAGE_PAUSE).await;
+        sleep(if node.census.has_writers() { BUSY_PAGE_PAUSE } else { LONG_PAGE_PAUSE }).await;
     }
     Ok(changes)
 }
 
 /// Answers a call from this replica alone, however far behind it is.
 fn answer<C: Call>(node: &Arc<Node>, router: &mut Router, reply: fn(StorageView, C) -> C::Reply) {
-    router.on(node, move |node, _, call| async move { survey(&node, |it| reply(it, call)) });
+    router.on(node, move |node, _, call| async move { survey(&node, |it| reply(it, call)).await });
 }
 
 impl Node {
@@ -144,7 +151,7 @@ impl Node {
         read: impl FnOnce(StorageView) -> C::Reply,
     ) -> Result<C::Reply, RpcError> {
         let reply = match self.map().replicas(GroupId::Registry, self.region) {
-            replicas if replicas.contains(&self.id) => survey(self, read),
+            replicas if replicas.contains(&self.id) => survey(self, read).await,
             replicas => self.call_any(replicas, call).await,
         };
         // A failure of the registry's must not pass for one of the caller's group.
@@ -160,7 +167,7 @@ impl Node {
         }
         // A save waits for this, so it takes no turn among the long surveys.
         self.host.confirm(GroupId::Registry).await?;
-        survey(self, |survey| survey.changed_sites(call))
+        survey(self, |survey| survey.changed_sites(call)).await
     }
 
     /// Takes the [`epochs`](tidewater_protocol::write::NewFile::epochs) out of a new file, unless one of
@@ -200,16 +207,25 @@ impl Node {
     /// `settled` has the inputs of the last plan that was empty.
     async fn log_plan(&self, settled: &mut Option<PlanInputs>) -> Result<bool, RpcError> {
         self.require_leader(GroupId::Registry)?;
-        let inputs = Some(survey(self, |survey| survey.plan_inputs())?);
+        let inputs = Some(survey(self, |survey| survey.plan_inputs()).await?);
         if inputs == *settled {
             return Ok(false);
         }
-        let seed = self.env.random();
+        let (seed, began) = (self.env.random(), Instant::now());
         let entries = survey_aside(self, move |survey| log_entries(survey.plan(seed))).await?;
         *settled = inputs.filter(|_| entries.is_empty());
-        let mut is_any_done = false;
+        let (mut is_any_done, rested) =
+            (false, Instant::now() + began.elapsed() * REST_PER_PLANNING);
+        let rests = entries.len() > 1 && self.census.has_writers();
         for entry in entries {
+            let rest = REST_PER_AMENDMENT * entry.len() as u32;
             is_any_done |= self.amend(entry).await?.contains(&Amended::Done);
+            if rests {
+                sleep(rest).await;
+            }
+        }
+        if rests {
+            sleep_until(rested).await;
         }
         Ok(is_any_done)
     }
