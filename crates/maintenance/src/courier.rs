@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_blocks::CodedSpan;
+use tidewater_client::contents::STALL_STEP;
 use tidewater_protocol::block::{BlockServiceError, FetchBlock, SpanId};
 use tidewater_protocol::fetch::{CopySpan, couriers};
 use tidewater_protocol::{HashMap, RegionId, RpcError};
@@ -228,11 +229,14 @@ impl Maintenance {
     async fn bring(&self, id: SpanId, origin: RegionId, trip: &Trip) -> bool {
         let is_wanted =
             |holding: &SpanPresence| trip.borrow().urgent || holding.is_worth_filling(id);
-        let patience = || async {
+        let patience = |node| async move {
             until_urgent(trip).await;
-            sleep(DISK_PATIENCE).await;
+            let map = self.client.map();
+            let is_near = map.nodes.get(&node).is_some_and(|it| it.region == self.region);
+            let step = if is_near { STALL_STEP } else { DISK_PATIENCE };
+            _ = timeout(DISK_PATIENCE, Box::pin(self.urgent.until_stalled(&map, node, step))).await;
         };
-        let look = || self.holding_until(id, self.region, patience());
+        let look = || self.holding_until(id, self.region, patience);
         let mut holding = look().await;
         if !is_wanted(&holding) {
             return holding.is_whole();

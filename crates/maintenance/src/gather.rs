@@ -13,6 +13,7 @@ use futures::{FutureExt, StreamExt};
 use tidewater_blocks::{CodedSpan, rebuild};
 use tidewater_protocol::RegionId;
 use tidewater_protocol::block::{BlockServiceError, ReportDamage, SpanId};
+use tidewater_protocol::fetch::SHORT_SPAN_BYTES;
 use tokio::time::Instant;
 
 use crate::calls::Lane;
@@ -20,6 +21,9 @@ use crate::keeper::{Maintenance, TaskError};
 
 /// How long a reader is held up by a disk that hangs, before its span is read without that. A guess.
 pub const DISK_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The same for a short block, of which another costs little. It is above the longest round trip between regions.
+const SHORT_BLOCK_PATIENCE: Duration = Duration::from_millis(240);
 
 impl Maintenance {
     /// Reads as few blocks of a span as give all of them, data before parity, and checks the span.
@@ -50,7 +54,9 @@ impl Maintenance {
         };
         let standstill = || async {
             reader_waits.clone().await;
-            progress.wait(Instant::now() + DISK_PATIENCE, DISK_PATIENCE, pending::<()>()).await
+            let is_short = id.block_bytes() <= SHORT_SPAN_BYTES as usize;
+            let patience = if is_short { SHORT_BLOCK_PATIENCE } else { DISK_PATIENCE };
+            progress.wait(Instant::now() + patience, patience, pending::<()>()).await
         };
         let mut untried = site.holders();
         let mut reads: FuturesUnordered<_> =

@@ -1,11 +1,10 @@
 //! What a region's disks hold of one span, and giving them what they lack.
 
-use futures::FutureExt;
 use futures::future::{join_all, pending};
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{BlockId, BlockServiceError, ConfirmBlock, SpanId};
 use tidewater_protocol::volume::{DiskAt, Epoch};
-use tidewater_protocol::{RegionId, RpcError};
+use tidewater_protocol::{NodeId, RegionId, RpcError};
 use tokio::time::sleep;
 
 use crate::keeper::{Maintenance, TaskError};
@@ -60,28 +59,28 @@ impl SpanPresence {
 impl Maintenance {
     /// Asks each of a region's disks whether it holds its block.
     pub async fn holding(&self, id: SpanId, region: RegionId) -> SpanPresence {
-        self.holding_until(id, region, pending()).await
+        self.holding_until(id, region, |_| pending()).await
     }
 
-    /// The same, but disks that have not answered when `time_is_up` count as unable to.
-    pub async fn holding_until(
+    /// The same, but disks that have not answered when `time_is_up` for their node count as unable to.
+    pub async fn holding_until<F: Future<Output = ()>>(
         &self,
         id: SpanId,
         region: RegionId,
-        time_is_up: impl Future<Output = ()>,
+        time_is_up: impl Fn(NodeId) -> F,
     ) -> SpanPresence {
         let Ok((_, site)) = self.mirror.site(id.volume, region) else {
             return SpanPresence { unable: id.geometry.width(), ..SpanPresence::default() };
         };
         // Blocks that are only to be read are good under any epoch.
         let epoch = if region == self.region { site.epoch } else { Epoch::ANY };
-        let time_is_up = &time_is_up.shared();
+        let time_is_up = &time_is_up;
         let confirm = |(index, at): (usize, DiskAt)| async move {
             let call = ConfirmBlock { disk: at.disk, epoch, block: id.block(index) };
             tokio::select! {
                 biased;
                 confirmed = self.ask(at.node, call) => (index, at, confirmed),
-                () = time_is_up.clone() => (index, at, Err(RpcError::Lost.into())),
+                () = time_is_up(at.node) => (index, at, Err(RpcError::Lost.into())),
             }
         };
         let mut holding = SpanPresence { epoch, ..SpanPresence::default() };
@@ -110,7 +109,7 @@ impl Maintenance {
         id: SpanId,
         origin: RegionId,
         here: &SpanPresence,
-        patience: impl Fn() -> F,
+        patience: impl Fn(NodeId) -> F,
     ) -> Vec<RegionId> {
         let (needed, mut regions) = (id.geometry.data(), self.other_regions(origin));
         if here.present >= needed {
@@ -121,7 +120,7 @@ impl Maintenance {
             let mut likely = self.heard_holders(id, region);
             if region != origin {
                 // A disk that others hear may be out of the reach of this node alone.
-                let holding = self.holding_until(id, region, patience()).await;
+                let holding = self.holding_until(id, region, &patience).await;
                 likely = likely.saturating_sub(holding.lacking.len()).max(holding.present);
             }
             if likely >= needed {

@@ -31,9 +31,9 @@ use crate::node::Node;
 /// How many spans of one file are asked about at once. A guess.
 const LOOKS_AT_ONCE: usize = 16;
 
-/// How long the other disks get, once enough have their blocks to read the span. A guess, well within
-/// what a client waits before it sends the request again.
-const STRAGGLER_PATIENCE: Duration = Duration::from_millis(500);
+/// How long the other disks get, once enough have their blocks to read the span. A paused storage node may
+/// cost a call 250 ms.
+const STRAGGLER_PATIENCE: Duration = Duration::from_millis(180);
 
 /// How many found spans are remembered. It is those of a few of the longest files, or some megabytes.
 const MAX_REMEMBERED: usize = 4 * MAX_SPANS;

@@ -14,11 +14,12 @@ use parking_lot::Mutex;
 use tidewater_protocol::block::{BlockId, BlockServiceError, ReportLeftover, SpanId, WriteKey};
 use tidewater_protocol::volume::{ChangedSites, DiskAt, Epoch, GetVolumes, Site};
 use tidewater_protocol::{GroupId, RpcError, Span, VolumeId};
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout_at};
 
-use super::BlockError;
 use super::placing::Placed;
 use super::span_write::straggler_patience;
+use super::{BlockError, STALL_STEP};
 use crate::retry::{Purpose, deadline_after};
 use crate::{Client, Error, Result};
 
@@ -181,8 +182,17 @@ impl Whereabouts {
         silent: &Mutex<BTreeSet<DiskAt>>,
     ) -> Vec<(usize, DiskAt, bool)> {
         let (io, map) = (&self.client.shared.contents.io, &self.client.map());
+        let is_readable = &SetOnce::new();
         let ask = |(index, at): (usize, DiskAt)| async move {
-            (index, at, io.confirm_block(map, at, span.block(index)).await)
+            let is_left = async {
+                io.until_stalled(map, at.node, STALL_STEP).await;
+                is_readable.wait().await
+            };
+            tokio::select! {
+                biased;
+                answer = io.confirm_block(map, at, span.block(index)) => (index, at, answer),
+                _ = is_left => (index, at, Err(RpcError::Lost.into())),
+            }
         };
         let asked = site.holders().filter(|(_, at)| !silent.lock().contains(at));
         let mut calls: FuturesUnordered<_> = asked.map(ask).collect();
@@ -199,6 +209,7 @@ impl Whereabouts {
                 Err(_) => _ = silent.lock().insert(at),
             }
             if answers.iter().filter(|(.., holds)| *holds).count() >= span.geometry.data() {
+                _ = is_readable.set(());
                 deadline.get_or_insert(Instant::now() + straggler_patience(began));
             }
         }

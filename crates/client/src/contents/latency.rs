@@ -19,6 +19,10 @@ const CLASSES: usize = 7;
 /// When a read is late if there has been none like it. It has to cover making a connection.
 const FIRST_LIMIT: Duration = Duration::from_millis(250);
 
+/// The same for a read of up to so many pages, which costs little to repeat.
+const FIRST_SHORT_LIMIT: Duration = Duration::from_millis(120);
+const SHORT_PAGES: usize = 128;
+
 /// Reading this many pages pays for one page of hedging.
 const PAGES_PER_HEDGED_PAGE: usize = 50;
 
@@ -118,7 +122,8 @@ impl Latencies {
     pub fn limit(&self, pages: usize, least: Duration) -> Duration {
         let state = self.0.lock();
         let usual = state.estimates[class(pages)];
-        let limit = usual.map_or(FIRST_LIMIT, Estimate::limit);
+        let first = if pages <= SHORT_PAGES { FIRST_SHORT_LIMIT } else { FIRST_LIMIT };
+        let limit = usual.map_or(first, Estimate::limit);
         limit.max(least) * state.patience()
     }
 

@@ -40,6 +40,8 @@ struct State {
     /// Until when the sample is used, unless it is spent.
     expires: Option<Instant>,
     failed_nodes: BTreeMap<NodeId, Instant>,
+    /// These are used only if there is no other choice, since they may merely have been busy.
+    stalled_nodes: BTreeMap<NodeId, Instant>,
     failed_disks: BTreeMap<DiskId, (Instant, BlockServiceError)>,
 }
 
@@ -97,6 +99,14 @@ impl Open {
         self.state.lock().expires = None;
     }
 
+    /// Takes note that `node` stands still, and says whether a span of `len` bytes can do without all that do.
+    pub fn try_to_avoid(&self, node: NodeId, len: usize, copies_up_to: u64) -> bool {
+        let mut state = self.state.lock();
+        state.stalled_nodes.insert(node, Instant::now());
+        let volumes = state.sample.preferred_volumes_for(Some(len), copies_up_to);
+        volumes.into_iter().any(|volume| !state.is_stalled(volume))
+    }
+
     /// Takes note that a span could not be written to `volume`.
     pub fn failed(&self, volume: VolumeId, Unwritten { at, error }: &Unwritten) {
         let (mut state, now) = (self.state.lock(), Instant::now());
@@ -121,12 +131,21 @@ fn site(volume: &Volume) -> Option<&Site> {
 
 impl State {
     fn choose(&self, len: Option<usize>, copies_up_to: u64, random: u64) -> Option<Choice> {
-        let volumes = self.sample.preferred_volumes_for(len, copies_up_to);
+        let mut volumes = self.sample.preferred_volumes_for(len, copies_up_to);
+        if !self.stalled_nodes.is_empty() && !volumes.iter().all(|it| self.is_stalled(it)) {
+            volumes.retain(|it| !self.is_stalled(it));
+        }
         let volume = volumes.get((random as usize).checked_rem(volumes.len())?)?;
         Some(Choice { volume: volume.id, geometry: volume.geometry, site: site(volume)?.clone() })
     }
 
+    fn is_stalled(&self, volume: &Volume) -> bool {
+        let disks = site(volume).into_iter().flat_map(|site| &site.disks);
+        disks.filter_map(|at| self.stalled_nodes.get(&at.node)).any(|it| it.elapsed() < AVOID_FOR)
+    }
+
     fn avoided(&mut self) -> (Vec<NodeId>, Vec<DiskId>) {
+        self.stalled_nodes.retain(|_, when| when.elapsed() < AVOID_FOR);
         self.failed_nodes.retain(|_, when| when.elapsed() < AVOID_FOR);
         self.failed_disks.retain(|_, (when, _)| when.elapsed() < AVOID_FOR);
         (self.failed_nodes.keys().copied().collect(), self.failed_disks.keys().copied().collect())

@@ -1,14 +1,17 @@
 //! Stores one span of a new file, in whichever volume will take all of it.
 
+use std::future::pending;
+
 use bytes::Bytes;
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{BlockId, SpanId, WriteKey};
 use tidewater_protocol::volume::{DiskAt, Site};
 use tidewater_protocol::{FileId, RpcError};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::BlockError;
 use super::open_volumes::Choice;
+use super::{BlockError, BlockIo, Unwritten};
 use crate::retry::{Purpose, deadline_after};
 use crate::{Client, Error, Result};
 
@@ -22,6 +25,14 @@ pub(super) struct Placed {
     /// When its last block was acknowledged.
     pub at: Instant,
     pub left_behind: Vec<(DiskAt, BlockId)>,
+}
+
+/// How the attempt to store a span in one volume ended.
+enum Attempt {
+    Stored,
+    Failed(Unwritten),
+    /// A node stands still, and another volume does without it.
+    Left,
 }
 
 impl Client {
@@ -48,7 +59,8 @@ impl Client {
         let (contents, deadline) = (&self.shared.contents, deadline_after(self.timeout));
         let (io, progress) = contents.io.watched();
         let (io, mut left_behind) = (io.with_key(key), Vec::new());
-        let mut retry = self.retry(Purpose::Read, deadline);
+        // A span leaves a stalled node only once, or a cluster that is overloaded would get it again and again.
+        let (mut retry, mut may_leave) = (self.retry(Purpose::Read, deadline), true);
         loop {
             let Some(Choice { volume, geometry, site }) =
                 self.choose_volume(Some(len), deadline).await?
@@ -59,12 +71,20 @@ impl Client {
             let stretches = stretches.clone();
             let code = move || CodedSpan::new(volume, geometry, file, number, &stretches);
             let span = contents.io.compute(len, code).await.expect("the volume was chosen to fit");
-            let (map, late) = (self.map(), Error::Refused(RpcError::NoVolume));
-            let written = progress.wait(deadline, self.timeout, io.write_span(&map, &site, &span));
-            let Err(unwritten) = written.await.ok_or(late)? else {
-                return Ok(Placed { span: span.id(), site, at: Instant::now(), left_behind });
+            let attempt = Box::pin(attempt(self, &io, &site, &span, may_leave));
+            let unwritten = match progress.wait(deadline, self.timeout, attempt).await {
+                Some(Attempt::Stored) => {
+                    return Ok(Placed { span: span.id(), site, at: Instant::now(), left_behind });
+                }
+                Some(Attempt::Failed(unwritten)) => Some(unwritten),
+                Some(Attempt::Left) => None,
+                None => return Err(Error::Refused(RpcError::NoVolume)),
             };
             left_behind.extend(site.holders().map(|(index, at)| (at, span.id().block(index))));
+            let Some(unwritten) = unwritten else {
+                may_leave = false;
+                continue;
+            };
             tracing::debug!(%file, number, %volume, %unwritten, "a span goes to another volume");
             contents.open.failed(volume, &unwritten);
             let failure = match unwritten.error {
@@ -75,5 +95,29 @@ impl Client {
             self.refresh_aside();
             retry.recover(failure, PROMPT_TRIES).await?;
         }
+    }
+}
+
+async fn attempt(
+    client: &Client,
+    io: &BlockIo,
+    site: &Site,
+    span: &CodedSpan,
+    may_leave: bool,
+) -> Attempt {
+    let (map, open) = (client.map(), &client.shared.contents.open);
+    let (len, waiting) = (span.id().len as usize, watch::Sender::new(site.disks.clone()));
+    let leaving = async {
+        let node = io.stalled_straggler(&map, span.id().geometry, waiting.subscribe()).await;
+        if !open.try_to_avoid(node, len, map.care.copies_up_to_bytes) {
+            pending().await
+        }
+    };
+    tokio::select! {
+        biased;
+        written = io.write_span_watched(&map, site, span, &waiting) => {
+            written.map_or_else(Attempt::Failed, |()| Attempt::Stored)
+        }
+        () = leaving, if may_leave => Attempt::Left,
     }
 }

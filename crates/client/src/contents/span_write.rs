@@ -1,16 +1,18 @@
 //! Writes every block of a span to one region's disks, under one epoch.
 
+use std::future::pending;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{BlockServiceError, WriterProof};
-use tidewater_protocol::volume::{DiskAt, Site};
-use tidewater_protocol::{ClusterMap, RpcError};
+use tidewater_protocol::volume::{DiskAt, Geometry, Site};
+use tidewater_protocol::{ClusterMap, NodeId, RpcError};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::{BlockError, BlockIo};
+use super::{BlockError, BlockIo, STALL_STEP};
 
 /// Once most disks have answered, the last few get this long, or if that is more, this many times as
 /// long as the others took. So a disk that hangs is left, and a cluster that is slow is not.
@@ -48,6 +50,37 @@ impl BlockIo {
         site: &Site,
         span: &CodedSpan,
     ) -> Result<(), Unwritten> {
+        self.write_span_watched(map, site, span, &watch::Sender::new(site.disks.clone())).await
+    }
+
+    /// Returns a node that stands still, once no more disks are `waiting` than the span has parity.
+    pub(super) async fn stalled_straggler(
+        &self,
+        map: &ClusterMap,
+        geometry: Geometry,
+        mut waiting: watch::Receiver<Vec<DiskAt>>,
+    ) -> NodeId {
+        let began = Instant::now();
+        _ = waiting.wait_for(|disks| disks.len() <= geometry.parity()).await.map(drop);
+        let (step, stragglers) = (STALL_STEP.max(began.elapsed()), waiting.borrow().clone());
+        let watch = |at: DiskAt| self.until_stalled(map, at.node, step).map(move |()| at);
+        let mut stalls: FuturesUnordered<_> = stragglers.into_iter().map(watch).collect();
+        while let Some(at) = stalls.next().await {
+            if waiting.borrow().contains(&at) {
+                return at.node;
+            }
+        }
+        pending().await
+    }
+
+    /// Like [`BlockIo::write_span`], and takes each disk out of `waiting` once it has its block.
+    pub(super) async fn write_span_watched(
+        &self,
+        map: &ClusterMap,
+        site: &Site,
+        span: &CodedSpan,
+        waiting: &watch::Sender<Vec<DiskAt>>,
+    ) -> Result<(), Unwritten> {
         assert_eq!(site.disks.len(), span.blocks().len());
         let (io, progress) = &self.watched();
         let cross_checksum = span.cross_checksum().cloned();
@@ -63,9 +96,9 @@ impl BlockIo {
         };
         let mut answers: FuturesUnordered<_> =
             site.disks.iter().zip(span.blocks()).map(write).collect();
-        let (mut waiting, began) = (site.disks.clone(), Instant::now());
-        while let Some(&straggler) = waiting.first() {
-            let patience = match waiting.len() <= span.id().geometry.parity() {
+        let (began, first_waiting) = (Instant::now(), || waiting.borrow().first().copied());
+        while let Some(straggler) = first_waiting() {
+            let patience = match answers.len() <= span.id().geometry.parity() {
                 true => straggler_patience(began),
                 false => self.patience.call * 2,
             };
@@ -75,7 +108,7 @@ impl BlockIo {
                     None => (straggler, Err(BlockServiceError::Broken.into())),
                 };
             answer.map_err(|error| Unwritten { at, error })?;
-            waiting.retain(|&other| other != at);
+            waiting.send_modify(|disks| disks.retain(|&other| other != at));
         }
         Ok(())
     }

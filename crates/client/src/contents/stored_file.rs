@@ -15,7 +15,7 @@ use tidewater_protocol::volume::{Geometry, Volume};
 use tidewater_protocol::{FileId, Layout, NodeId, RpcError};
 use tokio::time::{Instant, sleep_until};
 
-use super::{BlockError, BlockIo};
+use super::{BlockError, BlockIo, STALL_STEP};
 use crate::retry::{Purpose, deadline_after};
 use crate::{Client, Error, Result};
 
@@ -23,8 +23,9 @@ use crate::{Client, Error, Result};
 /// not to be here, and no other region has them to give, the reader is told so after this long.
 const LOSS_PATIENCE: Duration = Duration::from_secs(3);
 
-/// How long the first round waits for a disk that hangs, when another says that the span has not been copied here. A guess.
-const UNCOPIED_PATIENCE: Duration = Duration::from_secs(2);
+/// How long the first round waits for a disk that is late, when another says that the span has not been copied here.
+/// The courier asks that disk again.
+const UNCOPIED_PATIENCE: Duration = Duration::ZERO;
 
 /// A courier that is still at work is not asked again sooner than this.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -123,7 +124,7 @@ impl StoredFile {
         }
         Ok(match here {
             Err(miss) if self.client.map().region_ids().count() > 1 && span.is_valid() => {
-                let fetched = self.fetch(io, span, range).await;
+                let fetched = Box::pin(self.fetch(io, span, range)).await;
                 fetched.map_err(|abroad| if abroad == Miss::Lost { miss } else { abroad })
             }
             settled => settled,
@@ -154,11 +155,17 @@ impl StoredFile {
         span: SpanId,
         range: Range<usize>,
     ) -> Result<Vec<Bytes>, Miss> {
-        let mut miss = Miss::OutOfReach;
-        for courier in couriers(&self.client.map(), self.client.region(), span) {
+        let (mut miss, map) = (Miss::OutOfReach, self.client.map());
+        for (rank, courier) in couriers(&map, self.client.region(), span).into_iter().enumerate() {
             let fetching =
                 pieces(span, range.clone()).map(|piece| self.fetch_piece(io, courier, span, piece));
-            match try_join_all(fetching).await {
+            let fetched = tokio::select! {
+                biased;
+                fetched = try_join_all(fetching) => fetched,
+                // Only the first is left, or all would be in turn when this machine's own link is slow.
+                () = io.until_stalled(&map, courier, STALL_STEP), if rank == 0 => continue,
+            };
+            match fetched {
                 Ok(stretches) => {
                     return io.assemble(span, range, || stretches).await.ok_or(Miss::Lost);
                 }

@@ -33,6 +33,7 @@ mod snapshot_restores;
 mod snapshots;
 mod spinning;
 mod stale_answers;
+mod stalls;
 mod unfinished;
 
 use std::ops::{ControlFlow, Range};
