@@ -23,6 +23,7 @@ use tidewater_protocol::read::{
     AwaitChange, GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup,
     NameOpenFiles, Pin, Resolve, StatDir,
 };
+use tidewater_protocol::relay::{RelayCopies, RelayRead};
 use tidewater_protocol::slice::{GetSlice, IsSliceReplicated, ReadSlice, ReportSliceDamage};
 use tidewater_protocol::snapshot::manifest::ReadSnapshot;
 use tidewater_protocol::snapshot::{AwaitSnapshot, FindSnapshot, ListSnapshots};
@@ -117,6 +118,8 @@ impl Attacker<'_> {
             Method::ReportLeftover => self.call::<ReportLeftover>(Storage).await,
             Method::FetchBlock => self.call::<FetchBlock>(Storage).await,
             Method::ReportDamage => self.call::<ReportDamage>(Storage).await,
+            Method::RelayCopies => self.call::<RelayCopies>(Storage).await,
+            Method::RelayRead => self.call::<RelayRead>(Storage).await,
             Method::GetSlice => self.call::<GetSlice>(Meta).await,
             Method::IsSliceReplicated => self.call::<IsSliceReplicated>(Meta).await,
             Method::ReadSlice => self.call::<ReadSlice>(Storage).await,

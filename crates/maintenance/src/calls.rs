@@ -129,7 +129,7 @@ impl Maintenance {
         C: Call<Reply = Result<Vec<T>, BlockServiceError>>,
     {
         let map = self.client.map();
-        let call = || self.background.call_for_many(&map, node, &call, payload.clone());
+        let call = || self.background.call_node(&map, node, &call, payload.clone());
         self.patiently(node, call).await
     }
 

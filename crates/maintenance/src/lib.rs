@@ -38,6 +38,7 @@ mod node;
 mod pace;
 mod reap;
 mod records;
+mod relay;
 mod repair;
 mod restarts;
 mod rollback;

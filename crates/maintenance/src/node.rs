@@ -17,7 +17,7 @@ use tidewater_storage::Storage;
 use tokio::time::sleep;
 
 use crate::keeper::{Maintenance, disk_reports};
-use crate::slices;
+use crate::{relay, slices};
 
 /// How long one of the keeper's calls to the metadata nodes goes on trying. Its loops try again.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -63,6 +63,12 @@ impl StorageNode {
         });
         router.on_with(&started, |started, context, call| async move {
             slices::read(started.get().ok_or(RpcError::Unreachable)?, context, call).await
+        });
+        router.on(&started, |started, context, call| async move {
+            Ok(relay::write(started.get().ok_or(RpcError::Unreachable)?, context, call).await)
+        });
+        router.on_with(&started, |started, _, call| async move {
+            Ok(relay::read(started.get().ok_or(RpcError::Unreachable)?, call).await)
         });
         let told = started.clone();
         router.on_notice(move |_, report| {

@@ -240,6 +240,8 @@ methods! {
     130 ReadBlocks: Meta | Storage,
     131 WriteBlocks: Meta | Storage,
     132 ReadBehindUsers: Meta | Storage,
+    137 RelayCopies: Writer,
+    138 RelayRead: Reader,
 
     // Slices of records. Storage nodes answer the last two.
     133 GetSlice: Reader | Storage,

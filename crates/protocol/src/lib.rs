@@ -46,6 +46,7 @@ pub mod rack;
 pub mod read;
 pub mod reconcile;
 pub mod registry;
+pub mod relay;
 mod role;
 pub mod slice;
 pub mod snapshot;

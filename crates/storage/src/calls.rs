@@ -47,7 +47,7 @@ impl Storage {
     pub fn router(self: &Arc<Self>) -> Router {
         let (mut router, for_leftovers, for_damage) = (Router::new(), self.clone(), self.clone());
         router
-            .on(self, |storage, context, call| storage.store(context, call, Existing::Stays))
+            .on(self, Storage::write)
             .on(self, |storage, context, ReplaceBlock(call)| {
                 storage.store(context, call, Existing::IsReplaced)
             })
@@ -79,17 +79,26 @@ impl Storage {
         Ok(Past::UnusedHere)
     }
 
+    /// Answers [`WriteBlock`].
+    pub async fn write(self: Arc<Self>, context: Context, call: WriteBlock) -> Answer<()> {
+        self.store(context, call, Existing::Stays).await
+    }
+
     async fn store(
         self: Arc<Self>,
         context: Context,
         WriteBlock { disk, epoch, block, sums, proof }: WriteBlock,
         existing: Existing,
     ) -> Answer<()> {
-        let proof = proof.filter(|proof| proof.key.fits(block.span.file));
+        // A node that passes on a writer's block lends it none of its own rights.
+        if proof.as_ref().is_some_and(|proof| !proof.key.fits(block.span.file)) {
+            return Err(RpcError::Forbidden);
+        }
         if existing == Existing::IsReplaced || proof.is_none() {
             self.require_keeper(&context)?;
         }
-        let (urgency, data) = (urgency(&context, Urgency::Write), context.payload);
+        let urgency = if proof.is_some() { Urgency::Write } else { Urgency::Background };
+        let data = context.payload;
         let check = move || {
             let checked = Block::check(block, sums, data)?;
             match proof {
@@ -138,14 +147,15 @@ impl Storage {
     /// Answers [`TryReadBlock`].
     pub async fn try_read(
         self: Arc<Self>,
-        context: Context,
+        _: Context,
         TryReadBlock(call): TryReadBlock,
     ) -> Result<(Result<Bytes, BlockServiceError>, Bytes), RpcError> {
         let bytes = call.block.span.block_bytes().min(call.pages.len() * PAGE_BYTES);
         if let Some(lenders) = self.crowds.lock().count(call.block, bytes, Instant::now()) {
             return Ok((Err(BlockServiceError::Crowded(lenders)), Bytes::new()));
         }
-        self.read(context, call).await
+        // A node sends this only for a user.
+        self.read_as(Urgency::Read, call).await
     }
 
     async fn read_behind_users(
@@ -164,9 +174,16 @@ impl Storage {
     pub async fn read(
         self: Arc<Self>,
         context: Context,
+        call: ReadBlock,
+    ) -> Result<(Result<Bytes, BlockServiceError>, Bytes), RpcError> {
+        self.read_as(urgency(&context, Urgency::Read), call).await
+    }
+
+    async fn read_as(
+        &self,
+        urgency: Urgency,
         ReadBlock { disk, block, pages }: ReadBlock,
     ) -> Result<(Result<Bytes, BlockServiceError>, Bytes), RpcError> {
-        let urgency = urgency(&context, Urgency::Read);
         let drive = self.drive(disk, urgency).ok().filter(|_| pages.len() <= MAX_PROMPT_PAGES);
         let read = match drive.and_then(|drive| drive.disk.read_cached(block, &pages)) {
             Some(cached) => Ok(cached),

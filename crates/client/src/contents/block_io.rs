@@ -23,6 +23,7 @@ use tokio::time::{Instant, timeout};
 
 use super::latency::Latencies;
 use super::progress::Progress;
+use super::relay::Relay;
 
 /// A call that moves more than this takes another connection, so that it delays no short one.
 const BULK_BYTES: usize = 128 << 10;
@@ -104,6 +105,8 @@ pub struct BlockIo {
     pub(super) key: WriteKey,
     /// What opens the blocks that it reads, if their ids have an alias.
     pub(super) slice: Option<Arc<SliceKey>>,
+    /// Who may pass on its short calls.
+    pub(super) relay: Option<Arc<Relay>>,
     is_behind_users: bool,
     /// Who is told when the bytes of a call move.
     watchers: Vec<Progress>,
@@ -123,6 +126,7 @@ impl BlockIo {
             requests,
             key,
             slice: None,
+            relay: None,
             is_behind_users,
             watchers,
         }
@@ -198,9 +202,9 @@ impl BlockIo {
         self.put(map, at, epoch, block, None, ReplaceBlock).await
     }
 
-    /// Makes a call about many blocks of one node. Reads share one connection, as they would one by one: more
+    /// Makes any call about blocks to one node. Reads share one connection, as they would one by one: more
     /// connections only starve each other on a full link.
-    pub async fn call_for_many<T, C: Call<Reply = Result<T, BlockServiceError>>>(
+    pub async fn call_node<T, C: Call<Reply = Result<T, BlockServiceError>>>(
         &self,
         map: &ClusterMap,
         node: NodeId,
@@ -264,7 +268,7 @@ impl BlockIo {
         }
     }
 
-    /// Gets and checks pages that are to reach a user. No node is trusted with that, so CRCs will not do.
+    /// Gets and checks pages that are to reach a user.
     async fn get_pages(
         &self,
         peer: &Peer,
@@ -273,7 +277,7 @@ impl BlockIo {
         wanted: Range<u32>,
     ) -> Result<Pages, BlockError> {
         let (pages, none) = (wanted.clone(), Bytes::new());
-        let (sums, data) = match (self.slice.as_deref(), source) {
+        let answer = match (self.slice.as_deref(), source) {
             (Some(&key), _) => {
                 self.call(peer, &ReadSlice { key, block, pages, source }, none).await
             }
@@ -290,9 +294,19 @@ impl BlockIo {
                 self.call(peer, &FetchBlock { origin, block, pages }, none).await
             }
         }?;
+        self.accept(block, wanted, answer).await
+    }
+
+    /// Checks pages that are to reach a user. No node is trusted with that, so CRCs will not do.
+    pub(super) async fn accept(
+        &self,
+        block: BlockId,
+        pages: Range<u32>,
+        (sums, data): (Bytes, Bytes),
+    ) -> Result<Pages, BlockError> {
         let bytes = data.len();
         Ok(self
-            .compute(bytes, move || Pages::check(block, wanted, sums, data)?.authenticate())
+            .compute(bytes, move || Pages::check(block, pages, sums, data)?.authenticate())
             .await?)
     }
 
@@ -353,20 +367,30 @@ impl BlockIo {
         Ok(NonZeroU8::new(lane).map(|lane| peer.bulk_lane(lane)).unwrap_or(peer))
     }
 
-    async fn call<T, C: Call<Reply = Result<T, BlockServiceError>>>(
+    pub(super) async fn call<T, C: Call<Reply = Result<T, BlockServiceError>>>(
         &self,
         peer: &Peer,
         call: &C,
         payload: Bytes,
     ) -> Result<(T, Bytes), BlockError> {
+        let (reply, payload) = self.call_patiently(peer, call, payload).await?;
+        Ok((reply?, payload))
+    }
+
+    /// Waits for as long as bytes are moving.
+    pub(super) async fn call_patiently<C: Call>(
+        &self,
+        peer: &Peer,
+        call: &C,
+        payload: Bytes,
+    ) -> Result<(C::Reply, Bytes), RpcError> {
         self.requests.fetch_add(1, Relaxed);
         let mut answer = pin!(peer.call_with(call, payload));
         let (turn, mut still_since) = (peer.turn(), Instant::now());
         let mut idle = Duration::ZERO;
         while still_since.elapsed() < self.patience.call && idle < MAX_IDLE {
             if let Ok(answer) = timeout(LOOK_INTERVAL, &mut answer).await {
-                let (reply, payload) = answer?;
-                return Ok((reply?, payload));
+                return answer;
             }
             if let Some(moved) = turn.moved() {
                 still_since = still_since.max(moved);
@@ -376,7 +400,7 @@ impl BlockIo {
                 idle += LOOK_INTERVAL;
             }
         }
-        Err(RpcError::Lost.into())
+        Err(RpcError::Lost)
     }
 
     /// Codes or checks that many bytes, on another thread if that would hold up other tasks.

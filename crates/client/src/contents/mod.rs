@@ -16,6 +16,7 @@ mod placing;
 mod prefetch;
 mod progress;
 mod read_ahead;
+mod relay;
 mod source;
 mod span_read;
 mod span_write;
@@ -53,6 +54,7 @@ const MAX_UPLOADING_BYTES: usize = 128 << 20;
 /// What all the readers and writers of one client share.
 pub(crate) struct Contents {
     pub io: BlockIo,
+    relay: Arc<relay::Relay>,
     volumes: volumes::Volumes,
     open: open_volumes::Open,
     uploading: Arc<Semaphore>,
@@ -64,6 +66,7 @@ impl Contents {
     pub fn new(env: Env, peers: Peers) -> Contents {
         Contents {
             io: BlockIo::new(env, peers),
+            relay: Arc::default(),
             volumes: Default::default(),
             open: Default::default(),
             uploading: Arc::new(Semaphore::new(MAX_UPLOADING_BYTES)),

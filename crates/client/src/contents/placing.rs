@@ -5,6 +5,7 @@ use std::future::pending;
 use bytes::Bytes;
 use tidewater_blocks::CodedSpan;
 use tidewater_protocol::block::{BlockId, SpanId, WriteKey};
+use tidewater_protocol::relay::Relayed;
 use tidewater_protocol::volume::{DiskAt, Site};
 use tidewater_protocol::{FileId, RpcError};
 use tokio::sync::watch;
@@ -58,7 +59,8 @@ impl Client {
     ) -> Result<Placed> {
         let (contents, deadline) = (&self.shared.contents, deadline_after(self.timeout));
         let (io, progress) = contents.io.watched();
-        let (io, mut left_behind) = (io.with_key(key), Vec::new());
+        let (mut io, mut left_behind) = (io.with_key(key), Vec::new());
+        io.relay = Some(contents.relay.clone());
         // A span leaves a stalled node only once, or a cluster that is overloaded would get it again and again.
         let (mut retry, mut may_leave) = (self.retry(Purpose::Read, deadline), true);
         loop {
@@ -80,6 +82,7 @@ impl Client {
                 Some(Attempt::Left) => None,
                 None => return Err(Error::Refused(RpcError::NoVolume)),
             };
+            io.relay = None;
             left_behind.extend(site.holders().map(|(index, at)| (at, span.id().block(index))));
             let Some(unwritten) = unwritten else {
                 may_leave = false;
@@ -107,9 +110,15 @@ async fn attempt(
 ) -> Attempt {
     let (map, open) = (client.map(), &client.shared.contents.open);
     let (len, waiting) = (span.id().len as usize, watch::Sender::new(site.disks.clone()));
+    let can_avoid = |node| open.try_to_avoid(node, len, map.care.copies_up_to_bytes);
+    match io.relay_span(&map, site, span).await {
+        Relayed::Stored => return Attempt::Stored,
+        Relayed::Stalled(node) if can_avoid(node) => return Attempt::Left,
+        Relayed::Stalled(_) | Relayed::Failed => {}
+    }
     let leaving = async {
         let node = io.stalled_straggler(&map, span.id().geometry, waiting.subscribe()).await;
-        if !open.try_to_avoid(node, len, map.care.copies_up_to_bytes) {
+        if !can_avoid(node) {
             pending().await
         }
     };

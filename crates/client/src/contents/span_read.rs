@@ -7,8 +7,10 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_blocks::CodedSpan;
 use tidewater_net::{Peer, Turn};
-use tidewater_protocol::block::{BlockServiceError, PAGE_BYTES, ReadBlock, SpanId};
-use tidewater_protocol::volume::DiskAt;
+use tidewater_protocol::block::{
+    BlockServiceError, MIN_CODED_BLOCK_BYTES, PAGE_BYTES, ReadBlock, SpanId,
+};
+use tidewater_protocol::volume::{DiskAt, Geometry};
 use tidewater_protocol::{ClusterMap, NodeId, RpcError};
 use tokio::time::{Instant, timeout_at};
 
@@ -86,7 +88,16 @@ impl BlockIo {
     ) -> Option<impl FnOnce() -> Vec<Bytes> + use<>> {
         // Readers of spinning disks agree on one copy, or three nodes would each seek to it and keep it in memory.
         let agreed = span.file.random().wrapping_add(span.number.into());
-        let choice = if map.care.spinning_disks { agreed } else { self.env.random() };
+        let mut choice = if map.care.spinning_disks { agreed } else { self.env.random() };
+        // If the relay stands still, the other blocks must be enough to do without those that it was asked for.
+        let is_few_blocks =
+            span.geometry == Geometry::Copies || range.len() <= MIN_CODED_BLOCK_BYTES;
+        let mut relay = is_few_blocks.then(|| self.relay_for(map, disks, range.len())).flatten();
+        if let Some(own) = disks.iter().position(|at| Some(at.node) == relay)
+            && !map.care.spinning_disks
+        {
+            choice = own as u64;
+        }
         let mut gather = ReadPlan::new(span, range, &self.latencies.slowness(disks), choice);
         let (mut sent, mut answers) = (Vec::new(), FuturesUnordered::new());
         while !gather.is_hopeless() {
@@ -95,10 +106,31 @@ impl BlockIo {
                 let call =
                     ReadBlock { disk, block: span.block(ask.index), pages: ask.pages.clone() };
                 let is_hedge = gather.asks.iter().any(|ask| ask.state == State::Late);
-                let (number, sending) = (sent.len(), self.note_sending(map, node, &call, is_hedge));
+                if is_hedge && relay.take().is_some() {
+                    self.forget_relay();
+                }
+                let via = relay.filter(|&relay| relay != node);
+                let peer = match relay {
+                    Some(relay) => self.peer(map, relay, 0),
+                    None => self.peer(map, node, call.pages.len() * PAGE_BYTES),
+                };
+                let (number, sending) =
+                    (sent.len(), self.note_sending(peer, node, &call, is_hedge));
                 if ask.state != State::Spared {
                     let peer = sending.peer.clone();
-                    let read = async move { self.read_pages(map, (node, &peer?), call).await };
+                    let read = async move {
+                        let mut peer = peer;
+                        if via.is_some() {
+                            if let Ok(relay) = &peer
+                                && let Some(answer) =
+                                    Box::pin(self.relay_pages(relay, node, call.clone())).await
+                            {
+                                return answer;
+                            }
+                            peer = self.peer(map, node, 0);
+                        }
+                        self.read_pages(map, (node, &peer?), call).await
+                    };
                     answers.push(read.map(move |answer| (number, answer)));
                 }
                 sent.push(sending);
@@ -138,16 +170,15 @@ impl BlockIo {
         None
     }
 
-    /// Picks a read's connection, and settles when it will be late.
+    /// Settles when a read will be late.
     fn note_sending(
         &self,
-        map: &ClusterMap,
+        peer: Result<Peer, RpcError>,
         node: NodeId,
         call: &ReadBlock,
         is_hedge: bool,
     ) -> Sent {
         let (pages, at) = (call.pages.len(), Instant::now());
-        let peer = self.peer(map, node, pages * PAGE_BYTES);
         if is_hedge {
             self.latencies.record_hedge(pages);
         }

@@ -63,6 +63,8 @@ impl StoredFile {
         let unreadable = Error::RetryLater(RpcError::Unreadable);
         let (mut io, progress) = self.client.shared.contents.io.watched();
         io.slice = self.slice.as_ref().map(|(key, _)| key.clone());
+        // Only the first round goes by the relay, whose word that a block is missing or damaged proves nothing.
+        io.relay = self.slice.is_none().then(|| self.client.shared.contents.relay.clone());
         if self.layout.origin != self.client.region() {
             io.patience.after_missing = UNCOPIED_PATIENCE;
         }
@@ -79,7 +81,7 @@ impl StoredFile {
                 Some(Err(_)) => self.client.refresh_aside(),
                 None => return Err(unreadable),
             }
-            (io.patience.after_missing, is_first) = (Duration::MAX, false);
+            (io.patience.after_missing, io.relay, is_first) = (Duration::MAX, None, false);
             retry.recover(RpcError::Unreadable, 1).await?;
         }
     }

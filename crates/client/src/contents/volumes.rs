@@ -1,7 +1,7 @@
 //! Where volumes are, for readers. A stale answer costs time and nothing else.
 //!
 //! A large cluster has far more volumes than a client ever meets, so nearly every span is a miss. Every storage node
-//! mirrors the table, and those nodes grow in number with the reads. So a miss goes to one of them. The registry is
+//! mirrors the table, and those nodes grow in number with the reads. So a miss goes to the client's relay. The registry is
 //! asked only if that node is of no help, or a read has failed. Writers never use what is kept here.
 
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use quick_cache::UnitWeighter;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use tidewater_protocol::volume::{GetVolume, Volume};
-use tidewater_protocol::{GroupId, NodeId, NodeKind, VolumeId};
+use tidewater_protocol::{GroupId, NodeKind, VolumeId};
 use tokio::time::{Instant, timeout};
 
 use crate::retry::{Purpose, deadline_after};
@@ -33,8 +33,6 @@ const MAX_VOLUMES: u64 = 8192;
 
 pub(super) struct Volumes {
     known: Mutex<Cache<VolumeId, Known, UnitWeighter, FixedState>>,
-    /// The storage node that is asked, until it fails to help.
-    mirror: Mutex<Option<NodeId>>,
 }
 
 struct Known {
@@ -48,7 +46,7 @@ impl Default for Volumes {
     fn default() -> Volumes {
         let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
         let known = Cache::with(MAX_VOLUMES, UnitWeighter, hasher, lifecycle);
-        Volumes { known: Mutex::new(known), mirror: Mutex::default() }
+        Volumes { known: Mutex::new(known) }
     }
 }
 
@@ -76,7 +74,7 @@ impl Client {
         if let Ok(Some(volume)) = prompt {
             return self.keep_volume(volume, None, deadline).await;
         }
-        self.shared.contents.volumes.mirror.lock().take();
+        self.shared.contents.relay.forget();
         tokio::select! {
             biased;
             Some(late) = mirrored, if prompt.is_err() => self.keep_volume(late, None, deadline).await,
@@ -102,7 +100,7 @@ impl Client {
         let Some(volume) = reply else { return Ok(None) };
         if old.is_some_and(|(old, _)| *old != volume) {
             // The mirror may be cut off from the registry.
-            volumes.mirror.lock().take();
+            self.shared.contents.relay.forget();
         }
         self.keep_volume(volume, Some(Instant::now()), deadline).await
     }
@@ -135,14 +133,10 @@ impl Client {
     /// geometry, no block matches the span's digest.
     async fn ask_mirror(&self, id: VolumeId) -> Option<Volume> {
         let (map, region, contents) = (self.map(), self.region(), &self.shared.contents);
-        let node = {
-            let mut mirror = contents.volumes.mirror.lock();
-            if mirror.is_none() {
-                let nodes: Vec<_> = map.nodes_in(region, NodeKind::Storage).collect();
-                *mirror = Some(nodes[(self.env().random() as usize).checked_rem(nodes.len())?].0);
-            }
-            (*mirror)?
-        };
+        let node = contents.relay.node_or(|| {
+            let nodes: Vec<_> = map.nodes_in(region, NodeKind::Storage).collect();
+            Some(nodes[(self.env().random() as usize).checked_rem(nodes.len())?].0)
+        })?;
         let peer = contents.io.peer(&map, node, 0).ok()?;
         let volume = peer.call(&GetVolume { region, id }).await.ok()??.seen_from(region);
         let (site, width) = (volume.sites.get(&region)?, volume.geometry.width());

@@ -23,6 +23,7 @@ mod passes;
 mod patches;
 mod racks;
 mod reaping;
+mod relays;
 mod replacements;
 mod restored_directories;
 mod restored_primary;
