@@ -115,7 +115,7 @@ impl Unseen {
         {
             let hop = Hop { dir, name, to: Passed::Directory(id) };
             let mut step = Step::new(hop, parent, inode.stat.as_of);
-            step.answered = self.at;
+            (step.answered, step.unseen_to) = (self.at, Some(ino));
             steps.push(Arc::new(step));
             added.push(std::mem::replace(&mut ino, parent));
         }

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::{DirId, Error as ClientError, FsError, Id, Stat, Time};
+use tidewater_client::{DirId, Error as ClientError, FsError, Id, Passed, Stat, Time};
 use tidewater_protocol::MAX_DEPTH;
 
 use super::files::Open;
@@ -15,7 +15,7 @@ use super::{FileSystem, Handle};
 use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::error::{Error, Result};
-use crate::inodes::{Ino, Place, number_of};
+use crate::inodes::{Ino, Inode, Place, number_of};
 use crate::procfs::{Grip, Pid, SystemCall, tick};
 use crate::steps::{Steps, judge, note_outage, outwait_doubt, require_current, trace, up_to};
 use crate::visits::Visit;
@@ -43,7 +43,10 @@ impl FileSystem {
             Grip::ByFchdir | Grip::Unseen => Walked::default(),
             Grip::ByPathOnly | Grip::None => return Ok(()),
         };
-        self.refuse_if_stale(caller, &walked, (ino, dir)).await?;
+        // `mkdir -p` enters each directory that the primary has just said to exist. Its write judges all those at once.
+        if !(walked.follows_refusal && walked.steps.len() == 1) {
+            self.refuse_if_stale(caller, &walked, (ino, dir)).await?;
+        }
         self.note_visit(caller, &walked, (ino, dir), false).await;
         Ok(())
     }
@@ -207,7 +210,7 @@ impl FileSystem {
             return Ok(());
         }
         let steps = match self.end_of_walk(caller, ino)? {
-            Some(end) => self.steps_to(caller, trace(&caller.walked.steps, end).1).await,
+            Some(end) => self.steps_to(caller, &trace(&caller.walked.steps, end)).await,
             None => self.steps_to_file(caller, ino).await.unwrap_or_default(),
         };
         require_current(&self.client, &steps).await
@@ -238,40 +241,51 @@ impl FileSystem {
         walked: &Walked,
         end: (Ino, DirId),
     ) -> Steps {
-        let (own, starts) = trace(&walked.steps, end);
-        let before = self.steps_to(caller, starts).await;
+        let traced = trace(&walked.steps, end);
+        let (mut before, own) = (self.steps_to(caller, &traced).await, traced.0);
+        before.retain(|step| !own.iter().any(|it| it.unseen_to.is_some() && it.hop == step.hop));
         before.into_iter().chain(own).take(MAX_DEPTH).collect()
     }
 
-    /// How the caller came to hold the directories that a walk `starts` at.
-    async fn steps_to(&self, caller: &Caller, starts: HashSet<(Ino, DirId)>) -> Steps {
+    /// How the caller came to hold the directories that a walk with its `own` steps `starts` at, or may start at.
+    async fn steps_to(
+        &self,
+        caller: &Caller,
+        (own, starts): &(Steps, HashSet<(Ino, DirId)>),
+    ) -> Steps {
         let mut steps = Steps::new();
-        for start in starts.into_iter().filter(|it| it.1 != DirId::ROOT) {
+        for &start in starts.iter().filter(|it| it.1 != DirId::ROOT) {
             if let Some(caching) = self.caching()
                 && self.openings.steps_to(self.process_of(caller.thread), start).is_none()
             {
                 steps.extend(caching.steps_to_descriptor(caller, start.0).unwrap_or_default());
             }
-            let visits = self
-                .desk
-                .inodes
-                .lock()
-                .get(start.0)
-                .ok()
-                .and_then(|inode| Some((inode.visits.clone()?, number_of(&inode.stat))));
-            if visits.is_none() && self.openings.is_empty() {
-                continue;
+            steps.extend(self.steps_to_held(caller, start).await);
+        }
+        for step in own.iter().rev() {
+            if let (Some(ino), Passed::Directory(dir)) = (step.unseen_to, step.hop.to)
+                && let held @ [_, ..] = &self.steps_to_held(caller, (ino, dir)).await[..]
+            {
+                steps.extend_from_slice(held);
+                break;
             }
-            let process = self.process_of(caller.thread);
-            steps.extend(match (self.openings.steps_to(process, start), visits) {
-                (Some(opened), _) => opened,
-                (None, Some((it, number))) => {
-                    it.steps_of(process, number, &self.desk.processes).await
-                }
-                (None, None) => continue,
-            });
         }
         steps
+    }
+
+    /// The path by which the caller has opened or entered a directory, if that has yet to be judged.
+    async fn steps_to_held(&self, caller: &Caller, dir: (Ino, DirId)) -> Steps {
+        let visits = |inode: &mut Inode| Some((inode.visits.clone()?, number_of(&inode.stat)));
+        let visits = self.desk.inodes.lock().get(dir.0).ok().and_then(visits);
+        if visits.is_none() && self.openings.is_empty() {
+            return Steps::new();
+        }
+        let process = self.process_of(caller.thread);
+        match (self.openings.steps_to(process, dir), visits) {
+            (Some(opened), _) => opened,
+            (None, Some((it, number))) => it.steps_of(process, number, &self.desk.processes).await,
+            (None, None) => Steps::new(),
+        }
     }
 
     /// All callers that the mount cannot see count as one process.

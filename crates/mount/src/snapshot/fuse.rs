@@ -132,7 +132,7 @@ impl Filesystem for Fuse {
         }
         let mut flags = FopenFlags::empty();
         flags.set(FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_CACHE_DIR, ino.0 != SNAPSHOTS);
-        self.allow((request, reply), (ino, Access::READ), (FileHandle(0), flags));
+        self.allow((request, reply), (ino, Access::READ | Access::SEARCH), (FileHandle(0), flags));
     }
 
     fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {

@@ -91,7 +91,15 @@ impl Tree {
         if let (ROOT, Checker::Kernel, Some(snapshot)) = (ino, self.checker, &self.snapshot) {
             stat.access = snapshot.ancestors.folded_into(stat.access);
         }
-        Ok(Attributes { lifetimes: FOR_GOOD, ..Attributes::new(ino, stat) })
+        Ok(Attributes { lifetimes: FOR_GOOD, ..self.shown(ino, stat) })
+    }
+
+    /// The cluster lists a directory only for those who may search it too. The kernel would not ask for that.
+    fn shown(&self, ino: Ino, mut stat: Stat) -> Attributes {
+        if self.checker == Checker::Kernel && stat.kind == Kind::Directory {
+            stat.access.mode &= !((!stat.access.mode & 0o011) << 2);
+        }
+        Attributes::new(ino, stat)
     }
 
     /// For how long the kernel may keep the names in a directory with these attributes.
@@ -133,7 +141,7 @@ impl Tree {
             Id::Directory(id) => Node::Directory(id),
             Id::File(_) => Node::File(dir, name.clone()),
         };
-        Attributes::new(self.inodes.lock().add(&stat, parent, node), stat)
+        self.shown(self.inodes.lock().add(&stat, parent, node), stat)
     }
 
     /// Offers the rows from `offset` on, until `take` refuses one. The first two are `.` and `..`.

@@ -51,7 +51,7 @@ fn each_call_takes_its_number_of_round_trips() {
             "os.makedirs(f'{d}/e', exist_ok=True)": 1,
             "os.chdir(d)": 1,
             "os.open(d, O_PATH)": 1,
-            "shell(f'mkdir -p {d}/new')": 5,
+            "shell(f'mkdir -p {d}/new')": 4,
             "locked(f'{d}/f', fcntl.LOCK_SH)": 1,
             "locked(f'{d}/f', fcntl.LOCK_SH), time.sleep(TRIP / 10), locked(f'{d}/f', fcntl.LOCK_SH)": 2,
             "locked(f'{d}/f', fcntl.LOCK_SH, fcntl.LOCK_UN)": 2,

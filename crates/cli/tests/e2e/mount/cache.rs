@@ -136,6 +136,10 @@ fn a_write_goes_where_its_path_leads_now_or_to_its_working_directory() {
             write("a/d/f", b"new")
             os.unlink("b/current"), os.symlink("v2", "b/current")
             write("a/current/f", b"new")
+        os.makedirs("a/v2/s/t"), write("a/v2/s/t/f", b"")
+        with polled("a/current/s/t/f"):
+            os.unlink("b/current"), subprocess.run(["rm", "-rf", "a/current/s"])
+        assert exists("b/v2/s/t/f")
         assert [read(f"b/{it}") for it in ("d/log", "d/f", "moved/f", "v2/f")] == [b"theirs, ours", b"new", b"old", b"new"]
         worker("os.fchmod(fd, 0o600); subprocess.run('mkdir s && echo 1 > s/g && echo 2 >> s/g && mv s/g h && rm -r s f', shell=True, check=True)")
         assert os.listdir("b/moved") == ["h"] and not os.listdir("b/v1")

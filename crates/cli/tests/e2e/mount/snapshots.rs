@@ -92,7 +92,7 @@ fn a_mounted_snapshot_lets_nobody_past_a_closed_directory_in_it_or_above_it() {
     let mut machine = Machine::up(ONE_REGION, &["a"]);
     machine.bash(
         r#"
-        mkdir -p a/home/closed/env
+        mkdir -p a/home/closed/env; mkdir -m 744 a/home/unsearchable; touch a/home/unsearchable/f
         for file in open private closed/env/f; do echo secret > a/home/$file; done
         chown -R 1001:1001 a/home; chmod 600 a/home/private; chmod 700 a/home/closed
         "#,
@@ -117,6 +117,10 @@ fn a_mounted_snapshot_lets_nobody_past_a_closed_directory_in_it_or_above_it() {
         for path in home/closed/env/f home/closed/env env/f; do fails 'Permission denied' as 1002 stat a/.snapshots/$path; done
         as 1001 ls a/.snapshots/home/closed
         fails 'Permission denied' as 1002 ls a/.snapshots/home/closed
+        for dir in {,a/.snapshots/}home/unsearchable; do
+          [ "$(as 1001 ls $dir)" = f ]
+          fails 'cannot open directory' as 1002 ls $dir
+        done
         holds bobs/open secret
         fails 'Permission denied' cat bobs/private
         fails 'Permission denied' ls bobs/closed
