@@ -17,9 +17,6 @@ pub(crate) const MAX_EXAMPLES: usize = 10;
 
 const HISTOGRAM_DIGITS: u8 = 3;
 
-/// A histogram is too large to stay in the processor's cache. When many waits enter together, their misses overlap.
-const WAITS_AT_ONCE: usize = 256;
-
 pub(crate) struct Meter {
     /// The time that is measured.
     window: Range<Instant>,
@@ -41,8 +38,6 @@ pub(crate) struct Tally {
     pub timeline: Vec<Second>,
     /// How long after they were due the calls of an open loop began.
     pub sent_late: Waits,
-    /// Microseconds on their way to an operation's histogram, or else to that of `sent_late`.
-    unsorted: Vec<(Option<Op>, u64)>,
 }
 
 /// The right answers to one operation.
@@ -80,9 +75,7 @@ impl Meter {
     }
 
     pub fn tally(&self) -> MutexGuard<'_, Tally> {
-        let mut tally = self.tally.lock();
-        tally.sort_waits();
-        tally
+        self.tally.lock()
     }
 
     pub fn read(&self, bytes: u64) {
@@ -99,7 +92,7 @@ impl Meter {
 
     /// Enters a call that was `due` then and has `ended`. Faults count even in the warm-up.
     pub fn record(&self, op: Op, due: Instant, ended: Instant, checked: Checked) {
-        let (mut tally, wait, is_right) = (self.tally.lock(), ended - due, checked.is_ok());
+        let (mut tally, wait, is_right) = (self.tally(), ended - due, checked.is_ok());
         let is_refused =
             checked.as_ref().is_err_and(|fault| fault.kind_of_error() == Some(REFUSED));
         match checked {
@@ -111,8 +104,9 @@ impl Meter {
         }
         let in_window = u64::from(ended < self.window.end);
         if is_right {
-            tally.ops.entry(op).or_default().count += in_window;
-            tally.add_wait(Some(op), wait);
+            let waits = tally.ops.entry(op).or_default();
+            waits.count += in_window;
+            waits.micros.record(wait.as_micros() as u64).expect("the histogram grows as needed");
         }
         tally.longest_wait = tally.longest_wait.max(wait);
         let second = ((ended - self.window.start).as_secs() as usize).min(tally.timeline.len() - 1);
@@ -129,9 +123,9 @@ impl Meter {
     /// Enters how late a call of an open loop `began`. Its wait includes that.
     pub fn record_start(&self, due: Instant, began: Instant) {
         if self.window.contains(&due) {
-            let mut tally = self.tally.lock();
-            tally.sent_late.count += 1;
-            tally.add_wait(None, began - due);
+            let Waits { count, micros } = &mut self.tally().sent_late;
+            *count += 1;
+            micros.record((began - due).as_micros() as u64).expect("the histogram grows as needed");
         }
     }
 
@@ -144,25 +138,6 @@ impl Meter {
 }
 
 impl Tally {
-    fn add_wait(&mut self, op: Option<Op>, wait: Duration) {
-        self.unsorted.push((op, wait.as_micros() as u64));
-        if self.unsorted.len() >= WAITS_AT_ONCE {
-            self.sort_waits();
-        }
-    }
-
-    fn sort_waits(&mut self) {
-        self.unsorted.sort_unstable();
-        for alike in self.unsorted.chunk_by(|a, b| a.0 == b.0) {
-            let waits =
-                alike[0].0.map_or(&mut self.sent_late, |op| self.ops.entry(op).or_default());
-            for &(_, micros) in alike {
-                waits.micros.record(micros).expect("the histogram grows as needed");
-            }
-        }
-        self.unsorted.clear();
-    }
-
     pub fn fault(&mut self, during: &str, fault: Fault) {
         let (count, examples) = match fault.kind_of_error() {
             Some(kind) => (self.errors.entry(kind).or_default(), &mut self.error_examples),

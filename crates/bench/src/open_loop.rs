@@ -5,14 +5,14 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tidewater_buffers::{Footprint, prefetch, touch_shared};
+use tidewater_buffers::prefetch;
+use tidewater_client::Client;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -26,14 +26,10 @@ use crate::tick;
 /// be cold, and the thread would never catch up.
 const CALLS_IN_A_BURST: usize = 24;
 
-type ClientFootprint = Footprint<14>;
-
 /// A client's place in an open loop.
 pub(crate) struct Seat {
-    /// In a cold start there is none until its client has connected.
-    job: Option<Arc<Job>>,
-    /// That of its last call.
-    footprint: ClientFootprint,
+    /// With its client, so that both can be prefetched at once. In a cold start there is none until that has connected.
+    job: Option<(Arc<Job>, Client)>,
     meter: Arc<Meter>,
     /// It has no calls before this.
     begins: Instant,
@@ -50,14 +46,8 @@ impl Seat {
         begins: Instant,
         in_flight: usize,
     ) -> Seat {
-        Seat {
-            job,
-            footprint: Footprint::default(),
-            meter,
-            begins,
-            room: in_flight,
-            backlog: VecDeque::new(),
-        }
+        let job = job.map(|job| (job.clone(), job.client.clone()));
+        Seat { job, meter, begins, room: in_flight, backlog: VecDeque::new() }
     }
 }
 
@@ -79,7 +69,6 @@ struct Call {
     due: Instant,
     job: Arc<Job>,
     meter: Arc<Meter>,
-    footprint: ClientFootprint,
 }
 
 impl OpenLoop {
@@ -101,7 +90,7 @@ impl OpenLoop {
     /// Gives a seat its client, which makes the calls that have waited for it. It must be called on the loop's thread.
     pub fn fill(self: &Arc<Self>, seat: usize, job: Arc<Job>) {
         let state = &mut *self.0.lock();
-        state.seats[seat].job = Some(job);
+        state.seats[seat].job = Some((job.clone(), job.client.clone()));
         for due in std::mem::take(&mut state.seats[seat].backlog) {
             self.start(state, seat, due);
         }
@@ -109,30 +98,22 @@ impl OpenLoop {
 
     /// Starts each call once it is due.
     pub async fn dispatch(self: &Arc<Self>, arrivals: Arrivals, key: u64) {
-        let (mut dice, mut arrivals) = (SmallRng::seed_from_u64(!key), arrivals.peekable());
-        let mut burst = Vec::new();
-        while let Some(&first) = arrivals.peek() {
-            let now = Instant::now();
-            if now < first {
-                tick::sleep_toward(first).await;
-                continue;
-            }
-            {
-                let state = &mut *self.0.lock();
-                let due = std::iter::from_fn(|| arrivals.next_if(|&due| due <= now));
-                let calls = due.map(|due| (dice.random_range(..state.seats.len()), due));
-                burst.clear();
-                burst.extend(
-                    calls.take(CALLS_IN_A_BURST).inspect(|it| prefetch(&state.seats[it.0])),
-                );
-                for &(seat, due) in &burst {
-                    if due >= state.seats[seat].begins {
-                        self.start(state, seat, due);
-                    }
-                }
-            }
-            if burst.len() == CALLS_IN_A_BURST {
+        let (mut dice, mut now) = (SmallRng::seed_from_u64(!key), Instant::now());
+        let mut burst = 0;
+        for due in arrivals {
+            if burst == CALLS_IN_A_BURST {
                 tokio::task::yield_now().await;
+                (now, burst) = (Instant::now(), 0);
+            }
+            while now < due {
+                tick::sleep_toward(due).await;
+                (now, burst) = (Instant::now(), 0);
+            }
+            burst += 1;
+            let state = &mut *self.0.lock();
+            let seat = dice.random_range(..state.seats.len());
+            if due >= state.seats[seat].begins {
+                self.start(state, seat, due);
             }
         }
     }
@@ -152,10 +133,11 @@ impl OpenLoop {
     }
 
     fn start(self: &Arc<Self>, state: &mut State, seat: usize, due: Instant) {
-        let Seat { job, room, backlog, footprint, .. } = &mut state.seats[seat];
-        let (Some(_), 1..) = (job, *room) else { return backlog.push_back(due) };
+        let Seat { job, room, backlog, .. } = &mut state.seats[seat];
+        let (Some((job, client)), 1..) = (job, *room) else { return backlog.push_back(due) };
         *room -= 1;
-        footprint.prefetch();
+        prefetch(&**job);
+        client.prefetch();
         let call = Some((seat, due));
         if let Some((worker, waker)) = state.idle.pop() {
             state.mailboxes[worker] = call;
@@ -167,31 +149,15 @@ impl OpenLoop {
     }
 
     async fn work(self: Arc<Self>, worker: usize) {
-        while let Some(Call { seat, due, job, meter, footprint }) = self.next_call(worker).await {
+        while let Some(Call { seat, due, job, meter }) = self.next_call(worker).await {
             let mut next = Some(due);
             while let Some(due) = next {
                 let began = Instant::now();
-                let (mut call, mut is_first) = (pin!(job.call(&meter)), true);
-                let answer = poll_fn(|context| {
-                    if std::mem::take(&mut is_first) {
-                        let begin = || {
-                            touch_shared(&job);
-                            call.as_mut().poll(context)
-                        };
-                        return footprint.record(begin, Poll::is_pending);
-                    }
-                    // By the time that an answer comes, the client and the call are cold again.
-                    footprint.prefetch();
-                    prefetch(&*call);
-                    prefetch(&self.0.lock().seats[seat]);
-                    call.as_mut().poll(context)
-                });
-                let (op, checked) = answer.await;
+                let (op, checked) = job.call(&meter).await;
                 let ended = Instant::now();
                 meter.record(op, due, ended, checked);
                 meter.record_start(due, began);
-                let Seat { room, backlog, footprint: last, .. } = &mut self.0.lock().seats[seat];
-                *last = footprint.clone();
+                let Seat { room, backlog, .. } = &mut self.0.lock().seats[seat];
                 next = backlog.pop_front_if(|_| ended < meter.window().end + GRACE);
                 *room += usize::from(next.is_none());
             }
@@ -203,14 +169,13 @@ impl OpenLoop {
         poll_fn(move |context| {
             let state = &mut *self.0.lock();
             if let Some((seat, due)) = state.mailboxes[worker].take() {
-                let Seat { job, meter, footprint, .. } = &state.seats[seat];
-                let job = job.as_ref().expect("only a seat with a client starts calls");
+                let Seat { job, meter, .. } = &state.seats[seat];
+                let (job, _) = job.as_ref().expect("only a seat with a client starts calls");
                 return Poll::Ready(Some(Call {
                     seat,
                     due,
                     job: job.clone(),
                     meter: meter.clone(),
-                    footprint: footprint.clone(),
                 }));
             }
             if state.has_ended {

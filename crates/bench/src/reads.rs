@@ -63,7 +63,6 @@ impl Job {
         if (listed, page.more) != (held.min(LIST_LIMIT), held > LIST_LIMIT) {
             return Err(Fault::Wrong(format!("{path}: holds {held} files, but lists {listed}")));
         }
-        tree.prefetch(files.start..files.start + listed);
         for (file, (name, entry)) in files.zip(page.entries) {
             match entry {
                 Listed::File(stat) if name.as_bytes() == Tree::name(file).as_str().as_bytes() => {

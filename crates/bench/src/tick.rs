@@ -11,8 +11,8 @@ use std::time::Duration;
 use tokio::runtime::Builder;
 use tokio::time::{Instant, sleep_until};
 
-/// A call waits half of this to be sent, and then at least all of it. Chosen in journal/client-fast-path.md.
-const TICK: Duration = Duration::from_micros(500);
+/// A call waits half of this to be sent, and then at least all of it. Chosen in journal/where-the-crowds-time-goes.md.
+const TICK: Duration = Duration::from_millis(1);
 
 thread_local! {
     /// When the last tick began, if this thread has ticks.

@@ -136,11 +136,6 @@ impl Tree {
         (directory..self.directories()).step_by(step).take(self.fan_out as usize)
     }
 
-    /// Starts to load what checking these files needs into the processor's cache.
-    pub fn prefetch(&self, files: Range<u64>) {
-        self.ids.get(files.start as usize..files.end as usize).inspect(|&ids| prefetch(ids));
-    }
-
     pub fn files_in(&self, directory: u64) -> Range<u64> {
         self.firsts[directory as usize]..self.firsts[directory as usize + 1]
     }
@@ -148,7 +143,6 @@ impl Tree {
     pub fn directory_of(&self, file: u64) -> u64 {
         let at = (file / FILES_PER_SIGNPOST) as usize;
         let (low, high) = (self.signposts[at], self.signposts[at + 1]);
-        prefetch(&self.firsts[low..=high]);
         (low + self.firsts[low..=high].partition_point(|&first| first <= file) - 1) as u64
     }
 

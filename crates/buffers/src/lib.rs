@@ -6,14 +6,12 @@
 //! So a buffer goes round: [`BufferPool::take`] gives it out, [`BufferPool::lend`] turns it into `Bytes` once it
 //! is filled, and it comes back when the last slice of those is dropped.
 
-mod footprint;
 mod prefetch;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub use footprint::{Footprint, touch, touch_shared};
 use parking_lot::Mutex;
 pub use prefetch::prefetch;
 

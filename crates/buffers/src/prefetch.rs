@@ -1,6 +1,6 @@
 //! Asking the processor for memory before it is needed.
 
-pub(crate) const CACHE_LINE_BYTES: usize = 64;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Starts to load all of `value` into the processor's cache, and does not wait.
 ///
@@ -17,11 +17,11 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code, reason = "the standard library has no stable, safe hint")]
 #[inline]
-pub(crate) fn prefetch_line(address: *const i8) {
+fn prefetch_line(address: *const i8) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 processor has the instruction, and it never faults, whatever the address.
     unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-pub(crate) fn prefetch_line(_: *const i8) {}
+fn prefetch_line(_: *const i8) {}

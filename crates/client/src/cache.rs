@@ -8,7 +8,6 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quick_cache::{Equivalent, Weighter};
-use tidewater_buffers::touch;
 use tidewater_protocol::{DirId, Resolved, User};
 
 use crate::path::Path;
@@ -61,7 +60,7 @@ impl Default for PathCache {
 impl PathCache {
     /// Whether the next read by path should neither look here nor add anything.
     pub fn should_bypass(&self) -> bool {
-        let credit = touch(&self.credit).load(Relaxed);
+        let credit = self.credit.load(Relaxed);
         if credit < 0 {
             self.credit.store(credit + 1, Relaxed);
         }

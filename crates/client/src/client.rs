@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tidewater_buffers::touch;
+use tidewater_buffers::prefetch;
 use tidewater_net::{Env, Peers};
 use tidewater_protocol::node::{CatchUp, Instant};
 use tidewater_protocol::read::When;
@@ -192,11 +192,11 @@ impl Client {
         self.shared.contents.io.requests()
     }
 
-    /// Prefetches the state that every call uses, which a quiet client finds cold.
-    pub(crate) fn touch(&self) {
-        let Shared { requests, leap, clock, routing, crowding, .. } = &*self.shared;
-        _ = (touch(requests), touch(leap), touch(clock), touch(routing), touch(crowding));
-        _ = (touch(&self.shared.env), touch(&*self.user));
+    /// A hint that a call is coming, for a thread with thousands of clients. It starts to load this one's state into the
+    /// processor's cache.
+    pub fn prefetch(&self) {
+        prefetch(&*self.shared);
+        prefetch(&*self.user);
     }
 
     pub(crate) fn count_request(&self) {

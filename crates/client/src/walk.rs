@@ -77,7 +77,6 @@ pub(crate) enum Target {
 
 impl<'a> Walk<'a> {
     pub fn new(client: &'a Client, given: &'a Path, purpose: Purpose) -> Walk<'a> {
-        client.touch();
         Walk {
             client,
             deadline: deadline_after(client.timeout),

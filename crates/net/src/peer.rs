@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
-use tidewater_buffers::touch_shared;
+use tidewater_buffers::prefetch;
 use tidewater_protocol::{Call, HashMap, NodeId, RpcError, codec};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -144,8 +144,8 @@ impl Peer {
 
     /// Starts to load what a call needs into the processor's cache.
     pub fn prefetch(&self) {
-        touch_shared(&self.lanes);
-        touch_shared(&self.link);
+        prefetch(&*self.lanes);
+        prefetch(&*self.link);
     }
 
     /// Follows the call that has just been made, or is about to be.
