@@ -78,7 +78,7 @@ fn start(node: NodeId, machine: &sim::Machine, disks: Disks) {
     let limits = Shape::default().limits;
     let founding = [(GROUP, placement)].into();
     let config =
-        Config { node, addresses, founding, may_found: true, has_witnesses: false, limits };
+        Config { node, addresses, founding, may_found: true, has_witnesses: false, epoch: Default::default(), limits };
     let env = machine.boot(Role::Meta(node), drop);
     env.clone().spawn(async move {
         let peers = Peers::new(env.clone());

@@ -176,6 +176,7 @@ async fn serve_metadata(
     let stopped = announce(config)?;
     tokio::select! {
         fault = server.failed() => return Err(fault.into()),
+        () = server.outdated() => return Err(start_again()?).context("cannot start again in the new epoch"),
         _ = stopped => tracing::info!("handing over, to stop"),
     }
     match tokio::time::timeout(HAND_OVER_PATIENCE, server.hand_over()).await {

@@ -11,6 +11,11 @@ pub fn in_words(duration: Duration) -> String {
     format!("{:#}", SignedDuration::from_secs(duration.as_secs() as i64))
 }
 
+/// A date in full, as `--at` takes it.
+pub fn rfc3339(date: Date) -> String {
+    Timestamp::from_nanosecond(date.0.into()).expect("every date is in range").to_string()
+}
+
 /// A time as a user gives it: in RFC 3339, or as in `10m ago`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum When {

@@ -63,7 +63,7 @@ impl Client {
         let map = self.map();
         let began = Instant::now();
         let (nodes, storage) = loop {
-            let metadata = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
+            let metadata = map.members().filter(|(_, node)| node.kind == NodeKind::Meta);
             let asked = self.ask_status(&map, metadata.map(|(&id, _)| id));
             let (nodes, storage) = tokio::join!(asked, self.ask_health(&map));
             if !nodes.is_empty() {

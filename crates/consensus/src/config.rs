@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_protocol::transition::Ending;
 use tidewater_protocol::{GroupId, NodeId};
 
 use crate::Placement;
@@ -21,8 +22,23 @@ pub struct Config {
     pub may_found: bool,
     /// Whether surveys wait for [`Host::hear_witnesses`](crate::Host::hear_witnesses).
     pub has_witnesses: bool,
+    /// What it needs to know of changes of the primary region, past and to come.
+    pub epoch: EpochConfig,
     /// The sizes of logs, flushes and the cache.
     pub limits: Limits,
+}
+
+/// An operator can end an *epoch*: cut all logs at one time, and give the groups other voters.
+#[derive(Debug, Clone, Default)]
+pub struct EpochConfig {
+    /// How the earlier epochs ended, in order.
+    pub endings: Vec<Ending>,
+    /// The members that this one began with, unless it is the first.
+    pub members: BTreeMap<GroupId, Placement>,
+    /// Whether flushes wait for [`Host::allow_flushes`](crate::Host::allow_flushes), so that the logs can be cut.
+    pub holds_flushes: bool,
+    /// Whether it starts as after [`Host::fence`](crate::Host::fence).
+    pub is_fenced: bool,
 }
 
 /// How much of a group's log is kept, and how state reaches the disk and other nodes.

@@ -75,6 +75,8 @@ pub struct Shared<M> {
     /// Whether this node or a partner has a diverged replica, as of the last pulse.
     pub knows_of_divergence: AtomicBool,
     pub marks: watch::Sender<Marks>,
+    /// The log time up to which states may be stored (see `node/held_flush.rs`).
+    pub flush_limit_ns: AtomicU64,
 }
 
 impl<M> Shared<M> {
@@ -93,6 +95,7 @@ impl<M> Shared<M> {
             bulletin,
             knows_of_divergence,
             marks,
+            flush_limit_ns: AtomicU64::new(u64::MAX),
         }
     }
 

@@ -1,5 +1,6 @@
 //! The handle through which a server uses its replicas.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
@@ -9,6 +10,7 @@ use tidewater_kv::{KvError, Overlay, State};
 use tidewater_net::{Env, Peers, Router, Task};
 use tidewater_protocol::node::{Committed, Marks, Trust};
 use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::transition::LogExtent;
 use tidewater_protocol::{GroupId, NodeId, Role, RpcError, Time};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
@@ -270,6 +272,28 @@ impl<M: Machine> Host<M> {
         let (reply, committed) = oneshot::channel();
         self.tell(Request::Committed(reply)).await;
         committed.await.map_err(|_| RpcError::Unreachable)
+    }
+
+    /// Says that no change of epoch will cut the logs before `time`.
+    pub fn allow_flushes(&self, time: Time) {
+        self.0.shared.flush_limit_ns.fetch_max(time.0, Relaxed);
+    }
+
+    /// Has the node refuse proposals for this long from now.
+    pub async fn pause(&self, pause: Duration) {
+        self.tell(Request::Pause(pause)).await;
+    }
+
+    /// While it is fenced, the node hears no peer, and logs, seals and flushes nothing more.
+    pub async fn fence(&self, is_fenced: bool) {
+        self.tell(Request::Fence(is_fenced)).await;
+    }
+
+    /// How far each replica has come, and where its log would be cut at `time`.
+    pub async fn extents(&self, time: Time) -> Result<BTreeMap<GroupId, LogExtent>, RpcError> {
+        let (reply, extents) = oneshot::channel();
+        self.tell(Request::Extents(time, reply)).await;
+        extents.await.map_err(|_| RpcError::Unreachable)
     }
 
     /// Passes on the latest entries that the other nodes in reach know to be committed.

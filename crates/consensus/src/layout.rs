@@ -60,6 +60,9 @@ pub struct Header {
     /// Whether its write began before the one before had synced its high-water mark.
     #[serde(default, with = "Added::<2200>")]
     pub overlaps: bool,
+    /// How many epochs had ended, as far as its process knew.
+    #[serde(default, with = "Added::<3200>")]
+    pub endings: u16,
 }
 
 /// A group's record in the log.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{GroupId, NodeId};
+use tidewater_protocol::{GroupId, NodeId, PrimaryEpoch};
 
 /// The nodes of one group.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +53,10 @@ impl Placement {
         !self.voters.is_empty()
             && self.voters.is_disjoint(&self.learners)
             && self.part(NodeId(0)) == MemberRole::Outsider
+    }
+
+    pub(crate) fn is_of_earlier_epoch(&self, other: &Placement) -> bool {
+        PrimaryEpoch::split(self.version).0 < PrimaryEpoch::split(other.version).0
     }
 
     /// Whether most voters pass the test.

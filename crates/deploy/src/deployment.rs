@@ -173,7 +173,11 @@ fn entries(map: &ClusterMap) -> Vec<RegionEntry> {
         name: map.region_name(id).into(),
         metadata: map.nodes_in(id, NodeKind::Meta).map(|(_, node)| node.address.clone()).collect(),
     };
-    map.region_ids().map(entry).collect()
+    // The first is the default. A lost region may come back, and can then be read until it rejoins.
+    let lost = map
+        .all_region_ids()
+        .filter(|&id| map.region_state(id) == tidewater_protocol::RegionState::Lost);
+    map.region_ids().chain(lost).map(entry).collect()
 }
 
 /// Makes a directory that only its owner can enter, and likewise any above it that are missing.

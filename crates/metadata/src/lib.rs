@@ -19,6 +19,7 @@
 //!    with its `pass` and `erased`.
 //! 6. For operators: `status`, `data_disk`, `vitals`, `busiest` and `inspect`.
 //! 7. `snapshots`, which has types of its own.
+//! 8. `transition` to another primary region, and the `epoch_gate` that keeps epochs apart.
 
 mod ancestry;
 mod busiest;
@@ -27,6 +28,7 @@ mod data_disk;
 mod dates;
 mod detached;
 mod divergence;
+mod epoch_gate;
 mod erased;
 mod fetcher;
 mod founding;
@@ -64,6 +66,7 @@ mod stored_map;
 mod succession;
 mod tide;
 mod transactions;
+mod transition;
 mod upkeep;
 mod uptime;
 mod vitals;
@@ -127,8 +130,10 @@ impl MetadataServer {
         let (store, stored_mark) = (disks.store.clone(), tide::StoredMark::new(&disks));
         let stored_map = stored_map::load(&*store)?;
         let node = Arc::new(Node::start(env, &config, disks).await?);
+        node.transition.handle_start(node.now());
 
         let mut router = Router::new();
+        router.guard(epoch_gate::EpochGate::new(&node));
         router.announce(node.news.subscribe());
         node.host.routes(&mut router);
         env.revocations().routes(&mut router);
@@ -158,6 +163,7 @@ impl MetadataServer {
             vitals::routes,
             busiest::routes,
             vouch::routes,
+            transition::routes,
         ] {
             routes(&node, &mut router);
         }
@@ -216,6 +222,11 @@ impl MetadataServer {
     /// Gives away this node's leaderships, so that stopping it keeps nobody waiting.
     pub async fn hand_over(&self) {
         self.node.host.hand_over().await;
+    }
+
+    /// Waits until the primary region has changed. The process must then start again, from the same disks.
+    pub async fn outdated(&self) {
+        self.node.transition.is_over.wait().await;
     }
 
     /// Waits until the node's disk fails it. The process should then end.

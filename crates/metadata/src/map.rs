@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::Config;
 use crate::machine::TheRegistry;
 use crate::node::Node;
+use crate::transition::{self, Transition};
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 
@@ -24,16 +25,17 @@ impl Node {
         stored: Option<ClusterMap>,
         contacts: Vec<String>,
     ) {
-        self.env.observe_epoch(self.map().epoch);
         self.place_groups().await;
         loop {
             if let Some(map) = self.newer_map(self.any_contact(stored.as_ref(), &contacts)).await {
                 tracing::info!(version = map.version, "the cluster map has changed");
                 self.env.revocations().add(&map.revoked);
-                self.env.observe_epoch(map.epoch);
                 self.news.send_replace(codec::encode(&map).into());
                 *self.map.write() = Arc::new(map);
                 self.place_groups().await;
+            }
+            if self.transition.lacks_news(&self.map()) {
+                _ = transition::ask_around(&self, &self.map()).await;
             }
             self.give_back_map().await;
             sleep(POLL_PERIOD).await;
@@ -72,8 +74,11 @@ impl Node {
     pub async fn newer_map(&self, contact: Option<Peer>) -> Option<ClusterMap> {
         let map = self.map();
         // A region that is retired keeps its last map, and so behaves as if it were cut off.
-        let is_newer =
-            |other: &ClusterMap| other.version > map.version && !other.sets(self.region).is_empty();
+        let is_newer = |other: &ClusterMap| {
+            other.version > map.version
+                && (other.epoch, other.primary) == (map.epoch, map.primary)
+                && other.region_state(self.region).takes_part()
+        };
         let own =
             self.read(TheRegistry, |it, _, _| Ok(is_newer(it.map()).then(|| it.map().clone())));
         if let Ok(Some(newer)) = own {
@@ -100,12 +105,11 @@ impl Node {
             timeout(POLL_PERIOD, hello).await.ok()?.ok()?.map
         };
         let (heard, from_contact) = join(join_all(asks), ask_contact).await;
-        heard
-            .into_iter()
-            .chain([from_contact])
-            .flatten()
-            .filter(is_newer)
-            .max_by_key(|it| it.version)
+        let heard = Vec::from_iter(heard.into_iter().chain([from_contact]).flatten());
+        if let Some(later) = heard.iter().find(|it| it.epoch > map.epoch) {
+            _ = transition::ask_around(self, later).await;
+        }
+        heard.into_iter().filter(is_newer).max_by_key(|it| it.version)
     }
 
     /// Whether the map of `version` has every change that was made before this call.
@@ -116,7 +120,7 @@ impl Node {
             true => self.confirmed_map_version().await,
             false => self.call_any(voters, &ConfirmMap).await,
         };
-        confirmed.is_ok_and(|confirmed| confirmed <= version)
+        confirmed.is_ok_and(|confirmed| confirmed <= version) && !self.transition.is_deposed()
     }
 
     pub async fn confirmed_map_version(&self) -> Result<u64, RpcError> {
@@ -133,19 +137,26 @@ impl Node {
     }
 }
 
-pub fn host_config(Config { node, map, limits, .. }: &Config) -> tidewater_consensus::Config {
-    let founded = map.shards.groups().filter(|_| map.version == 1);
+/// `map` is the one that the process starts with.
+pub fn host_config(
+    Config { node, map: first, limits, .. }: &Config,
+    map: &ClusterMap,
+    transition: &Transition,
+) -> tidewater_consensus::Config {
+    let founded = map.shards.groups().filter(|_| first.version == 1);
+    let is_primary = map.nodes[node].region == map.primary;
     tidewater_consensus::Config {
         node: *node,
         addresses: metadata_nodes(map).map(|(id, address)| (id, address.to_owned())).collect(),
-        founding: founded.map(|group| (group, placement(map, group))).collect(),
+        founding: founded.map(|group| (group, placement(first, group))).collect(),
         may_found: false,
-        has_witnesses: map.nodes[node].region == map.primary,
+        has_witnesses: is_primary,
+        epoch: transition.for_consensus(is_primary),
         limits: *limits,
     }
 }
 
-fn placement(map: &ClusterMap, group: GroupId) -> Placement {
+pub fn placement(map: &ClusterMap, group: GroupId) -> Placement {
     let voters = map.replicas(group, map.primary);
     let holders =
         |region| map.replicas(group, region).iter().chain(map.next_replicas(group, region));
@@ -159,6 +170,6 @@ fn placement(map: &ClusterMap, group: GroupId) -> Placement {
 }
 
 fn metadata_nodes(map: &ClusterMap) -> impl Iterator<Item = (NodeId, &str)> {
-    let nodes = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
+    let nodes = map.members().filter(|(_, node)| node.kind == NodeKind::Meta);
     nodes.map(|(&id, node)| (id, node.address.as_str()))
 }

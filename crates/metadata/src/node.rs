@@ -36,6 +36,7 @@ use crate::routing::Leaders;
 use crate::seals::Seals;
 use crate::tide::{StoredMark, Tide};
 use crate::transactions::Requests;
+use crate::transition::Transition;
 use crate::uptime::UnloggedUptime;
 use crate::vitals::ShardCounts;
 use crate::vouch::KnownCommits;
@@ -52,7 +53,7 @@ pub struct Node {
     pub env: Env,
     pub id: NodeId,
     pub region: RegionId,
-    /// That of the map, in all the versions that one `Node` goes by.
+    /// A process stays in one epoch, so this is as in every map that it goes by.
     pub primary: RegionId,
     pub shards: ShardCount,
     pub host: Host<Machine>,
@@ -77,6 +78,7 @@ pub struct Node {
     /// Changes when a shard asks this node to reconcile the records.
     pub wants_pass: watch::Sender<()>,
     pub requests: Requests,
+    pub transition: Transition,
     pub reads: ShardCounts,
     pub callers: CallerCounts,
     /// What it has found out about the cluster's past, for as long as it holds none itself.
@@ -98,16 +100,22 @@ pub struct Node {
 
 impl Node {
     pub async fn start(env: &Env, config: &Config, disks: Disks) -> Result<Node, StartError> {
-        let (id, map) = (config.node, Arc::new(config.map.clone()));
+        let transition = Transition::load(&disks)?;
+        let (id, map) = (config.node, Arc::new(transition.first_map(&config.map)));
+        env.observe_epoch(map.epoch);
         map.validate().map_err(StartError::Config)?;
         let own = map.nodes.get(&id).filter(|node| node.kind == NodeKind::Meta);
         let own =
             own.ok_or_else(|| StartError::Config(format!("the map has no metadata node {id}")))?;
 
-        let (peers, tide) =
-            (Peers::new(env.clone()), Tide::load(id, env.random(), &StoredMark::new(&disks))?);
+        let shown = transition.shown_as_primary(own.region);
+        let host_config = map::host_config(config, &map, &transition);
+        let (peers, tide) = (
+            Peers::new(env.clone()),
+            Tide::load(id, env.random(), &StoredMark::new(&disks), shown)?,
+        );
         let followed_leaps = FollowedLeaps::load(&*disks.store)?;
-        let (founding, fault) = (map.clone(), watch::Sender::new(None));
+        let (founding, fault) = (config.map.clone(), watch::Sender::new(None));
         let load = move |group, state: &dyn State| Machine::load(group, &founding, state);
         Ok(Node {
             env: env.clone(),
@@ -115,7 +123,7 @@ impl Node {
             region: own.region,
             primary: map.primary,
             shards: map.shards,
-            host: Host::start(env, map::host_config(config), disks, &peers, load).await?,
+            host: Host::start(env, host_config, disks, &peers, load).await?,
             leaders: Leaders::default(),
             paths: KnownPaths::new(config.limits.cache_bytes / 3),
             ancestors: AncestorCache::new(config.limits.cache_bytes / 8),
@@ -136,6 +144,7 @@ impl Node {
             followed_leaps,
             wants_pass: watch::Sender::default(),
             requests: Requests::default(),
+            transition,
             reads: ShardCounts::new(map.shards),
             callers: CallerCounts::default(),
             may_bootstrap: watch::Sender::new(false),

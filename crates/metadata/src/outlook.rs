@@ -51,7 +51,8 @@ impl Lookout {
             true => 0,
             false => self.storage_room_bytes.load(Relaxed),
         };
-        let is_cut_off = !self.node.is_primary() && self.node.require_primary().is_err();
+        let is_cut_off = !self.node.is_primary()
+            && self.node.require_primary() == Err(tidewater_protocol::RpcError::PrimaryUnreachable);
         Outlook { room_bytes, is_cut_off }
     }
 

@@ -16,9 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Seats;
 use tidewater_net::{Context, Peer, Router};
-use tidewater_protocol::{
-    Call, FORWARD, GroupId, NodeId, RegionId, RegionState, RpcError, Time, call,
-};
+use tidewater_protocol::{Call, FORWARD, GroupId, NodeId, RegionId, RpcError, Time, call};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::node::{Node, permit};
@@ -185,12 +183,16 @@ impl Node {
     fn require_leaders(&self, groups: impl IntoIterator<Item = GroupId>) -> Result<(), RpcError> {
         let (map, silence) = (self.map(), self.regions.silence.lock());
         let is_led = |group| silence.of(map.set_of(group, self.primary)) < MAX_SILENCE;
-        groups.into_iter().all(is_led).then_some(()).ok_or(RpcError::PrimaryUnreachable)
+        groups
+            .into_iter()
+            .all(is_led)
+            .then_some(())
+            .ok_or_else(|| self.transition.without_primary())
     }
 
     async fn region_mark(self: Arc<Self>, _: Context, call: RegionMark) -> Result<News, RpcError> {
         // Without this reply, a retired region that is still running forwards nothing.
-        permit(self.map().region_state(call.0) != RegionState::Retired)?;
+        permit(self.map().region_state(call.0).takes_part())?;
         self.regions.raise(call.0, call.1);
         let led = |seats: &Seats| -> Vec<_> {
             seats.iter().filter_map(|(&group, seat)| seat.leader.and(Some(group))).collect()

@@ -207,6 +207,10 @@ impl Node {
     /// `settled` has the inputs of the last plan that was empty.
     async fn log_plan(&self, settled: &mut Option<PlanInputs>) -> Result<bool, RpcError> {
         self.require_leader(GroupId::Registry)?;
+        // What is placed must bear the mark of this epoch, and none of it be in a region that was given up.
+        if self.read(TheRegistry, |it, _, _| Ok(it.map().epoch))? != self.map().epoch {
+            return Ok(false);
+        }
         let inputs = Some(survey(self, |survey| survey.plan_inputs()).await?);
         if inputs == *settled {
             return Ok(false);
@@ -290,7 +294,12 @@ impl Node {
         call: ConfirmSite,
     ) -> Result<bool, RpcError> {
         permit(context.role.keeps(call.region))?;
-        self.log_call(&context, call, CatalogChange::ConfirmSite, |is_done| is_done).await
+        let is_current = self.log_call(&context, call, CatalogChange::ConfirmSite, |it| it).await?;
+        // Blocks are erased on this word, so no promotion may take the site back.
+        if is_current && !self.is_primary() {
+            self.until_caught_up().await?;
+        }
+        Ok(is_current)
     }
 
     async fn pass_epoch(

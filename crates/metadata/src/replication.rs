@@ -12,7 +12,7 @@ use tidewater_protocol::read::GetExtents;
 use tidewater_protocol::upkeep::{AreKept, AreReplicated, FindTails};
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{
-    Call, DirId, FileId, GroupId, Layout, RegionId, RegionState, RpcError, ShardId, Tail, Time,
+    Call, DirId, FileId, GroupId, Layout, RegionId, RpcError, ShardId, Tail, Time,
 };
 
 use crate::node::Node;
@@ -36,8 +36,7 @@ impl Node {
         let (map, marks) = (self.map(), self.marks());
         let wanted = map.region_ids().count().min(2);
         let shows_them = |&&region: &&RegionId| {
-            map.region_state(region) != RegionState::Retired
-                && marks[usize::from(region.0)] >= saved_by
+            map.region_state(region).takes_part() && marks[usize::from(region.0)] >= saved_by
         };
         let mut copied = Vec::new();
         for file in files {

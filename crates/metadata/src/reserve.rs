@@ -246,7 +246,7 @@ async fn report(node: &Node, store: &dyn Store) {
             let (report, map) = (ShortOfRoom { own, of_set: level_of_set(node, own) }, node.map());
             node.reserve.hear(node.id, report);
             let others =
-                map.nodes.iter().filter(|(id, it)| it.kind == NodeKind::Meta && **id != node.id);
+                map.members().filter(|(id, it)| it.kind == NodeKind::Meta && **id != node.id);
             others.for_each(|(&id, it)| _ = node.peers.node(id, &it.address).notify(&report));
         }
         let level = node.reserve.level();

@@ -142,7 +142,8 @@ impl Node {
 
     /// Sends `call` once, and gives up on a node that falls silent.
     pub async fn call_node<C: Call>(&self, node: NodeId, call: &C) -> Result<C::Reply, RpcError> {
-        self.call_peer(self.peer(node)?, call).await
+        let peer = self.peer(node)?;
+        unless_silent(&peer, MAX_SILENCE, crate::epoch_gate::call(self, node, &peer, call)).await
     }
 
     /// The same, for a node that need not be in the map.
@@ -157,11 +158,7 @@ impl Node {
         call: &C,
         silence: Duration,
     ) -> Result<C::Reply, RpcError> {
-        tokio::select! {
-            biased;
-            reply = within(MAX_WAIT, RpcError::Lost, peer.call(call)) => reply,
-            () = peer.until_silent(silence) => Err(RpcError::Lost),
-        }
+        unless_silent(&peer, silence, peer.call(call)).await
     }
 
     /// Whom to try in place of a node that cannot be reached. Until the election the other voters would
@@ -186,5 +183,17 @@ impl Node {
         let voters = map.replicas(group, self.primary);
         let next = voters.iter().position(|&voter| voter == node).map_or(0, |index| index + 1);
         voters[next % voters.len()]
+    }
+}
+
+async fn unless_silent<R>(
+    peer: &Peer,
+    silence: Duration,
+    call: impl Future<Output = Result<R, RpcError>>,
+) -> Result<R, RpcError> {
+    tokio::select! {
+        biased;
+        reply = within(MAX_WAIT, RpcError::Lost, call) => reply,
+        () = peer.until_silent(silence) => Err(RpcError::Lost),
     }
 }

@@ -94,6 +94,8 @@ impl Node {
             replicas,
             disk,
             high_water: self.host.marks(),
+            is_fenced: self.transition.is_fenced(),
+            is_deposed: self.transition.is_deposed(),
         })
     }
 }

@@ -78,7 +78,7 @@ impl KnownCommits {
     pub async fn ask(node: Arc<Node>, stored: Option<ClusterMap>) {
         let given = node.map();
         let map = stored.as_ref().filter(|it| it.version > given.version).unwrap_or(&given);
-        let others = map.nodes.iter().filter(|(id, _)| **id != node.id);
+        let others = map.members().filter(|(id, _)| **id != node.id);
         let asks = others.map(async |(&id, other)| {
             let peer = || node.peers.node(id, &other.address);
             let committed = match other.kind {

@@ -181,6 +181,13 @@ methods! {
     160 SetTrust: Admin,
     161 AskCommitted: Meta,
 
+    // Changing the primary region.
+    180 GetStanding: Admin,
+    181 PauseWrites: Admin,
+    182 Fence: Admin,
+    183 Propose: Admin,
+    184 Conclude: Admin,
+
     // Background work: 40 to 59.
     40 Chores: Meta | Storage,
     41 Upkeep: Meta | Storage,

@@ -2,7 +2,7 @@
 //!
 //! A region that was the primary may come back and go on counting terms, versions and ids from where it stopped.
 //! So the epoch is in the top bits of each of those. Nothing of an earlier epoch then equals or outranks anything of
-//! a later one. No command changes the primary yet, so every cluster is in epoch 0, where those bits are zero.
+//! a later one. In a term those bits count only the changes that gave up writes, so that a planned one is no leap.
 
 use serde::{Deserialize, Serialize};
 

@@ -51,6 +51,7 @@ mod role;
 pub mod slice;
 pub mod snapshot;
 mod time;
+pub mod transition;
 pub mod txn;
 pub mod unfinished;
 pub mod upkeep;

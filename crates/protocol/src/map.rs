@@ -64,6 +64,16 @@ pub enum RegionState {
     /// It has no nodes, and nothing waits for it. It stays in the map because files name their
     /// origin by its position.
     Retired,
+    /// An operator has promoted another region without it. Its nodes stay in the map and its chores go on being queued,
+    /// so that it can rejoin. Until then nobody talks to it, waits for it or counts its copies.
+    Lost,
+}
+
+impl RegionState {
+    /// Whether the region follows the logs and keeps copies.
+    pub fn takes_part(self) -> bool {
+        matches!(self, RegionState::Active | RegionState::Retiring)
+    }
 }
 
 impl Region {
@@ -134,9 +144,9 @@ impl ClusterMap {
         self.version.max(upper.saturating_add(ClusterMap::ordinal(self.version).into()))
     }
 
-    /// The id of every region that is not retired.
+    /// The id of every region that is neither retired nor lost.
     pub fn region_ids(&self) -> impl Iterator<Item = RegionId> + Clone + use<> {
-        let ids = self.all_region_ids().filter(|&id| self.region_state(id) != RegionState::Retired);
+        let ids = self.all_region_ids().filter(|&id| self.region_state(id).takes_part());
         ids.collect::<Vec<_>>().into_iter()
     }
 
@@ -184,6 +194,11 @@ impl ClusterMap {
         group.set_among(self.sets(region).len())
     }
 
+    /// The nodes of every region that is not lost.
+    pub fn members(&self) -> impl Iterator<Item = (&NodeId, &Node)> {
+        self.nodes.iter().filter(|(_, node)| self.region_state(node.region).takes_part())
+    }
+
     /// The nodes of one kind in `region`.
     pub fn nodes_in(
         &self,
@@ -216,8 +231,8 @@ impl ClusterMap {
         if self.region_state(self.primary) != RegionState::Active {
             return Err("the primary region cannot be retired".into());
         }
-        let lost = |node: &&Node| self.region_state(node.region) == RegionState::Retired;
-        if let Some(node) = self.nodes.values().find(lost) {
+        let is_gone = |node: &&Node| self.region_state(node.region) == RegionState::Retired;
+        if let Some(node) = self.nodes.values().find(is_gone) {
             return Err(format!("node {} is in no region", node.name));
         }
         self.all_region_ids().try_for_each(|region| self.validate_sets(region))

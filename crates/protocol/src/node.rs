@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Added;
 use crate::{ClusterMap, DateOffset, GroupId, NodeId, RegionId, Serial, Time, call};
 
 /// Asks for what a client needs to begin, or to find its way again.
@@ -111,6 +112,12 @@ pub struct NodeStatus {
     pub disk: DataDisk,
     /// Its high-water mark.
     pub high_water: Marks,
+    /// Whether it waits for the end of a change of the primary.
+    #[serde(default, with = "Added::<3201>")]
+    pub is_fenced: bool,
+    /// Whether it has heard that another region was promoted without its own.
+    #[serde(default, with = "Added::<3202>")]
+    pub is_deposed: bool,
 }
 
 /// What a metadata node's high-water marks say. They record how far its log had come, apart from the log.

@@ -46,6 +46,22 @@ pub enum Bug {
     PurgeHeldFile,
     /// The pass that follows a restore leaves snapshots as they are.
     SkipSnapshotsInPass,
+    /// A promotion keeps each log up to its own end, and not all up to one time.
+    CutWhereLogsEnd,
+    /// A promotion goes by the region that was named, though another has shown more.
+    IgnoreRegionAhead,
+    /// Calls between voters carry no clock, so an entry can be dated before its cause.
+    CallWithoutClock,
+    /// A learner stores what its region's tide mark has not passed.
+    FlushPastMark,
+    /// The tide mark waits for the shards alone.
+    MarkPastCoordinator,
+    /// A node that was fenced goes on following the old primary.
+    FollowWhileFenced,
+    /// A node takes calls from an earlier epoch.
+    AdmitOldEpoch,
+    /// A command that is run again ignores what its first run had nodes accept.
+    ForgetAcceptedEpoch,
 }
 
 #[cfg(feature = "planted")]

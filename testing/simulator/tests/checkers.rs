@@ -14,7 +14,16 @@ const FILE: Stat =
 fn call(client: u32, during_s: (u64, u64), op: Op, outcome: Outcome) -> Record {
     let (began, ended) = (Duration::from_secs(during_s.0), Duration::from_secs(during_s.1));
     let region = RegionId((client / 10) as u8);
-    Record { client, region, user: User::ROOT, op, began, ended, outcome }
+    Record {
+        client,
+        region,
+        primary: Some(RegionId::FIRST),
+        user: User::ROOT,
+        op,
+        began,
+        ended,
+        outcome,
+    }
 }
 
 fn put(path: &str) -> Op {

@@ -73,8 +73,7 @@ fn troubles_in(status: &ClusterStatus, down: &[NodeId], goals: &mut Goals) -> Ve
             goals.entry(group).or_insert(applied);
         }
     }
-    let meta =
-        map.nodes.iter().filter(|(id, node)| node.kind == NodeKind::Meta && !down.contains(id));
+    let meta = map.members().filter(|(id, node)| node.kind == NodeKind::Meta && !down.contains(id));
     let of_nodes = meta.filter_map(|(&id, node)| {
         Some(format!("{} {}", node.name, node_trouble(status, id, goals)?))
     });

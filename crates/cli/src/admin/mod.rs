@@ -4,8 +4,11 @@ mod bootstrap;
 mod credentials;
 mod disks;
 mod health;
+mod lost_files;
 mod nodes;
+mod primary;
 mod regions;
+mod rejoin;
 mod settings;
 mod trust;
 
@@ -17,7 +20,7 @@ use futures::future::join_all;
 use tidewater_client::Client;
 use tidewater_deploy::Deployment;
 use tidewater_protocol::node::{BadMap, ListRevoked, SetMap};
-use tidewater_protocol::{ClusterMap, GroupId, NodeId, Serial};
+use tidewater_protocol::{ClusterMap, GroupId, NodeId, RegionId, Serial};
 use tokio::time::sleep;
 
 use crate::exit::Exit;
@@ -31,7 +34,7 @@ const CALL_PATIENCE: Duration = Duration::from_secs(3);
 /// How often a command starts, if each time the map is changed under it.
 const MAX_STARTS: usize = 5;
 
-/// Add, drain, replace and remove nodes and disks, retire regions, revoke credentials, and change settings
+/// Add, drain, replace and remove nodes and disks, change the primary, retire regions, revoke credentials, and change settings
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin drain east-storage-3")]
 pub struct Admin {
@@ -51,6 +54,10 @@ enum Command {
     Place(nodes::Place),
     Remove(nodes::Remove),
     RetireRegion(regions::RetireRegion),
+    MovePrimary(primary::MovePrimary),
+    Promote(primary::Promote),
+    LostFiles(lost_files::LostFiles),
+    Rejoin(rejoin::Rejoin),
     Vouch(nodes::Vouch),
     Set(settings::Set),
     WaitHealthy(health::WaitHealthy),
@@ -90,6 +97,12 @@ impl Command {
             Command::RetireRegion(command) => {
                 change(options, async |it| command.run(it).await).await
             }
+            Command::MovePrimary(command) => command.run(options).await,
+            Command::Promote(command) => command.run(options).await,
+            Command::LostFiles(command) => {
+                command.run(&Cluster { client: options.reader_anywhere().await?, options }).await
+            }
+            Command::Rejoin(command) => change(options, async |it| command.run(it).await).await,
             Command::Vouch(command) => change(options, async |it| command.run(it).await).await,
             Command::Set(command) => change(options, async |it| command.run(it).await).await,
             Command::WaitHealthy(command) => command.run(options).await,
@@ -160,6 +173,16 @@ impl Cluster<'_> {
 fn deployment(options: &Options) -> Result<Deployment> {
     let elsewhere = || Exit::usage("use the cluster file in the directory that `init` wrote");
     Ok(options.deployment().ok_or_else(elsewhere)?)
+}
+
+fn update_files(options: &Options, map: &ClusterMap) -> Result<()> {
+    Ok(options.deployment().map_or(Ok(()), |deployment| deployment.follow(map))?)
+}
+
+/// It may be lost or retired.
+fn region_named(map: &ClusterMap, name: &str) -> Result<RegionId, Exit> {
+    let found = map.all_region_ids().find(|&id| map.region_name(id) == name);
+    found.ok_or_else(|| Exit::no(format!("there is no region {name}")))
 }
 
 fn node_named(map: &ClusterMap, name: &str) -> Result<NodeId, Exit> {

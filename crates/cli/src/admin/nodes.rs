@@ -285,7 +285,7 @@ impl Cluster<'_> {
     }
 
     pub(super) fn update_files(&self, map: &ClusterMap) -> Result<()> {
-        Ok(self.options.deployment().map_or(Ok(()), |deployment| deployment.follow(map))?)
+        super::update_files(self.options, map)
     }
 
     /// Why a node cannot be removed, if it cannot.

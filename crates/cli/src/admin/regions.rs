@@ -9,7 +9,7 @@ use tidewater_check::{Depth, whole_in_none};
 use tidewater_client::{Client, Error, OVERDUE_COPY};
 use tidewater_protocol::{ClusterMap, RegionId, RegionState};
 
-use super::{Cluster, wait};
+use super::{Cluster, region_named, wait};
 use crate::exit::Exit;
 use crate::output::{self, count};
 
@@ -33,18 +33,22 @@ pub struct RetireRegion {
 impl RetireRegion {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
         let (map, name) = (cluster.next_map().await?, &self.name);
-        let region = map.all_region_ids().find(|&id| map.region_name(id) == name);
-        let region = region.ok_or_else(|| Exit::no(format!("there is no region {name}")))?;
+        let region = region_named(&map, name)?;
+        // One that is lost takes no writes anyway, and must not rejoin by accident.
+        let (leaving, staying) = match map.region_state(region) {
+            RegionState::Lost => (RegionState::Lost, RegionState::Lost),
+            _ => (RegionState::Retiring, RegionState::Active),
+        };
         if self.cancel {
-            return cluster.set_state(region, RegionState::Active).await;
+            return cluster.set_state(region, staying).await;
         }
         if region != map.primary && region == cluster.client.region() {
             bail!(Exit::usage("run this with the --region of one that stays"));
         }
         if map.region_state(region) != RegionState::Retired {
-            cluster.set_state(region, RegionState::Retiring).await?;
+            cluster.set_state(region, leaving).await?;
             if let Err(refusal) = self.hand_over_files(cluster, region).await {
-                cluster.set_state(region, RegionState::Active).await?;
+                cluster.set_state(region, staying).await?;
                 let refusal = refusal.context(format!("{name} stays in the cluster"));
                 // All has been undone, so a check that could not be made leaves no outcome unknown.
                 return Err(match refusal.downcast_ref() {
@@ -97,7 +101,7 @@ async fn list_lacking(regions: &[Client], depth: Depth) -> Result<usize> {
 
 impl Cluster<'_> {
     /// Returns once every node of the primary that answers goes by the new state.
-    async fn set_state(&self, region: RegionId, state: RegionState) -> Result<()> {
+    pub(super) async fn set_state(&self, region: RegionId, state: RegionState) -> Result<()> {
         let mut map = self.next_map().await?;
         let before = std::mem::replace(&mut map.regions[usize::from(region.0)].state, state);
         if state == RegionState::Retired {

@@ -45,7 +45,7 @@ async fn tell_all(cluster: &Cluster<'_>, map: &ClusterMap, is_on: bool) -> Resul
         )));
     }
     let trust = Trust { version: status.trust().version.saturating_add(1), is_on };
-    let nodes = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
+    let nodes = map.members().filter(|(_, node)| node.kind == NodeKind::Meta);
     let calls = nodes.map(async |(&id, node)| {
         let peer = client.peers().node(id, &node.address);
         let stored = peer.call_within(CALL_PATIENCE, &SetTrust(trust)).await;

@@ -1,5 +1,6 @@
 //! `status`.
 
+mod primary;
 mod racks;
 mod storage;
 mod troubles;
@@ -148,7 +149,7 @@ impl<'a> Report<'a> {
             let leader = status.leader(group).and_then(|leader| map.nodes.get(&leader));
             Group { id, leader: leader.map(|node| node.name.as_str()) }
         };
-        let meta = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
+        let meta = map.members().filter(|(_, node)| node.kind == NodeKind::Meta);
         Report {
             verdict: troubles.first().map_or(Verdict::Ok, |worst| worst.verdict),
             troubles,

@@ -52,7 +52,10 @@ struct Doctor<'a> {
 
 /// The troubles, the worst first. `storage` has an item for each region.
 pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
-    let mut doctor = Doctor { status, troubles: Vec::new() };
+    let mut doctor = Doctor { status, troubles: super::primary::troubles(status) };
+    if status.nodes.values().any(|it| it.is_deposed) {
+        return doctor.troubles;
+    }
     for (region, storage) in status.map.region_ids().zip(storage) {
         doctor.retiring(region);
         if doctor.is_lost(region) {
@@ -137,6 +140,8 @@ impl Doctor<'_> {
             format!("Mend the network or the power of {name}. It then catches up by itself.");
         if region != self.status.map.primary {
             remedy += &self.held_space(&name);
+        } else {
+            remedy += " If it is gone for good, see `tidewater admin promote --help`.";
         }
         self.note(verdict, section, what, remedy);
     }

@@ -86,8 +86,14 @@ fn three_regions_are_whole_after_an_upgrade_with_a_reboot() {
 }
 
 #[test]
-fn three_regions_are_whole_after_an_upgrade_with_no_reboot() {
-    upgrade(|dir| set_marks(dir, true));
+fn three_regions_are_whole_after_an_upgrade_with_no_reboot_and_outlive_their_primary() {
+    let (cluster, _) = &upgrade(|dir| set_marks(dir, true));
+    cluster.ok("--region west sync --contents");
+    cluster.ok("dev cut tw east");
+    cluster.ok("admin promote west --lost east --yes");
+    cluster.ok("--region north mkdir /promoted");
+    check_moves(cluster, "north");
+    cluster.ok("--region west check");
 }
 
 #[test]
@@ -120,8 +126,8 @@ fn set_marks(dir: &Path, are_kept: bool) {
 }
 
 /// Starts the three regions after `prepare` has had their directory, and checks all that they should hold.
-fn upgrade(prepare: impl FnOnce(&Path)) {
-    let _reserved = reserve(THREE_REGIONS);
+fn upgrade(prepare: impl FnOnce(&Path)) -> (Cluster, File) {
+    let reserved = reserve(THREE_REGIONS);
     let cluster = Cluster::resume(|dir| {
         unpack(THREE_REGIONS, dir);
         prepare(dir);
@@ -156,6 +162,7 @@ fn upgrade(prepare: impl FnOnce(&Path)) {
         assert!(cluster.get(&format!("/to/{region}")) == noise(seed, 300_000));
     }
     cluster.ok("check --tree-only");
+    (cluster, reserved)
 }
 
 /// Checks that the command `get` fetches exactly the tree `expected`.

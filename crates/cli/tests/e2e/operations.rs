@@ -68,20 +68,10 @@ fn pattern(lines: &[&str]) -> Regex {
     Regex::new(&lines.iter().map(line).collect::<Vec<_>>().join("(?s:.*)")).unwrap()
 }
 
-/// Brings down the second cluster that one part founds, however that part ends.
-struct Successor<'a>(&'a Cluster);
-
-impl Drop for Successor<'_> {
-    fn drop(&mut self) {
-        self.0.run("dev down new");
-    }
-}
-
 fn follow(title: &str) {
     let part = PAGE.split("\n## ").find(|part| part.starts_with(title)).unwrap();
     let shape = part.lines().find_map(|line| line.strip_prefix("<!-- cluster: ")).unwrap();
     let cluster = Cluster::up(&format!("{shape} --shards 4 --rtt 10"));
-    let _successor = Successor(&cluster);
     let model = noise(1, 3_000_000);
     std::fs::write(cluster.local("model.bin"), &model).unwrap();
     cluster.ok("mkdir /runs");
@@ -158,7 +148,9 @@ parts! {
     a_region_that_stays_away: "A region that stays away",
     a_lost_replacement: "A lost replacement",
     retiring_a_region: "Retiring a region",
+    moving_the_primary: "Moving the primary",
     the_primary_region_is_lost: "The primary region is lost",
+    a_lost_region_returns: "A lost region returns",
     a_full_cluster: "A full cluster",
     a_stuck_shard: "A stuck shard",
     a_stuck_name: "A stuck name",

@@ -3,7 +3,9 @@
 //! A turn is any number of `handle_*` calls, then [`Node::turn`], then `poll_*` until nothing is
 //! left. Its work is in proportion to the groups that something happened to.
 
+mod epochs;
 mod feeding;
+mod held_flush;
 mod log_writes;
 mod marks;
 mod recovery;
@@ -13,16 +15,17 @@ mod seals;
 mod serials;
 mod suspicion;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_protocol::node::{Committed, Trust};
 use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::transition::LogExtent;
 use tidewater_protocol::{Date, DateOffset, GroupId, HashMap, NodeId, RpcError, Time};
 use tokio::sync::oneshot;
 
-use crate::links::BEAT_PULSES;
+use crate::links::{BEAT_PULSES, PULSE};
 use crate::message::{Envelope, Message};
 use crate::replica::{Context, Proposal, Replica};
 use crate::{Machine, Placement, Status};
@@ -50,6 +53,9 @@ pub enum Request<M: Machine> {
     Vouch,
     SetTrust(Trust),
     AllowFounding,
+    Pause(Duration),
+    Fence(bool),
+    Extents(Time, oneshot::Sender<BTreeMap<GroupId, LogExtent>>),
     HandOver(oneshot::Sender<()>),
 }
 
@@ -77,6 +83,9 @@ pub struct Node<M: Machine> {
     /// The partners that are no voters, and how many of them were out of touch at the last pulse.
     learners: BTreeSet<NodeId>,
     missed_learners: u32,
+    /// See [`Host::pause`](crate::Host::pause) and [`Host::fence`](crate::Host::fence).
+    paused_until_pulse: u64,
+    is_fenced: bool,
     /// Those who wait for the node to have handed over.
     farewells: Vec<oneshot::Sender<()>>,
 }
@@ -84,6 +93,21 @@ pub struct Node<M: Machine> {
 impl<M: Machine> Node<M> {
     pub fn handle_request(&mut self, request: Request<M>) {
         match request {
+            Request::Propose(_, proposal)
+                if self.is_fenced || self.cx.pulse < self.paused_until_pulse =>
+            {
+                proposal.fail(RpcError::Behind)
+            }
+            Request::Seal(_) if self.is_fenced => {}
+            Request::Pause(pause) => {
+                self.paused_until_pulse = self.cx.pulse + pause.div_duration_f64(PULSE) as u64
+            }
+            Request::Fence(is_fenced) => self.is_fenced = is_fenced,
+            Request::Extents(time, reply) => {
+                let extents =
+                    self.replicas.values().map(|it| Some((it.group, it.extent(&self.cx, time)?)));
+                drop(reply.send(extents.flatten().collect()));
+            }
             Request::Propose(group, proposal) => match self.wake(group) {
                 Some((replica, cx)) => replica.handle_proposal(cx, proposal),
                 None => proposal.fail(RpcError::NotHere),
@@ -134,7 +158,7 @@ impl<M: Machine> Node<M> {
     }
 
     pub fn handle_envelope(&mut self, from: NodeId, envelope: Envelope) {
-        if from == self.cx.me {
+        if from == self.cx.me || self.is_fenced {
             return;
         }
         if envelope.echo.is_some_and(|echo| self.serials.handle_echo(echo)) {

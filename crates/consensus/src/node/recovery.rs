@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidewater_kv::KvError;
-use tidewater_protocol::{GroupId, HashMap, codec};
+use tidewater_protocol::{GroupId, HashMap, Time, codec};
 
 use super::marks::{Verdict, judge};
-use super::{Feeding, Node, Resting, Schedule, Seals, Serials, Suspicion};
+use super::{Feeding, Node, Resting, Schedule, Seals, Serials, Suspicion, epochs};
 use crate::group::Shared;
 use crate::job::Job;
 use crate::layout::{self, Applied, Checkpoint, Header, Record};
@@ -35,12 +36,20 @@ impl<M: Machine> Node<M> {
         tracing::info!(log_is_whole = is_whole, has_lost, ?marks, "recovering the replicas");
         let loss = if has_lost { boot } else { old.as_ref().map_or(0, |old| old.loss) };
         let diverged = old.as_ref().map(|old| old.diverged.clone()).unwrap_or_default();
+        let endings = config.epoch.endings.len() as u16;
+        let is_of_this_epoch = old.as_ref().is_some_and(|old| old.endings >= endings);
         let (clock, seals, serials) =
             old.map(|old| (old.clock, old.seals, old.serials)).unwrap_or_default();
         let (marked, term) = disks.high_water.synced().map_or((0, 0), |it| (it.serial, it.term));
         let mut serials = Serials::new(boot, serials, is_whole, marked);
         shared.marks.send_replace(marks);
+        // A primary that was given up may have run on for days, which must not make everything that much older.
+        let clock = if is_of_this_epoch { clock } else { Time::ZERO };
+        let clock = config.epoch.endings.iter().map(|it| it.clock.next()).fold(clock, Ord::max);
         shared.clock.observe(clock);
+        if config.epoch.holds_flushes {
+            shared.flush_limit_ns.store(0, Relaxed);
+        }
         let (mark, found_mark) = (WalWriteId { boot, writes: 0 }, disks.high_water.get());
         let lineage = lineage.unwrap_or(boot);
         let mut header = Header {
@@ -54,6 +63,7 @@ impl<M: Machine> Node<M> {
             unused_silences: Vec::new(),
             diverged,
             overlaps: false,
+            endings,
         };
         let mut cx = Context::new(config, &header, disks.store.clone(), shared, load);
         (cx.marked_term, cx.highest_term) = (term, term);
@@ -71,16 +81,19 @@ impl<M: Machine> Node<M> {
         }
         let (mut replicas, mut seals) = (HashMap::default(), Seals::default());
         let mut resting = Resting::default();
-        for (group, remains) in groups {
+        let mut stored_seals = BTreeMap::from_iter(header.seals.drain(..));
+        for (group, mut remains) in groups {
             if !cx.shared.has_place_for(group) {
                 return Err(KvError(format!("the disks hold {group}, which cannot be")));
             }
+            let mut seal = stored_seals.remove(&group).unwrap_or_default();
+            epochs::enter(&config.epoch, &*disks.store, (group, &mut remains), &mut seal)?;
+            header.seals.extend((seal.time > Time::ZERO).then_some((group, seal)));
             let replica = Replica::recover(&mut cx, group, remains, &*disks.log)?;
             seals.note(&cx.shared, &replica);
             resting.replace(group, None);
             replicas.insert(group, Box::new(replica));
         }
-        header.seals.retain(|(group, _)| replicas.contains_key(group));
         header.seals.iter().for_each(|(_, seal)| cx.shared.clock.observe(seal.time));
         seals.handle_written(&cx.shared, &header.seals);
         let (schedule, voters, partners) =
@@ -102,6 +115,8 @@ impl<M: Machine> Node<M> {
             partners,
             learners: BTreeSet::new(),
             missed_learners: 0,
+            paused_until_pulse: 0,
+            is_fenced: config.epoch.is_fenced,
             farewells: Vec::new(),
         })
     }

@@ -65,7 +65,7 @@ impl<M: Machine> Replica<M> {
     }
 
     /// How far the store has synced the state.
-    pub(super) fn flushed_index(&self) -> u64 {
+    pub fn flushed_index(&self) -> u64 {
         self.flushes.synced_index
     }
 

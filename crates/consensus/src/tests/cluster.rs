@@ -178,6 +178,7 @@ impl Cluster {
             founding,
             may_found: self.may_found,
             has_witnesses: false,
+            epoch: Default::default(),
             limits: self.limits,
         };
         let (disks, shared) = (self.server(id).disks.open(), Arc::new(Shared::new()));

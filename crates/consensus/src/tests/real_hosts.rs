@@ -67,6 +67,7 @@ impl Hosts {
             founding,
             may_found: true,
             has_witnesses: false,
+            epoch: Default::default(),
             limits: TINY,
         };
         let (site, peers) = (&self.sites[&id], Peers::new(env.clone()));

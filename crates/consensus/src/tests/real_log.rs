@@ -268,6 +268,7 @@ fn a_node_whose_only_segment_is_damaged_does_not_take_itself_for_new() {
         founding,
         may_found: true,
         has_witnesses: false,
+        epoch: Default::default(),
         limits: TINY,
     };
     let (disks, shared) = (pair.site.open().unwrap(), Arc::new(Shared::new()));

@@ -25,7 +25,7 @@ use super::doubt::Doubt;
 /// How far one node has got. Each is zero while it does not know.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// The lowest safe time among the shards of its set.
+    /// The lowest safe time among the groups of its set.
     pub safe: Time,
     /// The mark as it knows it, which is no less than any that it has covered, even before a restart.
     pub mark: Time,

@@ -110,6 +110,8 @@ pub struct Catalog {
     moving: OrdSet<(RegionId, VolumeId)>,
     /// The sites that have two blocks of a span in one machine.
     colocated: OrdSet<(RegionId, VolumeId)>,
+    /// New sites begin after this.
+    first_epoch: Epoch,
 }
 
 impl Catalog {
@@ -126,6 +128,22 @@ impl Catalog {
             catalog.insert(version, Arc::new(volume));
         }
         Ok(catalog)
+    }
+
+    /// A primary that was given up may have used the next ids for other volumes. No site of a later epoch of the
+    /// cluster passes for one of those, with a writer or a disk that remembers it.
+    pub fn handle_epoch(&mut self, epoch: tidewater_protocol::PrimaryEpoch) {
+        self.first_epoch = Epoch(u32::from(epoch.0) << u16::BITS);
+    }
+
+    /// Has all that `region` holds compared with the records. It may have erased any file, in a history of its own.
+    pub fn handle_rejoin(&mut self, state: &mut dyn State, now: Time, region: RegionId) {
+        let restarted = self.volumes.iter().map(|(_, it)| (it.id, Time::ZERO)).collect();
+        self.apply(
+            state,
+            now,
+            CatalogChange::ReportLosses(ReportLosses { restarted, ..ReportLosses::new(region) }),
+        );
     }
 
     /// Applies one amendment, here and in `state`.
@@ -260,7 +278,7 @@ impl Catalog {
         let volume = self.volume(id).ok_or("there is no such volume")?;
         let old = volume.sites.get(&region);
         let (disks, successors) = change(old)?;
-        let epoch = old.map_or(Epoch::default(), |site| site.epoch).next();
+        let epoch = old.map_or(self.first_epoch, |site| site.epoch).next();
         let site = Site { epoch, disks, successors };
         let enrolled = |at: DiskAt| {
             self.disks.get(at.disk).is_some_and(|disk| disk.at == at && disk.region == region)

@@ -42,7 +42,7 @@ const CALENDAR: Cell<Calendar> = Table::new(b'C');
 /// An entry in the registry's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Replaces the map with a later version that the registry has lost.
+    /// Replaces the map with a later version that the registry has lost, or that a new epoch began with.
     SetMap(ClusterMap),
     /// Changes disks and volumes.
     Amend(Vec<CatalogChange>),
@@ -97,15 +97,19 @@ impl Registry {
     /// Loads the registry of the cluster that was founded with the map `founding`.
     pub fn load(founding: &ClusterMap, state: &dyn State) -> Result<Registry, KvError> {
         let map = MAP.get(state, &())?.unwrap_or_else(|| founding.clone());
-        let (racks, catalog) = (Arc::new(Racks::new(&map)), Arc::new(Catalog::load(state)?));
+        let (racks, mut catalog) = (Arc::new(Racks::new(&map)), Arc::new(Catalog::load(state)?));
+        Arc::make_mut(&mut catalog).handle_epoch(map.epoch);
         Ok(Registry { map: Arc::new(map), racks, calendar: CALENDAR.load(state)?, catalog })
     }
 
     /// Applies the next entry of the log.
     pub fn apply(&mut self, state: &mut dyn State, now: Time, command: Command) -> Output {
         match command {
-            Command::SetMap(map) => Output::MapSet(self.set_map(state, map, 0)),
-            Command::ChangeMap { map, term } => Output::MapSet(self.set_map(state, map, term)),
+            Command::SetMap(map) => Output::MapSet(self.set_map(state, now, map, 0)),
+            Command::ChangeMap { map, .. } if map.epoch != self.map.epoch => {
+                Output::MapSet(Err(BadMap::Invalid("a change of the map keeps its epoch".into())))
+            }
+            Command::ChangeMap { map, term } => Output::MapSet(self.set_map(state, now, map, term)),
             Command::Amend(amendments) => {
                 let catalog = Arc::make_mut(&mut self.catalog);
                 Output::Amended(
@@ -149,6 +153,7 @@ impl Registry {
     fn set_map(
         &mut self,
         state: &mut dyn State,
+        now: Time,
         mut map: ClusterMap,
         term: u64,
     ) -> Result<(), BadMap> {
@@ -161,6 +166,12 @@ impl Registry {
         check_successor(&self.map, &map).map_err(BadMap::Invalid)?;
         map.version = map.version_in(term);
         MAP.put(state, &(), &map);
+        let catalog = Arc::make_mut(&mut self.catalog);
+        catalog.handle_epoch(map.epoch);
+        for region in map.region_ids().filter(|&it| self.map.region_state(it) == RegionState::Lost)
+        {
+            catalog.handle_rejoin(state, now, region);
+        }
         (self.racks, self.map) = (Arc::new(Racks::new(&map)), Arc::new(map));
         Ok(())
     }
@@ -172,8 +183,10 @@ fn check_successor(old: &ClusterMap, new: &ClusterMap) -> Result<(), String> {
     {
         return Err("a cluster keeps its id, its shards and its regions".into());
     }
-    if (new.primary, new.epoch) != (old.primary, old.epoch) {
-        return Err("a change of the map keeps its primary and its epoch".into());
+    let is_lost = |map: &ClusterMap, id| map.region_state(id) == RegionState::Lost;
+    let loses_a_region = new.all_region_ids().any(|id| is_lost(new, id) && !is_lost(old, id));
+    if new.epoch <= old.epoch && (new.primary != old.primary || loses_a_region) {
+        return Err("only a new epoch changes the primary, or gives up a region".into());
     }
     if new.region_ids().any(|id| old.region_state(id) == RegionState::Retired) {
         return Err("a region that was retired stays so".into());

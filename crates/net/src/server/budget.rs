@@ -41,7 +41,8 @@ impl Budget {
 
     /// Charges for `payload` until its last copy is dropped, or refuses it if it does not fit.
     pub fn hold(self: &Arc<Self>, payload: Bytes) -> Result<Bytes, RpcError> {
-        if payload.is_empty() {
+        // One that is no longer than a time may come with the reply to a write, which must not be refused.
+        if payload.len() <= size_of::<u64>() {
             return Ok(payload);
         }
         if !self.has_room(payload.len()) {

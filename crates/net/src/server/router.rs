@@ -45,6 +45,15 @@ pub(crate) type Handling = BoxFuture<'static, Handled>;
 
 type Handler<T> = Box<dyn Fn(Context, &[u8]) -> Result<T, RpcError> + Send + Sync>;
 
+/// Sees every call and notice before its handler does.
+pub trait Gate: Send + Sync {
+    /// Turns it away, or says whether its reply is to carry [`Gate::stamp`] as its payload.
+    fn admit(&self, method: Method, context: &Context) -> Result<bool, RpcError>;
+
+    /// Is asked once the handler has ended.
+    fn stamp(&self) -> Bytes;
+}
+
 /// The handlers of one server.
 ///
 /// Each handler gets a clone of the `state` that it was added with, so a method such as
@@ -57,6 +66,7 @@ type Handler<T> = Box<dyn Fn(Context, &[u8]) -> Result<T, RpcError> + Send + Syn
 pub struct Router {
     calls: Table<Handling>,
     notices: Table<()>,
+    gate: Option<Arc<dyn Gate>>,
     pub(crate) news: Option<watch::Receiver<Bytes>>,
     pub(crate) poster: Option<(Method, watch::Receiver<Bytes>)>,
     pub(crate) traffic: Arc<Traffic>,
@@ -116,6 +126,12 @@ impl Router {
         self
     }
 
+    /// Puts a gate before all handlers.
+    pub fn guard(&mut self, gate: impl Gate + 'static) -> &mut Router {
+        self.gate = Some(Arc::new(gate));
+        self
+    }
+
     /// Sends each new value of `news` to every client that is connected at that time. Nodes get none.
     pub fn announce(&mut self, news: watch::Receiver<Bytes>) -> &mut Router {
         self.news = Some(news);
@@ -141,7 +157,12 @@ impl Router {
         budget: &Arc<Budget>,
         frame: Frame,
     ) -> Result<Handling, RpcError> {
-        self.calls.dispatch(role, line, budget, frame)
+        let (handling, is_stamped) =
+            self.calls.dispatch(self.gate.as_deref(), role, line, budget, frame)?;
+        Ok(match self.gate.as_ref().filter(|_| is_stamped).cloned() {
+            Some(gate) => Box::pin(handling.map_ok(move |(reply, _)| (reply, gate.stamp()))),
+            None => handling,
+        })
     }
 
     pub(crate) fn notice(
@@ -151,7 +172,7 @@ impl Router {
         budget: &Arc<Budget>,
         frame: Frame,
     ) -> Result<(), RpcError> {
-        self.notices.dispatch(role, line, budget, frame)
+        self.notices.dispatch(self.gate.as_deref(), role, line, budget, frame).map(drop)
     }
 }
 
@@ -180,11 +201,12 @@ impl<T> Table<T> {
 
     fn dispatch(
         &self,
+        gate: Option<&dyn Gate>,
         role: &Arc<Role>,
         line: &Line,
         budget: &Arc<Budget>,
         frame: Frame,
-    ) -> Result<T, RpcError> {
+    ) -> Result<(T, bool), RpcError> {
         let Some((method, handler)) = &self.0[usize::from(frame.method)] else {
             return Err(RpcError::Malformed(format!(
                 "this node has no method {}; it may be of an earlier release",
@@ -201,6 +223,7 @@ impl<T> Table<T> {
         }
         let (role, line, budget) = (role.clone(), line.clone(), budget.clone());
         let context = Context { role, payload: frame.payload, epoch: frame.epoch, line, budget };
-        handler(context, &frame.message)
+        let is_stamped = gate.map_or(Ok(false), |gate| gate.admit(*method, &context))?;
+        Ok((handler(context, &frame.message)?, is_stamped))
     }
 }

@@ -48,7 +48,16 @@ impl Hand {
         };
         let (client, region, ended) = (self.number, self.region(), self.origin.elapsed());
         let user = User::ROOT;
-        let record = Record { client, region, user, op, began, ended, outcome: outcome.clone() };
+        let record = Record {
+            client,
+            region,
+            primary: Some(RegionId::FIRST),
+            user,
+            op,
+            began,
+            ended,
+            outcome: outcome.clone(),
+        };
         round.lock().calls.push(record);
         outcome
     }

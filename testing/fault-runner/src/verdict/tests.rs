@@ -62,7 +62,16 @@ impl Trial {
             };
             let region = RegionId([WEST, WEST_MOUNT].contains(&client).into());
             let ended = began + Duration::from_millis(500);
-            round.calls.push(Record { client, region, user, op, began, ended, outcome });
+            round.calls.push(Record {
+                client,
+                region,
+                primary: Some(RegionId::FIRST),
+                user,
+                op,
+                began,
+                ended,
+                outcome,
+            });
         }
         Trial(round)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use porcupine_rs::{CheckResult, Model, Operation};
-use tidewater_protocol::{RegionId, User};
+use tidewater_protocol::User;
 
 use super::timeline::{LowerBounds, settle_unknowns};
 use super::{Violation, mismatch, replay};
@@ -135,7 +135,7 @@ impl Search {
         let (mut search, rivals) = (Search(Vec::new()), rivals(history));
         for (id, record) in history.iter().enumerate().filter(|(_, it)| it.result().is_some()) {
             // Other regions may lag, and a no can come from their own copy of the tree.
-            if record.region == RegionId::FIRST || record.is_applied() {
+            if record.in_primary() == Some(true) || record.is_applied() {
                 search.push_answered(id, record, &rivals);
             }
         }

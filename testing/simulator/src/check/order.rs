@@ -16,7 +16,7 @@ pub fn never_back_in_time(history: &[Record]) -> Result<(), Violation> {
         let went_back = match () {
             () if std::ptr::eq(*before, record) => false,
             () if record.is_applied() => record.time() <= before.time(),
-            () => record.region != RegionId::FIRST && record.time() < before.time(),
+            () => record.in_primary() == Some(false) && record.time() < before.time(),
         };
         if went_back {
             return Err(Violation(format!("back in time:\n  {before}\n  {record}")));
@@ -37,7 +37,7 @@ pub fn closed_is_visible(history: &[Record]) -> Result<(), Violation> {
             *before = std::cmp::max_by_key(*before, write, |record| record.time());
         }
         if let Some(write) = latest.get(&read.region)
-            && read.region != RegionId::FIRST
+            && read.in_primary() == Some(false)
             && !read.op.is_write()
             && read.time() < write.time()
         {

@@ -39,7 +39,7 @@ impl Cluster {
     pub async fn operator(&self) -> Result<Client, Violation> {
         let name = format!("operator-{}", self.world.machines().len());
         let machine = self.world.add_machine(&name, ABOVE_IT_ALL);
-        Ok(self.connect(machine, RegionId::FIRST, Role::Admin).await?.client)
+        Ok(self.connect(machine, self.map().primary, Role::Admin).await?.client)
     }
 
     /// Starts a client on the machine that was added last.
@@ -71,10 +71,11 @@ impl Caller<'_> {
     pub async fn call_as(&self, user: User, op: Op, timeout: Duration) -> Record {
         let world = &self.cluster.world;
         let (client, asked) = (self.client.as_user(user.clone()).with_timeout(timeout), op.clone());
-        let began = world.now();
+        let (began, primary) = (world.now(), client.map().primary);
         let outcome = self.env.spawn_owned(async move { perform(&client, &asked).await }).await;
         let (client, region, ended) = (self.number, self.machine.region(), world.now());
-        let record = Record { client, region, user, op, began, ended, outcome };
+        let primary = Some(primary).filter(|&it| it == self.client.map().primary);
+        let record = Record { client, region, primary, user, op, began, ended, outcome };
         world.note(&record);
         self.cluster.history.lock().push(record.clone());
         record

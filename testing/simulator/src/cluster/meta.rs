@@ -13,16 +13,20 @@ pub struct MetaServer {
 }
 
 impl Program for MetaServer {
-    fn run(&self, env: Env) -> BoxFuture<'static, String> {
+    fn run(&self, env: Env) -> BoxFuture<'static, Option<String>> {
         let (config, disks) = (self.config.clone(), self.disks.open());
         Box::pin(async move {
             match MetadataServer::start(&env, config, disks).await {
                 Ok(server) => {
                     // The most careless operator, so that only the other nodes prevent a second bootstrap.
                     server.allow_bootstrap();
-                    server.failed().await.to_string()
+                    tokio::select! {
+                        biased;
+                        fault = server.failed() => Some(fault.to_string()),
+                        () = server.outdated() => None,
+                    }
                 }
-                Err(error) => error.to_string(),
+                Err(error) => Some(error.to_string()),
             }
         })
     }

@@ -121,7 +121,8 @@ impl Cluster {
 
     /// The nodes that vote in `group`.
     pub fn voters(&self, group: GroupId) -> Vec<Node> {
-        self.map().replicas(group, RegionId::FIRST).iter().map(|&id| self.node(id)).collect()
+        let map = self.map();
+        map.replicas(group, map.primary).iter().map(|&id| self.node(id)).collect()
     }
 
     /// The disks of a metadata node.
@@ -187,6 +188,17 @@ impl Cluster {
         self.world.until(PATIENCE, offer).await?;
         *self.map.lock() = map;
         Ok(())
+    }
+
+    /// Goes by a map that the nodes have come to by other means than [`Cluster::set_map`].
+    pub fn follow(&self, map: &ClusterMap) {
+        self.observer.env.observe_epoch(map.epoch);
+        self.map.lock().clone_from(map);
+    }
+
+    /// Changes the record of calls, where a promotion has given some of them up.
+    pub fn amend_history(&self, amend: impl FnOnce(&mut Vec<Record>)) {
+        amend(&mut self.history.lock());
     }
 
     /// Does what `admin set --trust-marks` does, and waits until every metadata node has stored it.
@@ -275,7 +287,7 @@ impl Cluster {
             if write.is_applied() {
                 return Ok(());
             }
-            let may_refuse = region != RegionId::FIRST && write.ended <= healed + REFUSALS_END;
+            let may_refuse = region != self.map().primary && write.ended <= healed + REFUSALS_END;
             if !may_refuse || write.outcome != Outcome::Refused {
                 return Err(Violation(format!("this should have succeeded:\n  {write}")));
             }

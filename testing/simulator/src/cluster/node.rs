@@ -11,8 +11,8 @@ use crate::sim::{Death, Machine};
 
 /// One kind of server, with the disks that outlive its processes.
 pub trait Program: Send + Sync {
-    /// Serves for as long as it can, and then says what stopped it.
-    fn run(&self, env: Env) -> BoxFuture<'static, String>;
+    /// Serves for as long as it can, and then says what stopped it, or nothing if it is to be started again.
+    fn run(&self, env: Env) -> BoxFuture<'static, Option<String>>;
 
     /// Loses what the disks had not made durable.
     fn power_cut(&self);
@@ -48,7 +48,11 @@ impl Node {
         });
         let serving = self.program.run(env.clone());
         env.spawn(async move {
-            let why = format!("{} gave up: {}", node.machine, serving.await);
+            let Some(why) = serving.await else {
+                node.machine.stop(Death::Kill);
+                return node.start();
+            };
+            let why = format!("{} gave up: {why}", node.machine);
             match node.may_give_up.load(Ordering::Relaxed) {
                 true => node.machine.world().note(why),
                 false => node.machine.world().fail(why),

@@ -17,6 +17,7 @@ const CALL_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Makes calls at any node, with an operator's credential.
 pub struct Observer {
+    pub(super) env: Env,
     peers: Peers,
 }
 
@@ -29,7 +30,7 @@ pub struct Survey {
 impl Observer {
     pub(super) fn new(world: &World) -> Observer {
         let env: Env = world.add_machine("observer", ABOVE_IT_ALL).boot(Role::Admin, drop);
-        Observer { peers: Peers::new(env) }
+        Observer { peers: Peers::new(env.clone()), env }
     }
 
     /// Makes one call, once.
@@ -75,9 +76,9 @@ impl Survey {
                 return self.has_no_vote(node, group);
             };
             let replica = self.replica(node, group)?;
-            let voters = self.map.replicas(group, RegionId::FIRST);
+            let voters = self.map.replicas(group, self.map.primary);
             let is_in_step = BTreeSet::from_iter(&replica.voters) == BTreeSet::from_iter(voters)
-                && (replica.proven || region != RegionId::FIRST)
+                && (replica.proven || region != self.map.primary)
                 && replica.leader.is_some()
                 && earlier.replicas(group).all(|other| other.time <= replica.time);
             is_in_step.then_some(()).ok_or_else(|| format!("node {node} is behind: {replica:?}"))

@@ -45,12 +45,12 @@ impl StorageServer {
 }
 
 impl Program for StorageServer {
-    fn run(&self, env: Env) -> BoxFuture<'static, String> {
+    fn run(&self, env: Env) -> BoxFuture<'static, Option<String>> {
         let server = self.clone();
         Box::pin(async move {
             match server.start(&env).await {
                 Ok(_running) => std::future::pending().await,
-                Err(why) => why,
+                Err(why) => Some(why),
             }
         })
     }

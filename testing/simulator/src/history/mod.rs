@@ -20,6 +20,8 @@ pub struct Record {
     pub client: u32,
     /// Where that client is.
     pub region: RegionId,
+    /// The primary as that client knew it, unless it changed during the call.
+    pub primary: Option<RegionId>,
     /// For whom it asked.
     pub user: User,
     /// What it asked.
@@ -174,6 +176,11 @@ impl Op {
 }
 
 impl Record {
+    /// Whether it was made in the primary, unless that changed meanwhile.
+    pub fn in_primary(&self) -> Option<bool> {
+        self.primary.map(|primary| primary == self.region)
+    }
+
     /// The log time of its answer, if it got one.
     pub fn time(&self) -> Option<Time> {
         if let Outcome::Answered(time, _) = self.outcome { Some(time) } else { None }

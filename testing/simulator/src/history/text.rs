@@ -42,7 +42,7 @@ impl From<String> for Op {
 
 impl fmt::Display for Record {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Record { client, region, user, op, began, ended, outcome } = self;
+        let Record { client, region, user, op, began, ended, outcome, .. } = self;
         let (uid, began, ended) = (user.uid, began.as_secs_f64(), ended.as_secs_f64());
         write!(f, "client {client} (region {region}, uid {uid}, {began:.3}..{ended:.3}) {op} -> ")?;
         match outcome {

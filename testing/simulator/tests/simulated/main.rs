@@ -29,6 +29,7 @@ mod oversized_settles;
 mod paths;
 mod patience;
 mod pauses;
+mod primary_changes;
 mod races;
 mod read_port;
 mod reboots;

@@ -14,6 +14,7 @@ mod logs;
 mod model;
 mod names;
 mod paths;
+mod primary;
 mod programs;
 mod snapshots;
 mod stalls;

@@ -1,0 +1,122 @@
+//! `admin move-primary` and `admin promote`. The crate `promotion` does the work.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::select_ok;
+use tidewater_net::{Env, Peers};
+use tidewater_promotion::{Operator, Promotion, Refusal};
+use tidewater_protocol::DateOffset;
+use tidewater_protocol::node::Hello;
+use tidewater_protocol::transition::EpochRecord;
+
+use super::{region_named, update_files};
+use crate::exit::Exit;
+use crate::options::Options;
+use crate::output;
+use crate::times::rfc3339;
+
+/// For how long a promotion that is not possible may yet become so. Nodes notice a lost primary in under a second.
+const FORESIGHT_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Make another region the primary, losing nothing
+///
+/// Calls wait while all metadata nodes restart, and locks are kept. If this is interrupted, writes may wait until it is
+/// run again. To stay with the present primary then, name that.
+#[derive(Clone, clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin move-primary west")]
+pub struct MovePrimary {
+    /// The new primary
+    #[arg(value_name = "REGION")]
+    name: String,
+}
+
+impl MovePrimary {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        let (mut operator, _) = operator_in(options, &self.name).await?;
+        operator.move_primary(region_named(operator.map(), &self.name)?).await.map_err(exit)?;
+        output::lines([format!("{} is the primary.", self.name)])
+    }
+}
+
+/// Make another region the primary, when the primary is gone for good
+///
+/// All that a surviving region has shown or acknowledged is kept. What only the lost regions have is given up.
+/// Without --yes, this only says from when that is. If it is interrupted, run it again.
+#[derive(Clone, clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin promote west --lost east --yes")]
+pub struct Promote {
+    /// The new primary
+    #[arg(value_name = "REGION")]
+    name: String,
+    /// The primary, and once more for each other region that is gone. Never name one in which somebody else may promote
+    #[arg(long, value_name = "REGION", required = true)]
+    lost: Vec<String>,
+    /// Do it
+    #[arg(long)]
+    yes: bool,
+    /// Go on even if the survivors have no consistent tree with all that they showed. Run `check` afterwards
+    #[arg(long)]
+    accept_damage: bool,
+}
+
+impl Promote {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        let (mut operator, offset) = operator_in(options, &self.name).await?;
+        let named = |name: &String| region_named(operator.map(), name);
+        let (region, lost) =
+            (named(&self.name)?, self.lost.iter().map(named).collect::<Result<_, _>>()?);
+        let promotion = Promotion { region, lost, accepts_damage: self.accept_damage };
+        let patience = FORESIGHT_PATIENCE.min(options.timeout);
+        let foreseen = operator.foresee(&promotion, patience).await.map_err(Exit::no)?;
+        if let Some(EpochRecord { endings, .. }) = foreseen
+            && let Some(ending) = endings.last()
+        {
+            let (lost, date) = (self.lost.join(" or "), rfc3339(offset.date_of(ending.time)));
+            output::lines([
+                format!(
+                    "The tree is kept as it was at {date}, with all that any surviving region has shown."
+                ),
+                format!("Later writes, which only clients in {lost} can have seen, will be lost."),
+                format!(
+                    "So will the bytes of listed files that have not been copied out of {lost}."
+                ),
+            ])?;
+        }
+        if !self.yes {
+            bail!(Exit::no("nothing was changed; add --yes to go on"));
+        }
+        operator.promote(&promotion).await.map_err(exit)?;
+        update_files(options, operator.map())?;
+        output::lines([format!(
+            "{} is the primary. `tidewater admin lost-files` lists the files that cannot be read.",
+            self.name
+        )])
+    }
+}
+
+fn exit(refusal: Refusal) -> Exit {
+    match refusal {
+        Refusal::Invalid(_) | Refusal::PrimaryIsAlive(_) | Refusal::WouldDamage(_) => {
+            Exit::no(refusal)
+        }
+        _ => Exit::no(format!("{refusal}. Mend that, and run this again")),
+    }
+}
+
+/// Starts from the map of any node of `region`. Unlike a client, this needs no region to serve.
+async fn operator_in(options: &Options, region: &str) -> Result<(Operator, DateOffset)> {
+    let file = options.cluster_file()?;
+    let (env, hello) = (Env::real(&file)?, Hello { map_version: 0 });
+    let (peers, addresses) = (Peers::new(env.clone()), &file.region(Some(region))?.metadata);
+    if addresses.is_empty() {
+        bail!(Exit::usage(format!("the cluster file has no address in {region}")));
+    }
+    let greet = |address: &String| {
+        Box::pin(peers.metadata_at(address).call_within(options.timeout, &hello))
+    };
+    let silent = |error| Exit::no(format!("no metadata node of {region} answers: {error}"));
+    let (welcome, _) = select_ok(addresses.iter().map(greet)).await.map_err(silent)?;
+    let map = welcome.map.context("the node sent no map")?;
+    Ok((Operator::new(env, map, options.timeout), welcome.clock.offset))
+}

@@ -1,0 +1,97 @@
+//! What every call passes before its handler: the check of its epoch, and the exchange of clocks.
+//!
+//! Nothing of another epoch may change a node, and a client must know which region is the primary. So a caller that is
+//! behind is sent to fetch the map. Datagrams need a ticket of this process, which is had through here.
+//!
+//! A promotion keeps the entries up to one log time. That is a consistent cut only if no entry is dated before one that
+//! led to it. So a voter's calls carry its clock, as their payload, and so do the replies.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_consensus::Clock;
+use tidewater_net::{Context, Gate, Peer};
+use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::{
+    Call, Method, NodeId, NodeKind, PrimaryEpoch, RegionState, Role, RpcError, Time,
+};
+
+use crate::node::Node;
+
+pub struct EpochGate {
+    node: Arc<Node>,
+    epoch: PrimaryEpoch,
+}
+
+impl EpochGate {
+    pub fn new(node: &Arc<Node>) -> EpochGate {
+        EpochGate { node: node.clone(), epoch: node.map().epoch }
+    }
+
+    /// Two regions that were each promoted without the other have epochs of the same number.
+    fn is_of_lost_region(&self, role: &Role) -> bool {
+        role.node().filter(|_| self.epoch > PrimaryEpoch::default()).is_some_and(|id| {
+            let map = self.node.map.read();
+            map.nodes.get(&id).is_some_and(|it| map.region_state(it.region) == RegionState::Lost)
+        })
+    }
+}
+
+impl Gate for EpochGate {
+    fn admit(&self, method: Method, context: &Context) -> Result<bool, RpcError> {
+        use Method::*;
+        match method {
+            Hello if context.epoch <= self.epoch => return Ok(false),
+            Revoke | ListRevoked => return Ok(false),
+            // These name their epoch themselves.
+            GetStanding | PauseWrites | Fence | Propose | Conclude => return Ok(false),
+            _ if planted::is(Bug::AdmitOldEpoch) => {}
+            _ if context.epoch > self.epoch => return Err(RpcError::Behind),
+            _ if context.epoch < self.epoch || self.is_of_lost_region(&context.role) => {
+                return Err(RpcError::NotHere);
+            }
+            Mutate | Upkeep | SetMap if self.node.transition.is_deposed() => {
+                return Err(RpcError::PrimaryUnreachable);
+            }
+            _ => {}
+        }
+        Ok(matches!(*context.role, Role::Meta(_))
+            && observe(self.node.host.clock(), &context.payload))
+    }
+
+    fn stamp(&self) -> Bytes {
+        stamp(self.node.host.clock())
+    }
+}
+
+/// Makes a call, with the clock if it is between two metadata nodes of the primary.
+pub async fn call<C: Call>(
+    node: &Node,
+    to: NodeId,
+    peer: &Peer,
+    call: &C,
+) -> Result<C::Reply, RpcError> {
+    let is_peer = |id| {
+        node.map
+            .read()
+            .nodes
+            .get(&id)
+            .is_some_and(|it| (it.kind, it.region) == (NodeKind::Meta, node.primary))
+    };
+    let has_clock = node.is_primary() && is_peer(to) && !planted::is(Bug::CallWithoutClock);
+    let payload = if has_clock { stamp(node.host.clock()) } else { Bytes::new() };
+    let (reply, payload) = peer.call_with(call, payload).await?;
+    if has_clock {
+        observe(node.host.clock(), &payload);
+    }
+    Ok(reply)
+}
+
+fn stamp(clock: &Clock) -> Bytes {
+    Bytes::copy_from_slice(&clock.now().0.to_le_bytes())
+}
+
+/// Returns whether `payload` was a time.
+fn observe(clock: &Clock, payload: &[u8]) -> bool {
+    payload.try_into().map(|time| clock.observe(Time(u64::from_le_bytes(time)))).is_ok()
+}

@@ -1,0 +1,62 @@
+//! Having the nodes agree on how an epoch ends, whichever commands race or are killed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewater_protocol::planted::{self, Bug};
+use tidewater_protocol::transition::{Ballot, Conclude, EpochRecord, Fence, Propose, Resolution};
+use tidewater_protocol::{Call, NodeId, NodeKind, RegionId};
+
+use crate::{Operator, Refusal, Standings, cut};
+
+/// How long one node gets to sync and to answer, on any continent.
+const CALL_PATIENCE: Duration = Duration::from_secs(3);
+
+impl Operator {
+    /// Fences `nodes`, which must be most of every set in `regions`. If an earlier attempt may have been chosen, this
+    /// finishes that one. Otherwise it is up to `choose`, and if that gives no epoch or fails, the fence is lifted.
+    pub(crate) async fn end_epoch(
+        &mut self,
+        nodes: &Standings,
+        regions: &[RegionId],
+        choose: impl AsyncFnOnce(&Operator, &Standings) -> Result<Option<EpochRecord>, Refusal>,
+    ) -> Result<(), Refusal> {
+        let round = nodes.values().map(|it| it.promises.promised.round).max().unwrap_or(0) + 1;
+        let ballot = Ballot { epoch: self.map.epoch, round, nonce: self.env.random() };
+        let mut fenced = self.ask(nodes.keys(), &Fence(ballot)).await;
+        fenced.retain(|_, it| it.promises.promised == ballot);
+        self.learn(&mut fenced);
+        cut::require_quorum(&self.map, regions, &fenced)?;
+
+        // To go on binds nobody. It only shows that nothing was chosen before, and now never can be.
+        let accepted = fenced.values().filter_map(|it| it.promises.accepted.as_ref());
+        let inherited = accepted.max_by_key(|it| it.ballot).and_then(|it| it.next.clone());
+        let choice = match inherited.filter(|_| !planted::is(Bug::ForgetAcceptedEpoch)) {
+            None => choose(self, &fenced).await,
+            inherited => Ok(inherited),
+        };
+        let resolution = Resolution { ballot, next: choice.clone().unwrap_or_default() };
+        let replies = self.ask(fenced.keys(), &Propose(resolution.clone())).await;
+        let has_accepted = |node: &NodeId| replies.get(node) == Some(&true);
+        cut::require_most(&self.map, regions, has_accepted).map_err(Refusal::NoQuorum)?;
+
+        // A lost region is told too, so that it takes no more writes if it is only cut off from the others.
+        let all = self.map.nodes.iter().filter(|(_, it)| it.kind == NodeKind::Meta);
+        self.ask(all.map(|(id, _)| id), &Conclude(resolution)).await;
+        choice.map(drop)
+    }
+
+    /// The replies of those that answer.
+    pub(crate) async fn ask<C: Call>(
+        &self,
+        nodes: impl Iterator<Item = &NodeId>,
+        call: &C,
+    ) -> BTreeMap<NodeId, C::Reply> {
+        let asks = nodes.map(async |&id| {
+            let peer = self.peers.node(id, &self.map.nodes.get(&id)?.address);
+            Some((id, peer.call_within(CALL_PATIENCE, call).await.ok()?))
+        });
+        join_all(asks).await.into_iter().flatten().collect()
+    }
+}
