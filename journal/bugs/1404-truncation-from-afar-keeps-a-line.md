@@ -22,6 +22,9 @@ In return `echo a > d/f` now fails when `d` has gone, where it exited with 0.
 `>>` wrote to a file of mode 444, `fchmod` and `unlink` succeeded and did nothing, and `open("a").tell()` said 0, which put a second header into a CSV file. I had listed the calls that must wait; the rule is now the other way round,
 and lists those that may go ahead. A draft that finds a file becomes a draft of that file.
 
+**The first fix was incomplete.** It gave up its wait in an outage or after 10 s, and went on under the old rule. The audit met that three times in two seeds. It also did nothing if the answer came before a slow shell's close.
+The draft now remembers the file that its open has met, and a truncating redirection that gets no answer is refused.
+
 **What is left.** A program that is told of its open's error only at the close has gone on until then, and may have removed the name that it could not open. An opener that closes no copy, as `exec 3> f` and `Popen(stdout=open(f, "w"))`, still meets the conflict. No confirmed byte is lost by it.
 
 **Test.** `truncation-from-afar-keeps-a-line-that-it-has-not-seen.py`.

@@ -140,12 +140,24 @@ impl Draft {
         Ok(())
     }
 
-    /// Waits for the answer to a redirection's open, which thereby comes after all that the primary has done until then.
+    /// Waits for the answer to a redirection's open, which thereby comes after the file that it has met, if any.
+    /// Without an answer a truncation is refused, as its open would be now: it could never tell what to take away.
     pub(super) async fn finish_redirection(&self, work: &mut Work) {
-        let is_due =
-            |it: Arc<Creation>| (it.truncates() || it.appends()) && it.is_right.peek().is_none();
-        if let Some(place) = self.place().filter(|_| self.creation().is_some_and(is_due)) {
-            self.desk.unless_out_of_reach(place.dir, Box::pin(self.take_answer(work, true))).await;
+        if let Some((creation, place)) = self.creation().zip(self.place())
+            && (creation.truncates() || creation.appends())
+        {
+            tokio::select! {
+                biased;
+                _ = Box::pin(self.confirm(work)) => {}
+                _ = self.desk.until_outage(place.dir) => {}
+            }
+            if creation.truncates() && self.creation.lock().take().is_some() {
+                self.fail(work, Error(libc::EROFS));
+            }
+        }
+        if let Some(met) = work.met_by_open.take() {
+            self.outline.lock().truncate_found(&met.value, met.time, true);
+            self.open_anew();
         }
     }
 
@@ -157,15 +169,10 @@ impl Draft {
     /// Takes in the answer, which may end the draft. An error means that there is none yet. While a save is in doubt
     /// the draft stays as it is, since that save may have listed it.
     pub(super) async fn confirm(&self, work: &mut Work) -> Result<()> {
-        self.take_answer(work, false).await
-    }
-
-    /// The answer `is_awaited` if the opener has done nothing since the open.
-    async fn take_answer(&self, work: &mut Work, is_awaited: bool) -> Result<()> {
         let creation = self.creation().filter(|_| work.unsettled.is_none());
         let Some(creation) = creation else { return Ok(()) };
         if !creation.is_right.clone().await && work.failure.is_none() && self.place().is_some() {
-            match Box::pin(self.open_again(work, &creation, is_awaited)).await {
+            match Box::pin(self.open_again(work, &creation)).await {
                 Ok(()) => {}
                 Err(Error(libc::EROFS) | Error::OUT_OF_REACH) => return Err(Error(libc::EROFS)),
                 Err(error) => {
@@ -179,12 +186,7 @@ impl Draft {
         Ok(())
     }
 
-    async fn open_again(
-        &self,
-        work: &mut Work,
-        creation: &Creation,
-        is_awaited: bool,
-    ) -> Result<()> {
+    async fn open_again(&self, work: &mut Work, creation: &Creation) -> Result<()> {
         let client = &self.outline.lock().client.clone();
         let look_up = |place| client.lookup(place);
         let (place, found, _occupancy) = loop {
@@ -205,9 +207,10 @@ impl Draft {
             return require(dir.access, Access::WRITE);
         };
         require(file.access, permissions_for(creation.route.flags))?;
-        let has_shown_nothing = is_awaited || (!creation.truncates() && self.size() == 0);
+        let has_shown_nothing = !creation.truncates() && self.size() == 0;
         if creation.truncates() {
-            self.outline.lock().truncate_found(file, found.time, is_awaited);
+            self.outline.lock().truncate_found(file, found.time, false);
+            work.met_by_open = Some(Box::new(Timed { time: found.time, value: file.clone() }));
         } else if creation.appends() && self.size() > 0 {
             self.outline.lock().adopt(file);
         } else {

@@ -91,6 +91,8 @@ struct Work {
     undo: Option<Undo>,
     guards: Guards,
     refused_write: Option<RefusedWrite>,
+    /// The file that its truncating open has met in the primary after it had returned, until the first save.
+    met_by_open: Option<Box<Timed<tidewater_protocol::File>>>,
     /// Why the last save failed, if it did.
     last_failure: Option<Error>,
     /// When that save ended.
@@ -181,6 +183,7 @@ impl Draft {
             last_failure,
             tried_at: None,
             refused_write: None,
+            met_by_open: None,
             failure,
             is_outdated,
             is_marked: false,

@@ -411,7 +411,7 @@ impl Draft {
         self.desk.stats.count_save(size - from);
         self.desk.note_saved(&place, matches!(onto, Onto::Append(_)));
         self.desk.locks.note_saved(Timed { time, value: version });
-        *self.creation.lock() = None;
+        (*self.creation.lock(), work.met_by_open) = (None, None);
         if let Some(claim) = work.claim.take() {
             claim.saved();
         }

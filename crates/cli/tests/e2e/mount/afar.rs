@@ -224,6 +224,23 @@ fn an_open_finds_the_file_that_its_region_does_not_show_yet() {
     );
 }
 
+#[test]
+fn a_truncating_redirection_that_a_cut_catches_fails_its_command() {
+    run(
+        &far_machine(""),
+        r#"
+        os.mkdir("west/d")
+        relay = int(read("tw/run/relay.pid").split()[0])
+        os.kill(relay, signal.SIGSTOP)
+        shell("echo old >> east/d/f")
+        assert subprocess.run("echo new > west/d/f", shell=True).returncode != 0
+        os.kill(relay, signal.SIGCONT)
+        eventually(lambda: exists("west/d/f"))
+        assert read("west/d/f") == read("east/d/f") == b"old\n"
+        "#,
+    );
+}
+
 /// The relay is stopped, so that the open comes before the west can know of a cut.
 #[test]
 fn a_stream_whose_path_was_never_confirmed_is_not_saved_by_it_after_a_restart() {
