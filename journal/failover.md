@@ -31,3 +31,38 @@ These are too few runs to prove the gain. No run had an error, or a second below
 
 - **Shorten the 400 ms of silence.** A busy machine stalls a process for a good part of that, and an election costs more than it saves.
 - **Stand at once when a connection is refused.** That helps only after a `kill`, and the bound must hold for a pause or a dead machine too.
+
+## A second, quicker failure detector
+
+The bound became 250 ms in the primary, and that and two round trips elsewhere. So both things that we had refused are now built, with guards against what made us refuse them (`consensus/node/suspicion.rs`).
+
+| Option | |
+|---|---|
+| Shorter pulses | Not built. Every timer counts them, and an earlier trial at 15 ms doubled the cost of idle nodes. |
+| A shorter silence for every purpose | Not built. A leader whose two followers stall would step down, and learners' links would flap. |
+| **A detector of its own, which only starts elections** | Ticks of 10 ms, between voters, and only for 800 ms after a command was logged. An idle cluster sends nothing more, and still takes 400 ms. |
+
+A voter is a suspect after 150 ms of silence in which it was asked for a sign of life, or after 30 ms if its connection has closed. Three things keep a loaded machine steady. The pre-vote needs most voters to suspect it.
+Patience is four times the node's own longest stall of the last 5 s. And once a suspect has spoken again within 400 ms, silence is no ground for 30 s.
+
+The election alone would have gained little:
+
+- Voters come to suspect a moment apart, and a refused pre-vote cost 150 ms. It is now repeated at each tick. A voter whose log is longer than the candidate's no longer waits out that one's turn.
+- Forwarders and the coordinator waited 500 ms for a paused leader. They now give it up when their own replica names another, and a forwarded write goes there under the same id.
+- A dead learner held up its region's writes for its lease of 500 ms. While the mark rises briskly a learner now asks for half of that. The holder chooses, so both ends agree on each lease's length, and a slow or idle node keeps the long one.
+
+`scripts/bench-crowd --fault` at 20,000 a second from 1,500 clients, six cores for the servers, no LTO, compilers on the machine's other cores. **One run each, and not at 70% of the full crowd's peak.** No call failed.
+The client was still the old one, which takes 300 ms to leave a paused node.
+
+| Longest wait in any region, ms | Before | After | After its return |
+|---|---|---|---|
+| The coordinator's leader is killed | 912 | 269 | 275 |
+| It is paused | | 399 | 374 |
+| A learner in the west is killed | | 260 | 194 |
+| It is paused | 573 | 394 | 172 |
+
+**What it broke.** More envelopes changed one test's luck, and so showed [bug 1550](bugs/1550-leaders-went-round-when-every-disk-was-slow.md). And in the simulator's two scenarios of an old disk, the save during the cut now ends before
+the old leader has stepped down. With `VoteWhileUnproven` planted, that leader logged the copy of the save that the cut had held up, so the bug showed as replicas that differ, and not as the lost file that the test demands. The real code passed.
+Each scenario now runs twice: with a cut that lasts a second longer and the old demand, and as it was, where any violation counts as catching the bug.
+
+**Left.** A new leader probes each learner before it feeds it, which can cost a write from afar another round trip. A write from afar that meets the hand-over to a returning node takes a second one.
