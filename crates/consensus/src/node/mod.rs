@@ -19,7 +19,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tidewater_buffers::prefetch;
 use tidewater_protocol::node::{Committed, Trust};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::transition::LogExtent;
@@ -183,13 +182,7 @@ impl<M: Machine> Node<M> {
                 self.serials.handle_hearsay(node, serial);
             }
         }
-        let mut messages = envelope.messages.into_iter();
-        while let Some((group, message)) = messages.next() {
-            if let Some(&(later, _)) =
-                messages.as_slice().get(1).filter(|it| !self.resting.has(it.0))
-            {
-                self.prefetch(later);
-            }
+        for (group, message) in envelope.messages {
             if !self.cx.shared.has_place_for(group) || !message.is_well_formed() {
                 tracing::warn!(%from, %group, "dropped a malformed message");
             } else if self.schedule.admits(&message) {
@@ -230,9 +223,7 @@ impl<M: Machine> Node<M> {
         let is_calm = !self.cx.links.take_has_mended()
             && !self.cx.must_hand_over()
             && self.cx.links.count_missed(&self.voters) == 0;
-        let due = if is_calm { awake } else { self.resting.due(self.cx.pulse, false) };
-        for (number, &group) in due.iter().enumerate() {
-            due.get(number + 1).inspect(|&&next| self.prefetch(next));
+        for group in if is_calm { awake } else { self.resting.due(self.cx.pulse, false) } {
             let (replica, cx) = self.wake(group).expect("a replica is never removed");
             if is_beat {
                 replica.announce(cx);
@@ -380,12 +371,6 @@ impl<M: Machine> Node<M> {
         let is_led = live.any(|replica| replica.leader().is_some());
         let heard = voters.clone().filter_map(offset).collect();
         shared.clock.handle_pulse(heard, voters.count(), is_led);
-    }
-
-    /// A round has about one entry for each group, so a replica is seldom in the processor's cache.
-    fn prefetch(&self, group: GroupId) {
-        self.replicas.get(&group).inspect(|replica| prefetch::<Replica<M>>(replica));
-        _ = self.cx.shared.group(group).map(prefetch);
     }
 
     /// The group's replica, which this turn will then advance.

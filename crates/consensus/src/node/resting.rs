@@ -27,10 +27,6 @@ impl Resting {
         place_of(&mut self.0, group).replace((group, rest))?.1
     }
 
-    pub fn has(&self, group: GroupId) -> bool {
-        matches!(self.0.get(group.number() as usize), Some(Some((_, Some(_)))))
-    }
-
     /// The groups that need this pulse. All do unless the node `is_calm`.
     pub fn due(&self, pulse: u64, is_calm: bool) -> Vec<GroupId> {
         let is_silent = |rest: &Rest| {
