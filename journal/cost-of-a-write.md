@@ -38,7 +38,7 @@ The slower flushes cost each node some tens of megabytes, and a restart applies 
 
 ## Wrong guesses
 
-- *That the allocator's 15% of the profile could be had.* With the stack `malloc` fell from 6% of the samples to under 3%, and most of the misses moved to whoever touched the block next.
+- *That the allocator's 15% of the profile could be had.* With the stack `malloc` fell from 6% of the samples to 3%. We suppose that many misses only move to whoever touches the block next.
 - *That 256 cold groups are the cost.* A cluster of 16 shards, side by side, took only 4% less.
 
 ## Stalls
