@@ -41,6 +41,14 @@ Two things did change for every cluster. The tide mark waits for the coordinator
 - A lost primary that ran on has counted the outage, and the survivors have not. On rejoining, its clock would have aged every lock and open file by that much. A node now drops its clock when it enters an epoch.
 - `rejoin` waited until a client of that region had synced. A region that was still cut off synced with itself at once, and the command said that all was well. The test on a mount found it, by forgetting to heal the cut.
 - The clock first went with every call of a voter. A test that counts the bytes between regions found 24.
+- Faster failover, written at the same time, gave calls to leaders a path of their own, with no clock. The scenario of `CallWithoutClock` failed as soon as the two met.
+- `check` went by the cluster file, and so failed on the lost region. We found that by hand.
+
+## What was measured
+
+On real processes under the main job, the longest write in two moves took 3.1 s, so **the goal of 3 s is just missed** (one run, a debug build). The simulator's worst was 3.3 s while the command polled both regions after the pause,
+and is below 3 now that the pause's own replies give the logs' ends. We did not measure what the real 3.1 s consist of. Candidates are the restart, the 400 ms before a first election, and a client's
+500 ms between two fetches of the map. What the held flush and the clocks cost a write was counted, as above, and not timed.
 
 ## How it is tested
 
@@ -63,4 +71,6 @@ The runbook's part on a lost primary founded a second cluster and copied the tre
 
 - `ConfirmSite` from afar now waits for the tide mark, since blocks are erased on its word. No planted bug covers that, nor the first epoch of new sites.
 - A volume's number is its place in a table, so one that only the lost region knew of is given out again. Its sites begin at a later epoch.
+- The version before a lost append is not held beyond the retention period, though one that was replaced is.
+- `bench` starts clients in every region of the cluster file, a lost one too.
 - There is no mode in which the primary acknowledges only what another region has.

@@ -73,7 +73,12 @@ impl Check {
         let file = &options.cluster_file()?;
         let regions = match options.region() {
             Some(name) => vec![file.region(Some(name))?],
-            None => file.regions.iter().collect(),
+            None if file.regions.len() == 1 => file.regions.iter().collect(),
+            None => {
+                let map = options.reader_anywhere().await.context("cannot check any region")?.map();
+                // The file goes on naming a region that was declared lost.
+                file.regions.iter().filter(|it| map.region_named(&it.name).is_some()).collect()
+            }
         };
         let depth = match (self.tree_only, self.contents) {
             (true, _) => Depth::Tree,

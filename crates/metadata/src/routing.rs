@@ -104,7 +104,7 @@ impl Node {
         };
         tokio::select! {
             biased;
-            reply = self.call_peer(peer.clone(), call) => reply,
+            reply = self.call_node(node, call) => reply,
             () = deposed => Err(RpcError::Lost),
         }
     }
@@ -146,7 +146,7 @@ impl Node {
         unless_silent(&peer, MAX_SILENCE, crate::epoch_gate::call(self, node, &peer, call)).await
     }
 
-    /// The same, for a node that need not be in the map.
+    /// The same, for a node that need not be in the map. It carries no clock, so no log entry may follow from it.
     pub async fn call_peer<C: Call>(&self, peer: Peer, call: &C) -> Result<C::Reply, RpcError> {
         self.call_unless_silent(peer, call, MAX_SILENCE).await
     }

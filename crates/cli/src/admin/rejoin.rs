@@ -29,7 +29,7 @@ pub struct Rejoin {
     /// The region
     #[arg(value_name = "REGION")]
     name: String,
-    /// First copy the files that were saved, moved or changed there after the cut into this directory
+    /// First copy the regular files that were saved, moved or changed there after the cut into this directory
     #[arg(long, value_name = "DIR")]
     export: Option<PathBuf>,
     /// Do it
