@@ -1,7 +1,10 @@
 //! The lookups and listings that the mount has made lately. A listing answers for all its names, the absent ones too.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tidewater_client::{DirId, Found, FsError, Kind, Listed, Listing, Stat, Time, Timed};
@@ -19,7 +22,14 @@ const CAPACITY_BYTES: u64 = 48 << 20;
 const LOOKUP_BYTES: u64 = 512;
 const ROW_BYTES: u64 = 160;
 
+/// A directory is listed once its lookups have cost about as much as that will: so many, and one more for so many
+/// rows. Guesses.
+const LOOKUPS_PER_LISTING: usize = 3;
+const ROWS_PER_LOOKUP: usize = 50;
+
 pub struct Answers {
+    /// How many lookups in each directory have gone to the cluster, and since when.
+    misses: Cache<DirId, Arc<Mutex<(usize, Instant)>>>,
     lookups: Cache<Place, (Asked, Arc<Answer>), Size>,
     /// The first page of each.
     listings: Cache<DirId, (Asked, Arc<Listing>), Size>,
@@ -50,6 +60,7 @@ impl Default for Answers {
     fn default() -> Answers {
         let items = (CAPACITY_BYTES / LOOKUP_BYTES) as usize;
         Answers {
+            misses: Cache::new(items / 10),
             lookups: Cache::with_weighter(items, CAPACITY_BYTES, Size),
             listings: Cache::with_weighter(items / 100, CAPACITY_BYTES, Size),
         }
@@ -67,6 +78,20 @@ impl Answers {
 
     pub fn listing(&self, dir: DirId) -> Option<(Asked, Arc<Listing>)> {
         self.listings.get(&dir)
+    }
+
+    /// Counts a lookup in `dir` that has no answer here. True for the one in each `period` that should list it instead.
+    pub fn note_miss(&self, dir: DirId, period: Duration) -> bool {
+        let new = || Ok::<_, Infallible>(Arc::new((0, Instant::now()).into()));
+        let Ok(misses) = self.misses.get_or_insert_with(&dir, new);
+        let (mut misses, rows) =
+            (misses.lock(), self.listing(dir).map_or(0, |it| it.1.entries.len()));
+        *misses = if misses.1.elapsed() < period {
+            (misses.0 + 1, misses.1)
+        } else {
+            (1, Instant::now())
+        };
+        misses.0 == LOOKUPS_PER_LISTING + rows / ROWS_PER_LOOKUP
     }
 
     /// The latest that is known of `place`, if that would do for any user.

@@ -76,6 +76,11 @@ impl Unseen {
         Unseen { since: at.checked_sub(LONGEST_WALK), at, reaches_root: false }
     }
 
+    /// Whether a write that has not been refused yet may have begun before a lease had `ended`.
+    pub fn is_first_try_before(self, ended: Option<Instant>) -> bool {
+        self.reaches_root && ended > self.since
+    }
+
     /// Adds the kept names that lead to the steps of a walk, and to the directories at its `ends`.
     pub fn add_to(self, walked: &mut Walked, ends: &[Ino], inodes: &mut Inodes) {
         let (mut steps, mut added) = (Steps::new(), Vec::new());

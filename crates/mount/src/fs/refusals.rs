@@ -131,7 +131,13 @@ impl FileSystem {
         });
         let source = self.walks.source(caller.thread).and_then(|it| Some((it.place, it.seen?)));
         let source = source.as_ref().map(|(at, seen)| (at.name.as_bytes(), seen.is_directory));
+        // A rename's source has no lookup if the kernel keeps its name, as it may a file's.
+        let is_in_the_way = |it: Finding| {
+            matches!(call.action, Action::Rename { keeps_target } if keeps_target || it.kind == Kind::Directory)
+                && call.last_name() == Some(place.name.as_bytes())
+        };
         matches!(found, Err(Error(libc::EACCES)))
+            || (self.cache.is_some() && finding.is_some_and(is_in_the_way))
             || call.may_fail_at(place.name.as_bytes(), finding, source)
             || (found.is_err() && !self.is_surely_end(caller, call, (parent, place)))
     }

@@ -40,9 +40,9 @@ fn warm_reads_ask_no_node_and_a_listing_gives_the_kernel_its_files() {
         def look(top: str) -> list:
             found = [(it.name, it.inode(), it.is_dir(), os.lstat(it.path)) for it in os.scandir(f"{top}/d")]
             return [(*it[:3], it[3][:2], it[3][3:], it[3].st_ctime_ns) for it in found], read(f"{top}/d/7"), exists(f"{top}/d/no")
+        os.makedirs("b/e"), write("b/e/f", b"abc")
         wanted = look("b")
         assert [look("a"), look("a")] == [wanted] * 2
-        os.makedirs("b/e"), write("b/e/f", b"abc")
         fd = os.open("a/e", os.O_RDONLY)
         assert os.listdir(fd) == ["f"]
         [os.kill(it["pid"], signal.SIGKILL) for it in nodes()]
@@ -114,6 +114,20 @@ const STALE_PATHS: &str = r#"
 #[test]
 fn no_write_goes_by_a_stale_path() {
     check("b", STALE_PATHS);
+}
+
+#[test]
+fn nor_back_up_from_a_stale_directory() {
+    let script = r#"
+        for stale_write in os.unlink, lambda path: write(path, b""), lambda path: write(path + "2", b""):
+            os.mkdir("a/d"), write("a/f", b"right")
+            with polled("a/d/../f"):
+                os.rmdir("b/d")
+                with raises(errno.ENOENT):
+                    stale_write("a/d/../f")
+            assert os.listdir("b") == ["f"] and read("b/f") == b"right"
+    "#;
+    Machine::up(ONE_REGION, &["a --cache 1h", "b"]).python_with(HELPERS, script);
 }
 
 #[test]
