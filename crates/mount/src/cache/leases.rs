@@ -13,7 +13,7 @@ use crate::changes::{Changes, Subject};
 use crate::inodes::{Ino, Inodes};
 use crate::steps::Steps;
 
-/// For how long the kernel keeps a directory's name. A busy path renews it for under 2% of its time: journal/mount-cache.md.
+/// For how long the kernel keeps a directory's name. A guess, short enough for a grant to outwait: journal/mount-cache.md.
 const DIRECTORY_LEASE: Duration = Duration::from_millis(8);
 
 /// A lease begins when its caller wakes up to the reply. This allows for that. A guess.
