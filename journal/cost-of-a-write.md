@@ -36,6 +36,13 @@ both met the same noise: 2,600 writes a second of files with no blocks, one pair
 The single runs differ by little more than their noise. **Waits got no shorter, and no run kept the bounds on these cores.** The median `move` in the primary went from 19 to 26 ms to 27 or 28, for which we blame the longer round.
 The slower flushes cost each node some tens of megabytes, and a restart applies up to 10 s of the log again.
 
+Few clients, in one region, in turns of 2 s on cores that tests shared. **The noise could hide a change of a third.** An earlier try, with three regions on full cores, gave 262, 321 and 167 lone creates a second before, and 164, 236 and 74 after.
+
+| | Before | After, with the quicker failover |
+|---|---|---|
+| A lone `create`; `move`, median ms | 0.93, 0.98, 0.77; 2.4, 2.6, 2.7 | 0.79, 1.18, 1.03; 2.4, 2.9, 2.5 |
+| 512 in flight, thousands a second: `create`; `move` | 17, 11, 12; 5.7, 4.7, 5.3 | 16, 13, 13; 5.6, 6.2, 5.9 |
+
 ## Wrong guesses
 
 - *That the allocator's 15% of the profile could be had.* With the stack `malloc` fell from 6% of the samples to 3%. We suppose that many misses only move to whoever touches the block next.

@@ -61,6 +61,8 @@ The client was still the old one, which takes 300 ms to leave a paused node.
 | A learner in the west is killed | | 260 | 194 |
 | It is paused | 573 | 394 | 172 |
 
+Later, on cores that a build and tests had overloaded, the longest wait of a run with a kill was 1,929 ms before and 1,560 after.
+
 **What it broke.** More envelopes changed one test's luck, and so showed [bug 1550](bugs/1550-leaders-went-round-when-every-disk-was-slow.md). And in the simulator's two scenarios of an old disk, the save during the cut now ends before
 the old leader has stepped down. With `VoteWhileUnproven` planted, that leader logged the copy of the save that the cut had held up, so the bug showed as replicas that differ, and not as the lost file that the test demands. The real code passed.
 Each scenario now runs twice: with a cut that lasts a second longer and the old demand, and as it was, where any violation counts as catching the bug.
