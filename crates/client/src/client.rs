@@ -13,16 +13,16 @@ use tidewater_protocol::{ClientId, ClusterMap, GroupId, RegionId, Time, User};
 
 use crate::Result;
 use crate::abandoned::Abandoned;
+use crate::backoff::Backoff;
 use crate::cache::PathCache;
 use crate::clock::Clock;
 use crate::contents::Contents;
-use crate::crowding::Crowding;
+use crate::detector::Detector;
 use crate::guard::Guard;
 use crate::mutate::Recorder;
 use crate::outlook::Posted;
 use crate::pins::{Hold, Pins};
 use crate::retrace::Hop;
-use crate::retry::Pace;
 use crate::routing::Routing;
 use crate::snapshots::SnapshotCache;
 use crate::spread::{BUSY_REQUESTS, Spread};
@@ -69,8 +69,8 @@ pub(crate) struct Shared {
     pub clock: Clock,
     pub routing: Routing,
     pub spread: Spread,
-    pub pace: Pace,
-    pub crowding: Crowding,
+    pub detector: Detector,
+    pub backoff: Backoff,
     pub paths: PathCache,
     pub snapshots: SnapshotCache,
     pub abandoned: Abandoned,

@@ -16,7 +16,8 @@ use tokio::time::{Instant, timeout};
 use crate::client::Shared;
 use crate::clock::{Clock, Reading};
 use crate::contents::Contents;
-use crate::retry::{Pace, Purpose, Retry, SILENCE_LIMIT, deadline_after};
+use crate::detector::{Detector, SILENCE_LIMIT};
+use crate::retry::{Purpose, Retry, deadline_after};
 use crate::routing::Routing;
 use crate::spread::Spread;
 use crate::{Client, Error, Result};
@@ -89,8 +90,8 @@ impl Client {
             clock: Clock::new(reading),
             routing: Routing::new(welcome, &region, addresses, affinity, env.clone())?,
             spread: Spread::new(),
-            pace: Pace::default(),
-            crowding: Default::default(),
+            detector: Detector::default(),
+            backoff: Default::default(),
             abandoned: Default::default(),
             paths: Default::default(),
             snapshots: Default::default(),
@@ -133,8 +134,9 @@ impl Client {
     pub async fn connect_ahead(&self) -> Result<()> {
         let prepare = async |group| {
             self.greet(group).await?;
-            let Shared { routing, peers, pace, .. } = &*self.shared;
-            let route = routing.choose(peers, pace, Purpose::Read, group, Instant::now(), false);
+            let Shared { routing, peers, detector, .. } = &*self.shared;
+            let route =
+                routing.choose(peers, detector, Purpose::Read, group, Instant::now(), false);
             route.peer.prepare_datagrams().await;
             Ok::<_, Error>(())
         };
@@ -313,8 +315,8 @@ async fn first_welcome(
     if seeds.is_empty() {
         return Err(Error::Config("there is no address of a metadata node".into()));
     }
-    let pace = Pace::default();
-    let mut retry = Retry::new(env, &pace, Purpose::Read, deadline);
+    let detector = Detector::default();
+    let mut retry = Retry::new(env, &detector, Purpose::Read, deadline);
     loop {
         let seed = &seeds[(affinity + retry.failures()) % seeds.len()];
         let asked = Instant::now();

@@ -176,7 +176,8 @@ impl Client {
             if let (Some(recorder), Op::Save { .. }) = (&self.recorder, &request.op) {
                 Box::pin(record(recorder, request)).await?;
             }
-            let slowest = self.shared.pace.slowest(Purpose::Write).max(began.elapsed());
+            let slowest =
+                self.shared.detector.expected(Purpose::Write, Instant::now()).max(began.elapsed());
             let left = deadline.saturating_duration_since(Instant::now());
             request.not_after = self.now().max(request.seen) + left.min(MIN_LIFETIME + 2 * slowest);
             request.not_after = request.not_after.min(held_until);

@@ -12,18 +12,14 @@ use tidewater_protocol::node::AwaitLeader;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::client::Shared;
-use crate::retry::{Purpose, SILENCE_LIMIT};
+use crate::detector::{SHORT_SILENCE, SILENCE_LIMIT};
+use crate::retry::Purpose;
 use crate::routing::Route;
-
-/// An attempt is watched from this age on. It is just above the wait bound of a write.
-pub(crate) const FIRST_LOOK: Duration = Duration::from_millis(60);
-
-/// A read goes to the standby after this much silence. A crowded node defers a call in less than half of that.
-pub(crate) const SHORT_SILENCE: Duration = Duration::from_millis(120);
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Returns if the attempt that `began` on `route` had better be given up. While answers are slow it waits twice as long as those.
+/// Returns if the attempt that `began` on `route` had better be given up. While answers are slow, a write waits as
+/// long as those before it asks. A read would be sent twice, so it waits twice as long.
 pub(crate) async fn until_better_node(
     shared: &Shared,
     purpose: Purpose,
@@ -31,7 +27,8 @@ pub(crate) async fn until_better_node(
     route: &Route,
     began: Instant,
 ) {
-    sleep_until(began + 2 * shared.pace.slowest(purpose)).await;
+    let slowest = shared.detector.slowest(purpose, began);
+    sleep_until(began + if purpose == Purpose::Read { 2 * slowest } else { slowest }).await;
     let is_better = match (purpose, route.leading) {
         (Purpose::Read, _) => is_silent_beside_standby(shared, group, route, began).await,
         (Purpose::Write, Some(_)) => has_successor(shared, group, route).await,

@@ -78,7 +78,7 @@ pub(super) struct Patience {
 impl Patience {
     const OF_A_USER: Patience = Patience {
         min_hedge: Duration::from_millis(20),
-        read_silence: crate::retry::SILENCE_LIMIT,
+        read_silence: crate::detector::SILENCE_LIMIT,
         write_silence: Duration::from_secs(1),
         call: Duration::from_secs(15),
         after_missing: Duration::MAX,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::GroupId;
+use tidewater_protocol::{GroupId, ShardId};
 use tidewater_simulator::cluster::Shape;
 use tidewater_simulator::sim::{Death, Route, Side, Trouble};
 use tokio::time::{Instant, sleep};
@@ -115,6 +115,24 @@ fn writes_depend_neither_on_the_wall_clock_nor_on_having_been_busy() {
             sleep(Duration::from_secs(130)).await;
             caller.must(call).await?;
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_write_leaves_a_paused_leader_as_soon_as_another_is_elected() {
+    check(0..6, Shape::default(), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        caller.client.connect_ahead().await.unwrap();
+        caller.mkdir_on("/dir", ShardId(1)).await?;
+        let leader = cluster.leader(ShardId(1).into()).await?;
+        for number in 0..210 {
+            leader.machine.set_paused(number >= 200);
+            let began = Instant::now();
+            caller.must(format!("put /dir/{number} 1")).await?;
+            assert!(began.elapsed() < Duration::from_millis(250), "{:?}", began.elapsed());
+        }
+        leader.machine.set_paused(false);
         Ok(())
     });
 }

@@ -90,6 +90,8 @@ struct Waiting<C> {
     call: C,
     to: ReplyTo,
     arrival: Arrival,
+    /// Later than its arrival, if it has been in the backlog.
+    began: Instant,
     /// Both in case it is handed over after all.
     epoch: PrimaryEpoch,
     message: SmallVec<[u8; 120]>,
@@ -299,7 +301,14 @@ impl<F: FastPath> Round<F> {
             match started {
                 Ok((Progress::Waiting, Some(call))) if has_room => {
                     let (to, message) = (to.clone(), SmallVec::from_slice(message));
-                    self.arrivals.push(Waiting { call, to, arrival, epoch, message });
+                    self.arrivals.push(Waiting {
+                        call,
+                        to,
+                        arrival,
+                        began: self.now,
+                        epoch,
+                        message,
+                    });
                 }
                 ended => self.finish(to, arrival, epoch, message, ended.map(|it| it.0)),
             }
@@ -338,12 +347,10 @@ impl<F: FastPath> Round<F> {
         }
         // The calls of one packet lie together, and their replies share one too.
         let mut unsealed: Option<ReplyTo> = None;
-        waiting.retain_mut(|Waiting { call, to, arrival, epoch, message }| {
+        waiting.retain_mut(|Waiting { call, to, arrival, began, epoch, message }| {
             unsealed.take_if(|it| !it.is(to)).inspect(|it| self.outgoing.seal(it));
-            let (waited, reply) = (
-                self.now - arrival.arrived,
-                self.outgoing.reply(to, arrival.id, arrival.is_repeat),
-            );
+            let (waited, reply) =
+                (self.now - *began, self.outgoing.reply(to, arrival.id, arrival.is_repeat));
             let is_costly = || Method::from_number(arrival.method).is_some_and(Method::is_costly);
             let polled = match self.intake.has_had_its_share(to.uid) && is_costly() {
                 true => Ok(Progress::LeftToHandler),

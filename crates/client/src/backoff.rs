@@ -1,4 +1,6 @@
-//! Backing off from a replica set that is overloaded, over all of a client's calls.
+//! Backing off from a replica set that is overloaded, over all of a client's calls. There is no socket or clock in here.
+//!
+//! A node that is short of time says so, and when to come back. This is for a queue in the network, which no node can see.
 //!
 //! A call that fails costs many times the packets of one that is answered: it goes to each node,
 //! dials, pings, asks for the map and repeats itself. So a load that a set bears with ease can keep it
@@ -29,7 +31,7 @@ const MIN_SPELL: Duration = Duration::from_secs(2);
 const SIGNS_COUNT_FOR: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
-pub(crate) struct Crowding {
+pub(crate) struct Backoff {
     /// Whether there are any `spells`, so that other times cost no lock.
     has_spells: AtomicBool,
     /// By the first node of each replica set.
@@ -42,11 +44,11 @@ pub(crate) struct Crowding {
 struct Spell {
     /// When the first of those began.
     began: Instant,
-    backoff: Option<Backoff>,
+    hold: Option<Hold>,
 }
 
 #[derive(Clone, Copy)]
-struct Backoff {
+struct Hold {
     /// When two nodes were last seen to be slow.
     crowded_at: Instant,
     pause: Duration,
@@ -64,7 +66,7 @@ pub(crate) struct Signs {
     pub slow_nodes: usize,
 }
 
-impl Crowding {
+impl Backoff {
     /// The part of a round trip that is no queue's.
     pub fn distance(&self) -> Duration {
         Duration::from_micros(self.quickest_us.load(Ordering::Relaxed))
@@ -92,41 +94,46 @@ impl Crowding {
         call_began: Instant,
         attempt_began: Instant,
         signs: Signs,
+        now: Instant,
         random: impl FnOnce() -> u64,
     ) -> bool {
-        let (mut spells, now) = (self.spells.lock(), Instant::now());
+        let mut spells = self.spells.lock();
         self.has_spells.store(true, Ordering::Relaxed);
-        let spell = spells.entry(signs.set).or_insert(Spell { began: call_began, backoff: None });
-        let last = spell.backoff(signs);
+        let spell = spells.entry(signs.set).or_insert(Spell { began: call_began, hold: None });
+        let last = spell.hold(signs, now);
         let is_crowded =
-            spell.is_late(signs) && signs.slow_nodes >= 2 && now - spell.began >= MIN_SPELL;
+            spell.is_late(signs, now) && signs.slow_nodes >= 2 && now - spell.began >= MIN_SPELL;
         let crowded_at = is_crowded.then_some(now).or(last.map(|it| it.crowded_at));
-        spell.backoff = crowded_at.map(|crowded_at| match last {
+        spell.hold = crowded_at.map(|crowded_at| match last {
             // Attempts that were under way together count once.
-            Some(last) if attempt_began < last.until => Backoff { crowded_at, ..last },
+            Some(last) if attempt_began < last.until => Hold { crowded_at, ..last },
             _ => {
                 let pause = last.map_or(MIN_PAUSE, |it| MAX_PAUSE.min(2 * it.pause));
                 let until = now + pause - pause * (random() % 256) as u32 / 512;
-                Backoff { crowded_at, pause, until }
+                Hold { crowded_at, pause, until }
             }
         });
-        spell.backoff.is_some()
+        spell.hold.is_some()
+    }
+
+    /// Whether any set has failed a call, and answered none since.
+    pub fn has_failures(&self) -> bool {
+        self.has_spells.load(Ordering::Relaxed)
     }
 
     /// If the client is backing off, when its next attempt may begin. That may have passed.
-    pub fn resumes_at(&self, signs: impl FnOnce() -> Signs) -> Option<Instant> {
-        let signs = self.has_spells.load(Ordering::Relaxed).then(signs)?;
-        Some(self.spells.lock().get(&signs.set)?.backoff(signs)?.until)
+    pub fn resumes_at(&self, signs: Signs, now: Instant) -> Option<Instant> {
+        Some(self.spells.lock().get(&signs.set)?.hold(signs, now)?.until)
     }
 }
 
 impl Spell {
-    fn is_late(&self, signs: Signs) -> bool {
-        signs.late_pong.is_some_and(|came| came >= self.began && came.elapsed() < SIGNS_COUNT_FOR)
+    fn is_late(&self, signs: Signs, now: Instant) -> bool {
+        signs.late_pong.is_some_and(|came| came >= self.began && now - came < SIGNS_COUNT_FOR)
     }
 
-    fn backoff(&self, signs: Signs) -> Option<Backoff> {
-        self.backoff.filter(|it| self.is_late(signs) && it.crowded_at.elapsed() < SIGNS_COUNT_FOR)
+    fn hold(&self, signs: Signs, now: Instant) -> Option<Hold> {
+        self.hold.filter(|it| self.is_late(signs, now) && now - it.crowded_at < SIGNS_COUNT_FOR)
     }
 }
 
@@ -143,34 +150,37 @@ mod tests {
     }
 
     /// The pause after an attempt that has just failed.
-    fn fail(crowding: &Crowding, signs: Signs) -> Option<Duration> {
+    fn fail(backoff: &Backoff, signs: Signs) -> Option<Duration> {
         let now = Instant::now();
-        crowding.handle_failure(now - MIN_SPELL, now, signs, || 0);
-        crowding.resumes_at(|| signs).map(|until| until - now)
+        backoff.handle_failure(now - MIN_SPELL, now, signs, now, || 0);
+        backoff.resumes_at(signs, now).map(|until| until - now)
     }
 
     #[tokio::test(start_paused = true)]
     async fn neither_one_slow_node_nor_silence_alone_is_a_crowd() {
-        assert_eq!(fail(&Crowding::default(), signs(true, 1)), None);
-        assert_eq!(fail(&Crowding::default(), signs(false, 3)), None);
+        assert_eq!(fail(&Backoff::default(), signs(true, 1)), None);
+        assert_eq!(fail(&Backoff::default(), signs(false, 3)), None);
     }
 
     #[tokio::test(start_paused = true)]
     async fn nor_is_a_set_that_has_only_just_failed_a_call() {
         let now = Instant::now();
-        assert!(!Crowding::default().handle_failure(now, now, signs(true, 2), || 0));
+        assert!(!Backoff::default().handle_failure(now, now, signs(true, 2), now, || 0));
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_pause_doubles_until_an_answer_or_a_timely_pong() {
-        let crowding = Crowding::default();
+        let backoff = Backoff::default();
         for pause in [MIN_PAUSE, MAX_PAUSE, MAX_PAUSE] {
-            assert_eq!([(); 2].map(|()| fail(&crowding, signs(true, 2))), [Some(pause); 2]);
+            assert_eq!([(); 2].map(|()| fail(&backoff, signs(true, 2))), [Some(pause); 2]);
             advance(pause).await;
         }
-        assert_eq!(crowding.resumes_at(|| signs(false, 2)), None);
-        assert_eq!(crowding.resumes_at(|| Signs { set: NodeId(4), ..signs(true, 2) }), None);
-        crowding.handle_answer(SET);
-        assert_eq!(crowding.resumes_at(|| signs(true, 2)), None);
+        assert_eq!(backoff.resumes_at(signs(false, 2), Instant::now()), None);
+        assert_eq!(
+            backoff.resumes_at(Signs { set: NodeId(4), ..signs(true, 2) }, Instant::now()),
+            None
+        );
+        backoff.handle_answer(SET);
+        assert_eq!(backoff.resumes_at(signs(true, 2), Instant::now()), None);
     }
 }
