@@ -33,6 +33,10 @@ const REST_IF_BLOCKED: Duration = Duration::from_secs(30);
 const BUSY_COUNTS_FOR: Duration = Duration::from_secs(3);
 const BUSY_PATIENCE: Duration = Duration::from_millis(700);
 
+/// A queue in the network shows only in a late pong, which counts in the same way until a timely one comes. This outlasts
+/// the rests of a quiet client.
+const LATE_PONG_COUNTS_FOR: Duration = Duration::from_secs(10);
+
 pub enum Datagrams {
     Unused {
         reads: u8,
@@ -202,7 +206,9 @@ impl Link {
         if state.down.is_some() {
             return None;
         }
-        let is_busy = busy_until.is_some_and(|until| now < until + BUSY_COUNTS_FOR);
+        let late_pong = state.lag.late_pong(Duration::ZERO);
+        let is_busy = busy_until.is_some_and(|until| now < until + BUSY_COUNTS_FOR)
+            || late_pong.is_some_and(|came| now < came + LATE_PONG_COUNTS_FOR);
         if is_busy && schedule.age() < BUSY_PATIENCE {
             return Some(Signs::None);
         }
