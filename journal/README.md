@@ -48,6 +48,8 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [unfinished-versions](unfinished-versions.md): keeping what a mount could not save
 - [read-port](read-port.md): reads that run to completion, in batches
 - [rounds](rounds.md): consensus, seals and the tide mark in rounds for a whole node
+- [cost-of-a-write](cost-of-a-write.md): what a write costs after that, and the little that made it cheaper
+- [changing-the-primary](changing-the-primary.md): moving the primary, promoting a survivor, and why the cut is consistent
 - [listing-past-tombstones](listing-past-tombstones.md): listing a directory that has lost many names, and encoded pages
 - [spreading-directories](spreading-directories.md): directories that are published from one name
 - [snapshots](snapshots.md): pictures of a subtree, and a `check` in bounded memory
@@ -69,6 +71,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [returning-disks](returning-disks.md): disks that come back older than they were, or in other machines
 - [last-copies](last-copies.md): disks that return after they were given up, lost spans, and a `status` that tells the truth
 - [shared-bytes](shared-bytes.md): a file made of other files' stored bytes, for multipart uploads
+- [slices](slices.md): a patched version opens no byte that it lacks
 - [large-registry](large-registry.md): the registry at 60,000 disks
 - [racks](racks.md): placing blocks so that a rack can fail
 - [small-files-in-batches](small-files-in-batches.md): copying and confirming many short spans in one call
@@ -108,6 +111,8 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [read-ahead](read-ahead.md): fetching at most twice what is read
 - [streaming-without-a-spool](streaming-without-a-spool.md): large files in bounded memory, and storing only what changed
 - [disk-cache](disk-cache.md): a cache on the compute node's disk
+- [mount-cache](mount-cache.md): names that the kernel may keep, with writes that are never stale
+- [floods](floods.md): keeping the excess in the clients, and fair shares
 
 ## Testing and measuring
 
@@ -132,6 +137,8 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [figures-of-06cc586](figures-of-06cc586.md): the figures of 06cc586, with the ported benchmarks
 - [review-of-changed-tests](review-of-changed-tests.md): a review of the changed tests, and the save rules in everyday use
 - [the-crowd-after-datagrams](the-crowd-after-datagrams.md): 40,000 clients at 200,000 calls a second, and a collapse
+- [where-the-crowds-time-goes](where-the-crowds-time-goes.md): a profile at full size, and what came of it
+- [separate-machines](separate-machines.md): real power cuts, lost packets, and growth with the replica sets
 - [second-review-of-changed-tests](second-review-of-changed-tests.md): the tests that the speed work changed
 
 ## The shelved work
