@@ -63,6 +63,10 @@ Before, the heavier case took 30 to 40 s to recover. Now its worst second served
 So only one old rule went, the flight to TLS. The last two rows are there for a dead node, not for a crowd. The rule about dials failed only on a fifth seed, which the first row did not run, so it may be needless.
 The heavier case either holds or collapses, and one seed says little: we removed two rules on the word of the first, and put them back.
 
+That was before elections became faster. With those the heavier case failed in CI, and on two seeds of five it never recovered. By our reading, each slow read was pinged, repeated twice, and then taken for blocked.
+A late pong now counts as word that the node is busy. All of seven seeds then recover, one only to 92%, but **four still collapse first**. In the one that we looked at, nothing is served for 8 s, from 7 s after the dead node's *return*.
+We suspect its former clients, who all dial it within a few seconds. Spreading those out is the next thing to try. On the next build the same seed collapsed 29 s after the return, and recovered only just in time, so the load is near the edge even with no fault.
+
 We take the standby for the main gain. A client with a ticket for a second node fails over with one packet, where a dial, a greeting and a ticket took eight.
 
 ## What failed, and wrong guesses
@@ -73,10 +77,12 @@ We take the standby for the main gain. A client with a ticket for a second node 
 - **Spacing returns by packets only.** Full packets came back faster than they could be served: 24,490 deferrals for 20,000 calls.
 - **That three times the slowest read would be a safer limit on silence.** The heavier case fell to 41%.
 - **Asking for a leader's successor only after twice the slowest write.** One write of 125 ms, seconds earlier, made a failover take 262 ms.
+- **Leaving any attempt early.** With a slow disk, a listing took 200 to 280 ms. Each attempt was dropped at 120 ms for a standby that routing then passed over, and one seed's client made no progress for 110 s.
+  Only a first attempt is left early now, and its answer is still taken.
 
 ## Left
 
-- Three times the peak, and the whole crowd, were not run.
+- Three times the peak, and the whole crowd, were not run. Fair shares are shown only in the simulator: in the one run on real processes, other work took over half of the cores, and the light user waited for seconds.
 - Held calls go oldest first, so what is served in a long flood is not prompt. Newest first would starve a mount's blocked callers.
 - A deferred read stays with its node, even if another has room.
 - Reads over TLS are not shared out by user, and consensus has no priority over clients' connections.

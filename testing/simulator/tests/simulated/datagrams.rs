@@ -122,6 +122,29 @@ fn a_client_that_has_lived_a_while_leaves_a_paused_node_for_its_standby() {
 }
 
 #[test]
+fn a_read_that_has_left_one_node_waits_for_a_slow_answer_from_the_next() {
+    check(0..3, Shape { regions: 2, learners: 3, ..Shape::default() }, async |cluster| {
+        let (caller, nodes) = (cluster.caller(WEST).await?, cluster.nodes(WEST, NodeKind::Meta));
+        caller.must("put /file 1").await?;
+        for node in &nodes {
+            caller.client.peers().at(node.machine.name()).near().prepare_datagrams().await;
+        }
+        for node in &nodes {
+            // The client forgets its slow answers meanwhile.
+            sleep(Duration::from_secs(11)).await;
+            let lag = cluster.world.afflict(Route::around(Side::Clients), Trouble::Lag(90 * MS));
+            node.machine.set_paused(true);
+            let before = caller.client.requests();
+            waits(&caller.client, 1).await;
+            assert!(caller.client.requests() - before <= 2);
+            node.machine.set_paused(false);
+            cluster.world.mend(lag);
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_stall_of_all_nodes_does_not_send_reads_to_the_connection() {
     check(0..2, Shape::default(), async |cluster| {
         let (client, voters) = (reader(cluster).await?, cluster.voters(GroupId::Coordinator));
