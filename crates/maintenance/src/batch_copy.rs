@@ -16,7 +16,7 @@ use tidewater_protocol::block::{
     BlockId, BlockServiceError, ConfirmBlock, ConfirmBlocks, ReadBlocks, SpanId, WriteBlock,
     WriteBlocks,
 };
-use tidewater_protocol::volume::{DiskAt, Site};
+use tidewater_protocol::volume::{DiskAt, Geometry, Site};
 use tidewater_protocol::{NodeId, RegionId};
 use tokio::time::timeout;
 
@@ -89,9 +89,13 @@ impl Member {
     }
 
     /// Where its data blocks are abroad, if they are needed.
-    fn sources(&self) -> Vec<(usize, DiskAt)> {
-        let needed = if self.lacking.is_empty() { 0 } else { self.id.geometry.data() };
-        self.abroad.holders().take(needed).collect()
+    fn sources(&self, keeper: &Maintenance) -> Vec<(usize, DiskAt)> {
+        let is_heard = |node| !keeper.mirror.is_silent(node);
+        match self.id.geometry {
+            _ if self.lacking.is_empty() => Vec::new(),
+            Geometry::Copies => Vec::from_iter(keeper.courier.sources.best(&self.abroad, is_heard)),
+            code => self.abroad.holders().take(code.data()).collect(),
+        }
     }
 }
 
@@ -145,7 +149,15 @@ impl Batch<'_> {
         let keeper = self.keeper;
         let ask = |node, items: Vec<Item>| async move {
             let call = ReadBlocks(items.iter().map(|it| (it.at.disk, it.block)).collect());
-            let reply = keeper.ask_for_many(node, call, Bytes::new()).await;
+            let bytes = items.iter().map(|it| it.block.span.block_bytes()).sum();
+            let read = |ahead: usize| {
+                keeper.ask_on(
+                    (ahead / crate::sources::knob("LANE", usize::MAX)).min(4) as u8,
+                    node,
+                    call,
+                )
+            };
+            let reply = keeper.courier.sources.queue(node, bytes, read).await;
             let (outcomes, mut payload) = reply.unwrap_or_default();
             let cut = |(outcome, item): (Result<(), _>, Item)| {
                 outcome.map(|()| payload.split_to(payload.len().min(item.block.span.block_bytes())))
@@ -153,7 +165,7 @@ impl Batch<'_> {
             outcomes.into_iter().zip(items).map(cut).collect()
         };
         let mut data: Vec<_> = self.members.iter().map(|it| (it.id, Vec::new())).collect();
-        let mut answers = self.ask_each_node(Member::sources, ask).await;
+        let mut answers = self.ask_each_node(|it| it.sources(keeper), ask).await;
         answers.sort_by_key(|(item, _)| item.block.index);
         for (item, answer) in answers {
             data[item.position].1.extend(answer.and_then(Result::ok));
@@ -195,7 +207,7 @@ impl Batch<'_> {
     /// Calls each node once, about the `blocks` of all members that are still in. A failed call gives no answers.
     async fn ask_each_node<T, F: Future<Output = Vec<T>>>(
         &self,
-        blocks: fn(&Member) -> Vec<(usize, DiskAt)>,
+        blocks: impl Fn(&Member) -> Vec<(usize, DiskAt)>,
         ask: impl Fn(NodeId, Vec<Item>) -> F,
     ) -> Vec<(Item, Option<T>)> {
         let mut by_node = BTreeMap::<NodeId, Vec<Item>>::new();

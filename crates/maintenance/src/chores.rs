@@ -113,7 +113,7 @@ impl Grouping {
         let (last, mut bytes) = (group.iter().rev().take(MAX_BATCH_BLOCKS), 0);
         let fits = |begun: &&Begun| {
             bytes += begun.chore.layout.size();
-            bytes <= MAX_BATCH_BYTES as u64
+            bytes <= crate::sources::knob("BATCH", MAX_BATCH_BYTES) as u64
         };
         match self {
             Grouping::Erasures => last.count(),
@@ -207,7 +207,7 @@ struct Allowances {
 impl Maintenance {
     pub async fn follow_chores(self: Arc<Self>) {
         self.mirror.caught_up().await;
-        let allowance = || Arc::new(Semaphore::new(MAX_UNDER_WAY));
+        let allowance = || Arc::new(Semaphore::new(crate::sources::knob("WAY", MAX_UNDER_WAY)));
         let allowances = Allowances { new: allowance(), failed: allowance() };
         loop {
             let sets = self.client.map().sets(self.region).len();
@@ -409,7 +409,8 @@ impl Follower {
     /// In a backlog each batch reads from one node. On a full link TCP starves some connections, and batches that
     /// each waited for all of them would leave the link idle.
     fn split_by_source(&self, grouping: Grouping, group: Vec<Begun>) -> Vec<Vec<Begun>> {
-        let is_backlog = grouping.batch_len(&group) < group.len();
+        let is_backlog =
+            grouping.batch_len(&group) < group.len() || self.keeper.courier.sources.is_any_long();
         let (Grouping::ShortCopies(origin), true) = (grouping, is_backlog) else {
             return vec![group];
         };

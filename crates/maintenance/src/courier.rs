@@ -28,6 +28,7 @@ use crate::keeper::{Maintenance, TaskError};
 use crate::kept::{Limits, TtlCache};
 use crate::lending::reply;
 use crate::mirror::POLL_PERIOD;
+use crate::sources::SourceQueues;
 
 /// How many bytes of the backlog may be under way. A link of 150 ms and 400 MB/s holds 60 MB, and as
 /// much again is being coded and stored.
@@ -53,6 +54,7 @@ const HOLDING_AGES: Duration = Duration::from_millis(100);
 pub struct SpanFetcher {
     trips: Mutex<HashMap<SpanId, Trip>>,
     kept: Mutex<TtlCache<SpanId, Arc<CodedSpan>>>,
+    pub sources: SourceQueues,
     backlog_bytes: Semaphore,
     urgent_bytes: Semaphore,
 }
@@ -74,6 +76,7 @@ impl SpanFetcher {
         SpanFetcher {
             trips: Mutex::default(),
             kept: Mutex::new(TtlCache::new(KEPT_SPANS)),
+            sources: SourceQueues::default(),
             backlog_bytes: Semaphore::new(BACKLOG_BYTES),
             urgent_bytes: Semaphore::new(URGENT_BYTES),
         }

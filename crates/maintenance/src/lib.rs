@@ -44,6 +44,7 @@ mod restarts;
 mod rollback;
 mod scrub;
 mod slices;
+mod sources;
 mod strays;
 mod tide;
 mod volume_table;
