@@ -150,13 +150,7 @@ impl Batch<'_> {
         let ask = |node, items: Vec<Item>| async move {
             let call = ReadBlocks(items.iter().map(|it| (it.at.disk, it.block)).collect());
             let bytes = items.iter().map(|it| it.block.span.block_bytes()).sum();
-            let read = |ahead: usize| {
-                keeper.ask_on(
-                    (ahead / crate::sources::knob("LANE", usize::MAX)).min(4) as u8,
-                    node,
-                    call,
-                )
-            };
+            let read = keeper.ask_for_many(node, call, Bytes::new());
             let reply = keeper.courier.sources.queue(node, bytes, read).await;
             let (outcomes, mut payload) = reply.unwrap_or_default();
             let cut = |(outcome, item): (Result<(), _>, Item)| {

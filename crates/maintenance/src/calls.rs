@@ -133,16 +133,6 @@ impl Maintenance {
         self.patiently(node, call).await
     }
 
-    pub async fn ask_on(
-        &self,
-        lane: u8,
-        node: NodeId,
-        call: tidewater_protocol::block::ReadBlocks,
-    ) -> Result<(Vec<Result<(), BlockServiceError>>, Bytes), TaskError> {
-        let (map, io) = (self.client.map(), self.background.clone().on_lanes(lane..lane + 1));
-        self.patiently(node, || io.call_node(&map, node, &call, Bytes::new())).await
-    }
-
     /// Makes a call about a block unless its node is silent, and again while that is busy.
     async fn patiently<T, F>(&self, node: NodeId, call: impl Fn() -> F) -> Result<T, TaskError>
     where

@@ -28,6 +28,9 @@ use crate::keeper::{Maintenance, TaskError};
 /// allows some thousands of small files a second on each node.
 const MAX_UNDER_WAY: usize = 2048;
 
+/// The most bytes in a batch of copies. None counts until all have come, and a starved connection takes seconds over this many.
+const BATCH_BYTES: usize = MAX_BATCH_BYTES / 4;
+
 /// How many spans of one file may be under way. They are spread over the region's couriers.
 const SPANS_AT_ONCE: usize = 32;
 
@@ -113,7 +116,7 @@ impl Grouping {
         let (last, mut bytes) = (group.iter().rev().take(MAX_BATCH_BLOCKS), 0);
         let fits = |begun: &&Begun| {
             bytes += begun.chore.layout.size();
-            bytes <= crate::sources::knob("BATCH", MAX_BATCH_BYTES) as u64
+            bytes <= BATCH_BYTES as u64
         };
         match self {
             Grouping::Erasures => last.count(),
@@ -207,7 +210,7 @@ struct Allowances {
 impl Maintenance {
     pub async fn follow_chores(self: Arc<Self>) {
         self.mirror.caught_up().await;
-        let allowance = || Arc::new(Semaphore::new(crate::sources::knob("WAY", MAX_UNDER_WAY)));
+        let allowance = || Arc::new(Semaphore::new(MAX_UNDER_WAY));
         let allowances = Allowances { new: allowance(), failed: allowance() };
         loop {
             let sets = self.client.map().sets(self.region).len();

@@ -19,35 +19,19 @@ impl SourceQueues {
     pub fn best(&self, site: &Site, is_heard: impl Fn(NodeId) -> bool) -> Option<(usize, DiskAt)> {
         let queued_bytes = |node| self.0.lock().get(&node).copied().unwrap_or(0);
         let copies = site.disks.iter().copied().enumerate();
-        copies.min_by_key(|(_, at)| {
-            (!is_heard(at.node), queued_bytes(at.node) / knob("STEP", QUEUE_STEP_BYTES))
-        })
+        copies.min_by_key(|(_, at)| (!is_heard(at.node), queued_bytes(at.node) / QUEUE_STEP_BYTES))
     }
 
+    /// Whether any queue is long, so that a batch with several sources would wait for the worst.
     pub fn is_any_long(&self) -> bool {
-        self.0.lock().values().any(|&bytes| bytes >= knob("SPLIT", usize::MAX))
+        self.0.lock().values().any(|&bytes| bytes >= QUEUE_STEP_BYTES)
     }
 
-    /// Counts so many bytes in the queue of `node` while `read` lasts. That is told how many are ahead of it.
-    pub async fn queue<F: Future>(
-        &self,
-        node: NodeId,
-        bytes: usize,
-        read: impl FnOnce(usize) -> F,
-    ) -> F::Output {
-        let ahead =
-            *self.0.lock().entry(node).and_modify(|it| *it += bytes).or_insert(bytes) - bytes;
-        let answer = read(ahead).await;
+    /// Counts so many bytes in the queue of `node` while `read` lasts. It must be run to its end.
+    pub async fn queue<F: Future>(&self, node: NodeId, bytes: usize, read: F) -> F::Output {
+        *self.0.lock().entry(node).or_default() += bytes;
+        let answer = read.await;
         self.0.lock().entry(node).and_modify(|it| *it -= bytes);
         answer
     }
-}
-
-pub fn knob(name: &str, default: usize) -> usize {
-    static ALL: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(k, v)| Some((k.strip_prefix("KNOB_")?.to_owned(), v.parse().ok()?)))
-            .collect()
-    });
-    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
 }
