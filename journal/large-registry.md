@@ -50,6 +50,12 @@ replica sends long pages one at a time, with a pause.
 isolated. The machine was shared, 375 new nodes were reading 23 GB of tables, and a metadata node's use rose from 0.7 cores to 1.2. Pages for mirrors are still encoded and encrypted on runtime threads, and an entry takes
 2.7 ms to apply where 1 was guessed. The busiest node, presumably the leader, used a core more than the others: while moves keep ending, no plan is empty, and the next follows with no pause. Those are the first things to try. The old binary cannot run this benchmark, so there are no alternating runs.
 
+**Three of those were then changed, by reasoning alone.** No machine was free to run the fleet again, so what they gain is not known.
+
+- A call that finds the registry applying an entry now sleeps and looks again. With 1,500 nodes polling, every runtime thread would otherwise wait for that lock.
+- While the cluster has writers, the leader rests 150 µs for each amendment of a long plan, and begins the next no sooner than five times as long as the planning took. A lost rack's appointments then take about 10 s.
+- Long pages for mirrors are then 8 ms apart, and not 2. Founding has no writers, and is as fast as before.
+
 ## What failed
 
 - With 3 cores for the stand-ins and a `status` every 2 s, one region's nodes flickered. `status` dialled 1,500 nodes at once, and called those absent whose handshakes were last in its queue. It now dials them 2 ms apart.

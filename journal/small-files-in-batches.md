@@ -78,6 +78,26 @@ The first batches could leave the link idle, though in a fourth run they filled 
 had used, and the link dropped half of all packets. We take it that every batch waited for the most starved connection. So in a backlog a batch now has one source, and reads use one connection.
 The runs are too few and too noisy to prove that cause, or that batches are as good here as single reads were.
 
+### Later: the end of the drain
+
+A timeline showed the link full for the first minute, and then 75 to 94% used while 5 to 14 s of writing were left. At 70% each idle second costs more than three.
+We take it that the remaining queues were on a few starved connections, and that each new batch, no longer counted as a backlog, read from all nodes and waited behind the worst.
+
+These are `drain --mbit 80 --file-bytes 10000`, which has as many files in half the memory. The least possible is 63 s. The load average was 130 to 430, so the runs differ by more than the code does.
+The switches are in "Experiment: read each short span from the copy with the shortest queue, with switches".
+
+| | Seconds | Of the link |
+|---|---|---|
+| before | 94 | 93% |
+| each span from the copy with the shortest queue (a development build) | 92 | 93% |
+| that, and another connection for each MB in a queue (the same, at the highest load) | 137 | 81% |
+| **that, batches of 1 MiB, and one source for a batch while any queue is long** | 80; 86 | 97%; 95% |
+| 06cc586 | not while the writers lasted | 62% |
+
+We had expected the shortest queue to be enough by itself, and it gained nothing. The other two changes were not timed apart. The run of 06cc586 says more of the machine than of that release.
+With files of 20 KB at 160 Mbit/s and a backlog of 15 s, one run each gave 41 s before and 40 after, of 28 at best. **So the 75 s are not shown to be back.**
+The first 2 to 4 s after the nodes wake go unused too, which costs up to 12 s.
+
 ## A crash that the simulator found
 
 Writing a disk's batch in one call took the place of its first block, and a segment with a damaged table can have none to evacuate. The storage node then panicked, in seed 1000000060. An empty batch now writes nothing.
