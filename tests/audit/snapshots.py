@@ -36,6 +36,7 @@ def frozen(r: Round) -> None:
         moves = [lambda: client.rename(path, other)] * 2 + [lambda: client.replace(path, r.piece())]
         return r.random.choice([*moves, lambda: client.append("s/log", r.piece(60_000))])()
 
+    carrier.read(f"{FROZEN}/log")  # a mount must not keep this absence
     changing = r.world.spawn(r.together, [carrier, *writers], step, 8, 0.15)
     time.sleep(r.random.uniform(0, 0.5))
     made = freeze(r, maker, "s")
@@ -47,8 +48,9 @@ def frozen(r: Round) -> None:
     log = f"{FROZEN}/log"
     maker.change("tamper", log, "rm", maker.full(log), forbidden=["N1", "snapshot-written"])
     time.sleep(r.random.choice([0, 0, 10]))
-    for python in r.pythons(None):
-        python.list(FROZEN), python.read(log)
+    carrier.change("tamper", log, "unlink", carrier.local(log), forbidden=["N8", "snapshot-written"])
+    for client in [carrier, *r.pythons(None)]:
+        client.list(FROZEN), client.read(log), client.read(f"{FROZEN}/a/x")
     for command in r.commands(*REGIONS):
         read_all(command)
     if r.random.random() < 0.3:
