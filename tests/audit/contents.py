@@ -62,6 +62,7 @@ def patched(r: Round) -> None:
     sizes = [r.random.randint(300_000, 500_000) for _ in range(16)] + [r.random.randint(40, 9000) for _ in range(24)]
     written = [sized(r, size) for size in r.random.sample(sizes, len(sizes))]
     writers = r.processes(3)
+    writers[0].mode = r.random.choice([0o644, 0o600])
     need(write_whole(writers[0], written))
     for turn in range(6):
         r.together(r.random.sample(writers, r.random.choice([1, 1, 2])), lambda client: patch(r, client), 1)
