@@ -1,6 +1,6 @@
 # Third review of changed tests
 
-Somebody who changed none of them read each test that was changed or deleted after `a1d841e4`, and asked whether it is as strict as before.
+Somebody who changed none of them read each test that was changed or deleted between `a1d841e4` and `84f01467`, and asked whether it is as strict as before.
 Every hunk that removes a line from a test file was read, except for imports and the renaming of `RegionId::PRIMARY`. Tests inside source files were compared by name.
 Only the model's change was also run. New tests were not judged.
 
@@ -27,5 +27,7 @@ Only the model's change was also run. New tests were not judged.
 | `three_regions_are_whole_after_an_upgrade_with_no_reboot` | Goes on to a promotion |
 | The simulator's checkers | They take the primary from the client's map. With one primary nothing changes; a read that spans a change is checked as neither region's |
 | `the_reserve_grows_with_the_store…` | One more assertion |
+| Three tests in `crowding.rs` | The time is passed in. The assertions are the same |
+| `warm_reads_ask_no_node…` | Makes a directory before the first look, since the cache may now keep its absence, as R6 allows |
 
 The audit's own changes are in [auditing-creates-and-promotions.md](auditing-creates-and-promotions.md). Their author wrote this page, so they are not reviewed here.
