@@ -23,7 +23,7 @@ All but the last were weighed and not built. What I say of the kernel is from me
 **By kind.** Attributes can be invalidated without a lock, and a walk to a regular file then ends in a request, which can say "walk again". So files are kept for the whole time. A directory's name has no such end. It is lent for 8 ms at a time
 from the mount's own cache, a grant outwaits that, and none is lent for 250 ms after a grant. An absence has no inode, and a link leaves no trace in the inodes, so only the mount keeps those.
 
-**The weak point** is that a directory's lease begins when its caller wakes up. A grant allows 12 ms for that. The docs say so.
+**The weak point** is that a directory's lease begins when its caller wakes up. A thread's next request shows by when it had woken, so its own later calls are safe. For another thread's, 12 ms are allowed. The docs say so.
 
 **Writes** take the kept names from the inodes' parents, as if they had just been looked up, and the machinery for lagging regions does the rest. A working directory that has moved then looks like a stale path. Its write is refused once, the cache
 is emptied, and the kernel's second try has no kept name: a lease that ended before a thread's last request returned cannot be on its path.

@@ -11,6 +11,7 @@ use tidewater_protocol::HashMap;
 use super::Asked;
 use crate::changes::{Changes, Subject};
 use crate::inodes::{Ino, Inodes};
+use crate::procfs::Pid;
 use crate::steps::Steps;
 
 /// For how long the kernel keeps a directory's name. A guess, short enough for a grant to outwait: journal/mount-cache.md.
@@ -58,6 +59,8 @@ pub struct Leases {
 struct Lent {
     attributes: HashMap<Subject, Vec<Lease>>,
     directory_names_until: Option<Instant>,
+    /// The directory whose name a thread was lent by its last request, and when.
+    unstarted: HashMap<Pid, (Ino, Instant)>,
 }
 
 struct Lease {
@@ -113,6 +116,23 @@ impl Leases {
         lifetime
     }
 
+    /// The lease on the name of `dir` begins when `thread` wakes up.
+    pub fn note_unstarted(&self, thread: Pid, dir: Ino) {
+        self.lent.lock().unstarted.insert(thread, (dir, Instant::now()));
+    }
+
+    /// The thread has sent another request. If it may have woken up late, this returns the directory and its lease's new end.
+    pub fn note_awake(&self, thread: Pid) -> Option<(Ino, Instant)> {
+        let mut lent = self.lent.lock();
+        let (dir, lent_at) = lent.unstarted.remove(&thread)?;
+        let is_late = (LATE_START..LONGEST_DELIVERY).contains(&lent_at.elapsed());
+        let until = Instant::now() + DIRECTORY_LEASE + self.rounding;
+        (is_late && lent_at > self.emptied_at()).then(|| {
+            lent.directory_names_until = lent.directory_names_until.max(Some(until));
+            (dir, until)
+        })
+    }
+
     /// By when the leases on directories' names that have been given so far have ended.
     pub fn directory_names_until(&self) -> Option<Instant> {
         self.lent.lock().directory_names_until
@@ -165,6 +185,8 @@ impl Leases {
     pub fn drop_ended(&self) {
         let now = Instant::now();
         let may_last = |it: &Lease| it.until + LONGEST_DELIVERY > now;
-        self.lent.lock().attributes.retain(|_, leases| leases.iter().any(may_last));
+        let mut lent = self.lent.lock();
+        lent.unstarted.retain(|_, it| it.1 + LONGEST_DELIVERY > now);
+        lent.attributes.retain(|_, leases| leases.iter().any(may_last));
     }
 }
