@@ -17,3 +17,6 @@ hands the block on. That also covers a courier whose copy of the registry is beh
 `NewFile` has a new field on the wire and in the log, and there is a new call, `ChangedSites`.
 
 **Left.** The check and the save are in two groups' logs. A site that changes between them is like one that changes just after the save.
+
+**On a starved machine.** Both scripts give each read one second. With a sound cluster and its readers on one core beside 60 busy loops, 28 of 200 such reads of one file said "retry later". So there the scripts can fail with nothing lost.
+They keep their second, since a longer wait would let the hand-on of stray blocks hide this bug.
