@@ -72,6 +72,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [last-copies](last-copies.md): disks that return after they were given up, lost spans, and a `status` that tells the truth
 - [shared-bytes](shared-bytes.md): a file made of other files' stored bytes, for multipart uploads
 - [slices](slices.md): a patched version opens no byte that it lacks
+- [relays](relays.md): one storage node passes on a quiet client's short reads and writes
 - [large-registry](large-registry.md): the registry at 60,000 disks
 - [racks](racks.md): placing blocks so that a rack can fail
 - [small-files-in-batches](small-files-in-batches.md): copying and confirming many short spans in one call

@@ -27,8 +27,8 @@ const PARALLEL_POLLS: usize = 16;
 #[derive(Default)]
 struct Records {
     whole: Vec<FileId>,
-    /// Those that are known only by an alias, each with the key of one of its slices.
-    sliced: BTreeMap<FileId, SliceKey>,
+    /// Those that are known only by an alias, each with the key of one slice for every version that has some.
+    sliced: BTreeMap<(FileId, FileId), SliceKey>,
 }
 
 impl Records {
@@ -102,7 +102,9 @@ impl Client {
             let page = self.call_replica(tail.id.home().into(), &call).await?.unwrap_or_default();
             for (end, extent) in &page {
                 if let &Extent::Slice { id, len, .. } = extent {
-                    records.sliced.insert(id, SliceKey { tail, offset: end - len, seen });
+                    records
+                        .sliced
+                        .insert((id, tail.id), SliceKey { tail, offset: end - len, seen });
                 } else {
                     records.whole.extend(extent.record().map(|(id, _)| id));
                 }
@@ -125,10 +127,10 @@ impl Client {
         };
         let calls = stream::iter(AreReplicated::calls(records.whole, saved_by, began.elapsed()));
         let whole = calls.map(ask).buffer_unordered(PARALLEL_POLLS).try_concat().await?;
-        let ask = |(alias, key): (FileId, SliceKey)| async move {
+        let ask = |(ids @ (alias, _), key): ((FileId, FileId), SliceKey)| async move {
             let call = IsSliceReplicated { key, saved_by, heard_within: began.elapsed() };
             let is_replicated = self.call_replica(alias.home().into(), &call).await;
-            is_replicated.map(|yes| BTreeMap::from_iter((!yes).then_some((alias, key))))
+            is_replicated.map(|yes| BTreeMap::from_iter((!yes).then_some((ids, key))))
         };
         let sliced = stream::iter(records.sliced).map(ask).buffer_unordered(PARALLEL_POLLS);
         Ok(Records { whole, sliced: sliced.try_concat().await? })

@@ -21,8 +21,8 @@ pub fn require_most(
     short.map_or(Ok(()), |&region| Err(map.region_name(region).into()))
 }
 
-/// A learner that has rebooted and has not found the tide mark again may be on an old disk. It counts only if its
-/// whole set has answered.
+/// A voter that is sure of no log may be on an old disk, and so may a learner that has rebooted and has not found the
+/// tide mark again. Either counts only if its whole set has answered.
 pub fn require_quorum(
     map: &ClusterMap,
     regions: &[RegionId],
@@ -31,8 +31,10 @@ pub fn require_quorum(
     let counts = |node: &NodeId| {
         let region = map.nodes[node].region;
         let mut set = map.sets(region).iter().filter(|set| set.contains(node)).flatten();
-        standings.get(node).is_some_and(|it| it.mark > Time::ZERO || region == map.primary)
-            || set.all(|peer| standings.contains_key(peer))
+        standings.get(node).is_some_and(|it| match region == map.primary {
+            true => it.logs.values().any(|log| log.is_sure),
+            false => it.mark > Time::ZERO,
+        }) || set.all(|peer| standings.contains_key(peer))
     };
     require_most(map, regions, counts).map_err(Refusal::NoQuorum)
 }

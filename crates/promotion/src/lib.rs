@@ -27,11 +27,14 @@
 //! A move needs most of every set in the primary and in its successor, and a promotion in every region that is not declared
 //! lost. So two attempts meet at some node, unless each gives up all regions of the other. Those regions then
 //! refuse each other's calls for good.
+//!
+//! Calling a move off needs only the primary, since its successor may be dead. So the successor is offered a move only
+//! once the primary has accepted it, and a promotion can inherit no move that was called off without the survivors.
 
 mod cut;
 mod paxos;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_net::{Env, Peers};
@@ -148,10 +151,17 @@ impl Operator {
         let all = self.hear(&Vec::from_iter(self.map.region_ids())).await?;
         self.require_active(region)?;
         let fenced = all.iter().filter(|(_, it)| it.promises.fenced_at.is_some());
-        let fenced = Vec::from_iter(fenced.map(|(node, _)| self.map.nodes[node].region));
-        if !fenced.is_empty() {
-            let nodes = self.within(&all, &fenced);
-            return self.end_epoch(&nodes, &fenced, async |_, _| Ok(None)).await.map(|()| true);
+        let mut concerned =
+            BTreeSet::from_iter(fenced.map(|(node, _)| self.map.nodes[node].region));
+        if !concerned.is_empty() {
+            let accepted = all.values().filter_map(|it| it.promises.accepted.as_ref());
+            let next = accepted.max_by_key(|it| it.ballot).and_then(|it| it.next.as_ref());
+            concerned
+                .extend(next.into_iter().flat_map(paxos::must_accept).chain([self.map.primary]));
+            let regions = Vec::from_iter(concerned);
+            let nodes = self.within(&all, &regions);
+            cut::require_quorum(&self.map, &regions, &nodes)?;
+            return self.end_epoch(&nodes, &regions, async |_, _| Ok(None)).await.map(|()| true);
         }
         let regions = [self.map.primary, region];
         let nodes = self.within(&all, &regions);

@@ -13,6 +13,14 @@ use crate::{Operator, Refusal, Standings, cut};
 /// How long one node gets to sync and to answer, on any continent.
 const CALL_PATIENCE: Duration = Duration::from_secs(3);
 
+/// The regions besides the old primary without which an epoch may not begin, unless they are given up.
+pub(crate) fn must_accept(EpochRecord { endings, map }: &EpochRecord) -> Vec<RegionId> {
+    match endings.last().is_some_and(|it| it.lost.is_empty()) {
+        true => vec![map.primary],
+        false => map.region_ids().filter(|&it| map.region_state(it).takes_part()).collect(),
+    }
+}
+
 impl Operator {
     /// Fences `nodes`, which must be most of every set in `regions`. If an earlier attempt may have been chosen, this
     /// finishes that one. Otherwise it is up to `choose`, and if that gives no epoch or fails, the fence is lifted.
@@ -37,9 +45,18 @@ impl Operator {
             inherited => Ok(inherited),
         };
         let resolution = Resolution { ballot, next: choice.clone().unwrap_or_default() };
-        let replies = self.ask(fenced.keys(), &Propose(resolution.clone())).await;
-        let has_accepted = |node: &NodeId| replies.get(node) == Some(&true);
-        cut::require_most(&self.map, regions, has_accepted).map_err(Refusal::NoQuorum)?;
+        let (primary, others): (Vec<_>, Vec<_>) =
+            regions.iter().partition(|&&it| it == self.map.primary);
+        if let Some(next) = resolution.next.as_ref().filter(|_| !primary.is_empty()) {
+            cut::require_quorum(&self.map, &must_accept(next), &fenced)?;
+        }
+        // The primary can call a move off alone, so no other region may hold one that the primary has not accepted.
+        for regions in [primary, others] {
+            let nodes = self.within(&fenced, &regions);
+            let replies = self.ask(nodes.keys(), &Propose(resolution.clone())).await;
+            let has_accepted = |node: &NodeId| replies.get(node) == Some(&true);
+            cut::require_most(&self.map, &regions, has_accepted).map_err(Refusal::NoQuorum)?;
+        }
 
         // A lost region is told too, so that it takes no more writes if it is only cut off from the others.
         let all = self.map.nodes.iter().filter(|(_, it)| it.kind == NodeKind::Meta);

@@ -158,14 +158,16 @@ impl StoredFile {
         range: Range<usize>,
     ) -> Result<Vec<Bytes>, Miss> {
         let (mut miss, map) = (Miss::OutOfReach, self.client.map());
-        for (rank, courier) in couriers(&map, self.client.region(), span).into_iter().enumerate() {
+        let couriers = couriers(&map, self.client.region(), span);
+        let has_second = couriers.len() > 1;
+        for (rank, courier) in couriers.into_iter().enumerate() {
             let fetching =
                 pieces(span, range.clone()).map(|piece| self.fetch_piece(io, courier, span, piece));
             let fetched = tokio::select! {
                 biased;
                 fetched = try_join_all(fetching) => fetched,
                 // Only the first is left, or all would be in turn when this machine's own link is slow.
-                () = io.until_stalled(&map, courier, STALL_STEP), if rank == 0 => continue,
+                () = io.until_stalled(&map, courier, STALL_STEP), if rank == 0 && has_second => continue,
             };
             match fetched {
                 Ok(stretches) => {

@@ -95,6 +95,29 @@ fn a_primary_that_returns_after_the_cut_was_chosen_is_not_followed() {
 }
 
 #[test]
+fn a_move_that_the_primary_has_called_off_alone_is_never_finished() {
+    check(0..2, shape(), async |cluster| {
+        let [east, west, north] = [EAST, WEST, NORTH].map(|it| cluster.nodes(it, NodeKind::Meta));
+        let garble =
+            |frame: &mut Frame| frame.method *= u8::from(frame.method != Method::Propose as u8);
+        east.iter().for_each(|it| it.machine.tamper(garble));
+        assert!(timeout(2 * SECOND, operator(cluster, WEST).move_primary(WEST)).await.is_err());
+        east.iter().for_each(|it| it.machine.tamper(|_| {}));
+        west.iter().chain(&north).for_each(|it| it.machine.stop(Death::Kill));
+        move_primary(cluster, EAST).await?;
+        north.iter().for_each(Node::start);
+        sleep(3 * SECOND).await;
+        cluster.caller(NORTH).await?.insist("mkdir /after").await?;
+
+        power_off(cluster, EAST);
+        west.iter().for_each(Node::start);
+        assert!(operator(cluster, WEST).move_primary(WEST).await.is_err());
+        promote(cluster, without_east(WEST)).await?;
+        cluster.caller(WEST).await?.must("rmdir /after").await.map(drop)
+    });
+}
+
+#[test]
 fn a_second_command_finishes_what_the_first_may_have_told_one_node() {
     check_and_catch((Bug::ForgetAcceptedEpoch, "two epochs"), 0..2, shape(), async |cluster| {
         cluster.caller(WEST).await?.must("mkdir /a").await?;
