@@ -77,8 +77,15 @@ fn start(node: NodeId, machine: &sim::Machine, disks: Disks) {
     let addresses = BTreeMap::from(voters.map(|id| (id, id.to_string())));
     let limits = Shape::default().limits;
     let founding = [(GROUP, placement)].into();
-    let config =
-        Config { node, addresses, founding, may_found: true, has_witnesses: false, epoch: Default::default(), limits };
+    let config = Config {
+        node,
+        addresses,
+        founding,
+        may_found: true,
+        has_witnesses: false,
+        epoch: Default::default(),
+        limits,
+    };
     let env = machine.boot(Role::Meta(node), drop);
     env.clone().spawn(async move {
         let peers = Peers::new(env.clone());

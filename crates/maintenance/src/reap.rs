@@ -191,7 +191,11 @@ impl Maintenance {
     }
 
     /// Erases what may go of `blocks`. Their files are closed, so asking can hurt no writer.
-    async fn erase_closed(&self, disk: DiskId, mut blocks: Vec<BlockId>) -> Result<(), TaskError> {
+    pub async fn erase_closed(
+        &self,
+        disk: DiskId,
+        mut blocks: Vec<BlockId>,
+    ) -> Result<(), TaskError> {
         let dead = self.dead_among(blocks.iter().map(|block| block.span).collect()).await?;
         blocks.retain(|block| dead.contains(&block.span));
         self.on_disk(disk, move |disk| disk.erase(&blocks)).await

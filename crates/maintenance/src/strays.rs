@@ -46,6 +46,8 @@ struct Left {
     any: bool,
     /// How many strays the site wants and has not taken.
     owed: u32,
+    /// The strays without a record that it has given to the site.
+    given: BTreeSet<BlockId>,
 }
 
 /// All that can make a disk owe more blocks of a volume than it did.
@@ -145,12 +147,19 @@ impl Maintenance {
             visits.lock().retain(|volume, _| volumes.contains(volume));
             for volume in volumes {
                 let (circumstances, site) = self.circumstances(disk, volume, &writes);
-                let last_pause = match visits.lock().get(&volume) {
-                    Some(last) if !last.stands(&circumstances) => None,
+                let (last_pause, given_before) = match visits.lock().get(&volume) {
+                    Some(last) if !last.stands(&circumstances) => (None, None),
                     Some(last) if last.at.elapsed() < last.pause => continue,
-                    last => last.map(|last| last.pause),
+                    Some(last) => (Some(last.pause), last.left.as_ref().map(|it| it.given.clone())),
+                    None => (None, None),
                 };
                 let left = self.visit(disk, volume, site.as_ref()).await;
+                // The site has erased what it lacks again, so its file was purged. A failure is met by the next visit.
+                if let (Ok(left), Some(before)) = (&left, given_before)
+                    && !left.given.is_disjoint(&before)
+                {
+                    _ = self.erase_closed(disk, Vec::from_iter(&left.given & &before)).await;
+                }
                 let note = |setback: &TaskError| {
                     tracing::debug!(%disk, %volume, %setback, "strays have to wait");
                 };
@@ -268,7 +277,11 @@ impl Maintenance {
         let mut saved = Vec::new();
         while let Some((block, given)) = given.next().await {
             left.owed += u32::from(given.is_err());
-            saved.extend((given == Ok(true) && is_saved(block.span)).then_some(block.span.file));
+            match given {
+                Ok(true) if is_saved(block.span) => saved.push(block.span.file),
+                Ok(true) => _ = left.given.insert(block),
+                _ => {}
+            }
         }
         // Other regions find this out too, but only when they next try to copy the files.
         _ = self.report_found(saved).await;
