@@ -80,5 +80,7 @@ At 270,000 a call costs the read ports 20.5 µs, the metadata nodes' other threa
 The ports are 1.6 times their floor. The 1.5% of calls that write or read bytes take over half of the servers' time.
 
 - **A cold start collapses.** The load's 16 cores and 11 of the servers' were busy while 2,000 calls a second were served. We guess that handshakes time out and are begun again. It was not profiled, nor run on older code.
-- **A busy host decides a long run.** We had planned to step down from 250,000 until a rate held three times. The host took 8 cores from the first run, so the search ended lower than the code need have.
+- **A busy host decides a long run.** We had planned to step down from 250,000 until a rate held three times. The host took 8 cores from the first run, and the search ended at 160,000.
+  We then expected 230,000 to hold on a quiet host. One run served it all with two server cores idle and usual medians, yet missed every bound, with waits of up to 4.7 s. We kept no timeline, and do not know what stalled.
+  **So no gain in the rate that holds for two minutes has been shown** over the 200,000 that held twice in three before, and a regression is not ruled out.
 - Not tried: longer rounds for learners alone, which have slack; one flat row for a directory, in place of three caches; fewer threads for storage nodes, to spare wake-ups; profile-guided builds, which would suit cold code.
