@@ -45,3 +45,15 @@ It now fails with `EROFS`.
 
 Many rounds take what a mount in the east reads for the truth. So the moves come after the faults, beside only those rounds that leave all judging to the record, and each call is judged by the primary of its time.
 A promotion loses writes by design, which no round's model allows. It has a small cluster of its own, with writers whose steps are numbered, so that a consistent cut is simply a beginning of each.
+
+## Three full seeds on 24c9b42b
+
+They ran beside the whole test suite, at a load of 300 to 590, and recorded 282,908 calls. No data was lost, no byte was wrong, and every change of the primary held.
+
+| Seed | Result |
+|---|---|
+| 590005 | Passed |
+| 590006 | E3: on a mount with `--cache`, a rename that lost a race got `EISDIR` where `ENOENT` was due. Nothing was changed |
+| 590008 | L2: a shared `flock` was granted beside an exclusive one, with no cut on. A cut of 42 s had healed 12 s before, and the west again took the primary for unreachable for 5 s or more. Two of five records have such late refusals, and none of the five before. The cause is unknown |
+
+Two more were stopped when memory ran short. The half of 590009 had an `open("w")` from afar that got `ESTALE` at its close.
