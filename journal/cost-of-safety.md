@@ -3,7 +3,7 @@
 ## The problem
 
 The fixes since `62114e1` changed hot paths, and each was timed on a busy machine or not at all. So we ran the old and the new in turn.
-[performance.md](../docs/performance.md#what-the-safety-fixes-cost) has the ratios. This is why some fell by a tenth or more.
+[performance.md](measurements/performance.md#what-the-safety-fixes-cost) has the ratios. This is why some fell by a tenth or more.
 
 ## The causes
 

@@ -49,7 +49,7 @@ We first put the gap between sent and verified down to bytes that had been read 
 short queue on a full link TCP starves some connections for over 300 ms, and a silent node was hedged around whatever the budget said.
 
 On 8 nodes of 1,600 Mbit/s, before sparing and that last change, the verified share was 83%.
-[Later runs](../docs/scaling.md#bytes) had 128 such nodes, and 32 separate machines.
+[Later runs](measurements/scaling.md#bytes) had 128 such nodes, and 32 separate machines.
 
 Sparing did harm where nothing was busy. On loopback a read's time is mostly its place in the reader's own queue, and a profile of `bench op read` had 9% of
 the client rebuilding blocks. Slowness is now reckoned against 10 ms at least. The coder's largest entries in the profile went from 4 to 6% of the client to 2%; the rate changed by less than its noise.
@@ -85,7 +85,7 @@ neighbours were busy. So they count for a read until 16 later calls have been an
 | verified in those 10 s, of all links | 53% | 56% | 19% | 47% |
 
 The last row misleads, and so in part did the first finding: a call takes up to 30 s here, and what is on its way at the end is not counted. With 24 in flight for 40 s after 40 s,
-80% was verified, and 92% of what was sent. [Larger runs](../docs/scaling.md#bytes) have up to 128 nodes. One stream on loopback is as fast as it was, within a wide noise: the medians were 4,449 and 4,835 MB/s for seven reads of
+80% was verified, and 92% of what was sent. [Larger runs](measurements/scaling.md#bytes) have up to 128 nodes. One stream on loopback is as fast as it was, within a wide noise: the medians were 4,449 and 4,835 MB/s for seven reads of
 1 GB, and 1,682 and 1,580 for three writes. `testing/simulator/tests/keeper/narrow_links.rs` reads, writes and copies over links that outlast every limit, and all four tests fail without the fix.
 
 **Left open.** Hedges still ask for 3 to 7% more bytes, and 12% in the shortest runs, in which each client spends its first credit. A connection that starves for 15 s is still closed, and one that stalls for 10 s in a write.

@@ -1,6 +1,6 @@
 # Forty thousand clients on real machines
 
-[docs/scaling.md](../docs/scaling.md) has the runs. This is what we believed before them, and what they said.
+[journal/measurements/scaling.md](measurements/scaling.md) has the runs. This is what we believed before them, and what they said.
 
 - **We expected cores to be the limit, with packets close behind.** It was packets alone. The same 18 metadata machines served 500,000 calls a second to 10,000
   clients and 1,770,000 to 144, and had cores to spare both times.

@@ -46,7 +46,7 @@ replica sends long pages one at a time, with a pause.
 
 ## On real processes
 
-[docs/scaling.md](../docs/scaling.md#a-fleet-of-60000-disks) has the figures of `scripts/bench-fleet`. **The bounds were missed while the fleet grew and while it lost a rack**, though no call failed. The cause has not been
+[journal/measurements/scaling.md](measurements/scaling.md#a-fleet-of-60000-disks) has the figures of `scripts/bench-fleet`. **The bounds were missed while the fleet grew and while it lost a rack**, though no call failed. The cause has not been
 isolated. The machine was shared, 375 new nodes were reading 23 GB of tables, and a metadata node's use rose from 0.7 cores to 1.2. Pages for mirrors are still encoded and encrypted on runtime threads, and an entry takes
 2.7 ms to apply where 1 was guessed. The busiest node, presumably the leader, used a core more than the others: while moves keep ending, no plan is empty, and the next follows with no pause. Those are the first things to try. The old binary cannot run this benchmark, so there are no alternating runs.
 

@@ -87,7 +87,7 @@ busy machine, `move` and `mkdir` made only 20,000 to 28,000.
 
 ## Where a move waits
 
-On [real machines](../docs/scaling.md) a move took three to six times as long as a `remove`. We timed each stage, with patches that were not kept. Means in ms, one run each.
+On [real machines](measurements/scaling.md) a move took three to six times as long as a `remove`. We timed each stage, with patches that were not kept. Means in ms, one run each.
 The first column is the [set-up with delayed frames](tide-mark.md), where a round trip is 6 ms and a `remove` took 12.6.
 
 | | 940 a second, 6 ms apart | `move`, 512 in flight | `move-hot`, 16 in flight |

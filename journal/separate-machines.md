@@ -25,7 +25,7 @@ The slowest 1% of publishes took 4.5 s. Our guess is TCP between regions, which 
 
 The first try, at a1d841e4, could not measure a peak. One set of one-core machines served 8,000 calls a second, and when offered 16,000 it served 7,100 and did not recover in time for the next run.
 
-The second try, at 5864b110, came after floods were kept in their clients. [docs/scaling.md](../docs/scaling.md#growth) has its figures. With three times the machines, clients and files, three sets served three times the rate up to 45,000 for each set, with like waits at that rate.
+The second try, at 5864b110, came after floods were kept in their clients. [journal/measurements/scaling.md](measurements/scaling.md#growth) has its figures. With three times the machines, clients and files, three sets served three times the rate up to 45,000 for each set, with like waits at that rate.
 At 30,000 for each set their slowest 1% was ten times one set's, and at the highest rate they served 88% of three times as much. But one set served all that it was offered there, with some of its warm-up's backlog, so its own peak is higher and 88% is an upper bound.
 
 We expected a sharp peak. There is none, since a client's calls gather into one packet while it waits. Three sets were much busier at a low rate: their metadata machines used about 80% of their cores at 10,000 for each set, where one set's used 60%.

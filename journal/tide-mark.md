@@ -88,7 +88,7 @@ covers is now kept for 5 ms, since most of the set can answer it.
 
 An intent held the mark at the time when it was logged, so a write from another region waited until every older transaction had voted, been decided
 and settled. That is four round trips inside the primary, of the slowest of them, where the seal that it needs anyway takes one. On
-[real machines](../docs/scaling.md) such writes took 130 to 200 ms more than the round trip between the regions.
+[real machines](measurements/scaling.md) such writes took 130 to 200 ms more than the round trip between the regions.
 
 Only the last of these was built. What is said of the others is reasoning.
 

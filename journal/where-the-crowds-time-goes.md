@@ -67,7 +67,7 @@ So the medians lost 6% and gained 6%, both inside the runs' range. The final cod
 
 ## Where it stands
 
-[performance.md](../docs/performance.md#40000-clients) has the long runs and the other mixes. With the day's changes to writes, floods and short files, in runs of 8 s with thin LTO (`fb835d7a`, and every other run with the change to peers above):
+[performance.md](measurements/performance.md#40000-clients) has the long runs and the other mixes. With the day's changes to writes, floods and short files, in runs of 8 s with thin LTO (`fb835d7a`, and every other run with the change to peers above):
 
 | Offered | Served, thousands | The primary's slowest 1% of `stat`, ms | Failed calls, with a timeout of 3 s |
 |---|---|---|---|

@@ -4,7 +4,7 @@
 
 What follows describes commit `c15dc10`, not today's code.
 
-[docs/scaling.md](../../docs/scaling.md#at-full-size) has the figures. This is how they were got, and what broke.
+journal/measurements/scaling.md (in `c15dc10`) has the figures. This is how they were got, and what broke.
 
 ## The loader
 

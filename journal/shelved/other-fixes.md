@@ -92,7 +92,7 @@ in the cut gave `EIO` 5 s after its end, and `restore` could no longer bring the
 Reading the code for other ways to `EIO` found two that were wrong, and tests confirmed both.
 
 - A descriptor that can write looked its version up only at its first read: by name, and then at the time of the open. That time could have been pruned while the version was
-  still kept, or even live under another name. It now keeps the entry that it opened, and [locates](../locks-and-claims.md#finding-the-newest-version-of-a-file-that-has-moved) one that it has saved.
+  still kept, or even live under another name. It now keeps the entry that it opened, and [locates](../locks-and-claims.md) one that it has saved.
 - A read that an append overtook asked for the longer tail as of its own, earlier time. A replica that was behind, as after a cut, took the tail for purged.
 
 ## A write just after the primary's death

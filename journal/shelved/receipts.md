@@ -15,7 +15,7 @@ Only the last was built.
 
 | | Why not |
 |---|---|
-| Blame the writer if disks that never failed lack the blocks | blocks that were deleted behind a node's back, or lost in [a disk's last second](../returning-disks.md#the-last-second), look the same |
+| Blame the writer if disks that never failed lack the blocks | blocks that were deleted behind a node's back, or lost in [a disk's last second](../returning-disks.md), look the same |
 | Confirm each file after its save, by a chore | it costs every publish a row and a call to each disk, and a loss before the confirmation is still in doubt |
 | Refuse a save without proof from the disks | each shard would have to follow the table of volumes, and check a MAC for each block before it could answer |
 | Keep that proof, and check it only when a span is missed | chosen |

@@ -4,7 +4,7 @@
 
 What follows describes commit `c15dc10`, not today's code.
 
-[docs/design/timeouts.md](../../docs/design/timeouts.md) says how it works.
+docs/design/timeouts.md (in `c15dc10`) says how it works.
 
 ## The problem
 
