@@ -30,7 +30,7 @@ names of the tests that 0.17 has gained in those parts. That is not a comparison
 | newer checksum headers are ignored | refused |
 | some requests without a body need a `Content-Length` | it is added |
 | a date with a byte below `0` overflows a subtraction, before the signature is checked | refused. The fuzzer found it within a minute. It ended a development build, and a release build wraps harmlessly |
-| version 2 signatures are not compared in constant time | **not guarded** |
+| version 2 signatures are not compared in constant time | still so, but every 403 leaves at a multiple of 20 ms after its request came. Comparing ourselves would copy the rules for what is signed, and refusing version 2 would break boto3's presigned URLs |
 | a body with a signed hash needs a `Content-Length` | not mended: such a request gets 411 |
 
 A panic ends the process, so the fuzz target `s3` also runs `s3s` as far as the check of the signature. After that one guard it ran 1.8 million inputs with no failure. When we move to Rust 1.96, take the newest release.

@@ -10,7 +10,7 @@ use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONNECTION, CONTENT_LENGTH, ETAG, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper::{Request, Response};
+use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::validation::NameValidation;
@@ -18,7 +18,7 @@ use s3s::{Body, s3_error};
 use tidewater_client::{Client, ClusterFile, User};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -33,6 +33,10 @@ use crate::{Keys, address, chunks, home};
 
 /// How long to wait after a connection could not be accepted, as when descriptors have run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// `s3s` stops comparing a version 2 signature at the first difference. So a 403 leaves only at a multiple of this
+/// after its request came, and its time tells nothing of how near a guess was. A guess, far above a usual check.
+const REFUSAL_STEP: Duration = Duration::from_millis(20);
 
 /// What an operator chooses for a gateway.
 pub struct Settings {
@@ -135,6 +139,7 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, service: S3Servic
 }
 
 async fn answer(service: S3Service, mut request: Request<Incoming>) -> Response<Body> {
+    let came = Instant::now();
     let has_body = !request.body().is_end_stream();
     if !has_body {
         // HTTP lets a client leave it out, and `s3s` does not always.
@@ -146,6 +151,10 @@ async fn answer(service: S3Service, mut request: Request<Incoming>) -> Response<
         Err(refusal) => refusal.to_http_response().ok(),
     };
     let mut response = response.unwrap_or_else(failure);
+    if response.status() == StatusCode::FORBIDDEN {
+        let steps = came.elapsed().div_duration_f32(REFUSAL_STEP) as u32 + 1;
+        sleep_until(came + REFUSAL_STEP * steps).await;
+    }
     escape_carriage_returns(&mut response);
     // The rest of the body may not have been read, and then the connection is of no more use.
     if has_body && !response.status().is_success() {
