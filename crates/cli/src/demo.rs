@@ -126,7 +126,7 @@ fn say(line: &ProgressBar, text: String) -> Result<()> {
     line.suspend(|| output::lines([text]))
 }
 
-fn summary(report: &Report) -> [String; 4] {
+fn summary(report: &Report) -> [String; 5] {
     let during =
         |seconds: Range<u64>| &report.timeline[seconds.start as usize..seconds.end as usize];
     let waits = during(LEADER_IS_DEAD_S).iter().map(|second| second.longest_wait_ms);
@@ -142,8 +142,24 @@ fn summary(report: &Report) -> [String; 4] {
         ),
         "A write that is under way at a cut waits for the heal. Hence the longest waits above."
             .into(),
+        explain_errors(report),
         format!(
             "All {all} answers were right. No file was lost or doubled, and no refused write took effect."
         ),
     ]
+}
+
+/// An error is a call that got no answer, and was told why.
+fn explain_errors(report: &Report) -> String {
+    let kinds = report.errors_by_kind.iter().map(|(kind, count)| {
+        let meaning = match kind.as_str() {
+            "refused" => "writes that were refused since the primary was out of reach",
+            "outcome_unknown" => "writes that timed out",
+            "retry_later" => "reads that were told to retry",
+            _ => "calls that failed in another way",
+        };
+        format!("\n  {count} {meaning}")
+    });
+    let (errors, kinds) = (report.errors, kinds.collect::<String>());
+    format!("The {errors} errors are no wrong answers, but calls that could not be served:{kinds}")
 }
