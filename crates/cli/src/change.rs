@@ -5,11 +5,12 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tidewater_client::{Bulk, Change, Client, Error, FsError, Id, SetTime, umask};
 
 use crate::options::Options;
 use crate::paths::{self, Refusals, destination, destinations, sources_and_target};
+use crate::permissions::octal_mode;
 use crate::times::When;
 
 /// Does one write for each path in turn.
@@ -31,11 +32,6 @@ fn unless<T>(
         Err(error) if no.is_some_and(|no| error.is(no)) => Ok(()),
         result => result.map(drop),
     }
-}
-
-fn octal_mode(text: &str) -> Result<u16> {
-    let mode = u16::from_str_radix(text, 8).ok().filter(|&mode| mode <= 0o7777);
-    mode.context("expected an octal mode such as 644")
 }
 
 /// Make directories
@@ -198,48 +194,6 @@ impl Ln {
     }
 }
 
-/// Set permission bits
-#[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater chmod 1777 /shared")]
-pub struct Chmod {
-    /// The bits, in octal
-    #[arg(value_parser = octal_mode)]
-    mode: u16,
-    #[arg(required = true, value_name = "PATH")]
-    paths: Vec<PathBuf>,
-}
-
-impl Chmod {
-    pub async fn run(self, options: &Options) -> Result<()> {
-        for_each(options, &self.paths, async |client, path| client.chmod(path, self.mode).await)
-            .await
-    }
-}
-
-/// Set the owner, the group, or both
-#[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater chown 1000:100 /home/alice")]
-pub struct Chown {
-    /// UID, UID:GID or :GID, as numbers
-    #[arg(value_parser = owner)]
-    owner: Change,
-    #[arg(required = true, value_name = "PATH")]
-    paths: Vec<PathBuf>,
-}
-
-fn owner(text: &str) -> Result<Change> {
-    let (uid, gid) = text.split_once(':').unwrap_or((text, ""));
-    let id = |text: &str| (!text.is_empty()).then(|| text.parse()).transpose();
-    Ok(Change { uid: id(uid)?, gid: id(gid)?, ..Change::default() })
-}
-
-impl Chown {
-    pub async fn run(self, options: &Options) -> Result<()> {
-        for_each(options, &self.paths, async |client, path| client.change(path, self.owner).await)
-            .await
-    }
-}
-
 /// Set the times of access and modification, making an empty file if there is none
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater touch /jobs/7/done")]
@@ -254,7 +208,7 @@ pub struct Touch {
 impl Touch {
     pub async fn run(self, options: &Options) -> Result<()> {
         for_each(options, &self.paths, async |client, path| {
-            let given = self.date.map(|when| i64::try_from(when.since_1970_ns(client)));
+            let given = self.date.map(|when| i64::try_from(when.since_1970_ns(client.date())));
             let time =
                 given.transpose().map_err(|_| FsError::Invalid)?.map_or(SetTime::Now, SetTime::To);
             let change = Change { mtime: Some(time), atime: Some(time), ..Change::default() };

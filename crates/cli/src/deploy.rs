@@ -69,7 +69,8 @@ impl Init {
 pub struct Issue {
     /// The directory that `init` or `dev up` wrote
     dir: PathBuf,
-    /// admin, host (speaks for any user), user:UID:GID[:GID...] or read-only:UID:GID[:GID...]
+    /// admin, host (speaks for any user), user:WHO or read-only:WHO. WHO is a name on this machine, or USER:GROUP[:GROUP...]
+    #[arg(value_parser = crate::accounts::role)]
     role: Role,
     /// The file to write
     file: PathBuf,

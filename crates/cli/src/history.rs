@@ -98,7 +98,7 @@ impl Restore {
     pub async fn run(self, options: &Options) -> Result<()> {
         let command = async |client: &Client| {
             // "10m ago" is one date for all paths, however long they take.
-            let date = self.at.map(|when| when.date(client));
+            let date = self.at.map(|when| when.date(client.date()));
             paths::for_each(&self.paths, async |path| match date {
                 _ if self.unfinished => Ok(restore_unfinished(client, path).await?),
                 Some(date) => Ok(restore_as_of(client, path, date).await?),

@@ -3,6 +3,7 @@
 //! Each command is a struct of its arguments with a `run` method, and one line in [`Command`]. Its
 //! doc comment is its help. [`exit::report`] turns its error into an exit code.
 
+mod accounts;
 mod admin;
 mod allocator;
 mod bench;
@@ -28,6 +29,7 @@ mod node;
 mod options;
 mod output;
 mod paths;
+mod permissions;
 mod process;
 mod put;
 mod revoked;
@@ -96,8 +98,8 @@ enum Command {
     Restore(history::Restore),
     Snapshot(snapshot::Snapshot),
     Ln(change::Ln),
-    Chmod(change::Chmod),
-    Chown(change::Chown),
+    Chmod(permissions::Chmod),
+    Chown(permissions::Chown),
     Touch(change::Touch),
     Mount(mount::Mount),
     Sync(sync::Sync),

@@ -74,7 +74,7 @@ impl Options {
     pub async fn reader_at(&self, at: Option<When>) -> Result<Client> {
         let client = self.reader().await?;
         let Some(when) = at else { return Ok(client) };
-        Ok(client.at_date(when.date(&client)).await?)
+        Ok(client.at_date(when.date(client.date())).await?)
     }
 
     /// Runs a command that may make several changes. After the first, it never says that it made none.

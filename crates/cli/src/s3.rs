@@ -129,8 +129,8 @@ fn keys(client: &Client, options: &Options) -> Result<Keys> {
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater s3 key create --user 1000:100 --json")]
 struct Create {
-    /// Whose rights it has. Only an admin or root can name another user. Without a GID that is the UID [default: the caller]
-    #[arg(long, value_name = "UID[:GID[:GROUP...]]", value_parser = user)]
+    /// Whose rights it has. Only an admin or root can name another user. A name alone has its groups on this machine, and a number the group of that number [default: the caller]
+    #[arg(long, value_name = "USER[:GROUP...]", value_parser = crate::accounts::user)]
     user: Option<User>,
     /// Let it change nothing
     #[arg(long)]
@@ -138,14 +138,6 @@ struct Create {
     /// Print {"access_key", "secret_key"}
     #[arg(long)]
     json: bool,
-}
-
-fn user(text: &str) -> Result<User, &'static str> {
-    match text.split(':').map(str::parse).collect::<Result<Vec<u32>, _>>().as_deref() {
-        Ok(&[uid]) => Ok(User { uid, gid: uid, groups: Vec::new() }),
-        Ok(&[uid, gid, ref groups @ ..]) => Ok(User { uid, gid, groups: groups.to_vec() }),
-        _ => Err("a user is given by numbers, as in 1000:100"),
-    }
 }
 
 impl Create {

@@ -59,6 +59,7 @@ mod veil;
 mod version;
 pub mod vitals;
 pub mod volume;
+pub mod when;
 pub mod witness;
 pub mod write;
 mod xattrs;

@@ -23,6 +23,7 @@ mod mistakes;
 mod monitoring;
 mod mount;
 mod operations;
+mod permissions;
 mod revocation;
 mod roles;
 mod rolling_restart;
