@@ -10,14 +10,16 @@ use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tidewater_client::{Client as Connected, ClusterFile, Error, Id, Result, Snapshots};
+use tidewater_client::{
+    Client as Connected, ClusterFile, Date, Error, Id, Onto, Result, Snapshots,
+};
 
 use crate::errors::{about, value_or_error};
 use crate::info::{self, Info};
 use crate::process::{PerProcess, wait};
 use crate::reader::Reader;
-use crate::tree;
 use crate::writer::Writer;
+use crate::{past, tree};
 
 const PARALLEL_OPENS: usize = 256;
 
@@ -32,6 +34,8 @@ pub struct Client {
     cache_size: Option<u64>,
     connected: Arc<PerProcess<OnceLock<Connected>>>,
     plain_names: usize,
+    /// The date that it reads at, and the view of that once a process has asked for it.
+    past: Option<(Date, Arc<PerProcess<OnceLock<Connected>>>)>,
 }
 
 #[pymethods]
@@ -50,11 +54,32 @@ impl Client {
             .and_then(|file| file.region(region.as_deref()).map(drop).map(|()| file))
             .map_err(|error| PyValueError::new_err(error.to_string()))?;
         let (file, connected) = (Arc::new(file), Arc::new(PerProcess::new()));
-        Ok(Client { file, region, timeout, cache_dir, cache_size, connected, plain_names: 0 })
+        Ok(Client {
+            file,
+            region,
+            timeout,
+            cache_dir,
+            cache_size,
+            connected,
+            plain_names: 0,
+            past: None,
+        })
     }
 
     fn without_links_in_last(&self, names: usize) -> Client {
         Client { plain_names: names, ..self.clone() }
+    }
+
+    fn at(&self, instant: &str) -> PyResult<Client> {
+        Ok(Client {
+            past: Some((past::date(instant)?, Arc::new(PerProcess::new()))),
+            ..self.clone()
+        })
+    }
+
+    fn read_link(&self, py: Python<'_>, path: OsString) -> PyResult<OsString> {
+        let target = call(py, &path, self.reading(py, &path)?.read_link(path.as_bytes()))?;
+        Ok(OsStr::from_bytes(&target.value).into())
     }
 
     fn stat<'py>(&self, py: Python<'py>, path: OsString, follow: bool) -> PyResult<Info<'py>> {
@@ -114,6 +139,13 @@ impl Client {
     ) -> PyResult<Writer> {
         let mut writer = call(py, &path, self.writing(py, &path)?.create(path.as_bytes()))?;
         writer.set_like_cp(source_mode, replace);
+        Ok(Writer::new(path, writer))
+    }
+
+    fn append(&self, py: Python<'_>, path: OsString) -> PyResult<Writer> {
+        let (client, onto) = (self.writing(py, &path)?, Onto::Append(None));
+        let mut writer = call(py, &path, client.writer(path.as_bytes(), onto))?;
+        writer.set_like_cp(None, false).set_onto(onto);
         Ok(Writer::new(path, writer))
     }
 
@@ -207,8 +239,19 @@ impl Client {
         self.connect(py)?.map_err(Error::before_write).map_err(about(path))
     }
 
-    /// Threads that come at once each connect, so none waits out another's timeout. The first wins.
     fn connect(&self, py: Python<'_>) -> PyResult<Result<Connected>> {
+        let present = self.connect_to_present(py)?;
+        let (Some((date, view)), Ok(client)) = (&self.past, &present) else { return Ok(present) };
+        let view = view.get(py, || Ok(OnceLock::new()))?;
+        let past = match view.get() {
+            Some(past) => Ok(past),
+            None => wait(py, client.at_date(*date))?.map(|past| view.get_or_init(|| past)),
+        };
+        Ok(past.map(|past| past.without_links_in_last(self.plain_names)))
+    }
+
+    /// Threads that come at once each connect, so none waits out another's timeout. The first wins.
+    fn connect_to_present(&self, py: Python<'_>) -> PyResult<Result<Connected>> {
         let connected = self.connected.get(py, || Ok(OnceLock::new()))?;
         if let Some(client) = connected.get() {
             return Ok(Ok(client.without_links_in_last(self.plain_names)));

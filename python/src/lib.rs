@@ -4,6 +4,7 @@
 mod client;
 mod errors;
 mod info;
+mod past;
 mod process;
 mod reader;
 mod tree;
@@ -14,6 +15,9 @@ mod writer;
 mod _native {
     #[pymodule_export]
     use crate::{client::Client, reader::Reader, reader::read_ranges, writer::Writer};
+
+    #[pymodule_export]
+    use crate::past::instant;
 
     #[pyo3::pyfunction]
     fn umask() -> u16 {

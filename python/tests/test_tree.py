@@ -227,7 +227,7 @@ def test_a_move_keeps_the_very_file(fs, tree):
         (lambda fs, top: fs.rmdir(f"{top}/dir"), errno.ENOTEMPTY),
         (lambda fs, top: fs.mv(f"{top}/dir", f"{top}/dir/deep"), errno.EINVAL),
         (lambda fs, top: fs.touch(f"{top}/{'n' * 256}"), errno.ENAMETOOLONG),
-        (lambda fs, top: fs.open(f"{top}/file", "ab"), errno.ENOTSUP),
+        (lambda fs, top: fs.open(f"{top}/file", "r+b"), errno.ENOTSUP),
     ],
 )
 def test_a_definite_no_is_the_usual_error(fs, tree, call, number):

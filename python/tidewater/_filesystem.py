@@ -22,6 +22,7 @@ from ._compressing import Compressing, request_being_entered
 from ._copying import copying, depth_below_target, take_target, whole_or_not
 from ._errors import before_write, in_steps, note_change, os_error, raise_unless_absent, unwrap
 from ._mapping import Mapper
+from ._past import FixingInstant, When, instant, taking_at
 from ._reading import FileReader
 from ._transaction import OwnTransaction, Started
 from ._unwinding import cause_of_cached_close, is_called_by_cache, object_to_silence
@@ -35,6 +36,8 @@ Info = dict[str, Any]
 Offsets = Sequence[int | None] | int | None
 
 MAX_SHARED_CLIENTS = 16
+# As in Linux.
+MAX_LINKS = 40
 
 # The client that has caught up with the primary since the outermost call under way began.
 _caught_up: ContextVar[_native.Client | None] = ContextVar("caught_up", default=None)
@@ -51,7 +54,7 @@ def _shared_client(
     return _native.Client(cluster, region, timedelta(seconds=timeout), *cache)
 
 
-class TidewaterFileSystem(AbstractFileSystem):
+class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     """One region of a Tidewater cluster. It may be shared by threads, forked and pickled.
 
     Parameters
@@ -70,6 +73,8 @@ class TidewaterFileSystem(AbstractFileSystem):
     cache_size:
         The most that it takes, in bytes or as in `"100GiB"`. By default `$TIDEWATER_CACHE_SIZE`, or
         else as it is, and 10 GiB for a new one. Changing it empties the cache.
+    at:
+        Shows the tree as it was then, and cannot write: a `datetime`, RFC 3339, or as in `"10m ago"`.
     """
 
     protocol = "tidewater"
@@ -83,6 +88,8 @@ class TidewaterFileSystem(AbstractFileSystem):
         auto_mkdir: bool = True,
         cache_dir: Path | None = None,
         cache_size: int | str | None = None,
+        *,
+        at: When | None = None,
         **options: Any,
     ) -> None:
         super().__init__(**options)
@@ -98,7 +105,14 @@ class TidewaterFileSystem(AbstractFileSystem):
             str(cache_size) if cache_size else None,
         )
         self._client = _shared_client(cluster, region, timeout, cache, os.stat(cluster).st_mtime_ns)
+        if at is not None:
+            self._client = self._client.at(instant(at))
         self.auto_mkdir = auto_mkdir
+        self._arguments = cluster, region, timeout, auto_mkdir, *cache
+
+    def at(self, when: When) -> "TidewaterFileSystem":
+        """This file system as it was at a time within the retention period. It cannot write."""
+        return type(self)(*self._arguments, at=when)
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -162,12 +176,15 @@ class TidewaterFileSystem(AbstractFileSystem):
 
     # Looking. fsspec's own versions take any error for "not there", an outage too.
 
+    @taking_at
     def info(self, path: Path, **_: Any) -> Info:
         return self._client.stat(self._strip_protocol(path), follow=True)
 
+    @taking_at
     def exists(self, path: Path, **_: Any) -> bool:
         return self._type(path) is not None
 
+    @taking_at
     def lexists(self, path: Path, **_: Any) -> bool:
         return self._type(path, follow=False) is not None
 
@@ -180,6 +197,7 @@ class TidewaterFileSystem(AbstractFileSystem):
     def modified(self, path: Path) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
 
+    @taking_at
     def ls(self, path: Path, detail: bool = True, **_: Any) -> list[Any]:
         try:
             infos = self._client.list_dir(self._strip_protocol(path))
@@ -187,6 +205,7 @@ class TidewaterFileSystem(AbstractFileSystem):
             infos = [self.info(path)]
         return [self._through_link(info) if detail else info["name"] for info in infos]
 
+    @taking_at
     def find(
         self,
         path: Path,
@@ -209,6 +228,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         found = {info["name"]: info for info in infos if withdirs or info["type"] != "directory"}
         return found if detail else list(found)
 
+    @taking_at
     def walk(
         self,
         path: Path,
@@ -231,6 +251,10 @@ class TidewaterFileSystem(AbstractFileSystem):
             if not topdown:
                 yield top, dirs, files
 
+    du = taking_at(AbstractFileSystem.du)
+    expand_path = taking_at(AbstractFileSystem.expand_path)
+    glob = taking_at(AbstractFileSystem.glob)
+
     def _info_if_any(self, path: Path, follow: bool = True) -> Info | None:
         try:
             return self._client.stat(self._strip_protocol(path), follow)
@@ -250,11 +274,13 @@ class TidewaterFileSystem(AbstractFileSystem):
 
     # Reading.
 
+    @taking_at
     def cat_file(
         self, path: Path, start: int | None = None, end: int | None = None, **_: Any
     ) -> bytes:
         return unwrap(self.cat_ranges([path], start, end)[0])
 
+    @taking_at
     def cat_ranges(
         self,
         paths: Sequence[Path],
@@ -278,6 +304,7 @@ class TidewaterFileSystem(AbstractFileSystem):
         results = [it if isinstance(it := readers[name], OSError) else next(read) for name in names]
         return results if on_error == "return" else [unwrap(result) for result in results]
 
+    @taking_at
     def cat(
         self,
         path: Path | list[Path],
@@ -315,7 +342,9 @@ class TidewaterFileSystem(AbstractFileSystem):
         compression: str | None = None,
         **options: Any,
     ) -> Any:
-        """Opens a file to read (`r`), to create or replace (`w`), or only to create (`x`)."""
+        """Opens a file to read (`r`), to create or replace (`w`), only to create (`x`), or to append (`a`)."""
+        if (when := options.pop("at", None)) is not None:
+            return self.at(when).open(path, mode, block_size, cache_options, compression, **options)
         if "r" in mode or "b" not in mode:
             return super().open(path, mode, block_size, cache_options, compression, **options)
         request = None if compression else request_being_entered()
@@ -342,8 +371,9 @@ class TidewaterFileSystem(AbstractFileSystem):
     ) -> FileReader | FileWriter:
         if mode == "rb":
             return FileReader(self, path, block_size, cache_type, cache_options)
-        if mode not in ("wb", "xb"):
-            raise os_error(errno.ENOTSUP, path, f"a file is written once, so has no mode {mode!r}")
+        if mode not in ("wb", "xb", "ab"):
+            raise os_error(errno.ENOTSUP, path, f"stored bytes never change, so there is no mode {mode!r}")
+        path, start = self._end_of(path) if mode == "ab" else (path, 0)
         # This only spares the caller the work of writing. The save decides, atomically.
         with before_write():
             if mode == "xb" and self._may_be_taken(path):
@@ -352,8 +382,20 @@ class TidewaterFileSystem(AbstractFileSystem):
                         raise os_error(errno.EEXIST, path)
         has_parents = not self.auto_mkdir or self._make_parents(path, is_checked_later=True)
         file = FileWriter(self, path, mode, autocommit, source_mode)
-        file.may_lack_parents = not has_parents
+        file.loc, file.may_lack_parents = start, not has_parents
         return file
+
+    def _end_of(self, path: str) -> tuple[str, int]:
+        """The file that an append to `path` goes to, and its length, by which a writer decides on a header."""
+        with self._up_to_date(path), before_write():
+            for _ in range(MAX_LINKS):
+                info = self._info_if_any(path, follow=False) or {"type": "file", "size": 0}
+                if info["type"] == "directory":
+                    raise os_error(errno.EISDIR, path)
+                if info["type"] != "link":
+                    return path, info["size"]
+                path = posixpath.join(posixpath.dirname(path), self._client.read_link(path))
+        raise os_error(errno.ELOOP, path)
 
     def _may_be_taken(self, path: str) -> bool:
         try:
@@ -397,6 +439,7 @@ class TidewaterFileSystem(AbstractFileSystem):
                 while piece := source.read(self.blocksize):
                     callback.relative_update(target.write(piece))
 
+    @taking_at
     @in_steps
     def cp_file(self, path1: Path, path2: Path, **_: Any) -> None:
         with self._up_to_date(path2):
@@ -420,6 +463,7 @@ class TidewaterFileSystem(AbstractFileSystem):
             if depth_below_target(name) and self._type(name, follow=False) == "link":
                 raise os_error(errno.ENOTDIR, name, "a link is in the place of a directory")
 
+    @taking_at
     def get_file(
         self,
         rpath: Path,
@@ -492,12 +536,14 @@ class TidewaterFileSystem(AbstractFileSystem):
                 self.put_file(below, target, targets=targets, **options)
                 self._put_below(below, targets, options)
 
+    @taking_at
     @in_steps
     def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
         """Copies files within the cluster. No link below `path2` is followed."""
         with self._up_to_date(path2), copying(self._strip_protocol(path2)):
             super().copy(path1, path2, *arguments, **options)
 
+    @taking_at
     def get(self, rpath: Any, lpath: Any, *arguments: Any, **options: Any) -> None:
         """Copies files out."""
         with copying([]):

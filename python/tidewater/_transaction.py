@@ -78,7 +78,7 @@ class OwnTransaction(Transaction):
             if file.prepare():
                 if file.mode == "xb" and file.path in may_replace:
                     raise os_error(errno.EEXIST, file.path)
-                may_replace.setdefault(file.path, file.mode == "wb")
+                may_replace.setdefault(file.path, file.mode != "xb")
         self.fs._client.check_saves(list(may_replace.items()))
 
 

@@ -59,7 +59,8 @@ class FileWriter(AbstractBufferedFile):
         source_mode: int | None = None,
     ) -> None:
         client = fs._writer_of(path)
-        self._writer: _native.Writer | None = client.create(path, mode == "wb", source_mode)
+        writer = client.append(path) if mode == "ab" else client.create(path, mode == "wb", source_mode)
+        self._writer: _native.Writer | None = writer
         self._turn, self._is_in_call = threading.RLock(), False
         self._gathered = bytearray()
         self._failure: OSError | None = None
