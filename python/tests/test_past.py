@@ -25,7 +25,9 @@ def then(fs: TidewaterFileSystem, home: str) -> datetime:
 
 def test_each_read_takes_a_time(fs: TidewaterFileSystem, home: str, then: datetime) -> None:
     gone, table = f"{home}/gone", f"{home}/table"
-    assert fs.ls(home, detail=False, at=then) == fs.find(home, at=then) == fs.glob(f"{home}/*", at=then) == [gone, table]
+    assert (
+        fs.ls(home, detail=False, at=then) == fs.find(home, at=then) == fs.glob(f"{home}/*", at=then) == [gone, table]
+    )
     assert fs.cat(f"{home}/*", at=then.isoformat()) == {gone: b"old", table: b"x\n1\n"}
     assert fs.read_text(gone, at=then) == "old"
     assert fs.cat_file(table, 2, at=then) == b"1\n"
