@@ -56,4 +56,6 @@ def test_the_past_cannot_be_changed(fs: TidewaterFileSystem, home: str, then: da
             write()
     with pytest.raises(ValueError, match="expected a time"):
         fs.ls(home, at="yesterday")
+    with pytest.raises(OSError, match="in the future"):
+        fs.ls(home, at="2199-01-01T00:00:00Z")
     assert fs.cat(table) == b"x\n22\n"

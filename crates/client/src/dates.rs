@@ -8,7 +8,7 @@ use tidewater_protocol::{Date, GroupId, Time};
 use tokio::time::Instant;
 
 use crate::clock::Reading;
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 /// For how long after wall clocks are put right a client may go on with the wrong date. A guess.
 const DATE_EXPIRES: Duration = Duration::from_secs(1);
@@ -47,6 +47,11 @@ impl Client {
     pub async fn at_date(&self, date: Date) -> Result<Client> {
         let call = GetCalendar { date: Some(date) };
         let calendar = self.call_replica(GroupId::Registry, &call).await?;
-        Ok(self.at(calendar.time_of(date, self.now())))
+        let time = calendar.time_of(date, self.now());
+        // A nearer time is waited for.
+        if time.since(self.now_at_latest()) > self.timeout() {
+            return Err(Error::Config("that time is in the future".into()));
+        }
+        Ok(self.at(time))
     }
 }
