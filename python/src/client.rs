@@ -18,7 +18,7 @@ use crate::errors::{about, value_or_error};
 use crate::info::{self, Info};
 use crate::process::{PerProcess, wait};
 use crate::reader::Reader;
-use crate::writer::Writer;
+use crate::writer::{Original, Writer};
 use crate::{past, tree};
 
 const PARALLEL_OPENS: usize = 256;
@@ -128,6 +128,10 @@ impl Client {
         let opened: Vec<_> = wait(py, stream::iter(opening).buffered(PARALLEL_OPENS).collect())?;
         let readers = opened.into_iter().map(|reader| Bound::new(py, reader?));
         Ok(readers.map(|reader| value_or_error(py, reader)).collect())
+    }
+
+    fn original(&self, py: Python<'_>, path: OsString) -> PyResult<Original> {
+        call(py, &path, Original::find(&self.reading(py, &path)?, path.as_bytes()))
     }
 
     fn create(

@@ -14,7 +14,9 @@ mod writer;
 #[pyo3::pymodule(gil_used = true)]
 mod _native {
     #[pymodule_export]
-    use crate::{client::Client, reader::Reader, reader::read_ranges, writer::Writer};
+    use crate::{
+        client::Client, reader::Reader, reader::read_ranges, writer::Original, writer::Writer,
+    };
 
     #[pymodule_export]
     use crate::past::instant;

@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 
-use tidewater_client::{Client, DirId, Error, FileStat, FsError, Id, Kind, Listed, Result, Stat};
+use tidewater_client::{
+    Client, DirId, Error, FileStat, FsError, Id, Kind, Listed, ListedInode, Result, Stat,
+};
 
 /// Something in a subtree.
 pub struct Found {
@@ -56,7 +58,8 @@ async fn target(snapshot: &Client, link: Vec<u8>) -> Result<Option<Listed>> {
         )) => return Ok(None),
         stat => stat?,
     };
-    let Stat { id, inherited, kind, size, access, times, ctime, .. } = stat;
+    let Stat { id, inherited, is_linked, kind, size, access, times, ctime, .. } = stat;
+    let inherited = inherited.map(|number| ListedInode::new(number, is_linked));
     Ok(Some(match id {
         Id::Directory(dir) => Listed::Directory(dir),
         Id::File(id) => Listed::File(FileStat { id, inherited, kind, size, access, times, ctime }),

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
+use tidewater_client::{Client, Entry, Excerpt, FsError, Pin};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::errors::{about, os_error};
@@ -16,6 +17,24 @@ use crate::process::{Unshared, wait};
 const PIECE_BYTES: usize = 4 << 20;
 
 type Slot = Option<tidewater_client::Writer>;
+
+/// A version of a file that is to be copied. It is not purged while this exists.
+#[pyclass(frozen, module = "tidewater._native")]
+pub struct Original {
+    whole: Excerpt,
+    #[pyo3(get)]
+    mode: u16,
+    _pin: Pin,
+}
+
+impl Original {
+    pub async fn find(client: &Client, path: &[u8]) -> tidewater_client::Result<Original> {
+        let found = client.find_readable(path).await?;
+        let Entry::File(file) = &found.value.entry else { return Err(FsError::IsDirectory.into()) };
+        let (mode, _pin) = (file.access.mode, client.pin(file.id, found.time));
+        Ok(Original { whole: Excerpt::whole(found), mode, _pin })
+    }
+}
 
 /// A file that is being written. Each call takes the client's writer out, and only a write that went
 /// through puts it back. So no file is saved with bytes missing, however a call ended.
@@ -47,6 +66,16 @@ impl Writer {
             for piece in bytes.chunks(PIECE_BYTES) {
                 writer.write(Bytes::copy_from_slice(piece)).await.map_err(about(&self.path))?;
             }
+            *slot = Some(writer);
+            Ok(())
+        })?
+    }
+
+    /// Takes all the bytes of `original`, in place of any writes.
+    fn share(&self, py: Python<'_>, original: &Original) -> PyResult<()> {
+        wait(py, async {
+            let (mut writer, mut slot) = self.take().await?;
+            writer.join(slice::from_ref(&original.whole)).await.map_err(about(&self.path))?;
             *slot = Some(writer);
             Ok(())
         })?

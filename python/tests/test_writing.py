@@ -444,3 +444,16 @@ def test_a_file_that_a_cache_has_dropped_does_not_warn_when_it_is_collected(fs, 
     file = cached.open(path, "w")
     transaction.complete(commit=False)
     del file
+
+
+def test_a_copy_stores_no_bytes_and_outlives_its_original(cluster, fs, home):
+    def blocks():
+        return set(cluster.directory.glob("data/*/disk-1/blocks/*/*"))
+
+    data = os.urandom(9_000_001)
+    fs.pipe(f"{home}/tree/original", data)
+    before = {it.name for it in blocks() if f".{len(data)}." in it.name}
+    fs.copy(f"{home}/tree", f"{home}/copied", recursive=True), fs.cp_file(f"{home}/copied/original", f"{home}/last")
+    assert before and {it.name for it in blocks() if f".{len(data)}." in it.name} == before
+    fs.rm([f"{home}/tree", f"{home}/copied"], recursive=True)
+    assert fs.cat(f"{home}/last") == data

@@ -3,7 +3,6 @@
 import errno
 import os
 import posixpath
-import shutil
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
@@ -444,13 +443,12 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     def cp_file(self, path1: Path, path2: Path, **_: Any) -> None:
         with self._up_to_date(path2):
             try:
-                source = self.open(path1)
+                source = self._client.original(self._strip_protocol(path1))
             except IsADirectoryError:
                 return self._copy_dir(path2, self.info(path1)["mode"])
-            with source:
-                take_target(self._strip_protocol(path1), self._strip_protocol(path2))
-                with self.open(path2, "wb", source_mode=source.details["mode"]) as target:
-                    shutil.copyfileobj(source, target, self.blocksize)
+            take_target(self._strip_protocol(path1), self._strip_protocol(path2))
+            with self.open(path2, "wb", source_mode=source.mode) as target:
+                target.share(source)
 
     def _copy_dir(self, path: Path, source_mode: int) -> None:
         name: str = self._strip_protocol(path)

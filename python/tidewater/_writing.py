@@ -89,6 +89,12 @@ class FileWriter(AbstractBufferedFile):
         self.loc += len(view)
         return len(view)
 
+    def share(self, original: _native.Original) -> None:
+        """Takes all the bytes of another file, in place of any writes."""
+        # A transaction may be long, and the bytes must last until its end.
+        writer, self._original = self._check_open(), original
+        self._in_turn(self._attempt, lambda: writer.share(original))
+
     def flush(self, force: bool = False) -> None:
         """Saves nothing: no part of a file is durable or visible before the whole is."""
         self._check_open()

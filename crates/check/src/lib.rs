@@ -9,6 +9,7 @@
 
 mod blocks;
 mod dirs;
+mod links;
 mod pass;
 mod piles;
 mod problem;

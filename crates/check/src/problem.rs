@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::link::LinkId;
 use tidewater_protocol::{DirId, FileId, ShardId, VolumeId};
 
 use crate::Place;
@@ -45,6 +46,8 @@ pub enum Problem {
     TooMany,
     #[error("span {span} of file {file}, in volume {volume}: {damage}")]
     Span { file: FileId, span: usize, volume: VolumeId, damage: Damage },
+    #[error("the list of the hard links of {path} is wrong; `touch` each of its names to mend it")]
+    MiscountedLinks { path: String, link: LinkId },
 }
 
 /// What is wrong with a span.
@@ -120,6 +123,7 @@ impl Problem {
             Problem::BrokenSnapshot { .. } => "broken-snapshot",
             Problem::Unheld { .. } => "unheld-file",
             Problem::Diverged { .. } => "diverged-node",
+            Problem::MiscountedLinks { .. } => "miscounted-links",
             Problem::TooMany => "too-many",
             Problem::Garbled { .. } => "garbled-file",
             Problem::Span { damage: Damage::NoSite | Damage::Missing(_), .. } => "missing-block",
@@ -137,13 +141,14 @@ pub(crate) enum Flaw {
     At(Place, fn(String) -> Problem),
     /// Those are the same entry.
     Twice([Place; 2]),
+    Miscounted(Place, LinkId),
 }
 
 impl Flaw {
     pub fn places(&self) -> &[Place] {
         match self {
             Flaw::Whole(_) => &[],
-            Flaw::At(place, _) => std::slice::from_ref(place),
+            Flaw::At(place, _) | Flaw::Miscounted(place, _) => std::slice::from_ref(place),
             Flaw::Twice(places) => places,
         }
     }
@@ -152,6 +157,9 @@ impl Flaw {
         match self {
             Flaw::Whole(problem) => problem,
             Flaw::At(place, problem) => problem(path_to(&place)),
+            Flaw::Miscounted(place, link) => {
+                Problem::MiscountedLinks { path: path_to(&place), link }
+            }
             Flaw::Twice(places) => {
                 let mut paths = places.each_ref().map(path_to);
                 paths.sort();

@@ -26,6 +26,8 @@ enum Note {
     Garbled,
     /// An entry of the instant that needs a record.
     Stored(Digest),
+    /// An extent that needs a record. Any number may share one.
+    Extent(Digest),
     Record(Digest),
     /// Something that may own a record, at another time.
     Owner,
@@ -53,6 +55,7 @@ impl SuspectFilter {
             notes.clear();
             pile.read(spill, |note| notes.push(note)).await?;
             notes.sort_unstable();
+            notes.dedup_by(|a, b| a == b && matches!(a.1, Note::Extent(_)));
             let odd = notes.chunk_by(|a, b| a.0 == b.0).filter(|notes| !add_up(notes));
             suspects.extend(odd.map(|notes| notes[0].0).take(MAX_SUSPECTS - suspects.len()));
         }
@@ -78,9 +81,9 @@ fn note_of(row: &Row, time: Time) -> Option<(FileId, Note)> {
         Row::Unrelayed(file) => Some((*file, Note::Owner)),
         Row::Extent { extent, .. } => {
             let (id, stored) = extent.record().filter(|(id, _)| id.born() <= time)?;
-            Some((id, Note::Stored(digest(stored.size, stored.layout.as_ref()))))
+            Some((id, Note::Extent(digest(stored.size, stored.layout.as_ref()))))
         }
-        Row::Dir { .. } | Row::Link { .. } => None,
+        Row::Dir { .. } | Row::Link { .. } | Row::HardLinks { .. } => None,
     }
 }
 
@@ -98,7 +101,14 @@ fn add_up(notes: &[(FileId, Note)]) -> bool {
     let owners = notes.iter().filter(|(_, note)| *note == Note::Owner).count();
     match notes[..notes.len() - owners] {
         [] | [(_, Note::Whole)] => true,
-        [(_, Note::Stored(wanted)), (_, Note::Record(recorded))] => wanted == recorded,
+        // A patched file's entry has the id of its own record.
+        [(_, Note::Stored(wanted) | Note::Extent(wanted)), (_, Note::Record(recorded))]
+        | [(_, Note::Whole), (_, Note::Extent(wanted)), (_, Note::Record(recorded))] => {
+            wanted == recorded
+        }
+        [(_, Note::Stored(own)), (_, Note::Extent(shared)), (_, Note::Record(recorded))] => {
+            [own, shared] == [recorded; 2]
+        }
         [(_, Note::Record(_))] => owners > 0,
         _ => false,
     }

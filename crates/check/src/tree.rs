@@ -7,10 +7,11 @@ use tidewater_blocks::crc32c;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::{
-    Contents, DirId, Entry, FileId, HashMap, HashSet, Layout, ShardId, Stored, Time,
+    Contents, DirId, Entry, File, FileId, HashMap, HashSet, Layout, ShardId, Stored, Time,
 };
 
 use crate::dirs::{DirNote, Dirs};
+use crate::links::{LinkNote, Links};
 use crate::piles::{Piles, Spill};
 use crate::problem::Flaw;
 use crate::sieve::{SuspectFilter, Suspects};
@@ -23,6 +24,7 @@ pub struct Tree {
     files: u64,
     sieve: SuspectFilter,
     dirs: Dirs,
+    links: Links,
     tails: Piles<(FileId, TailNote)>,
     /// The rows of the files that an earlier pass suspected.
     suspects: Piles<Row>,
@@ -79,6 +81,9 @@ impl Tree {
                 let link = (since <= self.time).then_some(((parent, name), access));
                 self.dirs.add(spill, id, DirNote::Link(link))
             }
+            Row::HardLinks { id, names, since } => {
+                self.links.add(spill, id, LinkNote::List((since <= self.time).then_some(names)))
+            }
             Row::Unrelayed(id) => self.tails.add(spill, id.random(), (id, TailNote::Purge)),
             Row::Extent { tail, branch, end, extent } => {
                 let note = TailNote::Extent { branch, end, extent, is_suspect: suspect.is_some() };
@@ -100,6 +105,9 @@ impl Tree {
             self.tails.add(spill, tail.id.random(), note)?;
         }
         let Some((dir, name)) = listed_at else { return Ok(()) };
+        if let Entry::File(File { link: Some(id), .. }) = entry {
+            self.links.add(spill, id, LinkNote::Marked((dir, name.clone())))?;
+        }
         let (is_file, note) = match entry {
             Entry::File(_) => (true, DirNote::HasFile(name)),
             Entry::Directory(id) => {
@@ -115,6 +123,7 @@ impl Tree {
     pub fn flush(&mut self, spill: &mut Spill) -> io::Result<()> {
         self.sieve.flush(spill)?;
         self.dirs.flush(spill)?;
+        self.links.flush(spill)?;
         self.tails.flush(spill)?;
         self.suspects.flush(spill)
     }
@@ -129,6 +138,7 @@ impl Tree {
         let mut flaws = Vec::new();
         (findings.directories, findings.files) =
             (self.dirs.judge(spill, &mut flaws).await?, self.files);
+        self.links.judge(spill, &mut flaws).await?;
         let extents = self.judge_tails(spill, &mut flaws).await?;
         let places = self.judge_suspects(spill, extents, &mut flaws).await?;
         if !stranded.is_empty() {

@@ -214,6 +214,7 @@ impl Loader<'_> {
                 let file = File {
                     id: FileId::new(id, time, dice.random()),
                     inherited: None,
+                    link: None,
                     access,
                     times: Times { mtime_ns, atime_ns: None },
                     contents: Contents::Inline { bytes: Bytes::new(), crc: 0 },

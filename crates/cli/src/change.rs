@@ -174,12 +174,12 @@ impl Rmdir {
     }
 }
 
-/// Make a symbolic link
+/// Make a hard or a symbolic link. A file cannot be changed in place while it has several hard links
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater ln -s result-7 /shared/latest")]
 pub struct Ln {
-    /// Required, since there are no hard links
-    #[arg(short, long, required = true)]
+    /// Make a symbolic link
+    #[arg(short, long)]
     symbolic: bool,
     /// What the link leads to
     target: PathBuf,
@@ -190,7 +190,11 @@ impl Ln {
     pub async fn run(self, options: &Options) -> Result<()> {
         let target = self.target.as_os_str().as_bytes();
         let path = destination(&self.target, 1, &self.path);
-        for_each(options, &[path], async |client, path| client.symlink(target, path).await).await
+        for_each(options, &[path], async |client, path| match self.symbolic {
+            true => client.symlink(target, path).await.map(drop),
+            false => client.link(target, path).await.map(drop),
+        })
+        .await
     }
 }
 

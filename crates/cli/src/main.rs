@@ -12,6 +12,7 @@ mod change;
 mod check;
 mod completions;
 mod console;
+mod cp;
 mod demo;
 mod deploy;
 mod dev;
@@ -91,6 +92,7 @@ enum Command {
     Du(du::Du),
     Df(df::Df),
     Mkdir(change::Mkdir),
+    Cp(cp::Cp),
     Mv(change::Mv),
     Rm(change::Rm),
     Rmdir(change::Rmdir),
@@ -132,6 +134,7 @@ impl Command {
             Command::Du(command) => block_on(command.run(options)),
             Command::Df(command) => block_on(command.run(options)),
             Command::Mkdir(command) => block_on(command.run(options)),
+            Command::Cp(command) => block_on(command.run(options)),
             Command::Mv(command) => block_on(command.run(options)),
             Command::Rm(command) => block_on(command.run(options)),
             Command::Rmdir(command) => block_on(command.run(options)),

@@ -162,24 +162,10 @@ impl Upload {
             (true, 0) => {
                 self.client.make_dir_and_parents(&dir.path, mode, 0o777 & !umask()).await.map(drop)
             }
-            (true, _) => self.make_or_find_dir(&dir.path, mode).await,
+            (true, _) => make_or_find_dir(&self.client, &dir.path, mode).await,
             (false, _) => self.client.make_dir(&dir.path, mode).await.map(drop),
         };
         made.with_context(|| dir.path.display().to_string())
-    }
-
-    /// Accepts a directory that exists, but not a link to one: it may lead out of the target.
-    async fn make_or_find_dir(&self, path: &Path, mode: u16) -> tidewater_client::Result<()> {
-        match self.client.make_dir(path, mode).await {
-            Err(error) if error.is(FsError::Exists) => {
-                let found = self.client.lookup(path).await.map_err(Error::before_write)?;
-                match found.value.entry {
-                    Entry::Directory(_) => Ok(()),
-                    Entry::File(_) => Err(Error::FsError(FsError::NotDirectory, found.time)),
-                }
-            }
-            made => made.map(drop),
-        }
     }
 
     async fn file(self, item: Item) -> Result<()> {
@@ -223,6 +209,24 @@ impl Upload {
         }
         upload(from, size, &mut writer, &self.bar).await?;
         Ok(writer.close().await.map(drop)?)
+    }
+}
+
+/// Accepts a directory that exists, but not a link to one: it may lead out of the target.
+pub async fn make_or_find_dir(
+    client: &Client,
+    path: &Path,
+    mode: u16,
+) -> tidewater_client::Result<()> {
+    match client.make_dir(path, mode).await {
+        Err(error) if error.is(FsError::Exists) => {
+            let found = client.lookup(path).await.map_err(Error::before_write)?;
+            match found.value.entry {
+                Entry::Directory(_) => Ok(()),
+                Entry::File(_) => Err(Error::FsError(FsError::NotDirectory, found.time)),
+            }
+        }
+        made => made.map(drop),
     }
 }
 

@@ -14,10 +14,13 @@ use tidewater_protocol::slice::SliceKey;
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Extent, FileId, Stored, Timed};
 
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Excerpt, Result};
 
 /// A patch shares no more than about so many extents of its base. A log can have millions. A guess.
 const MAX_BASE_EXTENTS: usize = 16_384;
+
+/// A join shares the slices of at most so many versions, since the node that takes its save reads the extents of each.
+const MAX_SOURCES: usize = 100;
 
 /// How many layouts of the base are read at once. A guess.
 const PARALLEL_LAYOUTS: usize = 16;
@@ -171,8 +174,48 @@ impl Patch {
         }
         let mut patch = Patch(pieces);
         patch.leave_sparse_records();
-        patch.bound_extents();
+        patch.bound_extents(EXTENT_LIMITS.1);
         patch
+    }
+
+    /// A file of `excerpts`, and the keys that let its save name their slices.
+    pub async fn join(
+        client: &Client,
+        file: FileId,
+        excerpts: &[Excerpt],
+    ) -> Result<(Patch, Vec<SliceKey>)> {
+        let (mut pieces, mut sources, mut size) = (Vec::new(), Vec::new(), 0);
+        for Excerpt { found, range, shows_id } in excerpts {
+            let parts = [(0..range.start, Part::New), (range.clone(), Part::Kept)];
+            let (base, mut range) = (Base::read(client, found, &parts).await?, range.clone());
+            let is_known = |key: &SliceKey| sources.iter().any(|it: &SliceKey| it.tail == key.tail);
+            let source = base.source.filter(|key| !is_known(key));
+            let is_one_too_many = source.is_some() && sources.len() == MAX_SOURCES;
+            let base = if is_one_too_many { Base::default() } else { base };
+            sources.extend(source.filter(|_| !is_one_too_many));
+            while !range.is_empty() {
+                let (end, origin) = match base.share(file, &range) {
+                    (end, Origin::Shared(Extent::Slice { id, stored, len, .. }))
+                        if *shows_id && id != id.veiled() && len == stored.size =>
+                    {
+                        (end, Origin::Shared(Extent::Stored(id, stored)))
+                    }
+                    shared => shared,
+                };
+                let start = size;
+                size += end - std::mem::replace(&mut range.start, end);
+                pieces.push((start..size, origin));
+            }
+        }
+        let mut patch = Patch(pieces);
+        patch.store_again(|_| false);
+        patch.bound_extents(NewContents::MAX_EXTENTS as u64);
+        Ok((patch, sources))
+    }
+
+    /// How many of its bytes the writer is not given.
+    pub fn shared_bytes(&self) -> u64 {
+        self.shared().map(Extent::size).sum()
     }
 
     /// A record is shared only while half of it is in use, so a file takes at most twice its length.
@@ -185,9 +228,9 @@ impl Patch {
     }
 
     /// It goes down to half of the limit, so that the next few saves need not.
-    fn bound_extents(&mut self) {
+    fn bound_extents(&mut self, at_most: u64) {
         let size = self.0.last().map_or(0, |(range, _)| range.end);
-        let limit = (size / BYTES_PER_EXTENT).clamp(EXTENT_LIMITS.0, EXTENT_LIMITS.1) as usize;
+        let limit = (size / BYTES_PER_EXTENT).clamp(EXTENT_LIMITS.0, at_most) as usize;
         let goal = if self.0.len() > limit { limit / 2 } else { limit };
         let mut short_bytes = SHORT_BYTES;
         while self.0.len() > goal && self.shared().next().is_some() {
@@ -242,9 +285,14 @@ impl Patch {
             };
             wanted.extend(missing.iter().flat_map(grid).filter(is_kept));
         }
+        self.span_ends_with(&wanted)
+    }
+
+    /// The same, if the only other ends that are `wanted` are at these offsets in the file.
+    pub fn span_ends_with(&self, wanted: &BTreeSet<u64>) -> BTreeSet<u64> {
         let mut offset = self.ranges(Origin::Written).map(|it| len(&it)).sum();
         let mut ends = BTreeSet::from([offset]);
-        for range in missing {
+        for range in self.missing() {
             ends.extend(wanted.range(range.clone()).map(|at| offset + at - range.start));
             offset += len(&range);
             ends.insert(offset);

@@ -1,7 +1,7 @@
 //! Reading one entry or one directory's attributes.
 
 use bytes::Bytes;
-use tidewater_protocol::read::{FileStat, Found, Listed, Lookup};
+use tidewater_protocol::read::{FileStat, Found, Listed, ListedInode, Lookup};
 use tidewater_protocol::{
     Access, Contents, Date, DirId, Directory, Entry, File, FileId, FsError, InodeNumber, Kind,
     Place, Resolved, Time, Timed, Times,
@@ -28,6 +28,8 @@ pub struct Stat {
     pub id: Id,
     /// A file's inode number, unless that follows from its id. See [`Stat::inode`].
     pub inherited: Option<InodeNumber>,
+    /// Whether a file has other names, and so cannot be changed in place.
+    pub is_linked: bool,
     /// Its type.
     pub kind: Kind,
     /// Its length. Zero for a directory.
@@ -50,7 +52,8 @@ impl Stat {
         let FileStat { id, inherited, kind, size, access, times, ctime } = file;
         Stat {
             id: Id::File(id),
-            inherited,
+            inherited: inherited.map(ListedInode::number),
+            is_linked: inherited.is_some_and(ListedInode::is_linked),
             kind,
             size,
             access,
@@ -70,7 +73,18 @@ impl Stat {
     fn of_directory(id: DirId, Timed { time: as_of, value }: Timed<Directory>) -> Stat {
         let Directory { access, times, ctime, subdirectories, .. } = value;
         let (id, kind) = (Id::Directory(id), Kind::Directory);
-        Stat { id, inherited: None, kind, size: 0, access, times, ctime, subdirectories, as_of }
+        Stat {
+            id,
+            inherited: None,
+            is_linked: false,
+            kind,
+            size: 0,
+            access,
+            times,
+            ctime,
+            subdirectories,
+            as_of,
+        }
     }
 }
 

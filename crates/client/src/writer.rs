@@ -1,5 +1,6 @@
 //! Writing a file, or the next version of one. Nobody sees any of the bytes until all are saved.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -9,18 +10,19 @@ use tidewater_protocol::read::{Found, GetExtents};
 use tidewater_protocol::slice::SliceKey;
 use tidewater_protocol::write::{Change, Made, Mutate, NewContents, NewFile, Onto, Op, Opened};
 use tidewater_protocol::{
-    Entry, Extent, FileId, FsError, MAX_SYMLINK_BYTES, RpcError, ShardId, Special, Time, Timed,
-    User, Version, Xattrs,
+    Entry, Extent, FileId, FsError, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, RpcError, ShardId,
+    Special, Time, Timed, User, Version, Xattrs,
 };
 use tokio::time::Instant;
 
 use crate::contents::{UnsavedSpans, Upload};
 use crate::error::IsNo;
+use crate::link::SourceWalk;
 use crate::patch::{Base, Part, Patch};
 use crate::path::Path;
 use crate::read::LastLink;
 use crate::retry::{Purpose, deadline_after};
-use crate::{AsPath, Client, Error, FileLock, Guard, Result};
+use crate::{AsPath, Client, Error, Excerpt, FileLock, Guard, Result, join};
 
 const DEFAULT_MODE: u16 = 0o644;
 const SYMLINK_MODE: u16 = 0o777;
@@ -46,6 +48,7 @@ pub struct Writer {
     patch: Option<Patch>,
     /// See [`NewFile::sources`].
     sources: Vec<SliceKey>,
+    link_of: Option<Box<(Path, Version)>>,
     /// What the upload came to, once it is finished.
     contents: Option<NewContents>,
     /// The request of a save whose outcome is unknown.
@@ -114,6 +117,7 @@ impl Client {
             upload: Upload::new(self.clone(), id, key),
             patch: None,
             sources: Vec::new(),
+            link_of: None,
             contents: None,
             in_doubt: None,
         })
@@ -138,6 +142,7 @@ impl Client {
             upload: Upload::new(self.clone(), file.id, file.key?),
             patch: None,
             sources: file.sources,
+            link_of: None,
             contents: Some(file.contents),
             in_doubt: Some(Box::new(Mutate { not_after: Time::ZERO, ..request })),
         })
@@ -280,18 +285,27 @@ impl Writer {
         self.contents = Some(contents);
     }
 
-    /// Has it save the bytes of `files`, one after the other, and none that were written. Stored bytes are shared, and
-    /// last until the last file that has them is purged. Checking the right to read them is up to the caller.
+    /// Has it save the bytes of `excerpts`, one after the other. Nothing may have been written yet. Stored bytes are shared,
+    /// and last until the last file that has them is purged. Checking the right to read them is up to the caller.
     ///
-    /// All that have stored bytes must have one home, as those do that were created in one directory. It becomes
-    /// the new file's too, so [`Writer::id`] changes.
-    pub async fn join(&mut self, files: &[Timed<Found>]) -> Result<()> {
-        let (home, contents) = crate::join::contents(&self.client, files, &mut self.sources)
-            .await
-            .map_err(Error::before_write)?;
-        self.id = FileId::new(home.unwrap_or(self.id.home()), self.id.born(), self.key.id_part());
-        self.contents = Some(contents);
-        Ok(())
+    /// The new file takes the home of most of them, so [`Writer::id`] changes.
+    pub async fn join(&mut self, excerpts: &[Excerpt]) -> Result<()> {
+        self.set_home(join::home_of(excerpts)?.unwrap_or(self.id.home()))?;
+        let joining = async {
+            let (patch, sources) = Patch::join(&self.client, self.id, excerpts).await?;
+            let missing = patch.missing();
+            if missing.iter().map(|it| it.end - it.start).sum::<u64>() > MAX_INLINE_BYTES as u64 {
+                self.upload.end_spans_at(patch.span_ends_with(&BTreeSet::new()));
+            }
+            (self.patch, self.sources) = (Some(patch), sources);
+            join::store_again(&self.client, excerpts, &missing, &mut self.upload).await
+        };
+        Box::pin(joining).await.map_err(|error| error.after_lookup().before_write())
+    }
+
+    /// Has it save a hard link of that `version` of the file at `path`, whose bytes it must be given.
+    pub(crate) fn set_link_of(&mut self, path: Path, version: Version) {
+        self.link_of = Some(Box::new((path, version)));
     }
 
     /// Sets all the extended attributes, in the same step as the save.
@@ -440,7 +454,8 @@ impl Writer {
     pub async fn save(&mut self) -> Result<Timed<Version>> {
         let size = self.contents.as_ref().and_then(NewContents::size);
         let made = self.commit().await?;
-        self.version_of(made, size.unwrap_or(self.upload.len()))
+        let shared = self.patch.as_ref().map_or(0, Patch::shared_bytes);
+        self.version_of(made, size.unwrap_or(self.upload.len() + shared))
     }
 
     /// Like [`Writer::save`], for a caller that keeps a write-ahead log. Each new request is sent only if `record` has
@@ -578,11 +593,16 @@ impl Writer {
 
     async fn send(&mut self, contents: &NewContents) -> Result<Timed<Option<Made>>> {
         let mut walk = self.client.walk_to_write(&self.path)?;
+        let source = self
+            .link_of
+            .as_deref()
+            .map(|(path, version)| SourceWalk::new(&self.client, path, *version));
+        let mut source = source.transpose()?;
         let Writer { id, key, mode, change, onto, opened, continues_overwrite, .. } = *self;
         loop {
             let (xattrs, contents) = (self.xattrs.clone(), contents.clone());
             let epochs = self.upload.whereabouts.epochs();
-            let file = NewFile {
+            let mut file = NewFile {
                 id,
                 key: Some(key),
                 mode,
@@ -593,9 +613,14 @@ impl Writer {
                 remembers_branch: onto.appends(),
                 contents,
                 sources: self.sources.clone(),
+                link_of: None,
                 epochs,
             };
-            let outcome = match walk.file_place(FsError::IsDirectory).await {
+            let place = match &mut source {
+                Some(source) => Box::pin(source.with_target(&mut walk, &mut file)).await,
+                None => walk.file_place(FsError::IsDirectory).await,
+            };
+            let outcome = match place {
                 Ok(at) => walk.mutate(Op::Save { at, file, onto, lock: self.lock.clone() }).await,
                 Err(error) => Err(error),
             };

@@ -38,6 +38,7 @@ mod holds;
 mod inspect;
 mod layouts;
 mod leaps;
+mod links;
 mod machine;
 mod map;
 mod node;
@@ -150,6 +151,7 @@ impl MetadataServer {
             writes::routes,
             layouts::routes,
             slices::routes,
+            links::routes,
             steps::routes,
             upkeep::routes,
             open_files::routes,

@@ -21,6 +21,8 @@ pub struct Attributes {
     pub stat: Stat,
     /// False once it is known to have been removed or replaced.
     pub has_name: bool,
+    /// How many names a linked file has, if they have been counted.
+    pub links: Option<u32>,
     pub lifetimes: Lifetimes,
 }
 
@@ -33,7 +35,7 @@ pub struct Lifetimes {
 
 impl Attributes {
     pub fn new(ino: Ino, stat: Stat) -> Attributes {
-        Attributes { ino, stat, has_name: true, lifetimes: Lifetimes::default() }
+        Attributes { ino, stat, has_name: true, links: None, lifetimes: Lifetimes::default() }
     }
 
     /// As programs see them: with the number that the entry has on every mount, whichever inode
@@ -44,7 +46,7 @@ impl Attributes {
 }
 
 impl From<Attributes> for FileAttr {
-    fn from(Attributes { ino, stat, has_name, .. }: Attributes) -> FileAttr {
+    fn from(Attributes { ino, stat, has_name, links, .. }: Attributes) -> FileAttr {
         let Stat { kind, size, access, times, .. } = stat;
         let ctime = system_time(stat.ctime.0);
         FileAttr {
@@ -58,11 +60,11 @@ impl From<Attributes> for FileAttr {
             kind: file_type(kind),
             perm: access.mode,
             // To `find`, one link means that the number of subdirectories is unknown.
-            nlink: if has_name {
-                stat.subdirectories.map_or(1, |n| n.saturating_add(2))
+            nlink: links.unwrap_or(if has_name {
+                stat.subdirectories.map_or(1 + u32::from(stat.is_linked), |n| n.saturating_add(2))
             } else {
                 0
-            },
+            }),
             uid: access.uid,
             gid: access.gid,
             rdev: match kind {

@@ -17,6 +17,9 @@ impl Error {
     /// The name no longer holds the version that a save follows, or the mount has lost its lock.
     pub const CONFLICT: Error = Error(libc::ESTALE);
 
+    /// Has the kernel make a `copy_file_range` of reads and writes.
+    pub const COPY_BY_HAND: Error = Error(libc::EOPNOTSUPP);
+
     /// Another holds the lock.
     pub const LOCKED: Error = Error(libc::EWOULDBLOCK);
 

@@ -132,6 +132,7 @@ methods! {
     218 GetOutlook: Reader,
     176 AwaitChange: Reader,
     202 LastKnownLock: Reader,
+    139 CountLinks: Reader,
 
     // Between metadata nodes.
     20 Steps: Meta,

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Added;
+use crate::link::LinkId;
 use crate::write::AccessChanges;
 use crate::{Access, Branch, Date, DirId, FileId, Inode, RegionId, Tail, Time, VolumeId, Xattrs};
 
@@ -69,6 +70,9 @@ pub struct File {
     pub id: FileId,
     /// Its inode, unless it is a first version, whose inode follows from its id.
     pub inherited: Option<Inode>,
+    /// Set while other entries are [hard links](crate::link) of it.
+    #[serde(default, with = "Added::<4100>")]
+    pub link: Option<LinkId>,
     /// Its owner and permissions.
     pub access: Access,
     /// Its times.

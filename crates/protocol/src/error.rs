@@ -91,6 +91,10 @@ pub enum FsError {
     /// Only from clients that have been told to leave snapshots out.
     #[error("snapshots cannot be read this way")]
     SnapshotsUnsupported,
+    #[error("a file with several hard links cannot be changed in place")]
+    Linked,
+    #[error("too many links")]
+    TooManyLinks,
 }
 
 /// Why a call got no answer.

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::link::{LinkId, LinkedNames};
 use crate::read::Found;
 use crate::{
     Access, Branch, DirId, Extent, FileId, GroupId, Layout, Name, RegionId, ShardId, Time, call,
@@ -71,4 +72,6 @@ pub enum Row {
     Unrelayed(FileId),
     /// A directory as the coordinator has it, unchanged since that time.
     Link { id: DirId, parent: DirId, name: Name, access: Access, since: Time },
+    /// The names of a linked file, unchanged since that time.
+    HardLinks { id: LinkId, names: LinkedNames, since: Time },
 }

@@ -36,6 +36,7 @@ mod ids;
 pub mod inspect;
 pub mod lease;
 mod lineage;
+pub mod link;
 pub mod losses;
 mod map;
 mod name;

@@ -62,6 +62,10 @@ pub enum Bug {
     AdmitOldEpoch,
     /// A command that is run again ignores what its first run had nodes accept.
     ForgetAcceptedEpoch,
+    /// A record is purged although a link or a copy shares it.
+    PurgeSharedRecord,
+    /// A link is made with the bytes of a version that its source no longer has.
+    LinkOutdatedVersion,
 }
 
 #[cfg(feature = "planted")]

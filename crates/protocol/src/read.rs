@@ -151,8 +151,8 @@ pub enum Listed {
 pub struct FileStat {
     /// The id of its contents.
     pub id: FileId,
-    /// Its inode number, unless that follows from its id.
-    pub inherited: Option<InodeNumber>,
+    /// Its inode number, unless that follows from its id and it has never been linked.
+    pub inherited: Option<ListedInode>,
     /// Its type.
     pub kind: Kind,
     /// Its length.
@@ -168,7 +168,30 @@ pub struct FileStat {
 impl FileStat {
     /// The number that it has in all of its versions.
     pub fn inode(&self) -> InodeNumber {
-        self.inherited.unwrap_or_else(|| InodeNumber::of(self.id))
+        self.inherited.map_or_else(|| InodeNumber::of(self.id), ListedInode::number)
+    }
+}
+
+/// An inode number, and whether the file has other [names](crate::link). That takes a bit which no number has.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedInode(#[serde(with = "postcard::fixint::le")] u64);
+
+impl ListedInode {
+    const LINKED: u64 = 1 << 63;
+
+    /// Puts the two together.
+    pub fn new(number: InodeNumber, is_linked: bool) -> ListedInode {
+        ListedInode(number.0 | if is_linked { Self::LINKED } else { 0 })
+    }
+
+    /// The number.
+    pub fn number(self) -> InodeNumber {
+        InodeNumber(self.0 & !Self::LINKED)
+    }
+
+    /// Whether the file has other names.
+    pub fn is_linked(self) -> bool {
+        self.0 & Self::LINKED != 0
     }
 }
 
@@ -178,7 +201,9 @@ impl From<&Found> for Listed {
             Entry::Directory(dir) => Listed::Directory(*dir),
             Entry::File(file) => Listed::File(FileStat {
                 id: file.id,
-                inherited: file.inherited.map(|inode| inode.number()),
+                inherited: file
+                    .inherited
+                    .map(|it| ListedInode::new(it.number(), file.link.is_some())),
                 kind: file.contents.kind(),
                 size: file.size(),
                 access: file.access,

@@ -11,6 +11,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::lease::{Grant, Leased, Ranges};
+use crate::link::{LinkId, LinkedNames};
 use crate::write::{Bulk, Change, Removed};
 use crate::{
     Access, CoordinatorEpoch, DateOffset, DirId, Entry, Extent, File, FileId, FsError, Inode,
@@ -91,6 +92,8 @@ pub enum Lock {
     /// Records at that home, with their sizes, which a new file is about to share. None is purged meanwhile.
     /// It excludes no other lock.
     Shared(ShardId, Vec<(FileId, u64)>),
+    /// The list of the names of a linked file.
+    Links(LinkId),
 }
 
 /// What only a shard can tell.
@@ -139,6 +142,8 @@ pub enum Fact {
     NameOf(DirId, DirId, Option<Name>),
     /// The shard's checksum is so much more than [`Sweep::tally`], so one of the two has lost writes.
     Tally(u64),
+    /// A linked file has these names.
+    Links(LinkId, LinkedNames),
 }
 
 /// A shard's word that it holds an intent. A prepare gets none if its locks are taken, or if a
@@ -208,4 +213,6 @@ pub enum Effect {
     KeepUnfinished(DirId, Name, File),
     /// Gives a file a whole tail, at their home, of extents that share the records of other files.
     Join(FileId, Tail, Vec<Extent>),
+    /// Sets the names of a linked file. With none, it ends the list.
+    Links(LinkId, LinkedNames),
 }

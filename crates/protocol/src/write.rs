@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::WriteKey;
 use crate::lease::{Lease, Leased, LockRequest};
+use crate::link::LinkSource;
 use crate::snapshot::{CATALOG, SnapshotOp};
 use crate::volume::Epoch;
 use crate::{
@@ -284,8 +285,8 @@ impl Op {
     /// The places whose entries the operation looks at.
     pub fn places(&self) -> impl Iterator<Item = &Place> {
         let places = match self {
-            Op::Save { at, .. }
-            | Op::Remove { at }
+            Op::Save { at, file, .. } => [file.link_of.as_ref().map(|it| &it.at), Some(at)],
+            Op::Remove { at }
             | Op::MakeDir { at, .. }
             | Op::RemoveDir { at, .. }
             | Op::ChangeFile { at, .. }
@@ -331,8 +332,10 @@ impl Op {
     /// The directories of [`Op::dirs`], to be changed.
     pub fn dirs_mut(&mut self) -> impl Iterator<Item = &mut Resolved> {
         let dirs = match self {
-            Op::Save { at, .. }
-            | Op::Remove { at }
+            Op::Save { at, file, .. } => {
+                [file.link_of.as_mut().map(|it| &mut it.at.dir), Some(&mut at.dir)]
+            }
+            Op::Remove { at }
             | Op::MakeDir { at, .. }
             | Op::RemoveDir { at, .. }
             | Op::ChangeFile { at, .. }
@@ -378,6 +381,9 @@ pub struct NewFile {
     /// these out, and puts in the true ids.
     #[serde(default, with = "crate::codec::Added::<3400>")]
     pub sources: Vec<crate::slice::SliceKey>,
+    /// The file of which it is to be a hard link. It gets that file's inode and attributes.
+    #[serde(default, with = "crate::codec::Required::<4101>")]
+    pub link_of: Option<Box<LinkSource>>,
     /// The epochs of the sites on which its writer found its blocks. The primary takes them out if the
     /// registry confirms them. A save that is logged with any left ends in [`FsError::SiteChanged`].
     pub epochs: BTreeMap<VolumeId, Epoch>,
@@ -476,6 +482,7 @@ impl NewFile {
             remembers_branch: false,
             contents,
             sources: Vec::new(),
+            link_of: None,
             epochs,
         }
     }

@@ -2,6 +2,7 @@
 //! same step as the bytes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use hyper::HeaderMap;
 use hyper::header::{HeaderName, HeaderValue};
@@ -108,6 +109,16 @@ pub struct Digests {
     /// For a part of an upload, the mode of the file that it was copied from.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source_mode: Option<u16>,
+    /// For a part that is an empty file, the bytes that it stands for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub copied: Option<Copied>,
+}
+
+/// A range of an original that an upload keeps.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Copied {
+    pub original: String,
+    pub range: Range<u64>,
 }
 
 impl Digests {
@@ -116,7 +127,7 @@ impl Digests {
         let identity = [&version.id.0[..], &version.size.to_be_bytes()].concat();
         let version = hex(&Md5::checksum(&identity));
         let etag = format!("{version}-1");
-        Digests { etag, version, checksum: None, upload: None, source_mode: None }
+        Digests { etag, version, checksum: None, upload: None, source_mode: None, copied: None }
     }
 
     pub fn new(version: Version, etag: String, checksum: Option<Checksum>) -> Digests {

@@ -1,5 +1,7 @@
 //! The MD5 that is an object's ETag, and the other checksums that clients may send.
 
+use std::ops::Range;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use crc_fast::{CrcAlgorithm, checksum_combine};
 use hyper::HeaderMap;
@@ -212,10 +214,16 @@ pub fn hex(bytes: &[u8]) -> String {
     hex_simd::encode_to_string(bytes, hex_simd::AsciiCase::Lower)
 }
 
+/// The ETag of a `range` of an object that has not been read. The dash tells clients that it is no MD5.
+pub fn etag_of_range(etag: &str, range: Range<u64>) -> String {
+    format!("{}-1", hex(&Md5::checksum(format!("{etag} {range:?}").as_bytes())))
+}
+
 /// The ETag of an object that is made of parts with those ETags.
 pub fn etag_of_parts<'a>(etags: impl ExactSizeIterator<Item = &'a str>) -> String {
     let (mut md5, count) = (Md5::new(), etags.len());
-    etags.for_each(|etag| md5.update(&hex_simd::decode_to_vec(etag).unwrap_or_default()));
+    let hashes = etags.filter_map(|etag| etag.split('-').next());
+    hashes.for_each(|hash| md5.update(&hex_simd::decode_to_vec(hash).unwrap_or_default()));
     format!("{}-{count}", hex(&md5.finalize()))
 }
 

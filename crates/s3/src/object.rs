@@ -1,15 +1,16 @@
 //! What is an object: a regular file, or a directory that `directories` says is one.
 
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use hyper::header::ETAG;
 use s3s::dto::{ETag, ETagCondition, Timestamp};
 use s3s::{S3Result, s3_error};
-use tidewater_client::{Client, Found, Kind, Timed, Version, Xattrs};
+use tidewater_client::{Client, Excerpt, Found, Kind, Timed, Version, Xattrs};
 use tidewater_protocol::{Access, Entry, File};
 
 use crate::address::Address;
-use crate::attributes::{Attributes, Digests};
+use crate::attributes::{Attributes, Copied, Digests};
 use crate::checksum::Checksum;
 use crate::directories;
 use crate::error::InS3;
@@ -83,6 +84,11 @@ impl Object {
         self.file().map(File::version)
     }
 
+    /// A range of its bytes, unless it is a directory.
+    pub fn excerpt(&self, range: Range<u64>) -> Option<Excerpt> {
+        self.found.clone().map(|found| Excerpt { found, range, shows_id: false })
+    }
+
     pub fn attributes(&self) -> Attributes {
         Attributes::of_file(self.file().map_or(&Xattrs::default(), |file| &file.xattrs))
     }
@@ -90,6 +96,11 @@ impl Object {
     /// For a part of an upload, the mode of the file that it was copied from.
     pub fn source_mode(&self) -> Option<u16> {
         self.file().and_then(|file| Digests::of_file(file.version(), &file.xattrs).source_mode)
+    }
+
+    /// For a part that only names bytes, which those are.
+    pub fn copied(&self) -> Option<Copied> {
+        self.file().and_then(|file| Digests::of_file(file.version(), &file.xattrs).copied)
     }
 
     pub fn e_tag(&self) -> Option<ETag> {

@@ -1,5 +1,6 @@
 //! `PutObject` and `CopyObject`.
 
+use std::ops::Range;
 use std::time::SystemTime;
 
 use futures::TryStreamExt;
@@ -12,13 +13,16 @@ use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use crate::address::Address;
 use crate::attributes::{Attributes, Digests};
-use crate::checksum::{Algorithm, Checksum, Verifier};
+use crate::checksum::{Algorithm, Checksum, Verifier, etag_of_range};
 use crate::directories;
-use crate::error::{conflict, unsupported};
+use crate::error::{InS3, conflict, unsupported};
 use crate::object::{Conditions, EMPTY_ETAG, Object};
 use crate::saving::{Expected, MAX_TRIES, Saving};
 use crate::session::Session;
 use crate::transfer::{object_bytes, request_body};
+
+/// A copy of no more than this gets the MD5 of its bytes for its ETag. Reading them takes about as long as the save.
+const MAX_HASHED_BYTES: u64 = 1 << 20;
 
 pub async fn put(
     session: &Session,
@@ -36,7 +40,7 @@ pub async fn put(
     } else {
         let mut saving = Saving::begin(session, &address, expected, None).await?;
         let (size, verifier) =
-            session.transfers.receive(body, len, verifier, &mut saving.writer).await?;
+            session.transfers.receive(body, len, verifier, Some(&mut saving.writer)).await?;
         let (etag, checksum) = verifier.finish()?;
         let digests = Digests::new(saving.version(size), etag, checksum);
         saving.save(attributes.with(&digests)?).await?;
@@ -89,14 +93,10 @@ pub async fn copy(
         (false, size) => {
             let algorithm =
                 input.checksum_algorithm.map(|it| Algorithm::named(it.as_str())).transpose()?;
-            let verifier =
-                Verifier::computing(algorithm.or(source.checksum.as_ref().map(|it| it.algorithm)));
+            let (etag, checksum) = digests_of_copy(session, &source, 0..size, algorithm).await?;
             let mut saving =
                 Saving::begin(session, &address, expected, Some(source.access.mode)).await?;
-            let bytes = object_bytes(&session.client, &source, 0..size);
-            let received =
-                session.transfers.receive(bytes, Some(size), verifier, &mut saving.writer);
-            let (etag, checksum) = received.await?.1.finish()?;
+            saving.writer.join(source.excerpt(0..size).as_slice()).await.in_s3()?;
             let digests = Digests::new(saving.version(size), etag, checksum);
             saving.save(attributes.with(&digests)?).await?;
             (digests.etag, digests.checksum)
@@ -114,6 +114,33 @@ pub async fn copy(
         checksum_type: sums.checksum_type,
     };
     Ok(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() })
+}
+
+/// The ETag and the checksum of a `range` of `source`. Its bytes are read only for a checksum that it does not have, or if
+/// they are so few that the usual ETag is worth it.
+pub async fn digests_of_copy(
+    session: &Session,
+    source: &Object,
+    range: Range<u64>,
+    algorithm: Option<Algorithm>,
+) -> S3Result<(String, Option<Checksum>)> {
+    let (len, own) = (range.end - range.start, source.checksum.as_ref().map(|it| it.algorithm));
+    let (is_whole, is_md5) = (len == source.size, !source.etag.contains('-'));
+    let is_composite = source.checksum.as_ref().is_some_and(|it| it.value.contains('-'));
+    let checksum = source.checksum.clone().filter(|_| is_whole && !is_composite);
+    let has_checksum = algorithm.is_none() || (algorithm == own && checksum.is_some());
+    if has_checksum && is_whole && is_md5 {
+        Ok((source.etag.clone(), checksum))
+    } else if has_checksum && len > MAX_HASHED_BYTES {
+        Ok((
+            if is_whole { source.etag.clone() } else { etag_of_range(&source.etag, range) },
+            checksum,
+        ))
+    } else {
+        let bytes = object_bytes(&session.client, source, range);
+        let verifier = Verifier::computing(algorithm.or(own.filter(|_| is_whole)));
+        session.transfers.receive(bytes, Some(len), verifier, None).await?.1.finish()
+    }
 }
 
 /// The conditions on the target of a copy, which `s3s` does not parse.

@@ -59,13 +59,13 @@ impl Transfers {
         timeout(PATIENCE, room).await.map(Result::ok).map_err(|_| s3_error!(SlowDown))
     }
 
-    /// Writes and hashes all of `source`, which must have `len` bytes if that is known. Returns how many it had.
+    /// Hashes all of `source`, and gives it to the `writer` if there is one. It must have `len` bytes if that is known. Returns how many it had.
     pub async fn receive(
         &self,
         mut source: Source,
         len: Option<u64>,
         mut verifier: Verifier,
-        writer: &mut Writer,
+        mut writer: Option<&mut Writer>,
     ) -> S3Result<(u64, Verifier)> {
         let _room = self.admit(len.unwrap_or(u64::MAX)).await?;
         let (mut rest, mut received) = (Bytes::new(), 0);
@@ -81,7 +81,9 @@ impl Transfers {
             // MD5 is the slowest step, so it has a thread to itself.
             let hashing = async { if is_short { Ok(hash()) } else { spawn_blocking(hash).await } };
             let going_on = async {
-                writer.write(piece).await.in_s3()?;
+                if let Some(writer) = &mut writer {
+                    writer.write(piece).await.in_s3()?;
+                }
                 next_piece(&mut source, &mut rest, capacity).await
             };
             let (hashed, next) = tokio::join!(hashing, going_on);

@@ -1,22 +1,30 @@
 //! Multipart uploads that are under way. Each is a directory `/.s3/uploads/UID/ID`, with a manifest and a file for
 //! each part. Only root can enter them, and a request reaches only those under its own uid.
+//!
+//! A part that is copied seldom ends where a span does, so it cannot share its bytes by itself. The upload keeps one whole copy
+//! of the *original* instead, and the part only names a range of that. The ranges of neighbouring parts are shared as one.
 
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
-use tidewater_client::{Change, Client, DirId, Error, FsError, Listed, Name, Onto, Writer};
-use tidewater_protocol::Entry;
+use tidewater_client::{
+    Change, Client, DirId, Error, Excerpt, FsError, Listed, Name, Onto, Writer,
+};
+use tidewater_protocol::{Entry, ShardId};
 
 use crate::address::Address;
-use crate::attributes::Attributes;
+use crate::attributes::{Attributes, Copied};
 use crate::checksum::Algorithm;
 use crate::error::InS3;
 use crate::home::UPLOADS;
 use crate::object::Object;
 
 const MANIFEST: &str = "manifest";
+
+/// An empty file whose id has the upload's [home](Upload::home).
+const HOME: &str = "home";
 
 /// How many parts or manifests are read at a time. A guess.
 const PARALLEL_READS: usize = 64;
@@ -138,7 +146,72 @@ impl Uploads {
 impl Upload {
     /// Begins a part, which replaces an earlier one of its number when it is saved.
     pub async fn write_part(&self, number: i32) -> S3Result<Writer> {
-        let writer = self.root.writer(self.part_path(number), Onto::Replace).await.if_found()?;
+        let mut writer = self.write(self.part_path(number), Onto::Replace).await?;
+        if let Some(home) = self.home().await? {
+            writer.set_home(home).in_s3()?;
+        }
+        Ok(writer)
+    }
+
+    /// An object shares only bytes of one home. That is the home of the first original, if there is one.
+    async fn home(&self) -> S3Result<Option<ShardId>> {
+        let first = self.root.lookup(format!("{}/{HOME}", self.path)).await.if_found()?;
+        Ok(first.and_then(|found| Some(Object::of_file(&self.root, found)?.version()?.home)))
+    }
+
+    /// Keeps the bytes of `source` for parts to name, and returns its name. Nothing if the object could not share them.
+    pub async fn keep_original(&self, source: &Object) -> S3Result<Option<String>> {
+        let Some((version, whole)) = source.version().zip(source.excerpt(0..source.size)) else {
+            return Ok(None);
+        };
+        let name = format!("original-{}-{}", version.id, version.size);
+        let path = format!("{}/{name}", self.path);
+        if self.root.lookup(&path).await.if_found()?.is_some() {
+            return Ok(Some(name));
+        }
+        if self.home().await?.is_none() && self.part_numbers().await?.is_empty() {
+            let mut marker = self.write(format!("{}/{HOME}", self.path), Onto::Nothing).await?;
+            marker.set_home(version.home).in_s3()?;
+            save_unless_there(marker).await?;
+        }
+        if self.home().await? != Some(version.home) {
+            return Ok(None);
+        }
+        let mut writer = self.write(path, Onto::Nothing).await?;
+        writer.join(&[whole]).await.in_s3()?;
+        save_unless_there(writer).await.map(|()| Some(name))
+    }
+
+    /// The bytes of `parts`.
+    pub async fn excerpts(&self, parts: &[Object]) -> S3Result<Vec<Excerpt>> {
+        let (mut all, mut last) = (Vec::<Excerpt>::new(), None);
+        for part in parts {
+            let Some(Copied { original, range }) = part.copied() else {
+                // Nobody locks a part.
+                all.extend(part.excerpt(0..part.size).map(|it| Excerpt { shows_id: true, ..it }));
+                last = None;
+                continue;
+            };
+            let found = match all.last_mut().filter(|_| last.as_ref() == Some(&original)) {
+                Some(before) if before.range.end == range.start => {
+                    before.range.end = range.end;
+                    continue;
+                }
+                Some(before) => Some(before.found.clone()),
+                None => self.root.lookup(format!("{}/{original}", self.path)).await.if_found()?,
+            };
+            all.push(Excerpt {
+                found: found.ok_or_else(|| s3_error!(NoSuchUpload))?,
+                range,
+                shows_id: false,
+            });
+            last = Some(original);
+        }
+        Ok(all)
+    }
+
+    async fn write(&self, path: String, onto: Onto) -> S3Result<Writer> {
+        let writer = self.root.writer(path, onto).await.if_found()?;
         let mut writer = writer.ok_or_else(|| s3_error!(NoSuchUpload))?;
         // Its space is the user's.
         writer.set_mode(0o600).set_change(Change { uid: Some(self.uid), ..Change::default() });
@@ -156,7 +229,11 @@ impl Upload {
     pub async fn parts(&self, numbers: Vec<i32>) -> S3Result<Vec<Option<Object>>> {
         let parts = stream::iter(numbers).map(|number| async move {
             let found = self.root.lookup(self.part_path(number)).await.if_found()?;
-            Ok(found.and_then(|found| Object::of_file(&self.root, found)))
+            let part = found.and_then(|found| Object::of_file(&self.root, found));
+            Ok(part.map(|it| Object {
+                size: it.copied().map_or(it.size, |it| it.range.end - it.range.start),
+                ..it
+            }))
         });
         parts.buffered(PARALLEL_READS).try_collect().await
     }
@@ -173,5 +250,13 @@ impl Upload {
 
     fn part_path(&self, number: i32) -> String {
         format!("{}/{number:05}", self.path)
+    }
+}
+
+/// The request for another part may have been quicker.
+async fn save_unless_there(writer: Writer) -> S3Result<()> {
+    match writer.close().await {
+        Err(error) if error.is(FsError::Exists) => Ok(()),
+        saved => saved.if_found()?.map(drop).ok_or_else(|| s3_error!(NoSuchUpload)),
     }
 }

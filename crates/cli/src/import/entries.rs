@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,6 +13,7 @@ use tidewater_client::{AsPath, Change, Client, DirId, Error, FsError, Onto};
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Contents, Entry, File, Kind, Xattrs};
 
+use super::links::{FirstCopy, HardLinks};
 use super::report::{Outcome, Report};
 use super::source::{Attributes, Source, SourceBytes};
 use super::walk::{Directory, DirectoryCopy, Place, Step};
@@ -31,15 +32,33 @@ pub struct Importer {
     client: Client,
     top: PathBuf,
     verifies: bool,
+    /// Whether other machines import the rest of the tree.
+    is_part: bool,
+    links: HardLinks,
     report: Arc<Report>,
     budget: ByteBudget,
     has_stopped: AtomicBool,
 }
 
 impl Importer {
-    pub fn new(client: &Client, top: &Path, verifies: bool, report: Arc<Report>) -> Importer {
+    pub fn new(
+        client: &Client,
+        top: &Path,
+        verifies: bool,
+        is_part: bool,
+        report: Arc<Report>,
+    ) -> Importer {
         let (client, top, budget) = (client.clone(), top.to_owned(), ByteBudget::default());
-        Importer { client, top, verifies, report, budget, has_stopped: AtomicBool::new(false) }
+        Importer {
+            client,
+            top,
+            verifies,
+            is_part,
+            links: HardLinks::default(),
+            report,
+            budget,
+            has_stopped: AtomicBool::new(false),
+        }
     }
 
     /// Whether an error has come that would be any other entry's too.
@@ -267,20 +286,71 @@ impl Importer {
             let (dir, owned, user) = (local.clone(), name.to_owned(), self.client.user().clone());
             let open = move || Source::open(dir.file.as_fd(), &owned, is_regular, &user);
             let source = Arc::new(local_io(open).await?);
-            let outcome = match &found {
-                Some(Entry::File(copy)) if self.is_copy(&source, copy, target).await? => {
-                    self.amend(&source, copy, target).await?
-                }
-                _ if self.save(&source, target).await? => Outcome::Copied(source.metadata.len()),
-                _ => continue,
+            let mut not_kept = source.attributes.not_kept.clone();
+            let copy = if let Some(Entry::File(copy)) = &found { Some(copy) } else { None };
+            let outcome = match source.metadata.nlink() > 1
+                && !matches!(source.node, Some(NewContents::Special(_)))
+            {
+                true => Box::pin(self.update_link(&source, copy, target, &mut not_kept)).await?,
+                false => self.update_copy(&source, copy, target).await?,
             };
-            return self.report.count(
-                &local.shown.join(name),
-                outcome,
-                &source.attributes.not_kept,
-            );
+            if let Some(outcome) = outcome {
+                return self.report.count(&local.shown.join(name), outcome, &not_kept);
+            }
         }
         bail!("it changed each time that it was read")
+    }
+
+    /// Nothing if the source has changed meanwhile.
+    async fn update_copy(
+        &self,
+        source: &Arc<Source>,
+        copy: Option<&File>,
+        target: Target<'_>,
+    ) -> Result<Option<Outcome>> {
+        match copy {
+            Some(copy) if self.is_copy(source, copy, target).await? => {
+                self.amend(source, copy, target).await.map(Some)
+            }
+            _ => {
+                Ok(self.save(source, target).await?.then(|| Outcome::Copied(source.metadata.len())))
+            }
+        }
+    }
+
+    /// The same for a source that has several names.
+    async fn update_link(
+        &self,
+        source: &Arc<Source>,
+        copy: Option<&File>,
+        target: Target<'_>,
+        not_kept: &mut Vec<String>,
+    ) -> Result<Option<Outcome>> {
+        let mut first = self.links.turn(&source.metadata).await;
+        let mut is_split = self.is_part || self.links.is_full();
+        if let Some(first) = &*first {
+            if copy.is_some_and(|it| it.inode().number() == first.inode) {
+                return Ok(Some(Outcome::Unchanged));
+            }
+            match first.link(&self.client, target, copy.is_some()).await {
+                Err(Error::FsError(
+                    FsError::TooManyLinks | FsError::NotFound | FsError::Exists,
+                    _,
+                )) => is_split = true,
+                linked => return Ok(linked.map(|()| Some(Outcome::Copied(0)))?),
+            }
+        }
+        not_kept.extend(
+            is_split.then(|| "its hard links: some of its names may be separate files".into()),
+        );
+        let outcome = self.update_copy(source, copy, target).await?;
+        if outcome.is_some()
+            && let Some(Entry::File(file)) = self.find(target).await?
+        {
+            *first =
+                Some(FirstCopy { at: (target.0, target.1.into()), inode: file.inode().number() });
+        }
+        Ok(outcome)
     }
 
     /// Whether `copy` has the contents of `source`, and can be given its attributes.
@@ -297,7 +367,11 @@ impl Importer {
         let may_amend = user.is_root()
             || copy.access.uid == user.uid
                 && (copy.xattrs == wanted.xattrs || copy.access.mode & 0o200 != 0);
-        let looks_same = has_contents && may_amend && copy.times.mtime_ns == wanted.times.mtime_ns;
+        // A change would reach its other names, whose originals may be other files by now.
+        let is_stuck =
+            copy.link.is_some() && (copy.access, &copy.xattrs) != (wanted.access, &wanted.xattrs);
+        let looks_same =
+            has_contents && may_amend && !is_stuck && copy.times.mtime_ns == wanted.times.mtime_ns;
         Ok(looks_same && self.passes_verification(source, target).await?)
     }
 

@@ -8,6 +8,7 @@
 
 mod acl;
 mod entries;
+mod links;
 mod report;
 mod source;
 mod walk;
@@ -79,7 +80,13 @@ impl Import {
         {
             client.make_dir_all(parent, 0o777 & !umask()).await.with_context(shown)?;
         }
-        let importer = Arc::new(Importer::new(client, &self.path, self.verify, report.clone()));
+        let importer = Arc::new(Importer::new(
+            client,
+            &self.path,
+            self.verify,
+            self.part.is_some(),
+            report.clone(),
+        ));
         let (sender, mut steps) = tokio::sync::mpsc::channel(PARALLEL_ENTRIES);
         std::thread::spawn(move || walk.run(&sender));
         let steps = stream::poll_fn(|context| steps.poll_recv(context));

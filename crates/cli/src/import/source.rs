@@ -115,7 +115,9 @@ impl Attributes {
                 it.take_xattr(&name, xattr::get_deref(&path, &name)?);
             }
         }
-        if !metadata.is_dir() && metadata.nlink() > 1 {
+        if !(metadata.is_dir() || metadata.is_file() || metadata.is_symlink())
+            && metadata.nlink() > 1
+        {
             it.not_kept.push("its hard links: each name is a file of its own".into());
         }
         if it.times.mtime_ns.div_euclid(1_000_000_000) != metadata.mtime() {

@@ -169,7 +169,6 @@ fn what_cannot_be_kept_is_listed_and_gives_nobody_a_right() {
     assert_eq!(ended.code, Some(1), "{listed}");
     for line in [
         "not kept: tree/acl: its ACL: its mode is 600",
-        "not kept: tree/twin: its hard links",
         "not imported: tree/in-the-way: a directory has its name",
         "4 copied",
     ] {
@@ -179,6 +178,12 @@ fn what_cannot_be_kept_is_listed_and_gives_nobody_a_right() {
     let access = |path: &str| cluster.block_on(client.lstat(path)).unwrap().access;
     assert_eq!(access("/tree/acl").mode, 0o600);
     assert_eq!(cluster.get("/tree/twin"), b"linked");
+    let inode = |path: &str| cluster.block_on(client.lstat(path)).unwrap().inode();
+    assert_eq!(inode("/tree/twin"), inode("/tree/linked"));
+    fs::write(top.join("twin"), "changed").unwrap();
+    cluster.run("import tree /tree");
+    assert_eq!([cluster.get("/tree/twin"), cluster.get("/tree/linked")], [b"changed"; 2]);
+    assert_eq!(inode("/tree/twin"), inode("/tree/linked"));
     assert!(cluster.paths("/elsewhere").is_empty());
 
     // A user keeps neither the owner nor the group, and fills a directory that is read-only.
@@ -233,11 +238,10 @@ fn a_refusal_names_the_cluster_and_holes_are_listed() {
 #[test]
 fn a_full_cluster_leaves_unfilled_directories_closed() {
     let cluster = Cluster::up(&format!("{ONE_REGION} --disk-size 64MiB"));
-    fs::write(cluster.local("large"), noise(1, 2 << 20)).unwrap();
     for dir in (0..160).map(|number| cluster.local(&format!("tree/{number}"))) {
         fs::create_dir_all(&dir).unwrap();
         chmod(&dir, 0o755);
-        fs::hard_link(cluster.local("large"), dir.join("large")).unwrap();
+        File::create(dir.join("large")).unwrap().set_len(2 << 20).unwrap();
         for small in 0..5 {
             fs::write(dir.join(small.to_string()), "x").unwrap();
         }

@@ -56,7 +56,9 @@ impl Client {
             }
             Some(it) if is_same(it.id, it.size()) => return Ok(self.seen()),
             // The next version would keep the present permissions, under which more users may read.
-            Some(it) if it.inode() == file.inode() && !opens_more(it, file) => {
+            Some(it)
+                if it.inode() == file.inode() && it.link.is_none() && !opens_more(it, file) =>
+            {
                 Onto::Follow(it.version())
             }
             Some(_) => Onto::Replace,

@@ -279,7 +279,7 @@ impl<'a> Copier<'a> {
                 self.attempt.require_owned(file.access)?;
                 // With the live file's inode, `cp` and `diff` would take the two for one file.
                 let own = FileId::derived(CATALOG, Time::ZERO, &(dir, name, file.id));
-                file.inherited = Some(Inode::of(own));
+                (file.inherited, file.link) = (Some(Inode::of(own)), None);
                 self.totals.files += 1;
                 self.totals.bytes = self.totals.bytes.saturating_add(file.size());
                 for id in file.records() {

@@ -109,7 +109,7 @@ impl Draft {
         self.outline.lock().learn_access(file, time);
     }
 
-    fn note_changed_at(&self, time: Time) {
+    pub(super) fn note_changed_at(&self, time: Time) {
         let as_of = &mut self.outline.lock().access_as_of;
         *as_of = as_of.map(|known| known.max(time));
     }

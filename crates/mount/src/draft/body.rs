@@ -57,6 +57,8 @@ pub struct Body {
     is_updated_in_place: bool,
     /// Whether the spool has saved bytes that were read with the rights of a proxy.
     pub is_copied_by_proxy: bool,
+    /// Whether the base is another file, of which this is a copy.
+    is_copy: bool,
 }
 
 /// A read that has yet to get the bytes that are in the cluster.
@@ -139,6 +141,7 @@ impl Body {
             backing,
             is_updated_in_place,
             is_copied_by_proxy,
+            is_copy: false,
         }
     }
 
@@ -148,6 +151,24 @@ impl Body {
         let empty = Body::new(self.client.clone(), self.room.clone());
         let kept = base.as_ref().map_or(0, |it| it.version.size);
         std::mem::replace(self, Body { kept, base: base.map(Arc::new), ..empty }).spool.discard();
+    }
+
+    /// Makes it an empty copy of `original`.
+    pub fn begin_copy(&mut self, original: Base) {
+        self.reset(Some(original));
+        (self.kept, self.is_copy) = (0, true);
+    }
+
+    /// The version of which it is a copy, if any.
+    pub fn original(&self) -> Option<Version> {
+        self.base.as_ref().filter(|_| self.is_copy).map(|it| it.version)
+    }
+
+    /// Puts that `range` of the original on its end.
+    pub fn keep_of_original(&mut self, range: Range<u64>) {
+        assert!(self.is_copy && self.kept == 0, "a copy's spool has the offsets of its original");
+        self.spool.extend_to(range.end);
+        self.backing.insert(range, Backing::Base);
     }
 
     /// Whether it is to keep its spool once all of that has been saved as a file of that `size`.
@@ -208,8 +229,11 @@ impl Body {
     /// The version with which a rewrite may share bytes.
     pub fn base_to_share(&self) -> Option<Version> {
         let version = self.base.as_ref().map(|it| it.version);
-        version
-            .filter(|it| it.size >= MIN_PATCHED_BYTES && self.proxy.is_none() && self.needs_base())
+        version.filter(|it| {
+            (it.size >= MIN_PATCHED_BYTES || self.is_copy)
+                && self.proxy.is_none()
+                && self.needs_base()
+        })
     }
 
     /// The entry of that version, if the opener may read it.
@@ -412,6 +436,8 @@ impl Base {
             ..
         } = self;
         let locate = async || match client.locate((*dir, name), *time, *inode, Some(*id)).await {
+            // An original in a snapshot stays where it is.
+            Err(error) if error.is(FsError::ReadOnly) => Ok(client.lookup((*dir, name)).await?),
             Err(tidewater_client::Error::FsError(..)) => Err(Error::GONE),
             located => Ok(located?.found),
         };

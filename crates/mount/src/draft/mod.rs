@@ -26,6 +26,7 @@ mod prefixes;
 mod reading;
 mod resize;
 mod save;
+mod sharing;
 mod spool;
 mod table;
 mod unfinished;
@@ -263,6 +264,9 @@ impl Draft {
             self.settle_first(&mut work).await?;
         }
         work.require_sound().map_err(|_| Error::WALK_AGAIN)?;
+        if flags & (libc::O_TRUNC | libc::O_APPEND) != 0 {
+            self.require_unlinked().await?;
+        }
         if flags & libc::O_TRUNC != 0 {
             self.see_newest().await?;
         }
@@ -330,6 +334,7 @@ impl Draft {
         };
         let mut work = self.work.lock().await;
         work.require_sound()?;
+        self.require_unlinked_for_write(&mut work).await?;
         let (size, appends) = (self.size(), offset.is_none());
         self.guard_write(&mut work, thread).await?;
         let admitted = self.writers.lock().written_by(thread, handle);

@@ -15,7 +15,7 @@ use crate::procfs::Pid;
 /// A draft that cannot be written or saved for now, because its name is being changed.
 pub struct Frozen<'a> {
     pub draft: &'a Arc<Draft>,
-    work: MutexGuard<'a, Work>,
+    pub(super) work: MutexGuard<'a, Work>,
 }
 
 /// The file that a rename or a removal took from a name.
@@ -163,7 +163,7 @@ impl Frozen<'_> {
         self.draft.outline.lock().version().is_some()
     }
 
-    fn is_of(&self, file: Option<InodeNumber>) -> bool {
+    pub(super) fn is_of(&self, file: Option<InodeNumber>) -> bool {
         self.draft.outline.lock().version().is_some_and(|own| Some(own.inode.number()) == file)
     }
 
@@ -226,7 +226,12 @@ impl Frozen<'_> {
 
     /// Loses its name with its file. In doubt it keeps the name: another mount may have moved the file first, and then
     /// its writer must hear that it is not saved.
-    pub fn unlink_if_taken(&mut self, removed: Taken) {
+    pub async fn unlink_if_taken(&mut self, removed: Taken) {
+        if let Taken::Known(file) = removed
+            && Box::pin(self.outlives_name(file)).await
+        {
+            return;
+        }
         let is_left_output = self.draft.outline.lock().is_left_output();
         match removed {
             // It was closed before this call, so it must not appear after it.

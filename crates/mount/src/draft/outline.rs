@@ -72,6 +72,8 @@ pub struct Outline {
     /// Set if this mount has asked to move or remove its name since its last save, and has not learnt what that did to
     /// its file. These are the other names of those renames.
     pub doubt: Option<Vec<Place>>,
+    /// The last name that this mount has linked its file to.
+    pub linked_to: Option<Place>,
     /// Whether its name has been seen to hold another file, or none.
     pub is_displaced: bool,
     /// Whether this mount has removed its file after its save had failed for good.
@@ -152,6 +154,7 @@ impl Outline {
             xattrs: Xattrs::default(),
             place: Some(place),
             doubt: None,
+            linked_to: None,
             is_displaced: false,
             origin: Origin::Free,
             seen: None,
@@ -439,7 +442,7 @@ impl Outline {
         if !(self.version().is_some() && self.is_of(file) && is_newest) {
             return;
         }
-        self.access_as_of = Some(time);
+        (self.access_as_of, self.stat.is_linked) = (Some(time), file.link.is_some());
         if !self.pending.touches_access() {
             let written = self.after_save(file.access);
             self.stat.access = if self.is_dirty() { written } else { file.access };

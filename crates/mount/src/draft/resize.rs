@@ -32,6 +32,7 @@ impl Draft {
         if size == self.size() && !self.is_dirty() {
             return self.require_true_size().await;
         }
+        self.require_unlinked().await?;
         let file = self.writers.lock().file;
         let is_log = self.place().is_some()
             && (self.is_log() || self.desk.processes.is_stderr(thread, file));
@@ -96,6 +97,7 @@ impl Draft {
     pub async fn allocate(&self, caller: &Caller, size: u64) -> Result<()> {
         let mut work = self.work.lock().await;
         work.require_sound()?;
+        self.require_unlinked().await?;
         self.set_size(caller, &mut work, size.max(self.size())).await
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rangemap::{RangeMap, RangeSet};
-use tidewater_client::{Onto, Part, Time, Writer};
+use tidewater_client::{Excerpt, Onto, Part, Time, Writer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::backing::Backing;
@@ -296,6 +296,12 @@ impl Stream {
             return self.send_until(body, size).await.map(|()| self.writer);
         }
         let base = if has(Part::Kept) { Some(body.base_entry().await?) } else { None };
+        if let Some(base) =
+            base.filter(|_| parts.len() == 1 && body.original().is_some_and(|it| it.size == size))
+        {
+            self.writer.join(&[Excerpt::whole(base.clone())]).await?;
+            return Ok(self.writer);
+        }
         for range in Box::pin(self.writer.patch(base, &Vec::from_iter(parts))).await? {
             send(&mut self.writer, body, range).await?;
         }

@@ -167,6 +167,8 @@ impl FileSystem {
                     || is_between_locks(it)
                     || is_waiting(it)
             };
+            // Each name of a linked file has an entry of its own.
+            let newest = newest.filter(|it| !stat_of_found(it).is_linked);
             // A draft that has lost its name looks for no version, but its file's last one can still be found.
             let last = if newest.is_none() { self.newest(readers[0]).await? } else { None };
             let newest = newest.or(last.as_ref().map(|it| &it.found));

@@ -38,9 +38,26 @@ impl FileSystem {
             && let Some(call) = self.scout.writing_call_of(caller).await
             && (self.writes_from_afar() || self.walk_so_far(caller, parent).is_cached)
         {
+            let call = self.half_of_link(caller, &call, (parent, place)).unwrap_or(call);
             return Box::pin(self.confirm_refusal(caller, &call, (parent, place), found)).await;
         }
         found
+    }
+
+    /// If `call` is a link, the one of its walks that has come to `place`, unless that is in doubt.
+    fn half_of_link(
+        &self,
+        caller: &Caller,
+        call: &WritingCall,
+        at: (Ino, &Place),
+    ) -> Option<WritingCall> {
+        let (name, halves) = (at.1.name.as_bytes(), call.halves()?);
+        let fits = |half: &WritingCall| match call.keeps_name(name) {
+            true => self.is_surely_end(caller, half, at),
+            false => half.has_name(name),
+        };
+        let mut fitting = halves.into_iter().filter(fits);
+        fitting.next().filter(|_| fitting.next().is_none())
     }
 
     /// The answer to a lookup of `call` that has `found` this at `place` in the region.

@@ -399,7 +399,7 @@ fn if_there<T>(answer: tidewater_client::Result<T>) -> Result<Option<T>> {
     }
 }
 
-fn as_found(stat: &Stat, file: &File) -> Timed<Found> {
+pub(super) fn as_found(stat: &Stat, file: &File) -> Timed<Found> {
     let value = Found { since: stat.as_of, ctime: stat.ctime, entry: Entry::File(file.clone()) };
     Timed { time: stat.as_of, value }
 }

@@ -16,6 +16,8 @@ pub enum Action {
     Rename {
         keeps_target: bool,
     },
+    /// Walks all of its first path as a `Change` does, and then its second as a `Make` does.
+    Link,
     /// Changes attributes.
     Change,
     Truncate,
@@ -88,6 +90,7 @@ impl WritingCall {
         match self.action {
             action if action.is_exclusive() => true,
             Action::Make | Action::Change => false,
+            Action::Link => true,
             Action::Unlink => is_dir,
             Action::RemoveDir => !is_dir,
             Action::Rename { keeps_target } => {
@@ -95,6 +98,14 @@ impl WritingCall {
             }
             Action::Truncate | Action::Open(_) => is_dir || is_link || !is_writable,
         }
+    }
+
+    /// The two walks of a link.
+    pub fn halves(&self) -> Option<[WritingCall; 2]> {
+        let (Action::Link, [from, to]) = (self.action, &self.paths[..]) else { return None };
+        let half =
+            |(action, path): (_, &Vec<u8>)| WritingCall { action, paths: vec![path.clone()] };
+        Some([(Action::Change, from), (Action::Make, to)].map(half))
     }
 
     /// Whether it is a rename whose paths both end in `name`.
@@ -132,7 +143,7 @@ impl WritingCall {
         all[..all.iter().rposition(|&it| it == name).unwrap_or(all.len())].contains(&earlier)
     }
 
-    fn has_name(&self, name: &[u8]) -> bool {
+    pub fn has_name(&self, name: &[u8]) -> bool {
         self.paths.iter().any(|path| names(path).any(|it| it == name))
     }
 }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tidewater_client::{
-    Client, DirId, Error as ClientError, FsError, Id, Kind, Listed, Listing, Name, Reader,
-    Snapshot, Snapshots, Stat, User, Xattrs,
+    Client, DirId, Error as ClientError, Found, FsError, Id, Kind, Listed, Listing, Name, Reader,
+    Snapshot, Snapshots, Stat, Timed, User, Xattrs,
 };
 use tidewater_protocol::read::List;
 use tidewater_protocol::snapshot::MAX_ENTRIES;
@@ -19,7 +19,7 @@ use super::inodes::{Inodes, Node};
 use crate::attributes::{Attributes, Lifetimes};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
-use crate::inodes::{Ino, ROOT, stat_of};
+use crate::inodes::{Ino, Place, ROOT, stat_of};
 
 /// For how long the kernel may rely on any answer.
 pub const FOR_GOOD: Lifetimes = Lifetimes { name: LONGEST, attributes: LONGEST };
@@ -231,6 +231,15 @@ impl Tree {
             }
             known = Some((number, page));
         }
+    }
+
+    /// The entry of a file, and where it is.
+    pub async fn entry(&self, ino: Ino) -> Result<(Place, Timed<Found>)> {
+        let Node::File(dir, name) = self.inodes.lock().get(ino)?.0 else {
+            return Err(FsError::IsDirectory.into());
+        };
+        let found = self.client.lookup((dir, &name)).await?;
+        Ok((Place { dir, name }, found))
     }
 
     pub async fn link_target(&self, ino: Ino) -> Result<Bytes> {

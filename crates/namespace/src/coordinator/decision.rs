@@ -12,7 +12,7 @@ use tidewater_protocol::{Date, DateOffset, Entry, FsError, ShardId, Time, Timed,
 
 use super::reach::{self, Participants};
 use super::{Coordinator, Reply, Txn, adoption, dirs, vacated};
-use crate::rules::{OpContext, Plan};
+use crate::rules::{OpContext, Plan, links};
 use crate::table::Table;
 use crate::tally;
 
@@ -41,7 +41,7 @@ pub enum DecideResult {
     Decided(Reply, Decision),
     /// It moves a directory, and more shards hold something below that than when it was prepared.
     NeedsMoreShards(Box<Txn>),
-    /// The shards' directories differ from the coordinator's. It ends with no effects and no answer, and
+    /// The shards' directories differ from the coordinator's, or it lacks locks for a linked file. It ends with no effects and no answer, and
     /// begins again with these questions.
     BeginsAgain(Box<Txn>, Vec<Question>, Decision),
 }
@@ -65,7 +65,7 @@ impl Coordinator {
         state: &mut dyn State,
         now: &mut Time,
         offset: DateOffset,
-        Prepared { txn, reach, vote, on_dirs }: Prepared,
+        Prepared { mut txn, reach, vote, on_dirs }: Prepared,
     ) -> Result<DecideResult, KvError> {
         // The commit time is after every vote, so no shard has called it safe yet. And it is after
         // every earlier decision, so the order of commit times is the order in which these checks
@@ -92,12 +92,19 @@ impl Coordinator {
                 if is_doubted && ruling.as_ref().is_ok_and(|it| !is_locked(&it.effects, &on_dirs)) {
                     questions.get_or_insert_default();
                 }
+                let for_links = links::locks(&txn.request.op, &vote.facts);
+                if ruling.is_ok() && !for_links.iter().all(|it| txn.for_links.contains(it)) {
+                    txn.for_links = for_links;
+                    questions.get_or_insert_default();
+                }
                 if let Some(questions) = questions {
                     let decision = Decision { time, offset, reach, effects: Vec::new() };
                     self.store(state, vote.txn, &decision)?;
                     return Ok(DecideResult::BeginsAgain(Box::new(txn), questions, decision));
                 }
-                let (value, effects) = match ruling {
+                let complete =
+                    |plan| links::complete(&txn.request.op, &vote.facts, self.shards, time, plan);
+                let (value, effects) = match ruling.and_then(complete) {
                     Ok(Plan { effects, made }) => (Ok(made), effects),
                     Err(no) => (Err(no), Vec::new()),
                 };

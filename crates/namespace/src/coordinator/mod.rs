@@ -31,7 +31,7 @@ mod vacated;
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::Added;
-use tidewater_protocol::txn::Sweep;
+use tidewater_protocol::txn::{Lock, Sweep};
 use tidewater_protocol::write::{Mutate, Outcome};
 use tidewater_protocol::{
     CoordinatorEpoch, DateOffset, DirId, RpcError, ShardCount, ShardId, Time, TxnId,
@@ -43,6 +43,7 @@ pub use decision::{DecideResult, Decision, Prepared};
 use decision::{TALLIES, UNSETTLED};
 pub use dirs::{are_unused, carry_out, first_children, inspect, resolve, trace};
 pub use driver::Driver;
+pub(crate) use reach::shard_of_lock;
 
 const REIGN: Cell<CoordinatorEpoch> = Table::new(b'r');
 
@@ -101,12 +102,15 @@ pub struct Txn {
     /// Whether it moves a directory, whose name is then `vacated`.
     #[serde(default, with = "Added::<2700>")]
     vacates: bool,
+    /// The locks that an earlier attempt has found it to need, because it meets linked files.
+    #[serde(default, with = "Added::<4102>")]
+    for_links: Vec<Lock>,
 }
 
 impl Txn {
     /// A transaction that has yet to be queued.
     pub fn new(request: Mutate, new_dir: DirId) -> Txn {
-        Txn { request, new_dir, vacates: false }
+        Txn { request, new_dir, vacates: false, for_links: Vec::new() }
     }
 }
 

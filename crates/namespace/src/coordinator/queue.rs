@@ -122,6 +122,7 @@ impl Queue {
 fn locks_for(state: &dyn State, shards: ShardCount, txn: &mut Txn) -> Result<Vec<Lock>, KvError> {
     let Mutate { op, user, .. } = &txn.request;
     let mut locks = locks::needed_by(&txn.request, shards);
+    locks.extend_from_slice(&txn.for_links);
     let dir_at = |place: &Place| dirs::child(state, place.dir.id, &place.name);
     match op {
         Op::MakeDir { at, .. } => {

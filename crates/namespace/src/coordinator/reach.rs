@@ -91,6 +91,7 @@ pub fn shard_of_lock(shards: ShardCount, lock: &Lock) -> Option<ShardId> {
         | Lock::Ask(Question::Share(inode, _) | Question::ShareAgainst(inode, ..)) => {
             Some(inode.home())
         }
+        Lock::Links(id) => Some(id.home()),
         Lock::PathsThrough(_) => None,
     }
 }
@@ -116,6 +117,7 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         }
         Effect::Extend(tail, _) => Some(tail.id.home()),
         Effect::Lease(on, _) => Some(on.shard(shards)),
+        Effect::Links(id, _) => Some(id.home()),
         Effect::BreakPaths(_) => None,
     }
 }

@@ -5,6 +5,7 @@
 
 mod join;
 mod leases;
+pub mod links;
 mod save;
 mod snapshots;
 mod validate;
@@ -95,7 +96,10 @@ impl OpContext<'_> {
         match self.op {
             Op::Save { at, file, onto, lock } => {
                 self.require_held(lock.as_deref())?;
-                self.save(at, file, *onto)
+                match &file.link_of {
+                    Some(source) => self.link(at, file, source),
+                    None => self.unless_linked(*onto, self.save(at, file, *onto)?),
+                }
             }
             Op::Remove { at } => self.remove(at),
             Op::MakeDir { at, mode } => self.make_dir(at, *mode),
@@ -150,7 +154,7 @@ impl OpContext<'_> {
         if !replace && self.entry(to).is_some() {
             return Err(FsError::Exists);
         }
-        if (from.dir.id, &from.name) == (to.dir.id, &to.name) {
+        if (from.dir.id, &from.name) == (to.dir.id, &to.name) || self.are_linked(from, to) {
             return Ok(Vec::new());
         }
         let mut effects = match entry {
@@ -246,7 +250,9 @@ impl OpContext<'_> {
         }
         // Another version of the file may be listed elsewhere, and two files cannot share an inode.
         let (inode, ever_appended) = match self.entry(to) {
-            Some(Entry::File(current)) if current.inode() == file.inode() => {
+            Some(Entry::File(current))
+                if current.inode() == file.inode() && current.link.is_none() =>
+            {
                 (file.inode(), current.ever_appended)
             }
             _ => (Inode::of(FileId::derived(file.id.home(), self.now, &file.id)), 0),
@@ -255,6 +261,7 @@ impl OpContext<'_> {
         let (appended, is_overwrite, moved_size) = (0, true, 0);
         let file = File {
             inherited: Some(inode),
+            link: None,
             appended,
             ever_appended,
             is_overwrite,

@@ -73,7 +73,7 @@ impl OpContext<'_> {
     }
 
     /// The first effects of any save: the record of its blocks, if it has some.
-    fn record(&self, new: &NewFile) -> OpPlan {
+    pub(super) fn record(&self, new: &NewFile) -> OpPlan {
         if self.facts.contains(&Fact::Spent(new.id)) {
             return Err(FsError::Fenced);
         }
@@ -187,6 +187,7 @@ impl OpContext<'_> {
         Ok(File {
             id: new.id,
             inherited: None,
+            link: None,
             contents: self.contents(new)?,
             access: of_new_file(self.access(at.dir.id)?, self.user, new.mode),
             times: times_at(self.date),

@@ -32,6 +32,9 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
     }
     super::snapshots::validate(op)?;
     match op {
+        Op::Save { file, onto, .. } if file.link_of.is_some() && *onto != Onto::Nothing => {
+            Err(FsError::Invalid)
+        }
         Op::Save { file, onto, .. }
             if file.joined().is_some() && (onto.appends() || *onto == Onto::Unfinished) =>
         {
@@ -50,7 +53,8 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
         }
         Op::Lock(request) => require(request.ranges.as_slice().len() <= MAX_RANGES),
         Op::Claim { file, .. } => {
-            require(file.contents == NewContents::EMPTY).and(validate_file(file, map))
+            require(file.contents == NewContents::EMPTY && file.link_of.is_none())
+                .and(validate_file(file, map))
         }
         Op::ChangeFileXattr { change, .. } | Op::ChangeDirXattr { change, .. } => change.validate(),
         _ => Ok(()),

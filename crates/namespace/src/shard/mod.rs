@@ -18,6 +18,7 @@ mod held;
 mod history;
 mod intents;
 mod leases;
+mod links;
 mod listing;
 mod locating;
 mod position;
@@ -337,6 +338,7 @@ impl Shard {
         history::inspect(state, page)?;
         unfinished::inspect(state, page)?;
         tails::inspect(state, page)?;
+        links::inspect(state, page)?;
         files::inspect(&self.files, state, region, page)
     }
 

@@ -11,8 +11,9 @@ use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Steps, Sweep, Vote};
 use tidewater_protocol::write::{Mutate, Op, RequestId};
 use tidewater_protocol::{Date, DateOffset, DirId, Entry, FsError, Time, Timed, TxnId};
 
-use super::{Output, Shard, dirs, history, tails, unfinished};
-use crate::rules::{OpContext, Plan};
+use super::{Output, Shard, dirs, history, links, tails, unfinished};
+use crate::coordinator::shard_of_lock;
+use crate::rules::{self, OpContext, Plan};
 use crate::{locks, tally};
 
 impl Shard {
@@ -83,19 +84,35 @@ impl Shard {
                 None => return Ok(Err(dir.gone())),
             }
         }
-        let facts = &self.facts(state, now, &locks::needed_by(request, self.shards))?;
-        Ok(OpContext {
+        let mut facts = self.facts(state, now, &locks::needed_by(request, self.shards))?;
+        let plan = OpContext {
             op,
             user,
             bulk: request.bulk,
             now,
             date,
-            facts,
+            facts: &facts,
             dirs: &dirs,
             new_dir: None,
             fits_in_tree: None,
         }
-        .plan())
+        .plan();
+        let Ok(plan) = plan else { return Ok(plan) };
+        let mut taken = Vec::new();
+        loop {
+            let mut more = rules::links::locks(op, &facts);
+            more.retain(|lock| !taken.contains(lock));
+            if more.is_empty() {
+                return Ok(rules::links::complete(op, &facts, self.shards, now, plan));
+            }
+            let here = Some(request.group(self.shards));
+            let is_here = |lock| shard_of_lock(self.shards, lock).map(Into::into) == here;
+            if !more.iter().all(is_here) || self.intents.locks().excludes(&more) {
+                return Ok(Err(FsError::NeedsCoordinator));
+            }
+            facts.extend(self.facts(state, now, &more)?);
+            taken.extend(more);
+        }
     }
 
     /// Applies a batch from the coordinator. The same batch may come any number of times, in any
@@ -198,6 +215,7 @@ impl Shard {
                 Lock::Ask(Question::NameOf(parent, dir)) => {
                     Some(Fact::NameOf(*parent, *dir, dirs::name_of(state, *parent, *dir)?))
                 }
+                Lock::Links(id) => links::fact(state, *id)?,
                 Lock::NewDirectory(_) | Lock::PathsThrough(_) => None,
             });
             if let Lock::Name(dir, name) = lock {
@@ -247,6 +265,10 @@ impl Shard {
                 Ok(())
             }
             Effect::Join(file, tail, extents) => self.files.join(state, file, tail, extents),
+            Effect::Links(id, names) => {
+                links::set(state, time, offset.date_of(time), id, names);
+                Ok(())
+            }
             Effect::Lease(on, grant) => {
                 self.leases.set(state, on, grant);
                 Ok(())

@@ -14,7 +14,7 @@ use crate::session::Session;
 use crate::uploads::{Manifest, Upload};
 
 /// S3's limit for every part but the last. It also keeps a file from being many short extents.
-const MIN_PART_BYTES: u64 = 5 << 20;
+pub const MIN_PART_BYTES: u64 = 5 << 20;
 
 pub async fn complete(
     session: &Session,
@@ -47,8 +47,7 @@ pub async fn complete(
             // Clients copy a large object in parts.
             let source_mode = parts.iter().filter_map(Object::source_mode).reduce(|a, b| a & b);
             let mut saving = Saving::begin(session, &address, expected, source_mode).await?;
-            let files: Vec<_> = parts.into_iter().filter_map(|part| part.found).collect();
-            saving.writer.join(&files).await.in_s3()?;
+            saving.writer.join(&upload.excerpts(&parts).await?).await.in_s3()?;
             let mut digests = Digests::new(saving.version(size), etag, checksum);
             digests.upload = Some(id);
             saving.save(upload.manifest.attributes.with(&digests)?).await?;

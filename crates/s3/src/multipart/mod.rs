@@ -12,17 +12,17 @@ use s3s::dto::{
     UploadPartInput, UploadPartOutput,
 };
 use s3s::{S3Request, S3Response, S3Result, s3_error};
-use tidewater_client::Version;
+use tidewater_client::{Version, Writer};
 use tidewater_protocol::Access;
 
 use crate::address::Address;
-use crate::attributes::{Attributes, Digests};
+use crate::attributes::{Attributes, Copied, Digests};
 use crate::checksum::{Algorithm, Checksum, Verifier};
 use crate::error::{InS3, conflict};
 use crate::object::Conditions;
-use crate::put::open_source;
+use crate::put::{digests_of_copy, open_source};
 use crate::session::Session;
-use crate::transfer::{Source, object_bytes, request_body};
+use crate::transfer::{object_bytes, request_body};
 use crate::uploads::{Manifest, Upload};
 
 /// S3's limits.
@@ -102,8 +102,14 @@ pub async fn upload_part(
     let upload = open(session, &input.bucket, &input.key, &input.upload_id).await?;
     let verifier = Verifier::new(&headers, trailing_headers, upload.manifest.algorithm)?;
     let (body, len) = (request_body(input.body), input.content_length.map(|len| len as u64));
-    let Digests { etag, checksum, .. } =
-        save_part(session, &upload, input.part_number, body, len, verifier, None).await?;
+    require_part_number(input.part_number)?;
+    let mut writer = upload.write_part(input.part_number).await?;
+    let (size, verifier) =
+        session.transfers.receive(body, len, verifier, Some(&mut writer)).await?;
+    let (etag, checksum) = verifier.finish()?;
+    let digests = Digests::new(Version::first(writer.id(), size), etag, checksum);
+    save_part(writer, &digests).await?;
+    let Digests { etag, checksum, .. } = digests;
     let output = UploadPartOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() };
     Ok(S3Response::with_headers(output, checksum.map(|it| it.headers()).unwrap_or_default()))
 }
@@ -126,12 +132,34 @@ pub async fn copy_part(
         Some(Ok(Range::Int { last: Some(_), .. })) => return Err(s3_error!(InvalidRange)),
         Some(_) => return Err(s3_error!(InvalidArgument, "The range must be bytes=FIRST-LAST.")),
     };
-    let (len, verifier) =
-        (Some(range.end - range.start), Verifier::computing(upload.manifest.algorithm));
-    let bytes = object_bytes(&session.client, &source, range);
-    let mode = Some(source.access.mode);
-    let digests =
-        save_part(session, &upload, input.part_number, bytes, len, verifier, mode).await?;
+    require_part_number(input.part_number)?;
+    let (len, algorithm) = (range.end - range.start, upload.manifest.algorithm);
+    let original = if source.size >= complete::MIN_PART_BYTES {
+        upload.keep_original(&source).await?
+    } else {
+        None
+    };
+    let mut writer = upload.write_part(input.part_number).await?;
+    let (size, (etag, checksum)) = if original.is_some() {
+        (0, digests_of_copy(session, &source, range.clone(), algorithm).await?)
+    } else {
+        let bytes = object_bytes(&session.client, &source, range.clone());
+        let received = session.transfers.receive(
+            bytes,
+            Some(len),
+            Verifier::computing(algorithm),
+            Some(&mut writer),
+        );
+        (len, received.await?.1.finish()?)
+    };
+    let mut digests = Digests::new(
+        Version::first(writer.id(), size),
+        etag,
+        checksum.filter(|_| algorithm.is_some()),
+    );
+    digests.source_mode = Some(source.access.mode);
+    digests.copied = original.map(|original| Copied { original, range });
+    save_part(writer, &digests).await?;
     let sums = Checksum::fields(digests.checksum.as_ref());
     let result = CopyPartResult {
         e_tag: Some(ETag::Strong(digests.etag)),
@@ -145,24 +173,14 @@ pub async fn copy_part(
     Ok(UploadPartCopyOutput { copy_part_result: Some(result), ..Default::default() })
 }
 
-async fn save_part(
-    session: &Session,
-    upload: &Upload,
-    number: i32,
-    bytes: Source,
-    len: Option<u64>,
-    verifier: Verifier,
-    source_mode: Option<u16>,
-) -> S3Result<Digests> {
-    if !PART_NUMBERS.contains(&number) {
-        return Err(s3_error!(InvalidArgument, "Parts are numbered from 1 to 10,000."));
+fn require_part_number(number: i32) -> S3Result<()> {
+    match PART_NUMBERS.contains(&number) {
+        true => Ok(()),
+        false => Err(s3_error!(InvalidArgument, "Parts are numbered from 1 to 10,000.")),
     }
-    let mut writer = upload.write_part(number).await?;
-    let (size, verifier) = session.transfers.receive(bytes, len, verifier, &mut writer).await?;
-    let (etag, checksum) = verifier.finish()?;
-    let version = Version::first(writer.id(), size);
-    let mut digests = Digests::new(version, etag, checksum);
-    digests.source_mode = source_mode;
-    writer.set_xattrs(Attributes::default().with(&digests)?);
-    writer.close().await.if_found()?.map(|_| digests).ok_or_else(|| s3_error!(NoSuchUpload))
+}
+
+async fn save_part(mut writer: Writer, digests: &Digests) -> S3Result<()> {
+    writer.set_xattrs(Attributes::default().with(digests)?);
+    writer.close().await.if_found()?.map(drop).ok_or_else(|| s3_error!(NoSuchUpload))
 }

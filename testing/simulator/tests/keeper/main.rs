@@ -9,6 +9,7 @@ mod batches;
 mod branches;
 mod copying;
 mod given_up_disks;
+mod hard_links;
 mod healing;
 mod hostile_writers;
 mod interrupted_checks;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_client::{Client, FsError, Onto, Part, Writer};
+use tidewater_client::{Client, Excerpt, FsError, Onto, Part, Writer};
 use tidewater_protocol::block::{BlockServiceError, ReadBlock, SpanId};
 use tidewater_protocol::read::{GetExtents, GetLayout};
 use tidewater_protocol::slice::{GetSlice, PageSource, ReadSlice, SliceKey};
@@ -146,7 +146,7 @@ fn the_reader_of_a_version_can_get_no_span_that_was_overwritten_even_if_she_gues
         }
 
         // Nor can she save a file with a longer slice than she was shown, though she can share what she was.
-        let found = [mallory.lookup("/f").await.unwrap()];
+        let found = [Excerpt::whole(mallory.lookup("/f").await.unwrap())];
         let mut writer = mallory.create("/0/longer").await.unwrap();
         writer.join(&found).await.unwrap();
         let recorded = std::cell::Cell::new(None::<Mutate>);

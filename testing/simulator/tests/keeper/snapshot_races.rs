@@ -316,15 +316,15 @@ fn shape() -> Shape {
     Shape { sets: 2, ..forgetful(2) }
 }
 
-fn seeds(usual: Range<u64>) -> Range<u64> {
-    let Ok(seeds) = std::env::var("SNAPSHOT_SEEDS") else { return usual };
+pub fn seeds(variable: &str, usual: Range<u64>) -> Range<u64> {
+    let Ok(seeds) = std::env::var(variable) else { return usual };
     let (first, end) = seeds.split_once("..").expect("a range");
     first.parse().unwrap()..end.parse().unwrap()
 }
 
 #[test]
 fn each_shows_the_tree_of_its_instant_whatever_fails() {
-    check(seeds(0..8), shape(), async |shelf| race(shelf, 8).await);
+    check(seeds("SNAPSHOT_SEEDS", 0..8), shape(), async |shelf| race(shelf, 8).await);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod corpus;
 mod faults;
 mod large_files;
 mod lifetime;
+mod links;
 mod locks;
 mod logs;
 mod model;

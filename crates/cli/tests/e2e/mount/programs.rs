@@ -37,7 +37,7 @@ fn coreutils() {
         [ "$(b/back/echo it runs)" = 'it runs' ]; holds b/back/link/three/2 '1\n2'
         sed -i s/x/y/ a/back/locked/f; holds b/back/locked/f y
         touch a/lock a/lock; flock a/other-lock test -e b/other-lock
-        fails 'not permitted' ln a/lock a/hard
+        ln a/lock a/hard; [ b/lock -ef b/hard ]
         rm -rf a/*; [ -z "$(ls -A b)" ]
         read size available < <(df -k --output=size,avail a | tail -1)
         [ $available -gt 0 ]; [ $size -gt $available ]

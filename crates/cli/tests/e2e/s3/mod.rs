@@ -52,7 +52,9 @@ fn a_joined_file_can_be_appended_to_and_joined_again_and_outlives_its_parts() {
     let join = async |path: &str, parts: &[&str]| {
         let files = try_join_all(parts.iter().map(|part| client.lookup(part))).await?;
         let mut writer = client.create(path).await?;
-        writer.join(&files).await?;
+        writer
+            .join(&files.into_iter().map(tidewater_client::Excerpt::whole).collect::<Vec<_>>())
+            .await?;
         writer.save().await
     };
     let first = cluster.block_on(async {

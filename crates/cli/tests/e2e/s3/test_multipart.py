@@ -7,6 +7,10 @@ from typing import Any
 from support import DEV_DIR, MIB, Case, Gateway, eventually, new_key, tidewater
 
 
+def blocks() -> set[str]:
+    return {name for disk in DEV_DIR.glob("data/*/disk-1/blocks") for _, _, names in os.walk(disk) for name in names}
+
+
 class Multipart(Case):
     def begin(self, key: str, **options: object) -> dict[str, str]:
         return {**self.at(key), "UploadId": self.s3.create_multipart_upload(**self.at(key), **options)["UploadId"]}
@@ -59,6 +63,31 @@ class Multipart(Case):
         self.s3.download_fileobj(self.bucket, "new/b", back)
         self.assertTrue(back.getvalue() == body)
 
+    def test_copies_store_no_byte_again_whole_or_in_parts_and_outlive_their_source(self) -> None:
+        body = random.randbytes(37 * MIB)
+        self.put("first/a", body)
+        before = blocks()
+        whole = self.s3.copy_object(**self.at("second/b"), CopySource=self.at("first/a"))
+        self.assertEqual(whole["CopyObjectResult"]["ETag"], f'"{hashlib.md5(body).hexdigest()}"')
+        self.s3.copy(self.at("second/b"), self.bucket, "third/c")
+        self.s3.copy(self.at("third/c"), self.bucket, "fourth/d", {"ChecksumAlgorithm": "SHA256"})
+        self.assertLessEqual(blocks(), before)
+
+        # Ranges in another order, another source and an uploaded part.
+        other = random.randbytes(6 * MIB)
+        self.put("fifth/e", other)
+        upload, parts, expected = self.begin("mixed"), [], b""
+        ranges = [("first/a", body, 3, 34 * MIB), ("fifth/e", other, 0, 6 * MIB), ("third/c", body, 0, 5 * MIB)]
+        for number, (key, source, start, end) in enumerate(ranges, 1):
+            options = {"CopySource": self.at(key), "CopySourceRange": f"bytes={start}-{end - 1}"}
+            copied = self.s3.upload_part_copy(**upload, PartNumber=number, **options)
+            parts.append({"PartNumber": number, "ETag": copied["CopyPartResult"]["ETag"]})
+            expected += source[start:end]
+            self.s3.delete_object(**self.at(key))
+        self.assertEqual(sum(it["Size"] for it in self.s3.list_parts(**upload)["Parts"]), len(expected))
+        self.complete(upload, [*parts, self.part(upload, 4, b"end")])
+        self.assertTrue(self.get("mixed") == expected + b"end" and self.get("fourth/d") == body)
+
     def test_an_upload_is_its_users_alone(self) -> None:
         upload, stranger = self.begin("a"), self.gateway.client(new_key("--user", "1001"))
         self.assertEqual([it["Key"] for it in self.s3.list_multipart_uploads(Bucket=self.bucket)["Uploads"]], ["a"])
@@ -71,11 +100,6 @@ class Multipart(Case):
             self.part(upload, 1, b"late")
 
     def test_completing_stores_no_byte_again_and_an_abandoned_uploads_space_comes_back(self) -> None:
-        def blocks() -> set[str]:
-            return {
-                name for disk in DEV_DIR.glob("data/*/disk-1/blocks") for _, _, names in os.walk(disk) for name in names
-            }
-
         before, body = blocks(), random.randbytes(8 * MIB)
         completed, abandoned = self.begin("completed"), self.begin("abandoned")
         parts = [self.part(completed, number, body) for number in [1, 2]]

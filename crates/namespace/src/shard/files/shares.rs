@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{Extent, FileId, FsError, MAX_REPEATED_SPANS, MAX_SPANS, Tail};
 
 use super::{Files, tails};
@@ -85,7 +86,7 @@ impl Files {
 pub fn put_off_purge(state: &mut dyn State, id: FileId) -> Result<bool, KvError> {
     let Some(shares) = SHARES.get(state, &id)? else { return Ok(false) };
     SHARES.put(state, &id, &Shares { is_purge_due: true, ..shares });
-    Ok(true)
+    Ok(!planted::is(Bug::PurgeSharedRecord))
 }
 
 /// Ends one share of `id`, and returns whether the record is now to be purged.

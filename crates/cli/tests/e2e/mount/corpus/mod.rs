@@ -61,6 +61,11 @@ fn data_formats() {
 }
 
 #[test]
+fn hard_links() {
+    compare("links");
+}
+
+#[test]
 fn locks_and_databases() {
     compare("locks");
 }

@@ -5,8 +5,7 @@ before=$(cat b/array.npy | md5sum)
 
 fails 'No such device' python3 -c 'import numpy; numpy.load("a/array.npy", mmap_mode="r+")[0] = 7'
 fails 'No such device' python3 -c 'import numpy; numpy.memmap("a/new.raw", mode="w+", shape=9)[0] = 7'
-fails 'not permitted' ln a/array.npy a/link
-fails 'not permitted' cp -l a/array.npy a/link
+ln a/array.npy a/link; fails 'not permitted' cp a/prices.db a/array.npy; rm a/link
 fails 'supported' fallocate --punch-hole -l 4096 a/array.npy
 fails 'not supported' setfattr -n trusted.key -v value a/array.npy
 fails 'Stale file' bash -c 'echo more >> /dev/stdin' < a/array.npy

@@ -1,0 +1,39 @@
+//! Counting the names of a linked file, for `st_nlink`.
+
+use std::sync::Arc;
+
+use tidewater_net::{Context, Router};
+use tidewater_protocol::link::CountLinks;
+use tidewater_protocol::read::When;
+use tidewater_protocol::{Date, RpcError};
+
+use crate::node::Node;
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, count);
+}
+
+/// The list has no history. So outside the primary the count is at least as new as the tide mark, and may be newer.
+async fn count(
+    node: Arc<Node>,
+    _: Context,
+    CountLinks { link, seen }: CountLinks,
+) -> Result<Option<(u32, Date)>, RpcError> {
+    let (home, when) = (link.home(), node.in_region(When::Latest { seen })?);
+    if !node.shards.contains(home) {
+        return Ok(None);
+    }
+    let time = match when {
+        When::At(time) => time,
+        When::Latest { .. } => {
+            node.host.confirm(home.into()).await?;
+            node.read(home, |_, _, now| Ok(now))?
+        }
+    };
+    let counted = node.read_until(home, node.patience(home, when), |shard, state, now| {
+        let is_settled =
+            now >= time && shard.intent_on_links(link).is_none_or(|since| since > time);
+        is_settled.then(|| shard.count_links(state, link)).transpose()
+    });
+    counted.await
+}
