@@ -274,7 +274,7 @@ impl Node {
         let mut charges = Vec::new();
         let Some(user) = checked_user(context) else { return Ok(charges) };
         if !self.is_primary() {
-            self.require_primary()?;
+            self.require_primary_for(&request.op)?;
         }
         let mut added = 0;
         for dir in request.dirs_mut().filter(|dir| dir.id != DirId::ROOT) {

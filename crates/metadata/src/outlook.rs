@@ -51,8 +51,7 @@ impl Lookout {
             true => 0,
             false => self.storage_room_bytes.load(Relaxed),
         };
-        let is_cut_off = !self.node.is_primary()
-            && self.node.require_primary() == Err(tidewater_protocol::RpcError::PrimaryUnreachable);
+        let is_cut_off = !self.node.is_primary() && self.node.suspects_cut();
         Outlook { room_bytes, is_cut_off }
     }
 

@@ -6,6 +6,9 @@
 //!
 //! Only the time for which this node was running counts as silence. After a pause it knows nothing
 //! of the primary, as after a start, and neither sends a write nor refuses one until it does.
+//!
+//! Silence has two meanings. It is reason enough not to send a write, but only the lack of every other sign of life is
+//! reason to say that the primary is unreachable. In between, as behind a congested link or a busy node, writers wait.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +19,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Seats;
 use tidewater_net::{Context, Peer, Router};
+use tidewater_protocol::lease::{LockRequest, TERM};
+use tidewater_protocol::write::Op;
 use tidewater_protocol::{Call, FORWARD, GroupId, NodeId, RegionId, RpcError, Time, call};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
@@ -29,8 +34,15 @@ const REPORTS_PER_ROUND: usize = 5;
 /// After this long without word of a leader in a set, all its nodes are asked, out of turn.
 const WORRYING_SILENCE: Duration = Duration::from_millis(500);
 
-/// After this long, the writes that need that set are refused unsent. It outlasts an election.
+/// After this long, the writes that need that set are not sent. It outlasts an election.
 const MAX_SILENCE: Duration = Duration::from_millis(1500);
+
+/// A mount that is refused a reader's shared lock grants it unasked, which cannot be taken back. So that refusal waits
+/// until a stalled connection has had time to be given up, dialed again and answered.
+const SHARED_LOCK_SILENCE: Duration = Duration::from_secs(6);
+
+/// A set that is silent for this long is unreachable whatever other signs there are. Locks that are held lapse then too.
+const LONGEST_DOUBT: Duration = TERM;
 
 /// How far each report may raise the least round trip: about a millisecond a second. A guess.
 const ROUND_TRIP_DRIFT: Duration = Duration::from_micros(100);
@@ -64,6 +76,10 @@ struct Silence {
     led_at: Vec<Instant>,
     /// When any was.
     any_led_at: Option<Instant>,
+    /// When there was last a [sign](Silence::handle_signs) that silence is only slowness. It is moved on likewise.
+    sign_at: Option<Instant>,
+    /// The region's tide mark at the last round.
+    mark: Time,
     /// When the next round of reports is due. If that has passed, this node has not been running.
     next_round: Instant,
 }
@@ -71,13 +87,35 @@ struct Silence {
 impl Silence {
     /// A set that is new to this node has the benefit of the doubt.
     fn of(&self, set: usize) -> Duration {
-        let listened_until = self.next_round.min(Instant::now());
-        self.led_at.get(set).map_or(Duration::ZERO, |&led_at| listened_until - led_at)
+        self.led_at.get(set).map_or(Duration::ZERO, |&led_at| self.since(led_at))
+    }
+
+    fn since(&self, then: Instant) -> Duration {
+        self.next_round.min(Instant::now()) - then
+    }
+
+    /// Whether nothing at all has spoken for `set` within `limit`.
+    fn is_unreachable(&self, set: usize, limit: Duration) -> bool {
+        let has_sign = self.sign_at.is_some_and(|at| self.since(at) < limit);
+        self.of(set) >= if has_sign { LONGEST_DOUBT } else { limit }
+    }
+
+    /// The tide mark moves only while every group has a leader that reaches this region. It stands while the region
+    /// catches up, but a node that hears a leader while none of its reports is answered has only a slow way there.
+    /// If some are answered, the fault is with the set that is silent.
+    fn handle_signs(&mut self, mark: Time, hears_leader: bool) {
+        let has_moved =
+            (Time::ZERO.next()..mark).contains(&std::mem::replace(&mut self.mark, mark));
+        let is_unanswered = self.any_led_at.is_none_or(|at| at.elapsed() >= WORRYING_SILENCE);
+        if has_moved || (hears_leader && is_unanswered) {
+            self.sign_at = Some(Instant::now());
+        }
     }
 
     fn handle_round(&mut self, sets: usize) {
         let now = Instant::now();
         self.led_at = (0..sets).map(|set| now - self.of(set)).collect();
+        self.sign_at = self.sign_at.map(|at| now - self.since(at));
         self.next_round = now + REPORT_PERIOD;
     }
 
@@ -90,7 +128,13 @@ impl Silence {
 
 impl Regions {
     pub fn new(count: usize) -> Regions {
-        let silence = Silence { led_at: Vec::new(), any_led_at: None, next_round: Instant::now() };
+        let silence = Silence {
+            led_at: Vec::new(),
+            any_led_at: None,
+            sign_at: None,
+            mark: Time::ZERO,
+            next_round: Instant::now(),
+        };
         let marks = vec![Time::ZERO; count].into();
         Regions {
             marks,
@@ -145,23 +189,43 @@ impl Node {
 
     /// Sends such a write to the leader of `group`.
     pub async fn forward<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply, RpcError> {
-        self.require_leaders([group])?;
+        self.require_leaders([group], MAX_SILENCE)?;
         self.call_leader(group, call).await
     }
 
     /// This region's mark waits for every shard. So whatever waits for the mark needs every set of
     /// the primary, whichever shards it touches itself.
     pub fn require_primary(&self) -> Result<(), RpcError> {
-        let sets = self.map.read().sets(self.primary).len();
-        self.require_leaders(self.shards.all().take(sets).map(GroupId::from))
+        self.require_leaders(self.shard_of_each_set(), MAX_SILENCE)
     }
 
-    /// Runs `work`, and stops waiting for it when the primary is lost.
+    /// The same, for a client's `op`.
+    pub fn require_primary_for(&self, op: &Op) -> Result<(), RpcError> {
+        let limit = match op {
+            Op::Lock(LockRequest { is_shared: true, is_test: false, .. }) => SHARED_LOCK_SILENCE,
+            _ => MAX_SILENCE,
+        };
+        self.require_leaders(self.shard_of_each_set(), limit)
+    }
+
+    /// Whether writes are held or refused for the primary's silence, with no change of primary to explain it.
+    pub fn suspects_cut(&self) -> bool {
+        self.require_leaders(self.shard_of_each_set(), Duration::ZERO)
+            == Err(RpcError::PrimaryUnreachable)
+    }
+
+    fn shard_of_each_set(&self) -> impl Iterator<Item = GroupId> {
+        let sets = self.map.read().sets(self.primary).len();
+        self.shards.all().take(sets).map(GroupId::from)
+    }
+
+    /// Runs the `work` of `op`, and stops waiting for it when the primary is lost.
     pub async fn with_primary<T>(
         &self,
+        op: &Op,
         work: impl Future<Output = Result<T, RpcError>>,
     ) -> Result<T, RpcError> {
-        self.require_primary()?;
+        self.require_primary_for(op)?;
         // A node that has just started or woken sends nothing into a cut, so that the write can still
         // be refused.
         if self.regions.silence.lock().any_led_at.is_none_or(|at| at.elapsed() >= MAX_SILENCE) {
@@ -179,15 +243,20 @@ impl Node {
         }
     }
 
-    /// Fails unless the sets that hold `groups` have lately had leaders.
-    fn require_leaders(&self, groups: impl IntoIterator<Item = GroupId>) -> Result<(), RpcError> {
+    /// Fails unless the sets that hold `groups` have lately had leaders. The failure is final after a silence of `limit`.
+    fn require_leaders(
+        &self,
+        groups: impl IntoIterator<Item = GroupId>,
+        limit: Duration,
+    ) -> Result<(), RpcError> {
         let (map, silence) = (self.map(), self.regions.silence.lock());
-        let is_led = |group| silence.of(map.set_of(group, self.primary)) < MAX_SILENCE;
-        groups
-            .into_iter()
-            .all(is_led)
-            .then_some(())
-            .ok_or_else(|| self.transition.without_primary())
+        let sets = groups.into_iter().map(|group| map.set_of(group, self.primary));
+        let silent = sets.filter(|&set| silence.of(set) >= MAX_SILENCE);
+        match silent.map(|set| silence.is_unreachable(set, limit)).max() {
+            None => Ok(()),
+            Some(false) => Err(RpcError::Behind),
+            Some(true) => Err(self.transition.without_primary()),
+        }
     }
 
     async fn region_mark(self: Arc<Self>, _: Context, call: RegionMark) -> Result<News, RpcError> {
@@ -217,6 +286,9 @@ impl Node {
                 _ = rounds.tick() => {
                     let sets = self.map().sets(self.primary).len();
                     self.regions.silence.lock().handle_round(sets);
+                    let mark = self.tide.borrow().mark();
+                    let hears_leader = self.host.seats().borrow().values().any(|it| it.leader.is_some());
+                    self.regions.silence.lock().handle_signs(mark, hears_leader);
                     let peers = self.peers_in(self.primary);
                     let (count, overdue) = (peers.len(), self.nodes_of_silent_sets());
                     for (index, (node, peer)) in peers.into_iter().enumerate() {
@@ -239,11 +311,15 @@ impl Node {
 
     async fn report_to(&self, peer: Peer) {
         let (report, sent) = (RegionMark(self.region, self.tide.borrow().mark()), Instant::now());
-        if let Ok(Ok(News { marks, led })) = timeout(MAX_SILENCE, peer.call(&report)).await {
+        if let Ok(Ok(News { marks, led })) = timeout(SHARED_LOCK_SILENCE, peer.call(&report)).await
+        {
             (0..=u8::MAX)
                 .zip(marks)
                 .for_each(|(region, mark)| self.regions.raise(RegionId(region), mark));
-            self.regions.handle_round_trip(sent.elapsed());
+            // A late answer is a sign of life like any other, but no measure of the distance.
+            if sent.elapsed() < MAX_SILENCE {
+                self.regions.handle_round_trip(sent.elapsed());
+            }
             let (map, mut silence) = (self.map(), self.regions.silence.lock());
             led.iter().for_each(|&it| silence.handle_leader(map.set_of(it, self.primary)));
         }

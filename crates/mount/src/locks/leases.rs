@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use tidewater_client::{Client, Error, FileLock, FsError, Inode, Result, Wanted};
 use tidewater_protocol::RpcError;
-use tidewater_protocol::lease::Ranges;
+use tidewater_protocol::lease::{Ranges, TERM};
 
 use super::{FileLocks, Lock};
 use crate::stats::Counters;
@@ -44,7 +44,26 @@ impl FileLocks {
         if self.is_covered(wanted.is_exclusive, &ranges) {
             return Ok(Answer::Granted);
         }
-        answer(self.cover(wanted.is_exclusive, ranges).await, wanted)
+        let began = std::time::Instant::now();
+        loop {
+            let outcome = self.cover(wanted.is_exclusive, ranges.clone()).await;
+            let failure = match &outcome {
+                Err(Error::Refused(why) | Error::OutcomeUnknown(why)) => Some(why.clone()),
+                _ => None,
+            };
+            // Only the region's word that it is cut off excuses a lock from the primary. A timeout is no such word.
+            return match (answer(outcome, wanted)?, failure) {
+                (Answer::Unasked, Some(RpcError::PrimaryUnreachable)) => Ok(Answer::Unasked),
+                // The region does not know yet, and reads must go on in a cut however short the mount's timeout is.
+                (Answer::Unasked, Some(RpcError::Behind))
+                    if !client.is_in_primary() && began.elapsed() < TERM =>
+                {
+                    continue;
+                }
+                (Answer::Unasked, _) => Ok(Answer::Taken),
+                (answer, _) => Ok(answer),
+            };
+        }
     }
 
     /// Asks whether the primary would grant `wanted`.

@@ -38,6 +38,7 @@ mod regressions;
 mod repeats;
 mod rounds;
 mod seeds;
+mod slow_ways;
 mod spreading;
 mod status;
 mod subtrees;
