@@ -175,6 +175,7 @@ impl<'a> Acceptor<'a> {
         let fenced_at = *(self.node.transition.stored.lock().promises.fenced_at)
             .get_or_insert_with(|| self.node.safe_time());
         (self.stored.promises.promised, self.stored.promises.fenced_at) = (ballot, Some(fenced_at));
+        self.stored.promises.is_fenced_for_promotion |= ballot.is_promotion;
         self.node.host.fence(!planted::is(Bug::FollowWhileFenced)).await;
         self.commit().await
     }
@@ -189,13 +190,26 @@ impl<'a> Acceptor<'a> {
         self.commit().await.map(|()| true)
     }
 
-    async fn go_on(&mut self, ballot: Ballot) -> Result<(), RpcError> {
+    /// Takes word that `ballot` let the epoch go on. `neighbour` is what a node of this region has accepted.
+    async fn go_on(
+        &mut self,
+        ballot: Ballot,
+        neighbour: Option<Resolution>,
+    ) -> Result<(), RpcError> {
         if !self.heeds(ballot) || ballot == self.stored.promises.cancelled {
             return Ok(());
         }
-        let accepted = Some(Resolution { ballot, next: None });
+        let (call_off, own) = (Some(Resolution { ballot, next: None }), &self.stored.promises);
+        let accepted = if own.accepted == call_off || neighbour == call_off {
+            call_off
+        } else if own.is_fenced_for_promotion || self.node.is_primary() {
+            // That attempt may not have asked this region, which may have chosen an epoch.
+            return Ok(());
+        } else {
+            own.accepted.clone()
+        };
         self.stored.promises =
-            Promises { promised: ballot, accepted, cancelled: ballot, fenced_at: None };
+            Promises { promised: ballot, accepted, cancelled: ballot, ..Promises::default() };
         self.commit().await?;
         self.node.host.pause(Duration::ZERO).await;
         self.node.host.fence(false).await;
@@ -271,7 +285,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         let mut acceptor = Acceptor::of(&node).await?;
         match next {
             Some(record) => acceptor.enter(record.clone(), record.map).await,
-            None => acceptor.go_on(ballot).await,
+            None => acceptor.go_on(ballot, None).await,
         }
     });
 }
@@ -298,10 +312,12 @@ pub async fn ask_around(node: &Node, map: &ClusterMap) -> Result<(), RpcError> {
     let regions = map.region_ids().filter(|&it| own.region_state(it).takes_part());
     let nodes = Vec::from_iter(regions.flat_map(|it| map.nodes_in(it, NodeKind::Meta)));
     let drawn = nodes.get(node.env.random() as usize % nodes.len().max(1));
-    let peer = drawn.map(|(id, it)| node.peers.node(*id, &it.address)).ok_or(RpcError::NotHere)?;
+    let (id, drawn) = drawn.ok_or(RpcError::NotHere)?;
+    let peer = node.peers.node(*id, &drawn.address);
     let standing = peer.call_within(ASK_PATIENCE, &GetStanding(Time::MAX)).await?;
     let mut acceptor = Acceptor::of(node).await?;
-    acceptor.go_on(standing.promises.cancelled).await?;
+    let Promises { cancelled, accepted, .. } = standing.promises;
+    acceptor.go_on(cancelled, accepted.filter(|_| drawn.region == node.region)).await?;
     match standing.record {
         Some(record) => acceptor.enter(record, standing.map).await,
         None => Ok(()),

@@ -30,6 +30,8 @@
 //!
 //! Calling a move off needs only the primary, since its successor may be dead. So the successor is offered a move only
 //! once the primary has accepted it, and a promotion can inherit no move that was called off without the survivors.
+//! Such a call-off need not meet a promotion at any node, so it says nothing about one. A node that a promotion has fenced
+//! therefore goes on only after a call-off in which its own region took part, and so does a voter.
 
 mod cut;
 mod paxos;

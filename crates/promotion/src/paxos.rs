@@ -31,7 +31,9 @@ impl Operator {
         choose: impl AsyncFnOnce(&Operator, &Standings) -> Result<Option<EpochRecord>, Refusal>,
     ) -> Result<(), Refusal> {
         let round = nodes.values().map(|it| it.promises.promised.round).max().unwrap_or(0) + 1;
-        let ballot = Ballot { epoch: self.map.epoch, round, nonce: self.env.random() };
+        let is_promotion = !regions.contains(&self.map.primary);
+        let ballot =
+            Ballot { epoch: self.map.epoch, round, nonce: self.env.random(), is_promotion };
         let mut fenced = self.ask(nodes.keys(), &Fence(ballot)).await;
         fenced.retain(|_, it| it.promises.promised == ballot);
         self.learn(&mut fenced);

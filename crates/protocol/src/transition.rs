@@ -20,6 +20,8 @@ pub struct Ballot {
     pub round: u32,
     /// Keeps two commands apart that began together.
     pub nonce: u64,
+    /// Whether it goes on without the primary.
+    pub is_promotion: bool,
 }
 
 /// Where one group's log ended in an epoch.
@@ -75,6 +77,8 @@ pub struct Promises {
     pub cancelled: Ballot,
     /// If it is fenced, its safe time then. It helps the tide mark no further.
     pub fenced_at: Option<Time>,
+    /// Whether a promotion is among the attempts that it is fenced for.
+    pub is_fenced_for_promotion: bool,
 }
 
 /// How far one replica has come.

@@ -118,6 +118,36 @@ fn a_move_that_the_primary_has_called_off_alone_is_never_finished() {
 }
 
 #[test]
+fn a_primary_that_calls_off_a_move_alone_does_not_undo_the_survivors_promotion() {
+    check(0..2, shape(), async |cluster| {
+        let (east, north) = (cluster.nodes(EAST, NodeKind::Meta), cluster.caller(NORTH).await?);
+        let garble =
+            |frame: &mut Frame| frame.method *= u8::from(frame.method != Method::Propose as u8);
+        east.iter().for_each(|it| it.machine.tamper(garble));
+        assert!(timeout(2 * SECOND, operator(cluster, WEST).move_primary(WEST)).await.is_err());
+        let cut = cut_off(cluster, EAST);
+        // These tries raise the east's ballot above the promotion's.
+        assert!(timeout(20 * SECOND, operator(cluster, EAST).move_primary(EAST)).await.is_err());
+        east.iter().for_each(|it| it.machine.tamper(|_| {}));
+        move_primary(cluster, EAST).await?;
+
+        promote_without_concluding(cluster).await;
+        let told = &cluster.nodes(WEST, NodeKind::Meta)[0].machine;
+        let apart = cluster.world.afflict(Route::around(Side::of([told])), Trouble::Cut);
+        let standing = cluster.observer.call(told.name(), &GetStanding(Time::MAX)).await;
+        let chosen = standing.map_err(Violation::of)?.promises.accepted.expect("it has accepted");
+        _ = cluster.observer.call(told.name(), &Conclude(chosen)).await;
+        cluster.world.mend(cut);
+        sleep(15 * SECOND).await;
+        let write = north.call_as(User::ROOT, "mkdir /after".into(), 10 * SECOND).await;
+        assert!(!write.is_applied(), "a write beyond the cut was acknowledged: {write}");
+        power_off(cluster, EAST);
+        cluster.world.mend(apart);
+        promote(cluster, without_east(WEST)).await
+    });
+}
+
+#[test]
 fn a_second_command_finishes_what_the_first_may_have_told_one_node() {
     check_and_catch((Bug::ForgetAcceptedEpoch, "two epochs"), 0..2, shape(), async |cluster| {
         cluster.caller(WEST).await?.must("mkdir /a").await?;
