@@ -67,12 +67,10 @@ impl Level {
         // A disk that is too small for a whole journal must still take some files.
         let promised = room.promised_bytes.min(room.size_bytes / 3);
         let for_compaction = room.held_bytes.min(Room::SMALL_STORE_BYTES);
+        // More than one copy is no compaction's, but is kept by a reader, who may take any time.
+        let returning = room.borrowed_bytes.min(for_compaction);
         let limit = |level, bytes: u64| if self >= level { bytes + bytes / 4 } else { bytes };
-        match room
-            .free_bytes
-            .saturating_add(room.borrowed_bytes)
-            .saturating_sub(promised + for_compaction)
-        {
+        match room.free_bytes.saturating_add(returning).saturating_sub(promised + for_compaction) {
             free if free < limit(Level::Exhausted, reserve / 3) => Level::Exhausted,
             free if free < limit(Level::Short, reserve) => Level::Short,
             _ => Level::Ample,
@@ -307,9 +305,12 @@ mod tests {
             let room =
                 Room { size_bytes, held_bytes, free_bytes, promised_bytes, ..Room::default() };
             assert_eq!(before.after(&room), level, "{before:?} {size} {held} {free}");
+            let borrowed_bytes = held_bytes.min(Room::SMALL_STORE_BYTES);
             let compacting =
-                Room { free_bytes: free_bytes / 2, borrowed_bytes: free_bytes / 2, ..room };
+                Room { free_bytes: free_bytes - borrowed_bytes, borrowed_bytes, ..room };
             assert_eq!(before.after(&compacting), level, "a compaction changes nothing");
+            let pinned = Room { free_bytes: 0, borrowed_bytes: free_bytes, ..compacting };
+            assert_eq!(before.after(&pinned), Exhausted, "old tables have filled the disk");
         }
     }
 
