@@ -12,6 +12,7 @@ use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tidewater_simulator::history::Record;
 use tidewater_simulator::sharing::Step;
@@ -42,6 +43,8 @@ pub struct Header {
     pub began_unix_s: f64,
     /// The names of the cluster's regions, by their ids.
     pub regions: Vec<String>,
+    /// For how long the primary keeps what a region that is cut off may still read.
+    pub region_grace: Duration,
 }
 
 /// The calls that one process made on one directory, which nothing else writes to.
@@ -55,6 +58,8 @@ pub struct Round {
     pub mounts: BTreeSet<u32>,
     /// Errors from mounts that no call should ever get.
     pub surprises: Vec<String>,
+    /// The places in `calls` of the reads that got [`Round::GONE`].
+    pub gone: Vec<usize>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,8 +78,18 @@ pub enum Game {
 pub const AUDITOR: u32 = 1000;
 
 impl Round {
+    /// What a mount gives a reader whose version of a file has been purged.
+    pub const GONE: Errno = Errno::IO;
+
     pub fn new(game: Game, dir: String) -> Round {
-        Round { game, dir, calls: Vec::new(), mounts: BTreeSet::new(), surprises: Vec::new() }
+        Round {
+            game,
+            dir,
+            calls: Vec::new(),
+            mounts: BTreeSet::new(),
+            surprises: Vec::new(),
+            gone: Vec::new(),
+        }
     }
 }
 

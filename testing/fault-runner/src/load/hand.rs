@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use tidewater_client::{Client, FsError, RegionId, User};
 use tidewater_simulator::drive::perform;
 use tidewater_simulator::history::{Answer, Op, Outcome, Record};
@@ -36,12 +37,17 @@ impl Hand {
     pub async fn call(&self, round: &Mutex<Round>, op: Op) -> Outcome {
         let (real, began) = (op.clone().below(&self.top), self.origin.elapsed());
         let unanswered = if op.is_write() { Outcome::Unknown } else { Outcome::RetryLater };
+        let mut is_gone = false;
         let outcome = match &self.mount {
             None => perform(&self.client, &real).await,
             Some(dir) => {
                 round.lock().mounts.insert(self.number);
                 mount::perform(real.below(&dir.to_string_lossy())).await.unwrap_or_else(|error| {
-                    round.lock().surprises.push(format!("{op} on {}: {error}", dir.display()));
+                    is_gone = matches!(op, Op::Get { .. })
+                        && Errno::from_io_error(&error) == Some(Round::GONE);
+                    if !is_gone {
+                        round.lock().surprises.push(format!("{op} on {}: {error}", dir.display()));
+                    }
                     unanswered
                 })
             }
@@ -58,7 +64,9 @@ impl Hand {
             ended,
             outcome: outcome.clone(),
         };
-        round.lock().calls.push(record);
+        let Round { calls, gone, .. } = &mut *round.lock();
+        gone.extend(is_gone.then_some(calls.len()));
+        calls.push(record);
         outcome
     }
 

@@ -127,7 +127,8 @@ impl Load {
             dice: Mutex::new(SmallRng::seed_from_u64(seed)),
         });
         let regions = file.regions.iter().map(|region| region.name.clone()).collect();
-        table.recorder.write(&Line::Header(Header { began_unix_s, regions }))?;
+        let region_grace = table.hands[0].client.map().care.region_grace;
+        table.recorder.write(&Line::Header(Header { began_unix_s, regions, region_grace }))?;
 
         let plan = Plan {
             seed,

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use super::hand::Hand;
 use super::{CALL_TIMEOUT, Table};
-use crate::record;
+use crate::record::{self, Round};
 
 const CLIENTS: usize = 3;
 const STEPS: u32 = 10;
@@ -109,6 +109,7 @@ async fn read(hand: &Hand, dir: &str, way: Way) -> Step {
                 Ok(bytes) => Ending::of_read(&bytes),
                 Err(error) => match Errno::from_io_error(&error) {
                     Some(Errno::AGAIN) => Ending::Failed,
+                    Some(Round::GONE) => Ending::Gone,
                     Some(Errno::NOENT) if way == Way::Claim => Ending::Missing,
                     _ => Ending::Wrong(error.to_string()),
                 },
@@ -125,7 +126,7 @@ fn step(hand: &Hand, way: Way, began: Instant, (ending, held): (Ending, Held)) -
 }
 
 fn add_on_mount(path: &str, way: Way, line: Line) -> (Ending, Held) {
-    let (mut held, mut is_written) = (None, false);
+    let (mut held, mut is_reading, mut is_written) = (None, false, false);
     let mut add = || -> io::Result<()> {
         let mut file = match way {
             Way::Append => File::options().append(true).open(path)?,
@@ -137,6 +138,7 @@ fn add_on_mount(path: &str, way: Way, line: Line) -> (Ending, Held) {
         }
         let (since, mut text) = (Instant::now(), Vec::new());
         if matches!(way, Way::Lock | Way::Follow) {
+            is_reading = true;
             file.read_to_end(&mut text)?;
             file.rewind()?;
         }
@@ -150,6 +152,7 @@ fn add_on_mount(path: &str, way: Way, line: Line) -> (Ending, Held) {
     let ending = match add().map_err(|error| (Errno::from_io_error(&error), error)) {
         Ok(()) => Ending::Saved(line),
         Err((Some(Errno::TIMEDOUT), _)) if is_written => Ending::Unknown(line),
+        Err((Some(Round::GONE), _)) if is_reading && !is_written => Ending::Gone,
         Err((Some(Errno::EXIST), _)) if way == Way::Claim => Ending::Exists,
         Err((Some(Errno::STALE), _)) if way != Way::Append => Ending::Failed,
         Err((Some(Errno::ROFS | Errno::NOSPC | Errno::AGAIN | Errno::TIMEDOUT), _)) => {

@@ -18,7 +18,6 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use parking_lot::Mutex;
 use rayon::iter::{ParallelBridge, ParallelIterator};
-use tidewater_simulator::sharing;
 
 pub use self::findings::{Findings, Promise};
 pub use self::report::{AFTERMATH_S, Report};
@@ -57,7 +56,7 @@ pub fn judge(records: &[PathBuf], faults: &[Fault]) -> Result<Report> {
     let (mut findings, mut timeline) = (Findings::default(), Timeline::default());
     let mut visits = BTreeMap::new();
     for path in records {
-        survey(path, &mut findings, &mut timeline, &mut visits)?;
+        survey(path, faults, &mut findings, &mut timeline, &mut visits)?;
     }
     timeline.check_recovery(faults, &mut findings);
 
@@ -78,11 +77,13 @@ pub fn judge(records: &[PathBuf], faults: &[Fault]) -> Result<Report> {
 /// Takes from a record all that is not about one round alone.
 fn survey(
     path: &Path,
+    faults: &[Fault],
     findings: &mut Findings,
     timeline: &mut Timeline,
     visits: &mut BTreeMap<String, Vec<Round>>,
 ) -> Result<()> {
     let (header, lines) = record::read(path)?;
+    let circumstances = Circumstances::new(&header, faults);
     let mut end = Err(format!("{} has no end", path.display()));
     for line in lines {
         match line {
@@ -98,7 +99,8 @@ fn survey(
                 judge_main_job(&report, findings);
             }
             Line::Sharing { dir, steps } => {
-                let verdict = sharing::check(&steps).map_err(|why| format!("{dir}: {why}"));
+                let verdict = rounds::check_sharing(&steps, &circumstances)
+                    .map_err(|why| format!("{dir}: {why}"));
                 findings.judge(
                     Promise::P1,
                     "appends, locks, updates and claims",

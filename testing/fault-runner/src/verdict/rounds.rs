@@ -8,6 +8,7 @@ use tidewater_simulator::check::{
     closed_is_visible, linearizable, never_back_in_time, one_timeline,
 };
 use tidewater_simulator::history::{Answer, Data, Op, Outcome, Record};
+use tidewater_simulator::sharing::{self, Ending, Step};
 
 use super::findings::{Findings, Promise};
 use super::{claim, ledger};
@@ -21,6 +22,9 @@ const PROMPT_S: f64 = 5.0;
 
 /// A node that has just come back is the one most likely to answer wrongly.
 const AFTERMATH_S: f64 = 2.0;
+
+/// A region may show its old tree for this long after a cut. A guess, for a busy machine.
+const CATCH_UP_S: f64 = 10.0;
 
 /// The faults, on the clock of one record.
 pub struct Circumstances {
@@ -36,6 +40,8 @@ struct Cut {
     /// When a call has to begin, to be sure to meet the cut and nothing but the cut.
     sure: Range<Duration>,
     healed: Duration,
+    /// From when the primary may have purged what those regions still list, if the cut lasted so long.
+    abandoned: Option<Duration>,
     /// Whether no other fault could excuse a call that got no answer.
     is_alone: bool,
 }
@@ -54,6 +60,8 @@ impl Circumstances {
                 regions: (1..header.regions.len() as u8).filter(is_cut_off).map(RegionId).collect(),
                 sure: at(fault.began_unix_s + NOTICE_S)..at(fault.ended_unix_s - PROMPT_S),
                 healed: at(fault.ended_unix_s),
+                abandoned: Some(at(fault.began_unix_s) + header.region_grace)
+                    .filter(|&it| it <= at(fault.ended_unix_s)),
                 is_alone: faults.iter().filter(overlaps).count() == 1,
             }
         };
@@ -64,6 +72,26 @@ impl Circumstances {
             (at(it.began_unix_s)..at(it.ended_unix_s), format!("{} {}", it.target, it.kind))
         });
         Circumstances { troubled: troubled.collect(), cuts: cuts.collect(), alone: alone.collect() }
+    }
+
+    /// Whether a read may find its version purged: its region had been given up, and had not caught up when it began.
+    fn excuses_gone(&self, region: RegionId, read: Range<Duration>) -> bool {
+        self.cuts.iter().any(|cut| {
+            cut.regions.contains(&region)
+                && cut.abandoned.is_some_and(|it| it <= read.end)
+                && read.start < cut.healed + Duration::from_secs_f64(CATCH_UP_S)
+        })
+    }
+}
+
+/// Checks a round on files that several clients write.
+pub fn check_sharing(steps: &[Step], circumstances: &Circumstances) -> Result<(), String> {
+    let is_unexcused = |it: &&Step| {
+        it.ending == Ending::Gone && !circumstances.excuses_gone(it.region, it.during.clone())
+    };
+    match steps.iter().find(is_unexcused) {
+        Some(step) => Err(format!("a version was purged under its reader:\n  {step:?}")),
+        None => sharing::check(steps).map_err(|why| why.to_string()),
     }
 }
 
@@ -86,7 +114,7 @@ pub fn check(round: &Round, visits: &[Round], circumstances: &Circumstances) -> 
         // The rest is checked with the ledger that was visited.
         Game::Visit => return findings,
     }
-    check_bytes(round, visits, &mut findings);
+    check_bytes(round, visits, circumstances, &mut findings);
     findings
 }
 
@@ -99,7 +127,12 @@ fn check_race(calls: &[Record], findings: &mut Findings) {
 }
 
 /// Whatever is read is the whole of something that was saved, and whose save was not refused.
-fn check_bytes(round: &Round, visits: &[Round], findings: &mut Findings) {
+fn check_bytes(
+    round: &Round,
+    visits: &[Round],
+    circumstances: &Circumstances,
+    findings: &mut Findings,
+) {
     let saves = |data: Option<Data>| {
         let is_of =
             move |op: &Op| matches!(op, Op::Save { data: saved, .. } if Some(*saved) == data);
@@ -111,6 +144,16 @@ fn check_bytes(round: &Round, visits: &[Round], findings: &mut Findings) {
         let is_primary = read.region == RegionId::FIRST;
         let what = if is_primary { "files read in the primary" } else { "files read elsewhere" };
         findings.judge_call(Promise::P3, what, read, verdict);
+    }
+    let retires = |it: &Record| {
+        matches!(it.op, Op::Remove { .. } | Op::Move { replace: true, .. })
+            && it.outcome != Outcome::Refused
+    };
+    for read in round.gone.iter().map(|&place| &round.calls[place]) {
+        let is_excused = circumstances.excuses_gone(read.region, read.began..read.ended)
+            && round.calls.iter().any(retires);
+        let verdict = is_excused.then_some(()).ok_or_else(|| format!("EIO: {read}"));
+        findings.judge(Promise::P3, "errors that are not retryable", 1, verdict);
     }
     for surprise in &round.surprises {
         findings.judge(Promise::P3, "errors that are not retryable", 1, Err(surprise));

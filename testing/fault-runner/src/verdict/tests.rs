@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidewater_client::{FsError, RegionId, Time, User};
 use tidewater_simulator::history::{Answer, Data, Op, Outcome, Record};
 use tidewater_simulator::model::Tree;
+use tidewater_simulator::sharing::{self, Ending, Step, Way};
 
 use super::Promise::{self, *};
 use super::judge;
@@ -106,7 +107,13 @@ fn broken(records: Vec<Vec<Line>>) -> Vec<Promise> {
         let path = dir.path().join(number.to_string());
         let (recorder, regions) =
             (Recorder::create(&path).unwrap(), vec!["east".into(), "west".into()]);
-        recorder.write(&Line::Header(Header { began_unix_s: 0.0, regions })).unwrap();
+        recorder
+            .write(&Line::Header(Header {
+                began_unix_s: 0.0,
+                regions,
+                region_grace: Duration::from_secs(15),
+            }))
+            .unwrap();
         lines.iter().for_each(|line| recorder.write(line).unwrap());
         path
     };
@@ -183,6 +190,38 @@ fn p3_a_file_has_wrong_or_too_few_bytes_or_a_hard_error() {
     check(Game::Ledger, |it| it.answer(9, data(1, Data::MIN_SIZE)), &[P3, P7]);
     check(Game::Ledger, |it| it.0.surprises.push("EIO".into()), &[P3]);
     check(Game::Ledger, |it| it.at(9).outcome = Outcome::RetryLater, &[]);
+}
+
+#[test]
+fn a_version_is_gone_only_if_it_was_replaced_and_its_readers_region_was_given_up() {
+    let saved = Ending::Saved(sharing::Line { number: 1, padding: 0 });
+    // The reader's region, the seconds of its read, and how another client's write ended.
+    for (region, [began, ended], write, expected) in [
+        (1, [105, 121], &saved, &[][..]),
+        (1, [105, 121], &Ending::Failed, &[P1]),
+        (0, [105, 121], &saved, &[P1]),
+        (1, [105, 114], &saved, &[P1]),
+        (1, [131, 132], &saved, &[P1]),
+    ] {
+        let step = |region, [began, ended]: [u64; 2], ending| {
+            let during = Duration::from_secs(began)..Duration::from_secs(ended);
+            Step {
+                client: began as u32,
+                region: RegionId(region),
+                way: Way::Follow,
+                during,
+                held: None,
+                ending,
+            }
+        };
+        let steps =
+            vec![step(0, [101, 102], write.clone()), step(region, [began, ended], Ending::Gone)];
+        assert_eq!(
+            broken(vec![vec![Line::Sharing { dir: "/d".into(), steps }, Line::End]]),
+            expected
+        );
+    }
+    check(Game::Ledger, |it| it.0.gone.push(8), &[P3]);
 }
 
 #[test]

@@ -32,7 +32,14 @@ fn alone(step: &Step, all: &[&Step], longest: &[Line]) -> Result<(), &'static st
             |it| matches!(it.ending, Ending::Saved(own) | Ending::Unknown(own) if own == *line),
         )
     };
+    let may_have_replaced = |it: &&Step| {
+        matches!(it.ending, Ending::Saved(_) | Ending::Unknown(_))
+            && it.during.start < step.during.end
+    };
     match &step.ending {
+        Ending::Gone if step.way == Way::Append || !all.iter().any(may_have_replaced) => {
+            Err("a version that nobody replaced is gone")
+        }
         Ending::Wrong(_) => Err("an answer is wrong"),
         Ending::Read(lines) if !longest.starts_with(lines) => Err("a line that was read is lost"),
         Ending::Read(lines) if BTreeSet::from_iter(lines).len() < lines.len() => {

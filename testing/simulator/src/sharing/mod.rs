@@ -94,6 +94,8 @@ pub enum Ending {
     Exists,
     /// A read found no file.
     Missing,
+    /// A mount's read was told that its version had been purged. Only a long cut excuses that.
+    Gone,
     /// A read found these.
     Read(Vec<Line>),
     /// An answer that is never right.
