@@ -3,12 +3,13 @@
 import http.client
 import json
 import os
+import signal
 import subprocess
 import time
 import unittest
 import uuid
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -46,6 +47,18 @@ def eventually(what: str, condition: Callable[[], object]) -> None:
     while not condition():
         assert time.monotonic() < deadline, f"it never happened that {what}"
         time.sleep(0.1)
+
+
+def pause(pid: int) -> None:
+    """One thread takes the signal, and until it gets a core the others go on answering."""
+
+    def has_stopped(thread: Path) -> bool:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            return "State:\tT" in (thread / "status").read_text()
+        return False
+
+    os.kill(pid, signal.SIGSTOP)
+    eventually("every thread has stopped", lambda: all(map(has_stopped, Path(f"/proc/{pid}/task").iterdir())))
 
 
 class Gateway:

@@ -4,7 +4,7 @@ import os
 import random
 import signal
 
-from support import DEV_DIR, MIB, Case, Gateway, eventually, send, tidewater
+from support import DEV_DIR, MIB, Case, Gateway, eventually, pause, send, tidewater
 
 
 class Faults(Case):
@@ -47,7 +47,7 @@ class Faults(Case):
             pids = [node["pid"] for node in nodes if node["role"] == role]
             try:
                 for pid in pids:
-                    os.kill(pid, signal.SIGSTOP)
+                    pause(pid)
                 self.assertEqual(send("GET", url)[0], 503)
             finally:
                 for pid in pids:
