@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -29,7 +30,7 @@ pub struct Rejoin {
     /// The region
     #[arg(value_name = "REGION")]
     name: String,
-    /// First copy the regular files that were saved, moved or changed there after the cut into this directory
+    /// First copy the files, links and empty directories that were made, moved or changed there after the cut into this directory
     #[arg(long, value_name = "DIR")]
     export: Option<PathBuf>,
     /// Do it
@@ -119,47 +120,73 @@ impl Export<'_> {
             {
                 visits.push(self.visit(dir, path));
             }
-            let Some(below) = visits.next().await else { return Ok(()) };
+            let Some(below) = visits.next().await else { break };
             unvisited.extend(below?);
         }
+        // The names too must be on the disk before the region gives up its own.
+        Ok(rustix::fs::syncfs(std::fs::File::open(self.into)?)?)
     }
 
     /// Returns the directories in `dir`.
     async fn visit(&self, dir: DirId, path: PathBuf) -> Result<Vec<(DirId, PathBuf)>> {
         let (mut next, mut below) = (Some(self.client.list_page(dir, None).await?), Vec::new());
+        let mut is_empty = true;
         while let Some(page) = next {
+            is_empty &= page.entries.is_empty();
             for (name, listed) in &page.entries {
                 let path = path.join(OsStr::from_bytes(name.as_bytes()));
                 match *listed {
                     Listed::Directory(dir) => below.push((dir, path)),
-                    Listed::File(file) if file.kind == Kind::File => {
-                        self.copy_if_new(&path)
-                            .await
-                            .with_context(|| format!("/{}", path.display()))?;
+                    Listed::File(file) if matches!(file.kind, Kind::File | Kind::Symlink) => {
+                        self.export(&path, file.kind).await?;
                     }
                     Listed::File(_) => {}
                 }
             }
             next = self.client.next_page(&page).await?;
         }
+        if is_empty && dir != DirId::ROOT {
+            self.export(&path, Kind::Directory).await?;
+        }
         Ok(below)
     }
 
+    async fn export(&self, relative: &Path, kind: Kind) -> Result<()> {
+        self.copy_if_new(relative, kind).await.with_context(|| format!("/{}", relative.display()))
+    }
+
     /// A listing has only dates, which wall clocks can move. So the file is looked up.
-    async fn copy_if_new(&self, relative: &Path) -> Result<()> {
+    async fn copy_if_new(&self, relative: &Path, kind: Kind) -> Result<()> {
         let (path, local) = (Path::new("/").join(relative), self.into.join(relative));
         let found = self.client.lookup(&path).await?;
         if found.value.since <= self.cut {
             return Ok(());
         }
         let parent = local.parent().expect("it has a name");
-        create_private_dir(parent)?;
-        let (mut reader, mut draft) =
-            (self.client.open_found(found).await?, tempfile::NamedTempFile::new_in(parent)?);
-        while let Some(bytes) = reader.read().await? {
-            draft.write_all(&bytes)?;
+        // An earlier export may have left a user's link there, which leads wherever that user likes.
+        let mut above = parent.ancestors().take_while(|&it| it != self.into);
+        if let Some(link) = above.find(|it| it.is_symlink()) {
+            bail!("{} is a symbolic link", link.display());
         }
-        draft.persist(&local)?.sync_all()?;
+        create_private_dir(parent)?;
+        match kind {
+            Kind::Directory => create_private_dir(&local)?,
+            Kind::Symlink => {
+                let target = self.client.read_link(&path).await?.value;
+                let link = |draft: &Path| symlink(OsStr::from_bytes(&target), draft);
+                tempfile::Builder::new().make_in(parent, link)?.persist(&local)?;
+            }
+            _ => {
+                let (mut reader, mut draft) = (
+                    self.client.open_found(found).await?,
+                    tempfile::NamedTempFile::new_in(parent)?,
+                );
+                while let Some(bytes) = reader.read().await? {
+                    draft.write_all(&bytes)?;
+                }
+                draft.persist(&local)?.sync_all()?;
+            }
+        }
         output::lines([path.as_os_str().as_bytes()])
     }
 }
