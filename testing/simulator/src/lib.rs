@@ -17,6 +17,7 @@ pub mod drive;
 pub mod faults;
 pub mod history;
 pub mod model;
+pub mod moves;
 pub mod seed;
 pub mod sharing;
 pub mod sim;

@@ -8,7 +8,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use futures::future::{try_join, try_join_all};
+use futures::future::{join, try_join, try_join_all};
 use tidewater_protocol::{ClusterMap, MAX_INLINE_BYTES, RegionId};
 use tokio::time::sleep;
 
@@ -20,7 +20,7 @@ use crate::history::{Data, Outcome, Record};
 use crate::sharing;
 use crate::sim::{Detail, Report, World};
 use crate::workload::{Mix, Verb, Workload};
-use crate::{audit, bursts};
+use crate::{audit, bursts, moves};
 
 /// The time within which faults begin.
 const STORM: Duration = Duration::from_secs(8);
@@ -74,11 +74,17 @@ pub const FIRST_RESETTING: u64 = 8_000_000_000;
 /// From this seed on, its trouble is that its disks are slow.
 pub const FIRST_SLOW_DISK: u64 = 9_000_000_000;
 
-/// How long such a call may take, with all of its requests.
+/// From this seed on, operators move the primary region during the faults.
+pub const FIRST_MOVING: u64 = 10_000_000_000;
+
+/// How long a call may take while one node is in trouble, with all of its requests.
 const SERVED_WITHIN: Duration = Duration::from_secs(10);
 
 /// Runs one seed.
 pub fn run(seed: u64, detail: Detail) -> Report {
+    if seed >= FIRST_MOVING {
+        return World::run(seed, detail, run_moves);
+    }
     if seed >= FIRST_SERVICE {
         return World::run(seed, detail, run_service);
     }
@@ -137,6 +143,29 @@ async fn run_rollbacks(world: World) -> Result<(), Violation> {
         nemesis.toggle_trust().await?;
     }
     plan.storm(&cluster, &nemesis).await?;
+    cluster.verify().await
+}
+
+async fn run_moves(world: World) -> Result<(), Violation> {
+    use Fault::*;
+    let mut plan = Plan::draw(&world);
+    (plan.shape.regions, plan.shape.learners) = (world.pick(&[2, 3]), 3);
+    // The other faults wait for nodes to catch up, which a move that is half done can put off for good.
+    let kinds =
+        [Kill, Pause, PauseClient, Isolate, Split, CutRegion, Lag, Noise, SlowDisk, WrongClock];
+    plan.faults.retain(|kind| kinds.contains(kind));
+    plan.faults.push(world.pick(&kinds));
+    world.note(format_args!("{} faults of {:?}", plan.fault_count, plan.faults));
+    let cluster = Cluster::found(world, plan.shape).await?;
+    let (world, nemesis) = (&cluster.world, Nemesis::new(&cluster));
+    let events = async {
+        let faults = nemesis.rage(&plan.faults, plan.fault_count, STORM);
+        join(faults, moves::meddle(&cluster, world.draw(1..=5), STORM)).await.0?;
+        moves::move_primary(&cluster, world.pick(&Vec::from_iter(cluster.map().region_ids())))
+            .await?;
+        cluster.until_regions_keep_up().await
+    };
+    plan.load.during(&cluster, events).await?;
     cluster.verify().await
 }
 

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
 use tidewater_consensus::Limits;
-use tidewater_promotion::{Operator, Promotion};
+use tidewater_promotion::Promotion;
 use tidewater_protocol::{NodeKind, RegionId, RegionState, Role};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Node, Shape};
 use tidewater_simulator::history::Outcome;
+use tidewater_simulator::moves::{move_primary, operator};
 use tidewater_simulator::sim::{Death, Route, Side, Trouble, TroubleId};
 use tidewater_simulator::workload::{Mix, Workload};
 use tokio::time::sleep;
@@ -50,12 +51,6 @@ fn power_off(cluster: &Cluster, region: RegionId) {
     cluster.nodes(region, NodeKind::Meta).iter().for_each(|it| it.machine.stop(Death::PowerCut));
 }
 
-fn operator(cluster: &Cluster, region: RegionId) -> Operator {
-    let name = format!("operator-{}", cluster.world.machines().len());
-    let machine = cluster.world.add_machine(&name, region);
-    Operator::new(machine.boot(Role::Admin, drop), cluster.map(), 30 * SECOND)
-}
-
 fn without_east(region: RegionId) -> Promotion {
     Promotion { region, lost: vec![EAST], accepts_damage: false }
 }
@@ -65,13 +60,6 @@ async fn promote(cluster: &Cluster, promotion: Promotion) -> Result<(), Violatio
     operator.promote(&promotion).await.map_err(Violation::of)?;
     cluster.follow(operator.map());
     forget_what_was_given_up(cluster).await
-}
-
-async fn move_primary(cluster: &Cluster, region: RegionId) -> Result<(), Violation> {
-    let mut operator = operator(cluster, region);
-    operator.move_primary(region).await.map_err(Violation::of)?;
-    cluster.follow(operator.map());
-    Ok(())
 }
 
 /// Of the calls in a lost region, the checkers need explain only the writes up to the cut. All other calls stay.
