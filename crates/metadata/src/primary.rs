@@ -41,7 +41,7 @@ const MAX_SILENCE: Duration = Duration::from_millis(1500);
 /// until a stalled connection has had time to be given up, dialed again and answered.
 const SHARED_LOCK_SILENCE: Duration = Duration::from_secs(6);
 
-/// A set that is silent for this long is unreachable whatever other signs there are. Locks that are held lapse then too.
+/// Other signs of life excuse a set's silence for this long. Locks that are held lapse then too.
 const LONGEST_DOUBT: Duration = TERM;
 
 /// How far each report may raise the least round trip: about a millisecond a second. A guess.
@@ -76,8 +76,9 @@ struct Silence {
     led_at: Vec<Instant>,
     /// When any was.
     any_led_at: Option<Instant>,
-    /// When there was last a [sign](Silence::handle_signs) that silence is only slowness. It is moved on likewise.
-    sign_at: Option<Instant>,
+    /// The first and the last of the latest run of [signs](Silence::handle_signs) that silence is only slowness.
+    /// They too are moved on by a pause.
+    signs: Option<[Instant; 2]>,
     /// The region's tide mark at the last round.
     mark: Time,
     /// When the next round of reports is due. If that has passed, this node has not been running.
@@ -96,8 +97,15 @@ impl Silence {
 
     /// Whether nothing at all has spoken for `set` within `limit`.
     fn is_unreachable(&self, set: usize, limit: Duration) -> bool {
-        let has_sign = self.sign_at.is_some_and(|at| self.since(at) < limit);
-        self.of(set) >= if has_sign { LONGEST_DOUBT } else { limit }
+        match self.signs_began(limit) {
+            Some(first) => self.of(set).min(self.since(first)) >= LONGEST_DOUBT,
+            None => self.of(set) >= limit,
+        }
+    }
+
+    /// Nothing unless the last sign is younger than `limit`.
+    fn signs_began(&self, limit: Duration) -> Option<Instant> {
+        self.signs.filter(|&[_, last]| self.since(last) < limit).map(|[first, _]| first)
     }
 
     /// The tide mark moves only while every group has a leader that reaches this region. It stands while the region
@@ -108,14 +116,15 @@ impl Silence {
             (Time::ZERO.next()..mark).contains(&std::mem::replace(&mut self.mark, mark));
         let is_unanswered = self.any_led_at.is_none_or(|at| at.elapsed() >= WORRYING_SILENCE);
         if has_moved || (hears_leader && is_unanswered) {
-            self.sign_at = Some(Instant::now());
+            let now = Instant::now();
+            self.signs = Some([self.signs_began(SHARED_LOCK_SILENCE).unwrap_or(now), now]);
         }
     }
 
     fn handle_round(&mut self, sets: usize) {
         let now = Instant::now();
         self.led_at = (0..sets).map(|set| now - self.of(set)).collect();
-        self.sign_at = self.sign_at.map(|at| now - self.since(at));
+        self.signs = self.signs.map(|run| run.map(|at| now - self.since(at)));
         self.next_round = now + REPORT_PERIOD;
     }
 
@@ -131,7 +140,7 @@ impl Regions {
         let silence = Silence {
             led_at: Vec::new(),
             any_led_at: None,
-            sign_at: None,
+            signs: None,
             mark: Time::ZERO,
             next_round: Instant::now(),
         };

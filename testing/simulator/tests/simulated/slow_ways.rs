@@ -92,10 +92,13 @@ fn a_shared_lock_waits_out_a_short_cut_and_is_told_of_a_long_one() {
 }
 
 #[test]
-fn a_write_waits_for_a_slow_way_and_is_not_refused() {
+fn a_write_waits_for_a_way_that_is_slow_after_a_long_cut_and_is_not_refused() {
     for shape in shapes() {
         check(0..2, shape, async |cluster| {
             let west = cluster.caller(WEST).await?;
+            let cut = cluster.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+            sleep(TERM + 10 * SECOND).await;
+            cluster.world.mend(cut);
             let trouble =
                 cluster.world.afflict(outwards(), Trouble::Censorship(Method::RegionMark));
             sleep(4 * SECOND).await;
