@@ -11,10 +11,12 @@ from rig import *
 with Cluster("--regions", 2, "--shards", 1) as c:
     c.run("issue", c.dir, "read-only:0:0", c.root / "reader")
     there, here = c.mount(), c.mount("west", "--cluster", c.root / "reader", "--timeout", "120s")
-    (there / "f").write_text("first"), c.run("sync", region="west")
+    (there / "f").write_text("first"), (there / "other").touch(), c.run("sync", region="west")
     fd = os.open(here / "f", os.O_RDONLY)
     (there / "f").write_text("old" * 100_000), c.run("sync", "--contents", region="west")
     c.dev("cut", "west"), (there / "f").write_text("new")
+    # This returns once the region knows of the cut, and so grants unasked.
+    fcntl.flock(os.open(here / "other", os.O_RDONLY), fcntl.LOCK_SH)
 
     # A grant reads the last byte of a version that is longer. That holds it up until the cut is over.
     storage = [node["pid"] for node in c.nodes(role="storage")]
