@@ -1,0 +1,23 @@
+# Tests that failed once under load
+
+## The trial of accidents
+
+A mount in the north began a read 8 s into a cut of 40 s, and got `EIO` 1.5 s after the heal. Its record shows that others had replaced the file several times as the cut began. Retention is 11 s in that trial, and the region's grace 15.
+So the version that the north listed, and had not copied, was due to be purged. That is the limit in [limits.md](../docs/limits.md), and the checker did not know it. It needs a replacement just at the cut, hence its rarity.
+
+The checker now excuses `EIO` only from a read, in a region that was cut off for longer than its grace, if the read ended after that grace and began less than 10 s after the heal, and if the file was written by then.
+In a ledger, the last condition is only that some file was removed or replaced. A table test plants each other case. The trial's seed, load and times are the same.
+
+## `s3::regions_and_outages`
+
+It sent `SIGSTOP` to the metadata nodes, and its next request got 200. One thread takes that signal, and the others answer until it gets a core. `dev` and the Python tests already wait for every thread, and this test now does too.
+We did not see the failure again, so that cause is inferred.
+
+## The scripts of bug 125
+
+They called a file unreadable after one second, with 32 readers at once. A file that fails so now gets a second read of 20 s. With the bug, its blocks stay on the wrong disks for a quarter of an hour.
+
+## Held bytes and promotions
+
+The relay delivers at a heal what it has held, so a write that only the lost region should have can reach a survivor. The runbook now heals after `promote`, and still expects that write in the export.
+The tests on a mount and after an upgrade, and the audit, already heal after the promotion or never.
