@@ -13,6 +13,7 @@ The mount made it worse. It granted a reader's lock unasked after any failure bu
 
 **Test.** The five in `simulated/slow_ways.rs`. The mount's own rule has no new test.
 
-**Changed test.** Script 1024 gave the region 6 s to reach the unasked grant, which now takes that long. It first takes a lock on another file, which returns once the cut is known. Its assertions are the same.
+**Changed tests.** Script 1024 gave the region 6 s to reach the unasked grant, which now takes that long. It first takes a lock on another file, which returns once the cut is known. Its assertions are the same.
+`verification_excuses_refusals_only_for_a_while` got its refusals by dropping only the reports. It now drops them for 30 s longer before it begins, and asserts the same.
 
 **Cost.** The first shared lock in a cut waits for 6 s, where it waited for 1.5.

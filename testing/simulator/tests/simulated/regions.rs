@@ -303,7 +303,8 @@ fn verify_while_west_is_refusing(late: Duration) -> Result<(), Violation> {
         let cluster = Cluster::found(world, three_regions()).await?;
         let censorship = Trouble::Censorship(Method::RegionMark);
         let trouble = cluster.world.afflict(Route::around(Side::Region(WEST)), censorship);
-        sleep(Duration::from_secs(2)).await;
+        // The west still hears the leaders, and so has writers wait for a term before it refuses them.
+        sleep(tidewater_protocol::lease::TERM + Duration::from_secs(2)).await;
         let mend = async {
             sleep(late).await;
             cluster.world.mend(trouble);
