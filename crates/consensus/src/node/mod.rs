@@ -206,6 +206,8 @@ impl<M: Machine> Node<M> {
         self.missed_learners = self.cx.links.count_missed(&self.learners);
         let is_outreached = self.cx.links.is_outreached(&self.voters, &self.learners);
         self.cx.outreached_pulses = if is_outreached { self.cx.outreached_pulses + 1 } else { 0 };
+        let lags = awake.iter().map(|group| self.replicas[group].lag());
+        self.cx.handle_lag(lags.fold(0, u64::saturating_add));
         self.cx.willing = !self.cx.must_hand_over()
             && !is_outreached
             && !self.schedule.is_slowing()

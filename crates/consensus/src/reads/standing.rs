@@ -57,7 +57,7 @@ pub struct ReadState {
     pub applied: Position,
     landmarks: Landmarks,
     pub other_leader: Option<NodeId>,
-    /// Whether it is an unproven voter, has diverged, or is pulling a snapshot.
+    /// Whether it is an unproven voter, has diverged, is pulling a snapshot, or lags on a node that is far behind.
     pub is_behind: bool,
 }
 

@@ -68,8 +68,10 @@ pub struct Context<M> {
     pub is_leaving: bool,
     pub is_disk_stalled: bool,
     pub outreached_pulses: u64,
-    /// The pulse until which it counts as catching up in some group.
+    /// The pulse until which it counts as catching up.
     pub lagging_until: u64,
+    /// Whether that will take so long that readers had better ask another node.
+    pub is_far_behind: bool,
     /// Where each group should be.
     pub wanted: HashMap<GroupId, Placement>,
     pub download_slots: Arc<Semaphore>,
@@ -131,6 +133,7 @@ impl<M> Context<M> {
             is_disk_stalled: false,
             outreached_pulses: 0,
             lagging_until: 0,
+            is_far_behind: false,
             wanted: HashMap::default(),
             download_slots: Arc::new(Semaphore::new(MAX_DOWNLOADS)),
             pacing: Pacing::default(),

@@ -6,6 +6,7 @@
 use raft::StateRole;
 use tidewater_protocol::NodeId;
 
+use super::steering::STEADY_PULSES;
 use super::{Context, Replica, raft_id};
 use crate::Machine;
 use crate::history::LEAP_TERMS;
@@ -115,8 +116,10 @@ impl<M: Machine> Replica<M> {
         }
         // This does nothing unless the entry at `commit` is of that term, and so is the leader's own.
         self.raft.raft_log.maybe_commit(commit, term);
-        self.needed_after = needed_after;
-        self.notice_lag(cx, commit);
+        (self.needed_after, self.heard_commit) = (needed_after, commit);
+        if self.download.is_some() {
+            cx.lagging_until = cx.pulse + STEADY_PULSES;
+        }
     }
 
     /// Gives Raft a message about an election, unless this replica must stay out of it.

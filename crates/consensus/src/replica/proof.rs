@@ -78,7 +78,7 @@ impl<M: Machine> Replica<M> {
         self.reports.clear();
         self.step_down(cx);
         self.durability.withdraw_all();
-        self.show_standing();
+        self.show_standing(cx);
     }
 
     pub(super) fn notice_voters_met(&mut self, cx: &Context<M>) {

@@ -18,8 +18,14 @@ const HAND_OVER_REST_PULSES: u64 = 100;
 /// A follower this close to the commit index is caught up.
 const CAUGHT_UP_ENTRIES: u64 = 256;
 
-/// A replica that has this much to apply is catching up, and not merely busy.
+/// A follower may have this many entries to apply just because it lets them gather. Any more are its *lag*.
+const USUAL_BACKLOG: u64 = 16;
+
+/// A node whose replicas together lag by this much is catching up, and not merely busy.
 const LAGGING_ENTRIES: u64 = 1024;
+
+/// This much takes about 100 ms to apply, and a reader that is turned away finds another node sooner.
+const FAR_BEHIND_ENTRIES: u64 = 4096;
 
 /// How often a replica that is not wanted asks whether it has been removed.
 const LEAVE_PULSES: u64 = 10;
@@ -29,6 +35,17 @@ pub struct HandOver {
     to: NodeId,
     started_at: u64,
     is_sent: bool,
+}
+
+impl<M> Context<M> {
+    /// Takes the sum of all replicas' lags. A node that is catching up is too busy to be handed any group, however
+    /// well it keeps up with that one.
+    pub fn handle_lag(&mut self, entries: u64) {
+        self.is_far_behind = entries > FAR_BEHIND_ENTRIES;
+        if entries > LAGGING_ENTRIES {
+            self.lagging_until = self.pulse + STEADY_PULSES;
+        }
+    }
 }
 
 impl<M: Machine> Replica<M> {
@@ -69,13 +86,10 @@ impl<M: Machine> Replica<M> {
         self.is_feeding_a_laggard(cx) && self.wanted(cx).part(cx.me) == MemberRole::Voter
     }
 
-    /// A node that is far behind in one group is too busy to be handed others, however well it
-    /// keeps up with those.
-    pub(super) fn notice_lag(&self, cx: &mut Context<M>, commit: u64) {
-        if commit.saturating_sub(self.applied_index()) > LAGGING_ENTRIES || self.download.is_some()
-        {
-            cx.lagging_until = cx.pulse + STEADY_PULSES;
-        }
+    /// How far it is behind its leader's last heartbeat, beyond what is usual.
+    pub fn lag(&self) -> u64 {
+        let lag = self.heard_commit.saturating_sub(self.applied_index() + USUAL_BACKLOG);
+        if self.other_leader().is_some() && !self.has_diverged { lag } else { 0 }
     }
 
     /// Tells the successor to stand, once it has the whole log and every proposer has an answer.

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use tidewater_protocol::{NodeId, RpcError};
+
 use super::cluster::{Cluster, placement};
-use super::script::FIRST;
+use super::script::{FIRST, poll};
 use crate::Limits;
 use crate::message::Message;
 use crate::node::Request;
@@ -66,4 +68,36 @@ fn a_learner_gets_all_that_was_committed_in_one_append_even_if_the_expected_seal
         let heard = taped_for(&mut cluster, LEARNER);
         assert_eq!(heard.iter().filter(|it| matches!(it, Message::Append { .. })).count(), 1);
     }
+}
+
+#[test]
+fn a_new_leader_feeds_a_learner_that_lacks_the_last_round_after_one_round_trip() {
+    let mut cluster = many_groups();
+    let [old] = cluster.cast();
+    cluster.server(LEARNER).distance_ms = 75;
+    cluster.ask(old, Request::ExpectSeal(Duration::from_secs(1)));
+    cluster.write("unfed");
+    cluster.kill(old);
+    cluster.cast::<1>();
+    cluster.run(160);
+    cluster.write("next");
+    cluster.run(100);
+    assert_eq!(cluster.held(LEARNER, FIRST).unwrap(), ["unfed", "next"]);
+}
+
+#[test]
+fn a_node_that_is_a_little_behind_in_many_groups_turns_readers_away_and_is_handed_none() {
+    let mut cluster = many_groups();
+    let [late] = cluster.cast();
+    cluster.server(late).is_paused = true;
+    cluster.run(1000);
+    cluster.fill(300);
+    (cluster.server(late).is_paused, cluster.server(late).are_reads_stuck) = (false, true);
+    cluster.run(200);
+    assert_eq!(poll(&mut cluster.confirm(late, FIRST)), Some(Err(RpcError::Behind)));
+    cluster.run(2000);
+    assert!(cluster.statuses(late).iter().all(|it| it.seat.leader != Some(NodeId(late))));
+    cluster.server(late).are_reads_stuck = false;
+    cluster.wait(|cluster| cluster.leader_of(FIRST) == Some(late));
+    assert_eq!(cluster.read(late).unwrap().len(), 300);
 }
