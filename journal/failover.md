@@ -67,4 +67,16 @@ Later, on cores that a build and tests had overloaded, the longest wait of a run
 the old leader has stepped down. With `VoteWhileUnproven` planted, that leader logged the copy of the save that the cut had held up, so the bug showed as replicas that differ, and not as the lost file that the test demands. The real code passed.
 Each scenario now runs twice: with a cut that lasts a second longer and the old demand, and as it was, where any violation counts as catching the bug.
 
-**Left.** A new leader probes each learner before it feeds it, which can cost a write from afar another round trip. A write from afar that meets the hand-over to a returning node takes a second one.
+## The servers' share, in the whole crowd
+
+With 40,000 clients the longest wait was 499 ms after a kill, 691 after a pause, and 1,558 when the paused node woke. With 3,000 clients and 1,500 writes a second, one run gave 604 ms for the pause, and only 269 for the waking.
+So these causes come from reading the code. The scenarios in `consensus/src/tests/rounds.rs` show each in virtual time.
+
+- **Learners always lack the old leader's last round**, so they reject the new leader's first append. Raft then sent one append and waited for its answer, just when the repeated writes from afar were being committed.
+  The rejection names the learner's last entry, and if the leader has the same entry their logs match up to there. So the leader now goes on at once, which saves one round trip. Voters are probed as before.
+  *Our first attempt gained nothing:* the next pulse had repeated the first append, and its rejection brought the probing back. A learner is no longer nudged in a reign's first 200 ms.
+- **Lag was judged for each group.** Seven seconds away leave a node some 150 entries behind in each of 256 groups, which is a second of work, and far below the limit of 1,024 in any one. So it offered to lead, and
+  its readers waited for up to 800 ms. The lags are now added up. Above 1,024 the node is handed nothing, and above 4,096 its lagging replicas send readers elsewhere.
+
+**Not changed.** Patience is four times a voter's own longest stall, so on a machine with stalls of 100 ms a paused leader still takes 400 ms to replace. Twice the stall would break the rule that voters who stall for 100 ms bear
+with a leader that stalls for 250. A write from afar that meets the hand-over to a returning node still takes a second round trip.
