@@ -2,7 +2,7 @@ from collections.abc import Sequence
 from datetime import timedelta
 from typing import Any, Self, final
 
-__all__ = ["Client", "Reader", "Writer", "instant", "read_ranges", "umask"]
+__all__ = ["Client", "Original", "Reader", "Writer", "instant", "read_ranges", "umask"]
 
 @final
 class Client:
