@@ -59,6 +59,8 @@ pub struct Leases {
 struct Lent {
     attributes: HashMap<Subject, Vec<Lease>>,
     directory_names_until: Option<Instant>,
+    /// When each directory's name was last lent.
+    directories: HashMap<Ino, Instant>,
     /// The directory whose name a thread was lent by its last request, and when.
     unstarted: HashMap<Pid, (Ino, Instant)>,
 }
@@ -118,7 +120,14 @@ impl Leases {
 
     /// The lease on the name of `dir` begins when `thread` wakes up.
     pub fn note_unstarted(&self, thread: Pid, dir: Ino) {
-        self.lent.lock().unstarted.insert(thread, (dir, Instant::now()));
+        let (mut lent, now) = (self.lent.lock(), Instant::now());
+        lent.unstarted.insert(thread, (dir, now));
+        lent.directories.insert(dir, now);
+    }
+
+    /// The directories whose names have been lent lately.
+    pub fn lent_directories(&self) -> Vec<Ino> {
+        self.lent.lock().directories.keys().copied().collect()
     }
 
     /// The thread has sent another request. If it may have woken up late, this returns the directory and its lease's new end.
@@ -187,6 +196,7 @@ impl Leases {
         let may_last = |it: &Lease| it.until + LONGEST_DELIVERY > now;
         let mut lent = self.lent.lock();
         lent.unstarted.retain(|_, it| it.1 + LONGEST_DELIVERY > now);
+        lent.directories.retain(|_, it| *it + LONGEST_DELIVERY > now);
         lent.attributes.retain(|_, leases| leases.iter().any(may_last));
     }
 }

@@ -72,7 +72,8 @@ impl FileSystem {
         // The kernel says yes by itself to a rename of an entry onto itself.
         let is_onto_itself = found.is_ok()
             && call.keeps_name(place.name.as_bytes())
-            && self.walks.is_doubled(caller.thread);
+            && (self.walks.is_doubled(caller.thread)
+                || self.desk.inodes.lock().at(place).is_some_and(|it| it.kept.is_some()));
         if !may_fail && !is_onto_itself {
             return found;
         }

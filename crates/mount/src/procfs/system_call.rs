@@ -135,10 +135,15 @@ impl SystemCall {
 
     /// Whether it is a rename whose paths end in these names.
     pub fn renames(&self, source: &[u8], target: &[u8]) -> bool {
-        let last_names = self.paths.iter().map(|path| {
+        self.source_for(target) == Some(source)
+    }
+
+    /// The last name of its source, if it is a rename whose other path ends in `target`.
+    pub fn source_for(&self, target: &[u8]) -> Option<&[u8]> {
+        let mut last_names = self.paths.iter().map(|path| {
             path.rsplit(|&byte| byte == b'/').find(|name| !name.is_empty()).unwrap_or_default()
         });
-        last_names.eq([source, target])
+        last_names.next().filter(|_| last_names.eq([target]))
     }
 
     /// False if its path goes on to another name after this one. A name that is not in it came from a link.

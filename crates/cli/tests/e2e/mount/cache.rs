@@ -119,13 +119,71 @@ fn no_write_goes_by_a_stale_path() {
 #[test]
 fn nor_back_up_from_a_stale_directory() {
     let script = r#"
-        for stale_write in os.unlink, lambda path: write(path, b""), lambda path: write(path + "2", b""):
+        def after_entering(_: str) -> None:
+            Process()("os.chdir('a/d/..'); os.unlink('f')")
+        os.symlink("d/..", "a/link")
+        for stale_write in [
+            os.unlink, lambda path: write(path, b""), lambda path: write(path + "2", b""), lambda path: create(path + "2", 0),
+            lambda path: os.chmod(path, 0), lambda _: os.unlink("a/link/f"), after_entering,
+        ]:
             os.mkdir("a/d"), write("a/f", b"right")
             with polled("a/d/../f"):
                 os.rmdir("b/d")
                 with raises(errno.ENOENT):
                     stale_write("a/d/../f")
-            assert os.listdir("b") == ["f"] and read("b/f") == b"right"
+            assert os.listdir("b") == ["f", "link"] and read("b/f") == b"right"
+    "#;
+    check("b", script);
+}
+
+#[test]
+fn a_rename_whose_kept_source_has_gone_does_not_blame_its_target() {
+    let script = r#"
+        def without_replacing(source: str, target: str) -> None:
+            assert ctypes.CDLL(None, use_errno=True).renameat2(-100, source.encode(), -100, target.encode(), 1) < 0
+            raise OSError(ctypes.get_errno(), target)
+        os.mkdir("b/in"), os.mkdir("b/out")
+        for name, new_name, make, rename in [
+            ("p", "q", os.mkdir, os.rename), ("r", "r", os.mkdir, os.rename),
+            ("s", "t", os.mknod, without_replacing), ("u", "u", os.mknod, without_replacing),
+        ]:
+            write(f"a/in/{name}", b"")
+            with polled(f"a/in/{name}"):
+                os.unlink(f"b/in/{name}"), make(f"b/out/{new_name}")
+                with raises(errno.ENOENT):
+                    rename(f"a/in/{name}", f"a/out/{new_name}")
+    "#;
+    Machine::up(ONE_REGION, &["a --cache 1h", "b"]).python_with(HELPERS, script);
+}
+
+#[test]
+fn the_kernel_refuses_by_itself_to_take_a_kept_file_for_a_directory() {
+    let script = r#"
+        write("b/f", b""), write("b/lock", b""), os.stat("a"), os.stat("a/f")
+        os.unlink("b/f"), os.mkdir("b/f")
+        for call in lambda: os.rmdir("a/f"), lambda: write("a/f/g", b""):
+            with raises(errno.ENOTDIR):
+                call()
+        assert os.listdir("b/f") == []
+        fcntl.flock(os.open("a/lock", os.O_RDONLY), fcntl.LOCK_SH), os.stat("a/f"), os.rmdir("a/f")
+    "#;
+    Machine::up(ONE_REGION, &["a --cache 1h", "b"]).python_with(HELPERS, script);
+}
+
+#[test]
+fn a_descriptor_that_is_opened_without_a_request_can_be_of_an_old_parent() {
+    let script = r#"
+        def opens() -> bool:
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink("f", dir_fd=os.open("a/d/..", os.O_PATH))
+            return not exists("b/f")
+        def attempt() -> bool:
+            os.mkdir("a/d")
+            with polled("a/d/../f"):
+                os.rmdir("b/d")
+                return opens()
+        write("a/f", b"")
+        eventually(attempt, 300)
     "#;
     Machine::up(ONE_REGION, &["a --cache 1h", "b"]).python_with(HELPERS, script);
 }

@@ -17,6 +17,12 @@ fn in_private(machine: &Machine, script: &str) {
 }
 
 #[test]
+fn a_mount_says_that_reading_moves_no_atime() {
+    Machine::up(super::ONE_REGION, &["a"])
+        .python("\n    assert os.statvfs('a').f_flag & os.ST_NOATIME");
+}
+
+#[test]
 fn a_mount_that_cannot_see_a_writer_refuses_it() {
     if !is_root() {
         return;
