@@ -23,6 +23,9 @@ impl Error {
     /// Another holds the lock.
     pub const LOCKED: Error = Error(libc::EWOULDBLOCK);
 
+    /// A stranger has the file mapped to write.
+    pub const MAPPED: Error = Error(libc::EBUSY);
+
     /// A read cannot be served now.
     pub const OUT_OF_REACH: Error = Error(libc::EAGAIN);
 

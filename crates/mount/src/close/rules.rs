@@ -6,8 +6,10 @@
 //!   copy of the descriptor before that. A stream is also saved when a writer is killed, and while it grows.
 //! * An open that does not append is never a stream if it can read or is locked. It may be a database, which is
 //!   whole only at an `fsync` or an unlock.
+//! * The kernel does not say who has written a page of a shared **mapping**. Such a page counts as a private write by each
+//!   process that has the draft open to read and write. A mapping keeps its open file, so the release ends it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Instant;
 
 use crate::fs::Handle;
@@ -49,6 +51,10 @@ struct Open {
     /// Whether it has changed the draft since its latest flush. A direct descriptor of an `io_uring` never gets one.
     has_unflushed_changes: bool,
     was_flushed: bool,
+    /// Whether it is known to have had a shared mapping that can write.
+    is_mapped: bool,
+    /// Whether any of the unsaved changes may have come through a mapping of it.
+    has_mapped_changes: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -157,6 +163,8 @@ impl Rules {
             has_unsaved_changes,
             has_unflushed_changes,
             was_flushed,
+            is_mapped: false,
+            has_mapped_changes: false,
         };
         self.opens.insert(handle, open);
     }
@@ -198,6 +206,31 @@ impl Rules {
         self.resized(process, is_streamed, now);
         let writer = self.writers.entry(process).or_default();
         writer.has_private_writes |= !is_streamed;
+    }
+
+    /// The open file has been seen to have a shared mapping that can write. That changes nothing yet.
+    pub fn mapped(&mut self, handle: Handle) {
+        self.opens.entry(handle).and_modify(|it| it.is_mapped = true);
+    }
+
+    /// The kernel has written back pages of some mapping of the draft.
+    pub fn written_back(&mut self, now: Instant) {
+        self.was_used = true;
+        for open in self.opens.values_mut().filter(|it| it.mode == libc::O_RDWR) {
+            (open.has_unsaved_changes, open.has_mapped_changes) = (true, true);
+        }
+        for process in self.mappers() {
+            self.resized(process, false, now);
+            self.writers.entry(process).and_modify(|it| it.has_private_writes = true);
+        }
+    }
+
+    /// One of the [`Rules::mappers`] is being killed. It sends no flush if it has closed its descriptors already.
+    pub fn mapper_killed(&mut self, process: Pid) {
+        if self.writers.get(&process).is_some_and(|it| it.has_changes() && !it.has_streamed) {
+            self.writers.remove(&process);
+            self.unfinished = Some(Unfinished::ByOpener);
+        }
     }
 
     /// The process has changed the length. That decides nothing about an open.
@@ -251,7 +284,10 @@ impl Rules {
         if kind == Kind::Undecided && is_opener && life == Life::Running {
             open.kind = Kind::Stream;
         }
-        let is_streams = kind == Kind::Stream && !writer.has_private_writes;
+        let is_streams =
+            kind == Kind::Stream && !writer.has_private_writes && !open.has_mapped_changes;
+        // While a mapping's opener lives it answers for its workers, of which nothing shows whether they have written.
+        let is_last_mapper = open.has_mapped_changes && !self.writers.contains_key(&open.opener);
         let decision = match life {
             _ if !is_dirty => Decision::Wait,
             Life::Killed if writer.has_streamed => Decision::Save,
@@ -259,7 +295,8 @@ impl Rules {
             Life::Killed => {
                 if (is_opener && has_changes) || (writer.has_opened && writer.has_changes()) {
                     self.unfinished = Some(Unfinished::ByOpener);
-                } else if writer.has_unsaved_writes && kind == Kind::NeverStream {
+                } else if (writer.has_unsaved_writes || is_last_mapper) && kind == Kind::NeverStream
+                {
                     self.unfinished.get_or_insert(Unfinished::ByHeir);
                 }
                 Decision::Wait
@@ -292,9 +329,13 @@ impl Rules {
         self.allow(process.and_then(|it| self.writers.get(&it)).copied().unwrap_or_default())
     }
 
-    /// Judges the end of one open file. Changes that no flush has followed are saved.
+    /// Judges the end of one open file, and of its mappings. Changes that no flush has followed are saved.
     pub fn released(&mut self, handle: Handle) -> Decision {
         match self.opens.remove(&handle) {
+            Some(open) if open.has_mapped_changes => {
+                let is_whole = self.unfinished.is_none() || self.has_writes_of(open.opener);
+                if is_whole { Decision::Save } else { Decision::Wait }
+            }
             Some(open) if open.has_unflushed_changes => Decision::Save,
             _ => Decision::Wait,
         }
@@ -343,7 +384,19 @@ impl Rules {
     pub fn is_abandoned(&self) -> bool {
         self.unfinished == Some(Unfinished::ByOpener)
             && !self.has_streamed
+            && !self.is_mapped()
             && !self.writers.values().any(Writer::has_changes)
+    }
+
+    /// Whether the kernel may have changes that the mount has not been given.
+    pub fn is_mapped(&self) -> bool {
+        self.opens.values().any(|it| it.is_mapped)
+    }
+
+    /// The processes that answer for what is written through mappings.
+    pub fn mappers(&self) -> BTreeSet<Pid> {
+        let openers = self.opens.values().filter(|it| it.mode == libc::O_RDWR).map(|it| it.opener);
+        openers.filter(|it| self.is_writer(*it)).collect()
     }
 
     pub fn has_opens(&self) -> bool {

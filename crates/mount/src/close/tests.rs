@@ -57,6 +57,9 @@ fn check(script: &str) {
                     "dups" => own.push(handle),
                     "locks" => rules.locked(handle),
                     "writes" => rules.written(process, handle, now),
+                    "maps" => rules.mapped(handle),
+                    "stores" => rules.written_back(now),
+                    "is killed unflushed" => rules.mapper_killed(process),
                     "resizes" => rules.resized(process, false, now),
                     "chmods" => rules.deferred(process),
                     "inherits" | "syncs" | "waits" | "is last" => {}
@@ -66,7 +69,7 @@ fn check(script: &str) {
             }
         };
         assert_eq!(format!("{decision:?}"), expected, "at `{step}` in `{script}`");
-        is_dirty |= matches!(verb, "writes" | "resizes");
+        is_dirty |= matches!(verb, "writes" | "resizes" | "stores");
         if decision == Decision::Save {
             is_dirty = false;
             rules.saved();
@@ -195,4 +198,27 @@ fn where_the_closer_cannot_be_seen_only_a_stream_is_saved() {
     check("a opens, a writes, a closes unseen = Unseen, a is last = Cancel");
     check("a opens, a writes, a closes unseen = Unseen, a closes = Save");
     check("a appends, a writes, a closes unseen = Save");
+}
+
+#[test]
+fn a_mapping_is_saved_by_a_sync_and_by_its_end() {
+    check("a updates, a maps, a stores, a waits, a syncs = Save, a stores, a closes = Save");
+    check("a updates, a stores, a exits = Save");
+    check("a updates, a closes, a stores, a releases = Save");
+    // Its workers' ends save nothing, and it answers for them.
+    check("a updates, b stores, b exits, c stores, c is killed, a closes = Save");
+    check("a updates, a closes, b stores, b is killed, a releases = Save");
+    check("a updates, b updates, b stores, b is killed, b releases, a syncs = Save");
+    check("a updates, b stores, b syncs = Save, a exits, b stores, b exits, b releases = Save");
+    check("a updates, a maps, a syncs, a closes, a releases, a is last");
+}
+
+#[test]
+fn a_killed_mapper_leaves_the_file_unfinished_and_never_makes_a_stream() {
+    for opens in ["a updates", "a appends", "a updates, a dups, a closes"] {
+        for dies in ["a is killed", "a is killed unflushed", "a is killed unflushed, a is killed"] {
+            check(&format!("{opens}, b stores, a waits, {dies}, a releases, a is last = Cancel"));
+        }
+    }
+    check("a updates, a is killed, b stores, b is killed, b releases, b is last = Cancel");
 }

@@ -46,7 +46,10 @@ impl Draft {
 
     pub fn may_follow(&self) -> bool {
         let has_reader = !self.readers.lock().reading.is_empty();
-        self.is_listed() && !self.is_dirty() && (has_reader || self.may_take_in())
+        self.is_listed()
+            && !self.is_dirty()
+            && !self.is_mapped()
+            && (has_reader || self.may_take_in())
     }
 
     fn may_take_in(&self) -> bool {

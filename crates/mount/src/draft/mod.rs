@@ -1,12 +1,12 @@
 //! A file while it is open to write: the last saved version, with the changes that this machine has made since.
 //!
-//! A draft has a kernel inode of its own, which bypasses the page cache, so no reader of a saved version ever
+//! A draft has a kernel inode of its own, whose reads and writes bypass the page cache, so no reader of a saved version ever
 //! sees it. Only its writers and their descendants find it by name.
 //!
 //! `outline` is what is known of it and `body` its bytes, of which `spool` and `held` keep those that are local, and `backing` finds the others.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
 //! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `prefixes` keeps a part of one from being published.
-//! `foresight` fails the writes that could not be saved. `occupancy` keeps the directory of a new file, and `creation` confirms its path. `unfinished` and `waiting` take the bytes that end up unsaved.
+//! `mapping` takes the pages of its shared mappings. `foresight` fails the writes that could not be saved. `occupancy` keeps the directory of a new file, and `creation` confirms its path. `unfinished` and `waiting` take the bytes that end up unsaved.
 
 mod attributes;
 mod backing;
@@ -17,6 +17,7 @@ mod foresight;
 mod held;
 mod locking;
 mod long_write;
+mod mapping;
 mod merge;
 mod names;
 mod occupancy;
@@ -77,6 +78,8 @@ pub struct Draft {
     writers: Mutex<Writers>,
     readers: Mutex<Readers>,
     long_writes: LongWrites,
+    /// Has a receiver for each release that is under way while it is mapped.
+    pub unmappings: tokio::sync::watch::Sender<()>,
     /// Whether a periodic save is under way.
     is_ticking: AtomicBool,
     /// Held by [`Draft::tend_upload`].
@@ -201,6 +204,7 @@ impl Draft {
             writers: Mutex::new(writers),
             readers: Mutex::default(),
             long_writes: LongWrites::default(),
+            unmappings: Default::default(),
             is_ticking: AtomicBool::new(false),
             tending: Default::default(),
         });
@@ -341,28 +345,10 @@ impl Draft {
         let is_log = || self.writers.lock().is_log();
         let offset = offset.map_or(size, |it| self.outline.lock().locate(it, len, is_log));
         self.foresee(&mut work, offset, len, may_wait).await?;
-        let written = async {
-            require_seen(thread).and(admitted)?;
-            let Work { upload, body, .. } = &mut *work;
-            if offset < body.kept {
-                self.prepare_rewrite(body);
-                if body.is_patched(body.kept) {
-                    // The save will need the rest of the span, and trouble must show now.
-                    self.fetch_in_time(thread, || body.read(offset, 1)).await?;
-                    body.overlay(size).await?;
-                } else {
-                    *body = self.fetch_in_time(thread, || body.copy(size)).await?;
-                }
-            }
-            match upload.write(self, body, offset, bytes.clone()).await {
-                Err(Error(libc::ENOSPC)) if body.spool.awaits_note() => {}
-                written => return written,
-            }
-            Box::pin(self.note_anew(&mut work)).await?;
-            let Work { upload, body, .. } = &mut *work;
-            Box::pin(upload.write(self, body, offset, bytes)).await
+        let written = match require_seen(thread).and(admitted) {
+            Ok(()) => self.put(&mut work, thread, offset, bytes).await,
+            refused => refused,
         };
-        let written = written.await;
         self.outline.lock().modified(
             caller,
             offset,
@@ -375,6 +361,27 @@ impl Draft {
         upload.follow(self, body, offset..offset + len).await;
         self.long_writes.pause(long, len);
         Ok(())
+    }
+
+    /// Puts bytes in its body, for a `thread` that waits for that.
+    async fn put(&self, work: &mut Work, thread: Pid, offset: u64, bytes: Bytes) -> Result<()> {
+        let (Work { upload, body, .. }, size) = (&mut *work, self.size());
+        if offset < body.kept {
+            self.prepare_rewrite(body);
+            if body.is_patched(body.kept) {
+                // The save will need the rest of the span, and trouble must show now.
+                self.fetch_in_time(thread, || body.read(offset, 1)).await?;
+                body.overlay(size).await?;
+            } else {
+                *body = self.fetch_in_time(thread, || body.copy(size)).await?;
+            }
+        }
+        match upload.write(self, body, offset, bytes.clone()).await {
+            Err(Error(libc::ENOSPC)) if body.spool.awaits_note() => {}
+            written => return written,
+        }
+        Box::pin(self.note_anew(work)).await?;
+        Box::pin(work.upload.write(self, &mut work.body, offset, bytes)).await
     }
 
     /// A rewrite is made of the old version's bytes, which its writer may have no right to read. Root's mount then reads

@@ -37,6 +37,11 @@ impl Readers {
         }
     }
 
+    /// Notes that a page which was cached at the length `size` need not be dropped.
+    pub fn keep_zeros_from(&mut self, size: u64) {
+        self.cached_end.take_if(|end| *end == size);
+    }
+
     /// Notes that the unsaved bytes have been saved or dropped, and whether they `stayed` where they were read.
     pub fn settle(&mut self, stayed: bool) {
         let early = std::mem::take(&mut self.early);

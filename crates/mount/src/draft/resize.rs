@@ -114,6 +114,8 @@ impl Draft {
             }
             work.body.resize(size).await?;
             work.upload.resized(size);
+            // Those zeros are right now. And the kernel could not drop a changed page before this call has returned.
+            self.readers.lock().keep_zeros_from(old);
             self.outline.lock().modified(caller, size.min(old), size, false);
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! What all drafts of a mount share, and the table that finds them by name.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -19,7 +19,7 @@ use super::{Draft, Room};
 use crate::changes::Changes;
 use crate::close::Decision;
 use crate::error::{Error, Result};
-use crate::inodes::{Inodes, Place};
+use crate::inodes::{Ino, Inodes, Place};
 use crate::locks::Locks;
 use crate::outages::Outages;
 use crate::procfs::{Pid, Processes};
@@ -40,6 +40,8 @@ pub struct Desk {
     pub drafts: Mutex<Drafts>,
     /// Those that are still open but can never be saved. No name leads to them.
     pub(super) failed: Mutex<Drafts>,
+    /// Those that have been mapped, so that an unlock or a rename need not go through all.
+    pub(super) mapped: Mutex<HashMap<Ino, Weak<Draft>>>,
     outdated: Mutex<HashMap<Place, Outdated>>,
     pub prefixes: Prefixes,
     pub inodes: Mutex<Inodes>,
@@ -94,6 +96,7 @@ impl Desk {
             client,
             drafts: Mutex::default(),
             failed: Mutex::default(),
+            mapped: Mutex::default(),
             outdated: Mutex::default(),
             inodes: Mutex::new(Inodes::new(changes.clone())),
             changes,
@@ -142,6 +145,12 @@ impl Desk {
             answer = answer => Some(answer),
             _ = tokio::time::timeout(PATIENCE, self.until_outage(dir)) => None,
         }
+    }
+
+    pub fn mapped_drafts(&self) -> Vec<Arc<Draft>> {
+        let mut drafts: Vec<_> = self.mapped.lock().values().filter_map(Weak::upgrade).collect();
+        drafts.retain(|it| it.is_mapped());
+        drafts
     }
 
     pub fn has_drafts_at(&self, place: &Place) -> bool {
@@ -245,6 +254,7 @@ impl Desk {
         outdated
             .retain(|_, it| it.since.elapsed() < KEEP_FOR || (it.loss == Loss::Output && has_room));
         drop(outdated);
+        self.mapped.lock().retain(|_, it| it.strong_count() > 0);
         let (drafts, client) = (self.drafts.lock().all(), self.client.clone());
         if !drafts.is_empty() {
             self.runtime.spawn(async move { client.refresh_date().await });

@@ -87,7 +87,9 @@ impl FileSystem {
         locked: InodeNumber,
         locked_at: Instant,
     ) -> Result<()> {
-        let is_own = |held: &Lock| held.is_exclusive && held.process == holder.process;
+        self.mappings().collect_pages(|it| it.is_kin(holder.id)).await;
+        let is_own =
+            |held: &Lock| held.is_exclusive && !held.is_claim() && held.process == holder.process;
         let is_locked = |file| {
             file == locked
                 || self.desk.locks.get(file).is_some_and(|it| it.table.lock().any(is_own))
@@ -200,7 +202,7 @@ impl FileSystem {
 
     /// Brings a saved version's inode to the `newest`. All who have it open share its pages, so it follows a rewrite
     /// only if all `may_move`. Returns whether it is up to date.
-    async fn refresh_inode(
+    pub(super) async fn refresh_inode(
         &self,
         ino: Ino,
         newest: Option<&Timed<Found>>,

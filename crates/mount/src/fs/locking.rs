@@ -69,6 +69,7 @@ impl FileSystem {
         let wanted = Lock { ino: open.ino, opener: open.process, ..wanted };
         let is_flock = matches!(wanted.owner, Owner::Flock(_));
         open.takes_record_locks.fetch_or(!is_flock, SeqCst);
+        self.mappings().before_lock(&open, &wanted).await?;
         if is_flock {
             // As on Linux, `flock` gives up a lock of the other type before it waits.
             let is_other =
@@ -93,6 +94,9 @@ impl FileSystem {
                 Attempt::Outdated if interrupted.is_some() => return Err(Error(libc::EDEADLK)),
                 Attempt::Taken if interrupted.is_some() || Instant::now() < give_up_at => {}
                 Attempt::Taken | Attempt::Outdated => return Err(Error::LOCKED),
+            }
+            if interrupted.is_some() && !is_flock && !wanted.is_exclusive {
+                self.mappings().before_waiting(caller, &open, file).await?;
             }
             if self.desk.outages.is_cut_off() {
                 return Err(Error(libc::ENOTCONN));
@@ -308,6 +312,7 @@ impl FileSystem {
         }
         let may_end_with_handle = |held: &Lock, process| match held.owner {
             Owner::Flock(_) => true,
+            Owner::Mapping(_) | Owner::WalIndex(_) => false,
             // One that has outlived the process that took it, or its close, belongs to the open file.
             Owner::Record(other) => {
                 let is_left = held.outlives_close || self.desk.processes.has_ended(held.process);
@@ -349,7 +354,10 @@ impl FileSystem {
         let locks = self.locks_if_any(open).filter(|it| it.table.lock().any(&is_chosen));
         let Some(locks) = locks else { return Ok(()) };
         let turn = locks.turn.lock().await;
-        let ending = locks.table.lock().oldest(|held| held.is_exclusive && is_chosen(held));
+        let ending = locks
+            .table
+            .lock()
+            .oldest(|held| held.is_exclusive && !held.is_claim() && is_chosen(held));
         let saved = match ending {
             Some(ending) => self.save_before_unlock(holder, open, &ending).await,
             None => Ok(()),
@@ -372,11 +380,23 @@ impl FileSystem {
         caller: &Caller,
         open: &'a Open,
     ) -> Result<(Option<Inode>, &'a FileLocks)> {
+        let identify = async {
+            match open.draft() {
+                Some(draft) => draft.identify().await,
+                None => Ok(Some(self.saved_file(caller, open.ino).await?.inode())),
+            }
+        };
+        self.locks_with(open, identify).await
+    }
+
+    /// The same, for a file that is found by `identify` unless it is known.
+    pub(super) async fn locks_with<'a>(
+        &self,
+        open: &'a Open,
+        identify: impl Future<Output = Result<Option<Inode>>>,
+    ) -> Result<(Option<Inode>, &'a FileLocks)> {
         if open.locks.get().is_none() {
-            let file = match open.draft() {
-                Some(draft) => draft.identify().await?,
-                None => Some(self.saved_file(caller, open.ino).await?.inode()),
-            };
+            let file = identify.await?;
             let locks: Arc<_> = self.desk.locks.get_or_make(open.file_number());
             open.locks.get_or_init(|| (file.filter(|_| !self.desk.locks.are_local), locks));
         }

@@ -250,7 +250,7 @@ impl FileSystem {
     /// may be cached with zeros beyond the old end, and another reader could get those before the kernel has dropped it.
     pub(super) async fn drop_old_end(&self, shown: Attributes) {
         let draft = self.desk.inodes.lock().get(shown.ino).ok().and_then(|it| it.draft.clone());
-        let Some(draft) = draft.filter(|it| it.is_cached()) else { return };
+        let Some(draft) = draft.filter(|it| it.is_cached() && !it.is_mapped()) else { return };
         let drop_it = async {
             let _alone = self.lock_length(draft.ino).await?;
             match draft.take_cached_end_before(shown.stat.size) {

@@ -76,7 +76,9 @@ impl Locks {
 /// outlives the one that opened the file too.
 fn is_held_by(lock: &Lock, lineage: &[Pid], processes: &dyn Processes) -> bool {
     let holders = match lock.owner {
-        Owner::Record(_) => [lock.process; 2],
+        // It stands only for its own file, whose saves are fenced.
+        Owner::Mapping(_) => return false,
+        Owner::Record(_) | Owner::WalIndex(_) => [lock.process; 2],
         Owner::Flock(_) => [lock.process, lock.opener],
     };
     holders.iter().any(|it| lineage.contains(it))

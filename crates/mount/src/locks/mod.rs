@@ -24,7 +24,7 @@ pub use guards::Guards;
 use leases::Leases;
 pub use leases::{Answer, cannot_ask};
 use parking_lot::Mutex;
-pub use table::{END, Lock, Owner, Table};
+pub use table::{END, Lock, MAPPED_BYTE, Owner, Table};
 use tidewater_client::{Found, InodeNumber, Timed, Version, Writer};
 use tidewater_protocol::Entry;
 use tokio::sync::{Notify, RwLock};

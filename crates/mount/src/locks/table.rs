@@ -11,13 +11,20 @@ use crate::procfs::Pid;
 /// The last byte of a lock that covers a file however it grows.
 pub const END: u64 = i64::MAX as u64;
 
-/// Who holds a lock, by the kernel's number. Locks of the two kinds never conflict.
+/// A byte that no file has, and that only a mapping's claim covers in the primary.
+pub const MAPPED_BYTE: u64 = u64::MAX - 1;
+
+/// Who holds a lock, by the kernel's number. A `flock` conflicts with no other kind.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Owner {
     /// `fcntl`: a process, or an open file description.
     Record(u64),
     /// `flock`: an open file description.
     Flock(u64),
+    /// The claim of an open file's shared mappings. It keeps out the mappings and `fcntl` locks of other drafts.
+    Mapping(Handle),
+    /// The same for SQLite's WAL index. It also keeps out other processes that open the same draft.
+    WalIndex(Handle),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -79,6 +86,28 @@ impl Lock {
         match self.owner {
             Owner::Record(_) => (self.first, self.last),
             Owner::Flock(_) => (u64::MAX, u64::MAX),
+            Owner::Mapping(_) | Owner::WalIndex(_) => (0, MAPPED_BYTE),
+        }
+    }
+
+    /// Whether the mount has taken it for a mapping, and no program has asked for it.
+    pub fn is_claim(&self) -> bool {
+        matches!(self.owner, Owner::Mapping(_) | Owner::WalIndex(_))
+    }
+
+    fn excludes(&self, other: &Lock) -> bool {
+        match (self.owner, other.owner) {
+            (Owner::Record(own), Owner::Record(its)) | (Owner::Flock(own), Owner::Flock(its)) => {
+                own != its && self.overlaps(other) && (self.is_exclusive || other.is_exclusive)
+            }
+            (Owner::Flock(_), _) | (_, Owner::Flock(_)) => false,
+            (Owner::Record(_), _) | (_, Owner::Record(_)) => {
+                self.ino != other.ino && self.process != other.process
+            }
+            (Owner::WalIndex(_), Owner::WalIndex(_)) => {
+                self.ino != other.ino || self.process != other.process
+            }
+            _ => self.ino != other.ino,
         }
     }
 
@@ -95,12 +124,8 @@ impl Lock {
 impl Table {
     /// Another owner's lock that stands in the way of `wanted`.
     pub fn conflict(&self, wanted: &Lock) -> Option<Lock> {
-        self.0.iter().copied().find(|held| {
-            std::mem::discriminant(&held.owner) == std::mem::discriminant(&wanted.owner)
-                && held.owner != wanted.owner
-                && held.overlaps(wanted)
-                && (held.is_exclusive || wanted.is_exclusive)
-        })
+        // A claim comes first. SQLite would take the shared locks beside it for leave to join in.
+        self.all().filter(|held| held.excludes(wanted)).min_by_key(|held| !held.is_claim())
     }
 
     pub fn any(&self, test: impl Fn(&Lock) -> bool) -> bool {
@@ -187,5 +212,20 @@ mod tests {
         assert_eq!(taken(Owner::Record(2), false), [0, 3, 5]);
         assert_eq!(taken(me, true), []);
         assert_eq!(taken(Owner::Flock(2), true), []);
+    }
+
+    #[test]
+    fn a_claim_keeps_out_those_who_have_other_pages() {
+        let by = |owner, ino, process| Lock { ino, process, ..lock(owner, 0, END, true) };
+        for (claim, kin_may_map) in [(Owner::Mapping as fn(_) -> _, true), (Owner::WalIndex, false)]
+        {
+            let mut table = Table::default();
+            table.insert(by(claim(1), 7, 100));
+            let may = |owner, ino, process| table.conflict(&by(owner, ino, process)).is_none();
+            assert!(may(claim(2), 7, 100) && !may(claim(2), 8, 100) && !may(claim(2), 8, 200));
+            assert_eq!(may(claim(2), 7, 101), kin_may_map);
+            assert!(may(Owner::Record(1), 7, 101) && !may(Owner::Record(1), 8, 200));
+            assert!(may(Owner::Record(1), 8, 100) && may(Owner::Flock(1), 8, 200));
+        }
     }
 }

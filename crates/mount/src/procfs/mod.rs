@@ -8,6 +8,7 @@ mod descriptor;
 mod exec;
 mod kept;
 mod lineage;
+mod maps;
 mod readers;
 mod real;
 mod system_call;
@@ -16,6 +17,7 @@ mod writing_call;
 use std::path::Path;
 
 pub use exec::unless_in_exec;
+use futures::future::BoxFuture;
 pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
 pub use real::Procfs;
 pub use system_call::{Grip, SystemCall, Window};
@@ -102,6 +104,12 @@ pub trait Processes: Send + Sync {
 
     /// Whether the thread has ended, or will as soon as its call returns.
     fn is_doomed(&self, thread: Pid) -> bool;
+
+    /// Whether a signal is seen to be ending the process. That shows from when it lets go of its memory until it is reaped.
+    fn is_being_killed(&self, process: Pid) -> bool;
+
+    /// Whether the thread has a shared mapping that can write to the draft. Nothing if that cannot be seen.
+    fn maps_to_write(&self, thread: Pid, file: Numbers) -> BoxFuture<'static, Option<bool>>;
 
     /// Whether the thread or process is seen to be gone.
     fn has_ended(&self, id: Pid) -> bool {

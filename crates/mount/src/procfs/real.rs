@@ -12,6 +12,7 @@ use std::path::Path;
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, OFlags, ResolveFlags, StatxFlags, open, openat2, statx};
 
@@ -70,6 +71,16 @@ impl Processes for Procfs {
             Some(found) => found.life != Life::Running,
             None => thread != 0 && self.has_ended(thread),
         }
+    }
+
+    fn is_being_killed(&self, process: Pid) -> bool {
+        let status = self.status(process).ok().filter(|it| field(it, "VmSize:").is_none());
+        status.is_some_and(|it| self.end_of(process, &it) == Some(Life::Killed))
+    }
+
+    fn maps_to_write(&self, thread: Pid, file: Numbers) -> BoxFuture<'static, Option<bool>> {
+        let device = self.device.get().cloned();
+        Box::pin(async move { super::maps::can_write(thread, &device?, file).await })
     }
 
     fn is_in_exec(&self, id: Pid) -> bool {
@@ -202,6 +213,11 @@ impl Procfs {
             let is_doomed = pending & (1 << (libc::SIGKILL - 1)) != 0;
             return Some(if is_doomed { Life::Doomed } else { Life::Running });
         }
+        self.end_of(thread, status)
+    }
+
+    /// How a thread ends that is known to be exiting.
+    fn end_of(&self, thread: Pid, status: &str) -> Option<Life> {
         let look =
             move || Some((read_text(&format!("/proc/{thread}/stat")).ok()?, can_trace(thread)));
         // Another thread's `exec` ends the first, and takes over its id.

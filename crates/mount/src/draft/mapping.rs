@@ -1,0 +1,77 @@
+//! The bytes that are written to a draft through shared mappings.
+//!
+//! They stay in the kernel's page cache until it writes them back: before an `msync` or a close, at an `munmap`, or when
+//! it pleases. Such a write comes from no thread, and the kernel does not repeat one that fails.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tidewater_client::Client;
+
+use super::Draft;
+use crate::caller::Caller;
+use crate::error::Result;
+use crate::fs::Handle;
+use crate::locks::Guards;
+use crate::procfs::Pid;
+
+impl Draft {
+    /// See [`Rules::is_mapped`](crate::close::Rules::is_mapped).
+    pub fn is_mapped(&self) -> bool {
+        self.writers.lock().rules.is_mapped()
+    }
+
+    pub fn note_mapped(self: &Arc<Draft>, handle: Handle) {
+        self.desk.mapped.lock().insert(self.ino, Arc::downgrade(self));
+        self.writers.lock().rules.mapped(handle);
+    }
+
+    /// Whether the thread has a shared mapping that can write to it. Nothing if that cannot be seen.
+    pub async fn is_mapped_by(&self, thread: Pid) -> Option<bool> {
+        let file = self.writers.lock().file;
+        self.desk.processes.maps_to_write(thread, file).await
+    }
+
+    /// Acts for the user who opened it.
+    pub fn client(&self) -> Client {
+        self.outline.lock().client.clone()
+    }
+
+    /// Takes pages that the `kernel` writes back. It does so in a cut too, so that a later `msync` can save them.
+    /// If the open file is not `admitted` to write, they end the draft.
+    pub async fn write_back(
+        self: &Arc<Draft>,
+        kernel: &Caller,
+        (handle, admitted): (Handle, Result<()>),
+        offset: u64,
+        bytes: Bytes,
+    ) -> Result<()> {
+        let (processes, end) = (&*self.desk.processes, offset + bytes.len() as u64);
+        self.note_mapped(handle);
+        let mappers = self.writers.lock().rules.mappers();
+        let killed: Vec<_> = mappers.iter().filter(|&&it| processes.is_being_killed(it)).collect();
+        let work = &mut *self.work.lock().await;
+        work.require_sound()?;
+        if !self.is_dirty() {
+            work.guards = Guards::default();
+        }
+        for &process in &mappers {
+            let locks = &self.desk.locks;
+            let guards = work.guards.of(locks, process, || locks.guards_of(processes, process));
+            work.guards.add(guards);
+        }
+        self.writers.lock().rules.written_back(Instant::now());
+        killed.into_iter().for_each(|&it| self.writers.lock().rules.mapper_killed(it));
+        let (size, written) = (self.size(), self.put(work, 0, offset, bytes).await);
+        self.outline.lock().modified(
+            kernel,
+            offset,
+            written.map_or(size, |()| size.max(end)),
+            false,
+        );
+        written.and(admitted).map_err(|error| self.fail(work, error))?;
+        work.upload.follow(self, &mut work.body, offset..end).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,275 @@
+//! Who may have a shared mapping that can write.
+//!
+//! All mappings of one draft share their pages, as on a local disk. Two drafts of a file do not, and programs that use a
+//! mapping as shared memory would each believe themselves alone. So such a mapping *claims* its file, by an exclusive
+//! lock that ends with its open file, and a stranger's is refused.
+//!
+//! The kernel tells a mount of no `mmap`. The claim is made at the first page fault, where the only refusal is `SIGBUS`.
+//! So a stranger that comes later is turned away at its open or at its lock, where there is an errno for it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_client::{Client, FsError, Inode, InodeNumber, Wanted};
+use tidewater_protocol::lease::Ranges;
+use tokio::time::{sleep, timeout};
+
+use super::files::{Open, are_sqlites};
+use super::{FileSystem, Handle};
+use crate::caller::Caller;
+use crate::draft::Draft;
+use crate::error::{Error, Result};
+use crate::inodes::{Ino, Place};
+use crate::locks::{Answer, END, FileLocks, Lock, MAPPED_BYTE, Owner};
+use crate::procfs::Pid;
+
+/// The kernel tells of a mapping's end only after its process has gone, so a claim lingers. A stranger gives it this long,
+/// and looks this often. Guesses.
+const CLAIM_GRACE: Duration = Duration::from_secs(1);
+const CLAIM_POLL: Duration = Duration::from_millis(50);
+
+/// How long an open waits to hear whether another mount has the claim. A guess: the first fault asks again.
+const OPEN_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The byte of its WAL index that SQLite locks before it maps that, and holds for as long as it uses it.
+const SQLITE_WAL_INDEX_BYTE: u64 = 128;
+
+#[derive(Clone, Copy)]
+pub struct Mappings<'a> {
+    fs: &'a FileSystem,
+}
+
+impl FileSystem {
+    pub fn mappings(&self) -> Mappings<'_> {
+        Mappings { fs: self }
+    }
+}
+
+impl Mappings<'_> {
+    /// Refuses an open that could map a file which a stranger has claimed. SQLite is refused at its lock, and tries again.
+    pub(super) async fn before_open(self, caller: &Caller, ino: Ino, flags: i32) -> Result<()> {
+        if flags & (libc::O_ACCMODE | libc::O_APPEND) != libc::O_RDWR || are_sqlites(flags) {
+            return Ok(());
+        }
+        // Only its own kin find a draft.
+        if self.fs.inode(ino)?.draft.is_none()
+            && let Ok(file) = self.fs.saved_file(caller, ino).await.map(|it| it.inode())
+        {
+            return Box::pin(self.require_unclaimed(caller, file.number(), Some(file))).await;
+        }
+        Ok(())
+    }
+
+    /// Refuses to wait for a shared lock on such a file. LMDB would take the grant to mean that it shares the pages.
+    pub(super) async fn before_waiting(
+        self,
+        caller: &Caller,
+        open: &Open,
+        file: Option<Inode>,
+    ) -> Result<()> {
+        match open.mappable() {
+            Some(_) => Box::pin(self.require_unclaimed(caller, open.file_number(), file)).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn require_unclaimed(
+        self,
+        caller: &Caller,
+        number: InodeNumber,
+        file: Option<Inode>,
+    ) -> Result<()> {
+        let locks = &self.fs.desk.locks;
+        let is_kin = |it: Lock| {
+            self.fs
+                .inode(it.ino)
+                .ok()
+                .and_then(|it| it.draft)
+                .is_some_and(|it| it.is_kin(caller.thread))
+        };
+        let began = Instant::now();
+        loop {
+            let here = locks.get(number).and_then(|it| it.table.lock().oldest(Lock::is_claim));
+            let is_claimed = match (here, file.filter(|_| !locks.are_local)) {
+                (Some(claim), _) => !is_kin(claim),
+                (None, Some(file)) => {
+                    timeout(OPEN_PATIENCE, is_claimed(caller.client(), file)).await == Ok(true)
+                }
+                (None, None) => false,
+            };
+            match is_claimed {
+                false => return Ok(()),
+                true if began.elapsed() >= CLAIM_GRACE => return Err(Error::MAPPED),
+                true => sleep(CLAIM_POLL).await,
+            }
+        }
+    }
+
+    /// Claims the file if the page that the kernel is about to cache may be for a shared mapping that can write.
+    pub(super) async fn before_fault(
+        self,
+        thread: Pid,
+        (handle, open): (Handle, &Open),
+    ) -> Result<()> {
+        let Some(draft) = open.mappable().filter(|_| claim_of(open, handle).is_none()) else {
+            return Ok(());
+        };
+        // Nobody else can come to such a file, and a lock that holds only here would first save it.
+        let is_private =
+            draft.place().is_none() || (self.fs.desk.locks.are_local && !draft.is_listed());
+        // A file that is locked and mapped is likely to be shared memory. SQLite maps a database only to read.
+        let is_locked = open.has_taken_record_locks() && !open.may_be_database;
+        if (is_private && draft.is_mapped())
+            || !draft.is_mapped_by(thread).await.unwrap_or(is_locked)
+        {
+            return Ok(());
+        }
+        let began = Instant::now();
+        while let Some(place) = draft.place().filter(|_| !is_private) {
+            match self.claim(open, claim_by(Owner::Mapping(handle), handle, open)).await {
+                Err(Error::LOCKED) if began.elapsed() < CLAIM_GRACE => sleep(CLAIM_POLL).await,
+                Err(error) if error == Error::LOCKED || is_locked => {
+                    let path = self.fs.desk.inodes.lock().path(&place);
+                    tracing::warn!(path, thread, %error, "refused a mapping that could not claim its file");
+                    return Err(Error::MAPPED);
+                }
+                // Reads go on in an outage. A save then still follows only the version that was mapped.
+                _ => break,
+            }
+        }
+        draft.note_mapped(handle);
+        Ok(())
+    }
+
+    /// Claims SQLite's WAL index at its first lock, and refuses its later ones if that claim has been lost.
+    pub(super) async fn before_lock(self, open: &Open, wanted: &Lock) -> Result<()> {
+        let is_first =
+            (wanted.first, wanted.last) == (SQLITE_WAL_INDEX_BYTE, SQLITE_WAL_INDEX_BYTE);
+        let first = || claim_by(Owner::WalIndex(wanted.handle), wanted.handle, open);
+        if open.may_be_database
+            && open.mappable().is_some()
+            && let Some(claim) = claim_of(open, wanted.handle).or(is_first.then(first))
+        {
+            return Box::pin(self.claim(open, claim)).await;
+        }
+        Ok(())
+    }
+
+    /// Takes a claim, or checks that it still holds.
+    async fn claim(self, open: &Open, claim: Lock) -> Result<()> {
+        let draft = open.mappable().expect("only what can be mapped is claimed");
+        let client = draft.client();
+        if let Some(place) = draft.place().filter(|_| claim_of(open, claim.handle).is_none()) {
+            client.require_no_outage(place.dir).await?;
+        }
+        let (file, locks) = self.fs.locks_with(open, draft.identify()).await?;
+        // A lock's grant has the turn while it drops the draft's pages, one of which may be waiting for this.
+        let _turn =
+            timeout(client.timeout(), locks.turn.lock()).await.map_err(|_| Error(libc::ENOLCK))?;
+        let is_new = claim_of(open, claim.handle).is_none();
+        if is_new && locks.table.lock().conflict(&claim).is_some() {
+            return Err(Error::LOCKED);
+        }
+        if let Some(file) = file {
+            match locks.widen(&client, file, &claim).await {
+                Ok(Answer::Granted) => {}
+                Ok(Answer::Taken | Answer::Unasked) => return Err(Error::LOCKED),
+                Err(error) if error.is(FsError::LeaseLost) => return Err(Error(libc::ENOLCK)),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if !is_new {
+            return Ok(());
+        }
+        let caught_up = self.catch_up(draft, &claim, locks).await;
+        if caught_up.is_ok() {
+            locks.table.lock().insert(claim);
+            self.fs.desk.locks.note_grant();
+            draft.note_mapped(claim.handle);
+        }
+        locks.narrow(&self.fs.desk.stats).await;
+        caught_up.map_err(|_| Error(libc::ENOLCK))
+    }
+
+    /// Gives a first claim what its last holder has left. For SQLite that is the database and the log as well: it has
+    /// opened both already, and takes no further lock on them.
+    async fn catch_up(self, draft: &Draft, claim: &Lock, locks: &FileLocks) -> Result<()> {
+        if locks.table.lock().any(Lock::is_claim) {
+            return Ok(());
+        }
+        if let Owner::Mapping(_) = claim.owner {
+            // Cached pages cannot be dropped during a fault.
+            return if draft.is_cached() { Ok(()) } else { draft.catch_up().await.map(drop) };
+        }
+        let is_own = |it: &Arc<Open>| it.may_be_database && it.process == claim.process;
+        for open in self.fs.files.all().into_iter().filter(is_own) {
+            match open.draft() {
+                Some(draft) if draft.catch_up_for_lock().await? => {
+                    self.fs.show_draft(draft).await?
+                }
+                Some(_) => {}
+                None => {
+                    let newest = self.fs.newest(&open).await?.map(|it| it.found);
+                    if newest.is_some()
+                        && !self.fs.refresh_inode(open.ino, newest.as_ref(), is_own).await?
+                    {
+                        return Err(Error::CONFLICT);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the kernel write back the changed pages of the chosen drafts, which it does for no rename and no unlock.
+    /// SQLite's WAL index need never be saved.
+    pub(super) async fn collect_pages(self, is_chosen: impl Fn(&Draft) -> bool) {
+        let drafts = self.fs.desk.mapped_drafts();
+        for draft in drafts.into_iter().filter(|it| is_chosen(it)) {
+            let is_index = |it: &Lock| matches!(it.owner, Owner::WalIndex(_));
+            if !self
+                .fs
+                .desk
+                .locks
+                .get(draft.file_number())
+                .is_some_and(|it| it.table.lock().any(is_index))
+            {
+                // A page that cannot be taken has ended its draft.
+                _ = self.fs.drop_pages(draft.ino, 0).await;
+            }
+        }
+    }
+
+    /// Keeps a lookup behind the save at the end of a mapping, for which `munmap` and `exit` do not wait.
+    pub async fn until_ended_are_saved(self, place: &Place) {
+        let drafts = self.fs.desk.drafts.lock().at(place);
+        for draft in drafts {
+            _ = timeout(self.fs.client.timeout(), draft.unmappings.closed()).await;
+        }
+    }
+}
+
+fn claim_by(owner: Owner, handle: Handle, open: &Open) -> Lock {
+    let (ino, process) = (open.ino, open.process);
+    Lock {
+        ino,
+        process,
+        opener: process,
+        thread: process,
+        ..Lock::new(owner, handle, (0, END), true)
+    }
+}
+
+fn claim_of(open: &Open, handle: Handle) -> Option<Lock> {
+    open.locks.get()?.1.table.lock().oldest(|it| it.is_claim() && it.handle == handle)
+}
+
+/// Whether some mount has claimed the file. The primary is asked only if the region has heard of a claim.
+async fn is_claimed(client: &Client, file: Inode) -> bool {
+    let ranges = Ranges::new([(MAPPED_BYTE, MAPPED_BYTE)]);
+    let known = client.last_known_lock(file, client.seen()).await;
+    known.is_ok_and(|it| it.is_some_and(|(_, held)| held.overlaps(&ranges))) && {
+        let wanted = Wanted { is_shared: true, ranges, beside: None };
+        client.test_lock(file, wanted, None).await.is_err_and(|it| it.is(FsError::Locked))
+    }
+}
