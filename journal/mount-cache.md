@@ -89,3 +89,17 @@ For a caller that cannot be traced, `stat` was 1.6, from 32 processes 1.3, and a
 - `a_mount_of_the_live_tree_says_that_it_does_not_serve_snapshots` became `a_mount_of_the_whole_tree_serves_snapshots_and_changes_none`.
 - `each_call_takes_its_number_of_round_trips` expects 4 for `mkdir -p`, in place of 5.
 - `a_mounted_snapshot_lets_nobody_past_a_closed_directory_in_it_or_above_it` has more cases.
+
+## Wrong answers that were mended later
+
+| | Cause | Now |
+|---|---|---|
+| A racing rename got `EISDIR` for `ENOENT` | The kernel kept the source as a file and sent no lookup for it. It always looks the target up, found a directory, and refused | A target that would be refused has the kept files with the source's name looked up. If one has gone the kernel hears of no target, and the cluster answers |
+| 1010 | I had blamed the kernel for sending nothing. It does look up the target, but the mount waited for two lookups of one name | A kept name counts as the first |
+| `d/../f` through a link, a `cd`, or `O_RDWR` with `O_CREAT` | The rule read only the path of a certain write | It reads the targets of the links that were passed, and the paths of those calls |
+| `d/../f` in a call that cannot be read | There is no path to read | Each directory whose name was lent during the call is looked up. Walking again at every such write would empty the cache each time, and use up the kernel's one retry |
+
+My first version of the last left out the directories among the write's own hops. Those can be left over from the thread's earlier calls, and the primary checks only the ones that lead to the write.
+
+What stays is in [limits.md](../docs/limits.md). 934 gets `ENOTDIR` for `rmdir(f)` and for `f/g`, since the kernel judges a kept name by its kind before it calls the file system. The one cure is to keep no file's name, and that is the cache.
+850 is a stale read, which `--cache` allows.

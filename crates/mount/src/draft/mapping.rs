@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use tidewater_client::Client;
+use tidewater_client::{Client, Inode};
 
 use super::Draft;
 use crate::caller::Caller;
@@ -31,6 +31,11 @@ impl Draft {
     pub async fn is_mapped_by(&self, thread: Pid) -> Option<bool> {
         let file = self.writers.lock().file;
         self.desk.processes.maps_to_write(thread, file).await
+    }
+
+    pub fn listed_file(&self) -> Option<Inode> {
+        let outline = self.outline.lock();
+        outline.version().filter(|_| outline.is_listed()).map(|it| it.inode)
     }
 
     /// Acts for the user who opened it.

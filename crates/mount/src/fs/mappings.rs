@@ -51,13 +51,12 @@ impl Mappings<'_> {
         if flags & (libc::O_ACCMODE | libc::O_APPEND) != libc::O_RDWR || are_sqlites(flags) {
             return Ok(());
         }
-        // Only its own kin find a draft.
-        if self.fs.inode(ino)?.draft.is_none()
-            && let Ok(file) = self.fs.saved_file(caller, ino).await.map(|it| it.inode())
-        {
-            return Box::pin(self.require_unclaimed(caller, file.number(), Some(file))).await;
-        }
-        Ok(())
+        let file = match self.fs.inode(ino)?.draft {
+            Some(draft) => draft.listed_file(),
+            None => self.fs.saved_file(caller, ino).await.ok().map(|it| it.inode()),
+        };
+        let Some(file) = file else { return Ok(()) };
+        Box::pin(self.require_unclaimed(caller, file.number(), Some(file))).await
     }
 
     /// Refuses to wait for a shared lock on such a file. LMDB would take the grant to mean that it shares the pages.
@@ -202,7 +201,12 @@ impl Mappings<'_> {
             return if draft.is_cached() { Ok(()) } else { draft.catch_up().await.map(drop) };
         }
         let is_own = |it: &Arc<Open>| it.may_be_database && it.process == claim.process;
-        for open in self.fs.files.all().into_iter().filter(is_own) {
+        let is_indexed = |it: &Arc<Open>| {
+            let place =
+                it.draft().map_or_else(|| self.fs.inode(it.ino).ok()?.place, |it| it.place());
+            place.zip(draft.place()).is_some_and(|(place, index)| is_indexed_by(&place, &index))
+        };
+        for open in self.fs.files.all().into_iter().filter(is_own).filter(is_indexed) {
             match open.draft() {
                 Some(draft) if draft.catch_up_for_lock().await? => {
                     self.fs.show_draft(draft).await?
@@ -258,6 +262,13 @@ fn claim_by(owner: Owner, handle: Handle, open: &Open) -> Lock {
         thread: process,
         ..Lock::new(owner, handle, (0, END), true)
     }
+}
+
+/// Whether that is the name of the database or the log that belongs to a WAL `index`.
+fn is_indexed_by(place: &Place, index: &Place) -> bool {
+    let database = index.name.as_bytes().strip_suffix(b"-shm");
+    let suffix = database.and_then(|it| place.name.as_bytes().strip_prefix(it));
+    place.dir == index.dir && matches!(suffix, Some(b"" | b"-wal"))
 }
 
 fn claim_of(open: &Open, handle: Handle) -> Option<Lock> {

@@ -515,8 +515,10 @@ fn before_close_the_writer_may_do_anything() {
                     os.pwrite(file, noise(step, size), offset) if step % 9 else os.ftruncate(file, offset)
                 assert os.pread(fd, 300_000, offset // 2) == os.pread(local, 300_000, offset // 2)
                 assert os.fstat(fd).st_size == os.fstat(local).st_size
-            with raises(errno.ENODEV):
-                mmap.mmap(fd, 0)
+            mappings = [mmap.mmap(file, 0) for file in [local, fd]]
+            for pages in mappings:
+                pages[-9:] = b"by a page"
+            assert os.pread(fd, 9, len(pages) - 9) == b"by a page"
             os.chmod(f"a/{dir}/f", 0o600)
             assert os.fstat(fd).st_mode == 0o100600
             os.fchmod(fd, 0o640)

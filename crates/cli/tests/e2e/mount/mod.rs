@@ -12,6 +12,7 @@ mod lifetime;
 mod links;
 mod locks;
 mod logs;
+mod mappings;
 mod model;
 mod names;
 mod paths;

@@ -12,7 +12,6 @@ MODULES = """bz2 dbm_dumb fcntl file filecmp fileinput fileio genericpath glob g
 # The errors that docs/semantics.md names, by the call that gets them.
 REFUSALS = [
     r"test_copytree_retains_permissions.*\[Errno 13\]",  # It lists a directory that it may not search.
-    r"mmap ?\(.*OSError: \[Errno 19\]",
 ]
 
 
