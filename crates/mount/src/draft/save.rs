@@ -131,6 +131,10 @@ impl Draft {
         {
             return Err(self.as_told(&work, failure));
         }
+        // Its last close may have come while this waited.
+        if work.holds == 0 && !self.is_dirty() {
+            return Ok(());
+        }
         self.sync_and_tell(thread, &mut work).await
     }
 

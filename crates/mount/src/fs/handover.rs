@@ -193,7 +193,10 @@ impl FileSystem {
         drafts.dedup_by_key(|draft| draft.ino);
         for draft in drafts.iter().filter(|draft| !is_pinned(draft.ino)) {
             if draft.catch_up_for_lock().await? {
-                self.show_draft(draft).await?;
+                // The kernel may not have the inode of a relative's draft yet, or any more.
+                self.show_draft(draft)
+                    .await
+                    .or_else(|it| if it == Error::WALK_AGAIN { Ok(()) } else { Err(it) })?;
             }
         }
 

@@ -197,8 +197,8 @@ impl Mappings<'_> {
             return Ok(());
         }
         if let Owner::Mapping(_) = claim.owner {
-            // Cached pages cannot be dropped during a fault.
-            return if draft.is_cached() { Ok(()) } else { draft.catch_up().await.map(drop) };
+            // The kernel has dropped its pages at the `mmap`.
+            return draft.catch_up().await.map(drop);
         }
         let is_own = |it: &Arc<Open>| it.may_be_database && it.process == claim.process;
         let is_indexed = |it: &Arc<Open>| {

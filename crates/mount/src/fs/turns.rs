@@ -12,7 +12,7 @@ use crate::cache::{Cache, Unseen};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::inodes::Place;
-use crate::procfs::{Action, Window};
+use crate::procfs::Window;
 use crate::steps::Step;
 
 pub(super) struct Turns<'a> {
@@ -52,18 +52,12 @@ impl Turns<'_> {
             let checks = paths.is_empty() && if_unseen == IfUnseen::Check;
             return if checks { self.require_lent_names().await } else { Ok(()) };
         }
-        let action = writing.map(|it| it.action);
-        match action {
+        match writing.map(|it| it.action) {
             Some(it) if !it.may_only_read() => fs.client.catch_up().await?,
             Some(_) if !self.catches_up().await => return Ok(()),
             _ => {}
         }
-        Err(match action {
-            Some(it @ Action::Open(flags)) if !it.is_exclusive() => {
-                fs.open_again(caller, flags, Error::WALK_AGAIN)
-            }
-            _ => Error::WALK_AGAIN,
-        })
+        Err(Error::WALK_AGAIN)
     }
 
     fn is_link_that_turns(&self, Step { hop, .. }: &Step) -> bool {

@@ -859,3 +859,16 @@ fn a_holder_copies_all_of_a_log_that_it_has_appended_to() {
         "#,
     );
 }
+
+#[test]
+fn a_lock_does_not_fail_because_a_relative_opens_and_closes_the_file() {
+    Machine::new().python(
+        r#"
+        write("a/f", b"0")
+        child = Process()
+        child("fd = os.open('a/f', os.O_RDWR)")
+        turns = "len([(fcntl.lockf(fd, fcntl.LOCK_EX), os.pwrite(fd, b'1', 0), fcntl.lockf(fd, fcntl.LOCK_UN)) for _ in range(200)])"
+        during(lambda: child(turns), lambda: (os.close(os.open("a/f", os.O_RDWR)), time.sleep(0.002)))
+        "#,
+    );
+}
