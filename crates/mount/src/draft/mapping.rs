@@ -58,6 +58,7 @@ impl Draft {
         let killed: Vec<_> = mappers.iter().filter(|&&it| processes.is_being_killed(it)).collect();
         let work = &mut *self.work.lock().await;
         work.require_sound()?;
+        let admitted = admitted.and(self.require_unlinked().await);
         if !self.is_dirty() {
             work.guards = Guards::default();
         }

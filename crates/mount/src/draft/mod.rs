@@ -78,6 +78,8 @@ pub struct Draft {
     writers: Mutex<Writers>,
     readers: Mutex<Readers>,
     long_writes: LongWrites,
+    /// Shared by the requests that read its pages for a mapping, or write them back.
+    pub paging: Arc<tokio::sync::RwLock<()>>,
     /// Has a receiver for each release that is under way while it is mapped.
     pub unmappings: tokio::sync::watch::Sender<()>,
     /// Whether a periodic save is under way.
@@ -204,6 +206,7 @@ impl Draft {
             writers: Mutex::new(writers),
             readers: Mutex::default(),
             long_writes: LongWrites::default(),
+            paging: Arc::default(),
             unmappings: Default::default(),
             is_ticking: AtomicBool::new(false),
             tending: Default::default(),

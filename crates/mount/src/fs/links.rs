@@ -35,6 +35,7 @@ impl Linking<'_> {
         let from = name_of(&fs.inode(ino)?).ok_or(FsError::NotFound)?;
         fs.come_after_creates(&from).await?;
         fs.come_after_creates(&to).await?;
+        fs.mappings().collect_pages_at(&from, caller.thread).await;
         fs.desk.require_none_failed(&from, caller.thread).await?;
         let _naming = fs.naming.change(vec![&from, &to]).await;
         let mut drafts = fs.desk.drafts.lock().at(&from);

@@ -12,11 +12,13 @@ use std::time::{Duration, Instant};
 
 use tidewater_client::{Client, FsError, Inode, InodeNumber, Wanted};
 use tidewater_protocol::lease::Ranges;
+use tokio::sync::OwnedRwLockReadGuard;
 use tokio::time::{sleep, timeout};
 
 use super::files::{Open, are_sqlites};
 use super::{FileSystem, Handle};
 use crate::caller::Caller;
+use crate::dispatchers::Dispatchers;
 use crate::draft::Draft;
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Place};
@@ -244,10 +246,31 @@ impl Mappings<'_> {
         }
     }
 
-    /// Keeps a lookup behind the save at the end of a mapping, for which `munmap` and `exit` do not wait.
-    pub async fn until_ended_are_saved(self, place: &Place) {
+    /// The same for the drafts that the thread finds at `place`.
+    pub(super) async fn collect_pages_at(self, place: &Place, thread: Pid) {
+        self.collect_pages(|it| it.place().as_ref() == Some(place) && it.is_kin(thread)).await;
+    }
+
+    /// Hold the result while a draft's pages are read or written back, until the reply has been sent. The kernel keeps
+    /// the release of a mapping's open file back until then.
+    pub async fn paging(self, handle: Handle) -> Option<OwnedRwLockReadGuard<()>> {
+        let paging = self.fs.files.get(handle).ok()?.mappable()?.paging.clone();
+        Some(paging.read_owned().await)
+    }
+
+    /// Keeps a stranger's lookup behind the save at the end of a mapping, for which `munmap` and `exit` do not wait.
+    pub async fn until_ended_are_saved(
+        self,
+        place: &Place,
+        thread: Pid,
+        dispatchers: &Dispatchers,
+    ) {
         let drafts = self.fs.desk.drafts.lock().at(place);
         for draft in drafts {
+            if draft.is_mapped() && !draft.is_kin(thread) {
+                drop(timeout(CLAIM_GRACE, draft.paging.write()).await);
+                dispatchers.until_dispatched().await;
+            }
             _ = timeout(self.fs.client.timeout(), draft.unmappings.closed()).await;
         }
     }
