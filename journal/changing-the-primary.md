@@ -48,7 +48,20 @@ Two things did change for every cluster. The tide mark waits for the coordinator
 
 On real processes under the main job, the longest write in two moves took 3.1 s, so **the goal of 3 s is just missed** (one run, a debug build). The simulator's worst was 3.3 s while the command polled both regions after the pause,
 and is below 3 now that the pause's own replies give the logs' ends. We did not measure what the real 3.1 s consist of. Candidates are the restart, the 400 ms before a first election, and a client's
-500 ms between two fetches of the map. What the held flush and the clocks cost a write was counted, as above, and not timed.
+500 ms between two fetches of the map.
+
+**The 3.1 s did not repeat.** With the same code and job, on eight cores that ran nothing else, the longest wait was 1.17, 1.25 and 1.54 s in three runs of two moves (the last a debug build). By the nodes' logs, a restart takes
+0.1 to 0.7 s, mostly for the store's recovery, the first election comes 0.4 s later, and the last up to 0.4 s after that. We changed nothing. The first run may have shared its cores.
+In `dev up` the command reaches all regions without delay, so a real one adds five or so round trips. The simulator has those.
+
+**The held flush** was timed with a switch that was not kept: the main job from the west at 6,000 calls a second, for 6 s, alternately, on three seeds. Each run has only some 175 publishes.
+
+| A publish, in ms | Median | Slowest 1% |
+|---|---|---|
+| Flushes held | 75.7, 75.6, 74.8 | 109, 92, 91 |
+| Not held | 75.5, 74.4, 74.9 | 92, 93, 93 |
+
+So it costs about a millisecond at most, which these runs cannot tell from nothing. The clocks were not timed.
 
 ## How it is tested
 
@@ -64,6 +77,8 @@ They used to take region 0 for the primary, and now go by what each call's clien
 | `FollowWhileFenced` | a write beyond a chosen cut is acknowledged |
 | `ForgetAcceptedEpoch` | two epochs have one number |
 | `AdmitOldEpoch` | the old primary, rebooted, stops the survivors |
+
+Seeds from 10,000,000,000 on move the primary among random faults, with racing and killed commands. They are a family of their own, so that no other seed changed. They do not promote, cut power or lose disks.
 
 The runbook's part on a lost primary founded a second cluster and copied the tree. It now promotes.
 
