@@ -1,6 +1,7 @@
 """Reads by datagram: a round of them, and the nodes' counts, which show whether the run put them to the test."""
 
 import re
+import time
 from typing import Any
 
 from clients import Client, now
@@ -10,6 +11,10 @@ from rounds import Round, story
 
 ANSWERED = r'tidewater_port_calls_total\{[^}]*outcome="answered"[^}]*\} (\S+)'
 READS = r'tidewater_calls_total\{[^}]*method="(?:(?:Lookup|List)(?:ByPath)?|StatDir|GetLayout)"[^}]*\} (\S+)'
+
+
+# A node repeats its last metrics for 200 ms, so two readings within that time show no difference.
+METRICS_CACHED_S = 0.25
 
 
 def total(pattern: str, metrics: str) -> int:
@@ -35,13 +40,14 @@ def resumed(n: Nemesis, region: str) -> None:
     nodes = [node for node in n.cluster.nodes(role="meta", region=region) if node["pid"] and node["http"]]
 
     def answered() -> int:
+        time.sleep(METRICS_CACHED_S)
         return sum(total(ANSWERED, page(node, "metrics")[1]) for node in nodes)
 
     def uses_them() -> bool:
         before = answered()
         for _ in range(100):
             reader.attempt("describe", reader.local(""))
-        return answered() - before >= 25
+        return answered() - before >= 90
 
     with Round(n.world, "service") as r:
         for mount in [mount for mount in r.mounts if mount.region == region and nodes]:
