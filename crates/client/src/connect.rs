@@ -1,24 +1,25 @@
 //! Finding the cluster, and keeping the map and the clock fresh without a background task.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use tidewater_net::{ClusterFile, Env, Peer, Peers};
-use tidewater_protocol::node::{FindMetadata, Hello, Welcome};
+use futures::future::{Either, join_all, select, try_join_all};
+use futures::{FutureExt, TryFutureExt};
+use tidewater_net::{ClusterFile, Env, Peer, Peers, highest_of_majority};
+use tidewater_protocol::node::{FindMetadata, GetSetMark, Hello, Welcome};
 use tidewater_protocol::{
-    ClientId, ClusterMap, GroupId, Method, NodeId, NodeKind, Role, RpcError, Time, User, codec,
+    ClientId, ClusterMap, GroupId, Method, NodeId, NodeKind, Role, Time, User, codec,
 };
 use tokio::time::{Instant, timeout};
 
 use crate::client::Shared;
 use crate::clock::{Clock, Reading};
 use crate::contents::Contents;
-use crate::detector::{Detector, SILENCE_LIMIT};
-use crate::retry::{Purpose, Retry, deadline_after};
+use crate::detector::{Detector, FIRST_LOOK, SILENCE_LIMIT};
+use crate::retry::{FIRST_PATIENCE, Purpose, deadline_after};
 use crate::routing::Routing;
+use crate::seeds::{first_welcome, sleep_awake};
 use crate::spread::Spread;
 use crate::{Client, Error, Result};
 
@@ -78,8 +79,13 @@ impl Client {
         let deadline = deadline_after(timeout);
         let peers = Peers::new(env.clone());
         let affinity = env.random() as u16 as usize;
-        let seeds: Vec<_> = addresses.iter().map(|address| peers.at(address)).collect();
-        let (welcome, reading) = first_welcome(&env, &seeds, affinity, deadline).await?;
+        let (seed, welcome, reading) =
+            first_welcome(&env, &peers, &addresses, affinity, deadline).await?;
+        // Among a crowd that is starting, the first reads will be slow too.
+        let detector = Detector::default();
+        if reading.heard - reading.asked >= FIRST_LOOK {
+            detector.handle_slow_answer(Purpose::Read, reading.asked, reading.heard);
+        }
         let shared = Shared {
             id: ClientId(env.random()),
             sequence: 0.into(),
@@ -90,7 +96,7 @@ impl Client {
             clock: Clock::new(reading),
             routing: Routing::new(welcome, &region, addresses, affinity, env.clone())?,
             spread: Spread::new(),
-            detector: Detector::default(),
+            detector,
             backoff: Default::default(),
             abandoned: Default::default(),
             paths: Default::default(),
@@ -117,7 +123,9 @@ impl Client {
             timeout,
         };
         client.follow_announced_maps();
-        client.with_timeout(deadline - Instant::now()).sync_with_region().await?;
+        if !client.is_in_primary() {
+            client.see_tide_mark_through(&seed, deadline).await?;
+        }
         Ok(client)
     }
 
@@ -271,6 +279,21 @@ impl Client {
         self.shared.routing.learn(welcome);
     }
 
+    /// Like [`Client::see_tide_mark`], but `node` asks the others, unless it fails to. That spares their handshakes.
+    async fn see_tide_mark_through(&self, node: &Peer, deadline: Instant) -> Result<()> {
+        let told = node.call(&GetSetMark(self.region())).map_ok(|it| self.shared.clock.saw(it));
+        let mut told = pin!(told.fuse());
+        let patience = pin!(sleep_awake(FIRST_PATIENCE.min((deadline - Instant::now()) / 2)));
+        if let Either::Left((Ok(()), _)) = select(&mut told, patience).await {
+            return Ok(());
+        }
+        tokio::select! {
+            biased;
+            Ok(()) = told => Ok(()),
+            seen = self.see_tide_mark(deadline) => seen,
+        }
+    }
+
     /// Starts from the highest mark among a majority of one replica set. So a new client sees every
     /// write that was answered in its region before, whichever node it goes on to read from.
     async fn see_tide_mark(&self, deadline: Instant) -> Result<()> {
@@ -280,52 +303,16 @@ impl Client {
             let sets = map.sets(self.region());
             let set = &sets[(self.shared.routing.affinity() + retry.failures()) % sets.len()];
             let members = set.iter().map(|node| self.peers().at(&map.nodes[node].address));
-            match self.mark_of_majority(members.collect(), &retry).await {
+            let (hello, asking) = (&self.hello(), &retry);
+            let mark_of = |member| async move { Ok(asking.attempt(&member, hello).await?.mark) };
+            let marks = members.map(mark_of).collect();
+            match highest_of_majority(marks).await {
                 Ok(mark) => {
                     self.shared.clock.saw(mark);
                     return Ok(());
                 }
                 Err(failure) => retry.recover(failure, sets.len()).await?,
             }
-        }
-    }
-
-    async fn mark_of_majority(&self, set: Vec<Peer>, retry: &Retry<'_>) -> Result<Time, RpcError> {
-        let hello = self.hello();
-        let mut welcomes: FuturesUnordered<_> =
-            set.iter().map(|member| retry.attempt(member, &hello)).collect();
-        let (mut heard, mut mark, mut failure) = (0, Time::ZERO, RpcError::Unreachable);
-        while heard <= set.len() / 2 {
-            match welcomes.next().await {
-                Some(Ok(welcome)) => (heard, mark) = (heard + 1, mark.max(welcome.mark)),
-                Some(Err(latest)) => failure = latest,
-                None => return Err(failure),
-            }
-        }
-        Ok(mark)
-    }
-}
-
-async fn first_welcome(
-    env: &Env,
-    seeds: &[Peer],
-    affinity: usize,
-    deadline: Instant,
-) -> Result<(Welcome, Reading)> {
-    if seeds.is_empty() {
-        return Err(Error::Config("there is no address of a metadata node".into()));
-    }
-    let detector = Detector::default();
-    let mut retry = Retry::new(env, &detector, Purpose::Read, deadline);
-    loop {
-        let seed = &seeds[(affinity + retry.failures()) % seeds.len()];
-        let asked = Instant::now();
-        match retry.attempt(seed, &Hello { map_version: 0 }).await {
-            Ok(welcome) => {
-                let reading = Reading { node: welcome.clock, asked, heard: Instant::now() };
-                return Ok((welcome, reading));
-            }
-            Err(failure) => retry.recover(failure, seeds.len()).await?,
         }
     }
 }

@@ -63,6 +63,11 @@ impl Peers {
         self.get(address, Expected::Node(id))
     }
 
+    /// Hangs up on `address`, or stops dialling it, once no [`Peer`] for it is left.
+    pub fn forget(&self, address: &str) {
+        self.by_address.write().remove(address);
+    }
+
     /// How often a call has been sent again as a datagram, since its answer was late.
     pub fn repeated_datagrams(&self) -> u64 {
         self.by_address.read().values().flatten().map(|peer| peer.link.repeats()).sum()

@@ -112,6 +112,9 @@ methods! {
     // Who succeeds a leader, from any voter.
     107 AwaitLeader: Reader,
 
+    // Where a new client starts, from any learner.
+    108 GetSetMark: Reader | Storage,
+
     // The tree.
     10 Resolve: Reader,
     11 Lookup: Reader,

@@ -34,6 +34,11 @@ pub struct Welcome {
     pub leap: u64,
 }
 
+/// Asks a node of that region for the highest [`Welcome::mark`] among a majority of its replica set, each read after the call came.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetSetMark(pub RegionId);
+call!(GetSetMark => Time);
+
 /// Asks a voter who leads `group`, once that is another node than `suspect`. The reply is empty if none soon does.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AwaitLeader {

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::packet::{Header, Key, NEWS_BYTES, Record, RecordKind, TAG_BYTES};
 use super::tickets::{LIFETIME, MAX_TICKETS};
 use super::*;
-use crate::{Connection, Env, Listener, Origin, Platform};
+use crate::{Connection, Env, Line, Listener, Origin, Platform};
 
 const HOME: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
 const CLIENT: Serial = Serial(1);
@@ -81,7 +81,9 @@ impl Pair {
     fn new(credential_expires: Option<Instant>) -> Pair {
         let env = Env::new(Arc::new(Offline));
         let tickets = Tickets::new(&env);
-        let grant = tickets.issue(&Role::Host, origin(CLIENT, credential_expires), 1).unwrap();
+        let grant = tickets
+            .issue(&Role::Host, origin(CLIENT, credential_expires), 1, Line::default())
+            .unwrap();
         let session = Session::new(&env, Ticket::new(&env, grant, origin(SERVER, None)));
         Pair { env, tickets, session }
     }
@@ -228,10 +230,20 @@ async fn revoking_either_end_takes_effect_at_once() {
 async fn one_user_cannot_take_all_tickets_nor_all_users_those_of_nodes() {
     let Pair { tickets, .. } = Pair::new(None);
     let user = |uid| Role::User(User { uid, ..User::ROOT });
-    let issue = |role: Role| tickets.issue(&role, origin(CLIENT, None), 1);
+    let issue = |role: Role| tickets.issue(&role, origin(CLIENT, None), 1, Line::default());
     let take_all = |uid| std::iter::from_fn(|| issue(user(uid))).count();
     assert_eq!([1, 2, 3].map(take_all), [MAX_TICKETS / 2, MAX_TICKETS / 2 - 1, 0]);
     assert!(issue(Role::Meta(NodeId(1))).is_some());
     tokio::time::sleep(2 * LIFETIME).await;
     assert!(issue(user(1)).is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_have_hung_up_leave_their_tickets_to_others() {
+    let (Pair { tickets, .. }, line) = (Pair::new(None), Line::default());
+    let issue = || tickets.issue(&Role::Host, origin(CLIENT, None), 1, line.clone());
+    let taken = std::iter::from_fn(issue).count();
+    line.handle_end(&std::io::ErrorKind::ConnectionReset.into());
+    tokio::time::sleep(LIFETIME / 30).await;
+    assert_eq!([taken, std::iter::from_fn(issue).count()], [MAX_TICKETS / 2 - 1; 2]);
 }

@@ -1,6 +1,5 @@
 //! A server's table of those who may send it datagrams.
 
-use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,12 +13,12 @@ use tokio::time::{Instant, sleep};
 use super::packet::{Calls, HEADER_BYTES, Header, Key, PacketKind, Secret};
 use super::replay_window::ReplayWindow;
 use crate::server::USER_PARTS;
-use crate::{Env, Origin, Router};
+use crate::{Env, Line, Origin, Router};
 
 /// How long a key is used. 40,000 clients then renew about 100 a second between them.
 pub(super) const LIFETIME: Duration = Duration::from_secs(600);
 
-/// How often expired keys are dropped.
+/// How often the keys are dropped that have expired, or whose holders have hung up.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Some 90 MB. Further clients keep to their connections. One user gets only a part, and so do the nodes together.
@@ -45,12 +44,13 @@ pub struct Grant {
 pub struct Tickets {
     env: Env,
     table: RwLock<Table>,
+    /// The same again, so that a sweep keeps no packet waiting for the table.
+    issued: Mutex<Vec<Caller>>,
 }
 
 #[derive(Default)]
 struct Table {
     by_id: HashMap<u64, Caller>,
-    oldest_first: VecDeque<Caller>,
     counts: HashMap<Share, usize>,
 }
 
@@ -73,6 +73,7 @@ struct Holder {
     /// The ticket is good from here only, so that its holder cannot aim replies at another machine.
     machine: IpAddr,
     expires: Instant,
+    line: Line,
     calls: Mutex<ReplayWindow>,
     call_ids: Mutex<ReplayWindow>,
     replies: AtomicU64,
@@ -91,10 +92,14 @@ pub enum Rejection {
 impl Tickets {
     /// An empty table.
     pub fn new(env: &Env) -> Arc<Tickets> {
-        let tickets = Arc::new(Tickets { env: env.clone(), table: RwLock::default() });
+        let tickets = Arc::new(Tickets {
+            env: env.clone(),
+            table: RwLock::default(),
+            issued: Mutex::default(),
+        });
         let weak = Arc::downgrade(&tickets);
         env.spawn(async move {
-            while weak.upgrade().inspect(|it| it.table.write().sweep(Instant::now())).is_some() {
+            while weak.upgrade().inspect(|it| it.sweep(Instant::now())).is_some() {
                 sleep(SWEEP_INTERVAL).await;
             }
         });
@@ -110,12 +115,20 @@ impl Tickets {
         router.on(self, move |tickets, context, GetTicket { dialed_port }| {
             let direct = context.line.origin().filter(|origin| origin.own_port == dialed_port);
             let way = direct.zip(port_for(&context.role));
-            let grant = way.and_then(|(origin, port)| tickets.issue(&context.role, origin, port));
+            let grant = way.and_then(|(origin, port)| {
+                tickets.issue(&context.role, origin, port, context.line.clone())
+            });
             std::future::ready(Ok(grant))
         });
     }
 
-    pub(super) fn issue(&self, role: &Role, origin: Origin, port: u16) -> Option<Grant> {
+    pub(super) fn issue(
+        &self,
+        role: &Role,
+        origin: Origin,
+        port: u16,
+        line: Line,
+    ) -> Option<Grant> {
         let (now, id) = (Instant::now(), self.env.random());
         let expires = origin.expires.map_or(now + LIFETIME, |end| end.min(now + LIFETIME));
         let secret = u128::from(self.env.random()) << 64 | u128::from(self.env.random());
@@ -126,12 +139,26 @@ impl Tickets {
             serial: origin.serial,
             machine: machine_of(origin.address.ip()),
             expires,
+            line,
             calls: Mutex::default(),
             call_ids: Mutex::default(),
             replies: AtomicU64::new(0),
             key: Key::new(&secret),
         }));
-        self.table.write().add(caller).then(|| Grant { id, secret, port, lifetime: expires - now })
+        self.table.write().add(caller.clone()).then(|| {
+            self.issued.lock().push(caller);
+            Grant { id, secret, port, lifetime: expires - now }
+        })
+    }
+
+    /// If the tickets of short-lived clients stayed, they would fill the table and send the long-lived to their connections.
+    fn sweep(&self, now: Instant) {
+        let mut issued = std::mem::take(&mut *self.issued.lock());
+        for ended in issued.extract_if(.., |it| it.0.expires <= now || it.0.line.has_hung_up()) {
+            self.table.write().remove(&ended);
+        }
+        self.issued.lock().append(&mut issued);
+        self.table.write().counts.retain(|_, count| *count > 0);
     }
 
     /// Decrypts a packet where it lies. Each packet is opened at most once.
@@ -171,18 +198,14 @@ impl Table {
             && !self.by_id.contains_key(&caller.0.id);
         if fits {
             *self.counts.entry(share).or_default() += 1;
-            self.by_id.insert(caller.0.id, caller.clone());
-            self.oldest_first.push_back(caller);
+            self.by_id.insert(caller.0.id, caller);
         }
         fits
     }
 
-    fn sweep(&mut self, now: Instant) {
-        while let Some(caller) = self.oldest_first.pop_front_if(|it| it.0.expires <= now) {
-            self.by_id.remove(&caller.0.id);
-            self.counts.entry(caller.share()).and_modify(|count| *count -= 1);
-        }
-        self.counts.retain(|_, count| *count > 0);
+    fn remove(&mut self, caller: &Caller) {
+        self.by_id.remove(&caller.0.id);
+        self.counts.entry(caller.share()).and_modify(|count| *count -= 1);
     }
 }
 

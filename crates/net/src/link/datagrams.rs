@@ -2,7 +2,7 @@
 //!
 //! Reads go over the connection until a probe has shown that datagrams get through, so a firewall costs no call any
 //! time. Neither a stall nor a queue sends them back there. A late datagram counts toward the link's silence, and has the
-//! server pinged.
+//! server pinged. If only datagrams stop, the probes begin again under the same ticket.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -25,6 +25,7 @@ use crate::{Frame, FrameKind};
 const READS_BEFORE_TICKET: u8 = 4;
 
 /// How long reads keep to the connection after a channel has ended, and after none could be had.
+/// The rest between two probes doubles from the one to half of the other.
 const REST: Duration = Duration::from_secs(1);
 const REST_IF_BLOCKED: Duration = Duration::from_secs(30);
 
@@ -41,9 +42,13 @@ pub enum Datagrams {
     Unused {
         reads: u8,
     },
-    /// A task is getting a ticket, or resting.
+    /// A task is getting a ticket, probing or resting.
     Pending,
-    Open(Arc<Channel>),
+    Open {
+        channel: Arc<Channel>,
+        /// Dropping it has that task probe again.
+        _is_open: oneshot::Sender<()>,
+    },
 }
 
 impl Default for Datagrams {
@@ -63,7 +68,7 @@ pub enum Way {
 impl State {
     pub(super) fn channel(&self) -> Option<&Channel> {
         match &self.datagrams {
-            Datagrams::Open(channel) => Some(channel),
+            Datagrams::Open { channel, .. } => Some(channel),
             Datagrams::Unused { .. } | Datagrams::Pending => None,
         }
     }
@@ -77,7 +82,7 @@ impl Link {
             return Way::Connection;
         }
         match &mut state.datagrams {
-            Datagrams::Open(channel) => {
+            Datagrams::Open { channel, .. } => {
                 prefetch(&**channel);
                 Way::Datagram(channel.clone())
             }
@@ -97,12 +102,12 @@ impl Link {
     pub async fn keep_channel(self: Arc<Self>, opening: oneshot::Sender<()>) {
         let rest = match Box::pin(self.open_channel()).await {
             Ok(Some((channel, renew_at))) => {
-                self.state.lock().datagrams = Datagrams::Open(channel.clone());
-                drop(opening);
-                _ = timeout_at(renew_at, channel.run()).await;
+                // If a probe is deferred, the channel's task sends it again.
+                let (opening, run) = (pin!(self.keep_open(&channel, opening)), pin!(channel.run()));
+                _ = timeout_at(renew_at, select(opening, run)).await;
                 self.state.lock().datagrams = Datagrams::Pending;
                 channel.close();
-                REST
+                if channel.heard().is_some() { REST } else { REST_IF_BLOCKED }
             }
             failed => {
                 drop(opening);
@@ -119,11 +124,27 @@ impl Link {
         let channel = Channel::new(&self.env, ticket).map(Arc::new);
         let channel =
             channel.inspect_err(|error| tracing::debug!(%error, "no socket for datagrams"));
-        let Ok(channel) = channel else { return Ok(None) };
-        // The probe has no method, so the server declines it. If it is deferred first, the channel's task sends it again.
-        let probe = Frame::empty(FrameKind::Call, 0);
-        select(pin!(self.call_by_datagram(&channel, &probe, 0)), pin!(channel.run())).await;
-        Ok(channel.heard().map(|_| (channel, renew_at)))
+        Ok(channel.ok().map(|channel| (channel, renew_at)))
+    }
+
+    /// Lets reads use the channel whenever a probe has come back. Never returns.
+    async fn keep_open(&self, channel: &Arc<Channel>, opening: oneshot::Sender<()>) {
+        let (mut opening, mut rest) = (Some(opening), REST);
+        loop {
+            // The probe has no method, so the server declines it.
+            let (heard, probe) = (channel.heard(), Frame::empty(FrameKind::Call, 0));
+            Box::pin(self.call_by_datagram(channel, &probe, 0)).await;
+            if channel.heard() == heard {
+                drop(opening.take());
+                sleep(rest).await;
+                rest = (2 * rest).min(REST_IF_BLOCKED / 2);
+                continue;
+            }
+            let (_is_open, blocked) = oneshot::channel();
+            self.state.lock().datagrams = Datagrams::Open { channel: channel.clone(), _is_open };
+            (opening, rest) = (None, REST);
+            _ = blocked.await;
+        }
     }
 
     pub async fn ticket(&self) -> Result<Option<Ticket>, RpcError> {
@@ -181,7 +202,7 @@ impl Link {
                         }
                         Step::UseConnection => return None,
                         Step::Close => {
-                            channel.close();
+                            self.handle_blockage(channel);
                             return None;
                         }
                     };
@@ -189,6 +210,14 @@ impl Link {
                 }
             }
             timer.as_mut().reset(Instant::now() + schedule.next_wait());
+        }
+    }
+
+    fn handle_blockage(&self, channel: &Channel) {
+        channel.decline_all();
+        let datagrams = &mut self.state.lock().datagrams;
+        if let Datagrams::Open { .. } = datagrams {
+            *datagrams = Datagrams::Pending;
         }
     }
 

@@ -54,7 +54,7 @@ impl Line {
         self.0.has_hung_up.load(Ordering::Relaxed)
     }
 
-    pub(super) fn handle_end(&self, error: &io::Error) {
+    pub(crate) fn handle_end(&self, error: &io::Error) {
         use ErrorKind::{HostUnreachable, NetworkDown, NetworkUnreachable, TimedOut};
         let is_out_of_reach =
             matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown);

@@ -34,6 +34,7 @@ pub use returns::Returns;
 pub use router::{Context, Gate, Router, decode_call};
 use session::converse;
 pub use traffic::Traffic;
+pub(crate) use turns::FairScheduler;
 
 /// Those with the credentials of one user get one part in this many of what all clients do.
 pub(crate) const USER_PARTS: usize = 2;
@@ -42,7 +43,7 @@ pub(crate) const USER_PARTS: usize = 2;
 const CONNECTION_BYTES: usize = 256 << 20;
 
 /// Leaves file descriptors for nodes and for disks under a limit of 20,000.
-const MAX_CLIENT_CONNECTIONS: usize = 18_000;
+pub(crate) const MAX_CLIENT_CONNECTIONS: usize = 18_000;
 
 /// A running server. Dropping it closes its port and all its connections.
 #[must_use = "the server stops when this is dropped"]

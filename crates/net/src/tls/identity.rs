@@ -135,6 +135,7 @@ impl Identity {
         if self.revocations.contains(self.serial) {
             return Err(io::Error::other("this node's own credential has been revoked"));
         }
+        // This fails if the dialer has given up meanwhile, before any work is done for it.
         let (address, own_port) = (tcp.peer_addr()?, tcp.local_addr()?.port());
         let mut stream = self.acceptor.accept(Socket::new(tcp)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));

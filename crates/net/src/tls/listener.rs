@@ -1,6 +1,6 @@
 //! Turns whatever connects to a port into authenticated connections.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
@@ -12,17 +12,17 @@ use tidewater_buffers::BufferPool;
 use tidewater_protocol::Role;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::JoinSet;
 
+use super::handshakes::{HandshakeQueue, Places, STEPS_AT_ONCE};
 use super::{Identity, framing};
-use crate::server::USER_PARTS;
+use crate::server::{FairScheduler, MAX_CLIENT_CONNECTIONS, USER_PARTS};
 use crate::{Connection, Listener};
 
 const BACKLOG: u32 = 4096;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Beyond this many handshakes the oldest is dropped, so that idle strangers keep nobody out.
-const MAX_HANDSHAKES: usize = 1024;
+/// Dialers may take this many file descriptors, and all that the clients' connections leave of theirs.
+const MIN_DIALERS: usize = 1024;
 
 /// How long to wait after `accept` fails, as when there are no file descriptors left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -35,13 +35,15 @@ pub struct TlsListener {
     address: SocketAddr,
     greeter: Arc<Acceptor>,
     handshakes: JoinSet<Option<Connection>>,
-    oldest_first: VecDeque<AbortHandle>,
+    dialers: Arc<Places>,
 }
 
 struct Acceptor {
     identity: Arc<Identity>,
+    queue: HandshakeQueue,
     spares: BufferPool,
     room_for_nodes: Arc<Semaphore>,
+    /// Each client's connection holds a clone, so the references count those.
     room_for_clients: Arc<Semaphore>,
     room_by_uid: Mutex<BTreeMap<u32, Arc<Semaphore>>>,
 }
@@ -58,42 +60,39 @@ impl TlsListener {
         socket.bind(address)?;
         let tcp = socket.listen(BACKLOG)?;
         let room = || Arc::new(Semaphore::new(ARRIVING_BYTES));
+        let (turns, freeing) = FairScheduler::with_steps(STEPS_AT_ONCE);
+        tokio::spawn(freeing);
         Ok(TlsListener {
             address: tcp.local_addr()?,
             tcp,
             greeter: Arc::new(Acceptor {
                 identity,
+                queue: HandshakeQueue::new(turns),
                 spares,
                 room_for_nodes: room(),
                 room_for_clients: room(),
                 room_by_uid: Mutex::default(),
             }),
             handshakes: JoinSet::new(),
-            oldest_first: VecDeque::new(),
+            dialers: Arc::default(),
         })
     }
 
     fn start_handshake(&mut self, tcp: TcpStream, from: SocketAddr) {
-        if self.oldest_first.len() == MAX_HANDSHAKES {
-            self.oldest_first.retain(|handshake| !handshake.is_finished());
-        }
-        if self.oldest_first.len() == MAX_HANDSHAKES
-            && let Some(oldest) = self.oldest_first.pop_front()
-        {
-            oldest.abort();
-        }
         let greeter = self.greeter.clone();
-        self.oldest_first.push_back(self.handshakes.spawn(async move {
-            let greeted = greeter.greet(tcp).await;
+        let clients = Arc::strong_count(&greeter.room_for_clients);
+        let place = self.dialers.take(MIN_DIALERS + MAX_CLIENT_CONNECTIONS.saturating_sub(clients));
+        self.handshakes.spawn(async move {
+            let greeted = place.keep_for(greeter.greet(tcp)).await;
             greeted.inspect_err(|error| tracing::debug!(%from, %error, "handshake failed")).ok()
-        }));
+        });
     }
 }
 
 impl Acceptor {
     async fn greet(&self, tcp: TcpStream) -> io::Result<Connection> {
-        let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.identity.accept(tcp));
-        let (stream, role, origin) = Box::pin(handshake).await??;
+        HandshakeQueue::until_spoken(tcp.readable()).await?;
+        let (stream, role, origin) = self.queue.run(|| self.identity.accept(tcp)).await?;
         let rooms = self.rooms_for(&role);
         let connection = framing::connection(stream, role, rooms, self.spares.clone());
         Ok(Connection { origin: Some(origin), ..connection })

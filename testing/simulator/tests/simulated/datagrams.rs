@@ -203,3 +203,21 @@ fn a_read_that_is_repeated_is_counted_once() {
         Ok(())
     });
 }
+
+/// With a new ticket for each probe, a few thousand clients behind a firewall would leave none for the rest.
+#[test]
+fn reads_soon_go_by_datagram_again_after_a_blockage_and_need_no_new_ticket() {
+    check(0..2, Shape::default(), async |cluster| {
+        let (client, clients) = (reader(cluster).await?, || Route::around(Side::Clients));
+        let no_tickets = cluster.world.afflict(clients(), Trouble::Censorship(Method::GetTicket));
+        let firewall = cluster.world.afflict(clients(), Trouble::NoDatagrams);
+        waits(&client, 1).await;
+        cluster.world.mend(firewall);
+        sleep(Duration::from_secs(1)).await;
+        let (before, _) = counts(cluster).await;
+        waits(&client, 100).await;
+        assert!(counts(cluster).await.0 >= before + 100);
+        cluster.world.mend(no_tickets);
+        Ok(())
+    });
+}

@@ -40,6 +40,7 @@ mod rounds;
 mod seeds;
 mod slow_ways;
 mod spreading;
+mod starting;
 mod status;
 mod subtrees;
 mod top;
