@@ -39,6 +39,8 @@ pub struct Report {
     pub has_lost: bool,
     /// While it is in doubt, the highest mark that it had stored, or has heard of from others that had.
     pub witnessed: Time,
+    /// The sum of the terms of the last leaps that the groups of its set have applied.
+    pub leaps: u64,
 }
 
 impl Report {
@@ -92,6 +94,15 @@ impl Mark {
     /// Whether `node` last said that it has no mark.
     pub fn is_missed_by(&self, node: NodeId) -> bool {
         self.reports.get(&node).is_some_and(|report| report.mark == Time::ZERO)
+    }
+
+    /// Whether `node` has followed a leap that most of its `set` have not, while one of those can serve the mark. They may
+    /// have writes that the primary has given up, and then their tree is the region's.
+    pub fn has_left_behind(&self, node: NodeId, set: &[NodeId]) -> bool {
+        let own = self.reports.get(&node).map_or(0, |it| it.leaps);
+        let reports = set.iter().filter_map(|it| self.reports.get(it));
+        let mut left = reports.filter(|it| it.safe > Time::ZERO && it.leaps < own);
+        left.clone().count() > set.len() / 2 && left.any(|it| it.safe >= self.mark)
     }
 
     pub fn handle_report(
@@ -219,6 +230,23 @@ mod tests {
         let reports = [(4, 70, 0), (1, 90, 0), (2, 80, 0), (3, 75, 0), (5, 60, 0)];
         assert_eq!(after(1000, &reports[..4]), 0);
         assert_eq!(after(1000, &reports), 70);
+    }
+
+    #[test]
+    fn a_node_that_follows_a_leap_alone_leaves_the_reads_to_the_others() {
+        let (sets, now) = ([[0, 1, 2].map(NodeId).to_vec()], Instant::now());
+        let refusing = |reports: [(u64, u64); 3]| {
+            let mut mark = Mark::new(Time(20), now);
+            for (&node, (safe, leaps)) in sets[0].iter().zip(reports) {
+                let report = Report { safe: Time(safe), leaps, ..Report::default() };
+                mark.handle_report(node, report, &sets, now);
+            }
+            [0, 1, 2].map(|node| mark.has_left_behind(NodeId(node), &sets[0]))
+        };
+        assert_eq!(refusing([(90, 7), (30, 0), (25, 0)]), [true, false, false]);
+        assert_eq!(refusing([(90, 7), (80, 7), (25, 0)]), [false; 3]);
+        assert_eq!(refusing([(90, 7), (30, 0), (0, 0)]), [false; 3], "an empty node has no tree");
+        assert_eq!(refusing([(90, 7), (5, 0), (5, 0)]), [false; 3], "old disks cannot serve");
     }
 
     #[test]
