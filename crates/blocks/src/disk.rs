@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_protocol::block::{BlockId, BlockServiceError, Listing, PAGE_BYTES};
+use tidewater_protocol::format::Level;
 use tidewater_protocol::generation::Generation;
 use tidewater_protocol::volume::Epoch;
 use tidewater_protocol::witness::Testimony;
@@ -37,8 +38,7 @@ const PROBE_BYTE: u8 = 0x5a;
 
 /// One directory of blocks. Its methods may block, unless they say otherwise.
 pub struct Disk {
-    cluster: ClusterId,
-    id: DiskId,
+    identity: identity::Identity,
     files: Arc<dyn FileSystem>,
     store: Store,
     epochs: Epochs,
@@ -61,15 +61,25 @@ impl Disk {
         fresh: DiskId,
         cap_bytes: u64,
     ) -> Result<Disk, OpenError> {
-        let id = identity::establish(&*files, cluster, fresh)?;
+        Disk::open_up_to(Level::NEWEST, files, cluster, fresh, cap_bytes)
+    }
+
+    /// The same, for a release that knows no level after `newest`.
+    pub fn open_up_to(
+        newest: Level,
+        files: Arc<dyn FileSystem>,
+        cluster: ClusterId,
+        fresh: DiskId,
+        cap_bytes: u64,
+    ) -> Result<Disk, OpenError> {
+        let identity = identity::establish(&*files, cluster, fresh, newest)?;
         let epochs = Epochs::open(files.clone())?;
         let generation = GenerationFile::open(files.clone())?;
         let space = Space::new(cap_bytes);
         let store = Store::open(files.clone(), MAX_PACKED_BLOCKS, &space)?;
         let locks = (0..LOCKS).map(|_| Mutex::default()).collect();
         Ok(Disk {
-            cluster,
-            id,
+            identity,
             files,
             store,
             epochs,
@@ -85,7 +95,17 @@ impl Disk {
 
     /// Its id. This does not block.
     pub fn id(&self) -> DiskId {
-        self.id
+        self.identity.disk
+    }
+
+    /// The level that it is durably marked with. Nothing of a later one may be put on it. This does not block.
+    pub fn level(&self) -> Level {
+        self.identity.level()
+    }
+
+    /// Durably marks it with `level`, unless it has that or a higher one.
+    pub fn raise_level(&self, level: Level) -> Result<(), BlockServiceError> {
+        self.attempt(|| self.identity.raise(&*self.files, level))
     }
 
     /// Says whether the device has to seek, which decides what is packed from now on. This does not block.
@@ -101,7 +121,7 @@ impl Disk {
     /// How full it is. This fails if it has been emptied or unmounted, or cannot be written.
     pub fn usage(&self) -> Result<Usage, BlockServiceError> {
         self.attempt(|| {
-            self.files.open(&identity::file_name(self.cluster, self.id), Wait::AsNeeded)?;
+            self.identity.confirm(&*self.files)?;
             // A device may take longer to fail than the next caller does to come.
             if self.suspect.load(Relaxed) {
                 self.try_device()?;
@@ -396,7 +416,7 @@ impl Disk {
             return BlockServiceError::Full;
         }
         if !self.suspect.swap(true, Relaxed) {
-            tracing::warn!(disk = %self.id, %error, "a disk failed");
+            tracing::warn!(disk = %self.id(), %error, "a disk failed");
         }
         BlockServiceError::Broken
     }

@@ -22,7 +22,7 @@ use tidewater_storage::{DiskConfig, Storage};
 
 use crate::exit::Exit;
 use crate::process::{block_on_threads, notify_ready, spare_memory, stop_signal};
-use crate::revoked;
+use crate::{revoked, version};
 
 /// With a smaller `cache`, what the allocator keeps in hand would outweigh it.
 const AMPLE_CACHE: ByteSize = ByteSize::mib(512);
@@ -66,7 +66,7 @@ impl Node {
         }
         let new_disks = if self.accept_new_disks { NewDisks::Accepted } else { NewDisks::Wait };
         let ended = block_on_threads(config.threads, async {
-            let env = Env::real(&config.cluster)?;
+            let env = Env::real(&config.cluster)?.of_release(version::release());
             let _naming = env.spawn_owned(name_rack(env.clone(), config.clone()));
             let monitor = start_monitor(&env, &config).await;
             match work {
@@ -170,12 +170,13 @@ async fn serve_metadata(
         Ok(server) => server,
         Err(StartError::KvError(fault)) => Err(fault)?,
         Err(StartError::Config(mistake)) => Err(Exit::usage(mistake))?,
+        Err(StartError::TooOld(too_old)) => Err(Exit::usage(too_old))?,
         Err(StartError::Listen(listen, error)) => Err(error).context(cannot_listen(&listen))?,
     };
     let _monitor = monitor?;
     let stopped = announce(config)?;
     tokio::select! {
-        fault = server.failed() => return Err(fault.into()),
+        fault = server.failed() => return Err(server.too_old().map_or(fault.into(), |it| Exit::usage(it).into())),
         () = server.outdated() => return Err(start_again()?).context("cannot start again in the new epoch"),
         _ = stopped => tracing::info!("handing over, to stop"),
     }
@@ -204,11 +205,15 @@ async fn serve_storage(
     let _writing = revoked::recall(env, config).await?;
     let listen = &config.listen;
     let metadata = config.cluster.region(Some(&config.region))?.metadata.clone();
-    let _node = StorageNode::start(env, id, listen, storage, &config.region, metadata, new_disks)
-        .with_context(|| cannot_listen(listen))?;
+    let mut node =
+        StorageNode::start(env, id, listen, storage, &config.region, metadata, new_disks)
+            .with_context(|| cannot_listen(listen))?;
     let _monitor = monitor?;
-    announce(config)?.await;
-    Ok(())
+    let stopped = announce(config)?;
+    tokio::select! {
+        too_old = node.too_old() => Err(Exit::usage(too_old).into()),
+        _ = stopped => Ok(()),
+    }
 }
 
 fn cannot_listen(address: &str) -> String {

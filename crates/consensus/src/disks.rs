@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, Store};
+use tidewater_protocol::format::Level;
 use tidewater_protocol::node::Trust;
 use tidewater_protocol::{GroupId, Time};
 
@@ -18,6 +19,17 @@ pub struct Disks {
     pub log: Arc<dyn Log>,
     /// How far the log had come.
     pub high_water: Arc<dyn HighWater>,
+    /// Which releases may open them.
+    pub identity: Arc<dyn Identity>,
+}
+
+/// The format level that a data directory is marked with.
+pub trait Identity: Send + Sync {
+    /// That level. This does not block.
+    fn level(&self) -> Level;
+
+    /// Durably marks the directory with `level`, unless it has that or a higher one.
+    fn raise(&self, level: Level) -> Result<(), KvError>;
 }
 
 /// One entry of a group's log.

@@ -88,7 +88,7 @@ pub struct Snapshot {
 
 impl Job {
     pub fn run(self, disks: &Disks) -> Result<Done, KvError> {
-        let Disks { log, store, high_water } = disks;
+        let Disks { log, store, high_water, .. } = disks;
         match self {
             Job::WriteLog(write, marks) => {
                 log.write(write)?;

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_kv::{Batch, KvError, MemoryState, Scan, Source, State, Store, Write, Writes};
+use tidewater_protocol::format::Level;
 use tidewater_protocol::node::Trust;
 use tidewater_protocol::{GroupId, Time};
 
-use crate::{Disks, Entry, HighWater, Log, LogWrite, Mark, Recovered, WalWriteId};
+use crate::{Disks, Entry, HighWater, Identity, Log, LogWrite, Mark, Recovered, WalWriteId};
 
 /// The storage of one simulated machine. Clones are the same machine.
 ///
@@ -21,6 +22,7 @@ pub struct MemoryDisks(Arc<Mutex<Hardware>>);
 /// The contents of a data directory and of a mark directory at one moment. By default both are empty.
 #[derive(Clone, Default)]
 pub struct Image {
+    level: Level,
     header: Option<Bytes>,
     logs: BTreeMap<GroupId, (Bytes, BTreeMap<u64, Logged>)>,
     /// The bytes of all entries that have ever been written.
@@ -68,7 +70,12 @@ impl MemoryDisks {
     pub fn open(&self) -> Disks {
         let tenancy = self.evict().tenancy;
         let tenant = Arc::new(Tenant { machine: self.clone(), tenancy });
-        Disks { log: tenant.clone(), store: tenant.clone(), high_water: tenant }
+        Disks {
+            log: tenant.clone(),
+            store: tenant.clone(),
+            high_water: tenant.clone(),
+            identity: tenant,
+        }
     }
 
     /// Loses the volatile high-water mark and whatever was not synced.
@@ -241,6 +248,18 @@ impl Tenant {
             machine if machine.full => Err(KvError("no space left on device".into())),
             machine => Ok(machine),
         }
+    }
+}
+
+impl Identity for Tenant {
+    fn level(&self) -> Level {
+        self.lock().image.level
+    }
+
+    fn raise(&self, level: Level) -> Result<(), KvError> {
+        let image = &mut self.lock_to_write()?.image;
+        image.level = image.level.max(level);
+        Ok(())
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use tidewater_net::{ConfigError, check_address, read_toml};
+use tidewater_protocol::format::Level;
 use tidewater_protocol::rack::check_rack;
 use tidewater_protocol::registry::StoragePolicy;
 use tidewater_protocol::{
@@ -132,6 +133,7 @@ impl Hosts {
             revoked: Default::default(),
             primary: Default::default(),
             epoch: Default::default(),
+            level: Level::NEWEST,
         };
         for (index, region) in self.regions.iter().enumerate() {
             let meta = map.nodes_in(RegionId(index as u8), NodeKind::Meta).map(|(id, _)| id);

@@ -222,12 +222,16 @@ fn exact_size<S: serde::Serializer>(size: &ByteSize, to: S) -> Result<S::Ok, S::
 mod as_json {
     use serde::{Deserialize, Deserializer, Serializer, de, ser};
     use tidewater_protocol::ClusterMap;
+    use tidewater_protocol::format::Level;
 
     pub fn serialize<S: Serializer>(map: &ClusterMap, to: S) -> Result<S::Ok, S::Error> {
         to.serialize_str(&serde_json::to_string(map).map_err(ser::Error::custom)?)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<ClusterMap, D::Error> {
-        serde_json::from_str(&String::deserialize(from)?).map_err(de::Error::custom)
+        let map: ClusterMap =
+            serde_json::from_str(&String::deserialize(from)?).map_err(de::Error::custom)?;
+        // An older program must neither start such a node, nor write its file again without the fields that it lacks.
+        Level::NEWEST.admit(map.level).map(|()| map).map_err(de::Error::custom)
     }
 }

@@ -30,6 +30,7 @@ mod inventory;
 mod keeper;
 mod kept;
 mod lending;
+mod levels;
 mod losses;
 mod lost;
 mod mend;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_client::{Client, Settings};
 use tidewater_net::{Env, Server, Task, Traffic, serve};
+use tidewater_protocol::format::TooOld;
 use tidewater_protocol::generation::IsChecked;
 use tidewater_protocol::node::FindMetadata;
 use tidewater_protocol::registry::Summons;
@@ -17,7 +18,7 @@ use tidewater_storage::Storage;
 use tokio::time::sleep;
 
 use crate::keeper::{Maintenance, disk_reports};
-use crate::{relay, slices};
+use crate::{levels, relay, slices};
 
 /// How long one of the keeper's calls to the metadata nodes goes on trying. Its loops try again.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -36,7 +37,7 @@ pub enum NewDisks {
 /// A running storage node. Dropping it stops it.
 pub struct StorageNode {
     _server: Server,
-    _keeper: Task,
+    keeper: Task<TooOld>,
 }
 
 impl StorageNode {
@@ -99,6 +100,7 @@ impl StorageNode {
             Ok(vitals(&env, &traffic, &storage, started.get().map(Arc::as_ref)).await)
         });
         env.revocations().routes(&mut router);
+        levels::routes(env, &storage, &mut router);
         let addresses = Arc::new(Mutex::new(metadata));
         let (summoned, known) = (started.clone(), addresses.clone());
         router.on_notice(move |_, Summons(map)| match (summoned.get(), map.nodes.get(&id)) {
@@ -118,10 +120,23 @@ impl StorageNode {
                 (client.env().clone(), client.peers().clone(), client.clone());
             let gossip = tidewater_net::gossip_revocations(env, peers, id, move || mapped.map());
             let _gossip = client.env().spawn_owned(gossip);
-            let keeper = Maintenance::new(id, client, storage);
-            started.get_or_init(|| keeper).run(new_disks).await;
+            let work = async {
+                let keeper = Maintenance::new(id, client.clone(), storage.clone());
+                started.get_or_init(|| keeper).run(new_disks).await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                too_old = levels::follow(&client, &storage) => too_old,
+                never = work => never,
+            }
         });
-        Ok(StorageNode { _server: server, _keeper: keeper })
+        Ok(StorageNode { _server: server, keeper })
+    }
+
+    /// Waits until the cluster is at a level that this release does not know. The process must then end.
+    pub async fn too_old(&mut self) -> TooOld {
+        (&mut self.keeper).await
     }
 }
 

@@ -20,6 +20,7 @@
 //! 6. For operators: `status`, `data_disk`, `vitals`, `busiest` and `inspect`.
 //! 7. `snapshots`, which has types of its own.
 //! 8. `transition` to another primary region, and the `epoch_gate` that keeps epochs apart.
+//! 9. The format `levels`, which let servers of two releases work together.
 
 mod ancestry;
 mod busiest;
@@ -38,6 +39,7 @@ mod holds;
 mod inspect;
 mod layouts;
 mod leaps;
+mod levels;
 mod links;
 mod machine;
 mod map;
@@ -82,6 +84,7 @@ use std::sync::Arc;
 use tidewater_consensus::{Disks, Limits};
 use tidewater_kv::KvError;
 use tidewater_net::{Env, Router, Server, Task, serve_with_port};
+use tidewater_protocol::format::TooOld;
 use tidewater_protocol::{ClusterMap, NodeId};
 
 use node::Node;
@@ -110,6 +113,9 @@ pub enum StartError {
     /// Its settings make no sense.
     #[error("{0}")]
     Config(String),
+    /// Its release is older than its data.
+    #[error(transparent)]
+    TooOld(#[from] TooOld),
     /// Its disk failed.
     #[error(transparent)]
     KvError(#[from] KvError),
@@ -137,6 +143,7 @@ impl MetadataServer {
         router.guard(epoch_gate::EpochGate::new(&node));
         router.announce(node.news.subscribe());
         node.host.routes(&mut router);
+        node.levels.routes(&mut router);
         env.revocations().routes(&mut router);
         for routes in [
             founding::routes,
@@ -231,7 +238,12 @@ impl MetadataServer {
         self.node.transition.is_over.wait().await;
     }
 
-    /// Waits until the node's disk fails it. The process should then end.
+    /// Why the node has [failed](MetadataServer::failed), if that is for a level that its release does not know.
+    pub fn too_old(&self) -> Option<TooOld> {
+        self.node.levels.too_old.get().copied()
+    }
+
+    /// Waits until the node cannot go on, as when its disk fails it. The process should then end.
     pub async fn failed(&self) -> KvError {
         self.node.failed().await
     }

@@ -1,13 +1,22 @@
 //! The three state machines, as the one type that the host replicates.
 
+use std::sync::Arc;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_kv::{KvError, State};
 use tidewater_namespace::{Coordinator, Registry, Shard, coordinator, registry, shard};
-use tidewater_protocol::{ClusterMap, DateOffset, GroupId, Time, codec};
+use tidewater_protocol::{ClusterMap, GroupId, Time, codec};
+
+use crate::levels::{GroupLevel, Levels, Logged};
+
+pub struct Machine {
+    pub kind: Kind,
+    level: Arc<GroupLevel>,
+}
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are shards")]
-pub enum Machine {
+pub enum Kind {
     Shard(Shard),
     Coordinator(Coordinator),
     Registry(Registry),
@@ -20,12 +29,20 @@ pub enum Output {
 }
 
 impl Machine {
-    pub fn load(group: GroupId, map: &ClusterMap, state: &dyn State) -> Result<Machine, KvError> {
-        match group {
-            GroupId::Shard(id) => Shard::load(id, map, state).map(Machine::Shard),
-            GroupId::Coordinator => Coordinator::load(map.shards, state).map(Machine::Coordinator),
-            GroupId::Registry => Registry::load(map, state).map(Machine::Registry),
-        }
+    pub fn load(
+        group: GroupId,
+        map: &ClusterMap,
+        levels: &Levels,
+        state: &dyn State,
+    ) -> Result<Machine, KvError> {
+        let level = levels.of(group);
+        level.load(state)?;
+        let kind = match group {
+            GroupId::Shard(id) => Shard::load(id, map, state).map(Kind::Shard),
+            GroupId::Coordinator => Coordinator::load(map.shards, state).map(Kind::Coordinator),
+            GroupId::Registry => Registry::load(map, state).map(Kind::Registry),
+        };
+        Ok(Machine { kind: kind?, level })
     }
 }
 
@@ -39,34 +56,41 @@ impl tidewater_consensus::Machine for Machine {
         now: &mut Time,
         command: &[u8],
     ) -> Result<Output, KvError> {
-        match self {
-            Machine::Shard(it) => {
-                let (offset, command) = decode(command)?;
-                it.apply(state, now, offset, command).map(Output::Shard)
+        let level = &self.level;
+        match &mut self.kind {
+            Kind::Shard(it) => {
+                let Logged { offset, command, raise_to } = decode(command)?;
+                level.apply(state, raise_to, |state| {
+                    it.apply(state, now, offset, command).map(Output::Shard)
+                })
             }
-            Machine::Coordinator(it) => {
-                let (offset, command) = decode(command)?;
-                it.apply(state, index, now, offset, command).map(Output::Coordinator)
+            Kind::Coordinator(it) => {
+                let Logged { offset, command, raise_to } = decode(command)?;
+                level.apply(state, raise_to, |state| {
+                    it.apply(state, index, now, offset, command).map(Output::Coordinator)
+                })
             }
-            Machine::Registry(it) => {
-                Ok(Output::Registry(it.apply(state, *now, decode(command)?.1)))
+            Kind::Registry(it) => {
+                let Logged { command, raise_to, .. } = decode(command)?;
+                level.apply(state, raise_to, |state| {
+                    Ok(Output::Registry(it.apply(state, *now, command)))
+                })
             }
         }
     }
 
     fn handle_leap(&mut self, state: &mut dyn State, time: Time) {
-        if let Machine::Shard(it) = self {
+        if let Kind::Shard(it) = &mut self.kind {
             it.handle_leap(state, time);
         }
     }
 
     fn safe_time_limit(&self) -> Time {
-        if let Machine::Shard(it) = self { it.safe_time(Time::MAX) } else { Time::MAX }
+        if let Kind::Shard(it) = &self.kind { it.safe_time(Time::MAX) } else { Time::MAX }
     }
 }
 
-/// A command is logged with the offset that dates it.
-fn decode<C: DeserializeOwned>(command: &[u8]) -> Result<(DateOffset, C), KvError> {
+fn decode<C: DeserializeOwned>(command: &[u8]) -> Result<Logged<C>, KvError> {
     codec::decode(command).map_err(|error| KvError(format!("a log entry is unreadable: {error}")))
 }
 
@@ -100,7 +124,7 @@ macro_rules! group {
             }
 
             fn machine(machine: &Machine) -> &$variant {
-                let Machine::$variant(it) = machine else {
+                let Kind::$variant(it) = &machine.kind else {
                     unreachable!("loaded by its group's id")
                 };
                 it

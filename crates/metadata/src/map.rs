@@ -28,6 +28,9 @@ impl Node {
         self.place_groups().await;
         loop {
             if let Some(map) = self.newer_map(self.any_contact(stored.as_ref(), &contacts)).await {
+                if let Err(fault) = self.levels.adopt(map.level).await {
+                    return drop(self.stop(fault));
+                }
                 tracing::info!(version = map.version, "the cluster map has changed");
                 self.env.revocations().add(&map.revoked);
                 self.news.send_replace(codec::encode(&map).into());
@@ -46,13 +49,17 @@ impl Node {
     async fn give_back_map(&self) {
         let map = self.map();
         let leads = self.host.seats().borrow().get(&GroupId::Registry).is_some_and(|it| it.leading);
-        let if_older = |own: &ClusterMap| (own.version < map.version).then(|| own.revoked.clone());
+        let if_older = |own: &ClusterMap| {
+            (own.version < map.version).then(|| (own.revoked.clone(), own.level))
+        };
         if leads
-            && let Ok(Some(revoked)) = self.read(TheRegistry, |it, _, _| Ok(if_older(it.map())))
+            && let Ok(Some((revoked, level))) =
+                self.read(TheRegistry, |it, _, _| Ok(if_older(it.map())))
         {
             let mut map = (*map).clone();
             // The backup has these from another history than the map's. The registry takes no map without them.
-            if !map.revoked.is_superset(&revoked) {
+            if !map.revoked.is_superset(&revoked) || map.level < level {
+                map.level = map.level.max(level);
                 map.revoked.extend(revoked);
                 map.version += 1;
             }

@@ -11,7 +11,6 @@ use tidewater_net::{Context, Env, Peer, Peers};
 use tidewater_protocol::node::{DataDisk, Past};
 use tidewater_protocol::{
     ClusterMap, GroupId, NodeId, NodeKind, RegionId, RpcError, ShardCount, ShardId, Time, User,
-    codec,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +25,7 @@ use crate::fetcher::{Admission, Fetcher};
 use crate::gate::WriteGate;
 use crate::holds::Holds;
 use crate::layouts::FoundSpans;
+use crate::levels::{self, Levels, Logged};
 use crate::machine::{Group, Machine};
 use crate::open_files::OpenFiles;
 use crate::pace::Pace;
@@ -58,6 +58,7 @@ pub struct Node {
     pub shards: ShardCount,
     pub host: Host<Machine>,
     pub leaders: Leaders,
+    pub levels: Arc<Levels>,
     pub paths: KnownPaths,
     pub ancestors: AncestorCache,
     pub found_spans: FoundSpans,
@@ -100,6 +101,7 @@ pub struct Node {
 
 impl Node {
     pub async fn start(env: &Env, config: &Config, disks: Disks) -> Result<Node, StartError> {
+        env.release().newest.admit(disks.identity.level())?;
         let transition = Transition::load(&disks)?;
         let (id, map) = (config.node, Arc::new(transition.first_map(&config.map)));
         env.observe_epoch(map.epoch);
@@ -107,6 +109,11 @@ impl Node {
         let own = map.nodes.get(&id).filter(|node| node.kind == NodeKind::Meta);
         let own =
             own.ok_or_else(|| StartError::Config(format!("the map has no metadata node {id}")))?;
+        let levels = Arc::new(Levels::new(env, disks.identity.clone(), map.shards));
+        let explain = |fault: KvError| {
+            levels.too_old.get().map_or(fault.into(), |&it| StartError::TooOld(it))
+        };
+        levels.adopt(map.level).await.map_err(explain)?;
 
         let shown = transition.shown_as_primary(own.region);
         let host_config = map::host_config(config, &map, &transition);
@@ -116,14 +123,17 @@ impl Node {
         );
         let followed_leaps = FollowedLeaps::load(&*disks.store)?;
         let (founding, fault) = (config.map.clone(), watch::Sender::new(None));
-        let load = move |group, state: &dyn State| Machine::load(group, &founding, state);
+        let of_groups = levels.clone();
+        let load =
+            move |group, state: &dyn State| Machine::load(group, &founding, &of_groups, state);
         Ok(Node {
             env: env.clone(),
             id,
             region: own.region,
             primary: map.primary,
             shards: map.shards,
-            host: Host::start(env, host_config, disks, &peers, load).await?,
+            host: Host::start(env, host_config, disks, &peers, load).await.map_err(explain)?,
+            levels,
             leaders: Leaders::default(),
             paths: KnownPaths::new(config.limits.cache_bytes / 3),
             ancestors: AncestorCache::new(config.limits.cache_bytes / 8),
@@ -289,8 +299,14 @@ impl Node {
         group: G,
         command: &G::Command,
     ) -> Result<G::Output, RpcError> {
-        let dated = codec::encode(&(self.date_offset(), command));
-        let (output, _) = self.host.propose_by(round, group.id(), dated.into()).await?;
+        let in_force = self.map.read().level;
+        let raise_to = self.levels.raise_for(group.id(), in_force);
+        let logged = Logged { offset: self.date_offset(), command, raise_to };
+        let entry = match logged.encode(in_force) {
+            Ok(entry) => entry,
+            Err(needs) => return Err(Box::pin(levels::refusal(self, needs)).await),
+        };
+        let (output, _) = self.host.propose_by(round, group.id(), entry.into()).await?;
         Ok(G::output(output))
     }
 

@@ -258,6 +258,16 @@ impl Node {
             Some(seat) if seat.leader == Some(self.id) => seat.term,
             seat => return Err(RpcError::NotLeader { hint: seat.and_then(|seat| seat.leader) }),
         };
+        // A level that no server knows would stop them all for good.
+        if map.level > self.levels.marked()
+            && map.level > self.read(TheRegistry, |it, _, _| Ok(it.map().level))?
+        {
+            let reason = format!(
+                "not every server is ready for {}; run `tidewater admin finalize`",
+                map.level
+            );
+            return Ok(Err(BadMap::Invalid(reason)));
+        }
         match self.propose(TheRegistry, &Command::ChangeMap { map, term }).await? {
             Output::MapSet(result) => Ok(result),
             other => unreachable!("a new map is answered with its result, not {other:?}"),

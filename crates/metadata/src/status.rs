@@ -9,7 +9,7 @@ use tidewater_protocol::node::{
     Hello, NodeStatus, ReplicaStatus, SetTrust, Status, TakeNumber, Welcome,
 };
 
-use crate::machine::Machine;
+use crate::machine::Kind;
 use crate::node::Node;
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
@@ -44,8 +44,8 @@ impl Node {
         disk.is_stalled |= statuses.iter().any(|status| status.is_disk_hung);
         let replicas = statuses.into_iter().filter_map(|status| {
             let (mut oldest_intent, mut oldest_copy, mut lost_files) = (None, None, 0);
-            let work = self.host.read(status.group, |machine, state, _| match machine {
-                Machine::Shard(shard) => {
+            let work = self.host.read(status.group, |machine, state, _| match &machine.kind {
+                Kind::Shard(shard) => {
                     oldest_intent = shard.oldest_intent();
                     lost_files = shard.files().lost_files(self.region);
                     let uncopied = shard.files().uncopied(state, self.region).ok()?;
@@ -55,10 +55,8 @@ impl Node {
                     }
                     Some((shard.intents(), shard.files().backlog_bytes().to_vec(), uncopied))
                 }
-                Machine::Coordinator(coordinator) => {
-                    Some((coordinator.unsettled(), Vec::new(), 0..0))
-                }
-                Machine::Registry(_) => Some((0, Vec::new(), 0..0)),
+                Kind::Coordinator(coordinator) => Some((coordinator.unsettled(), Vec::new(), 0..0)),
+                Kind::Registry(_) => Some((0, Vec::new(), 0..0)),
             });
             let (pending, backlog_bytes, uncopied) =
                 if status.diverged { work.ok().flatten().unwrap_or_default() } else { work.ok()?? };

@@ -68,7 +68,12 @@ impl Node {
     /// Hands a request to the driver, and waits for its decision.
     pub async fn transact(&self, request: Mutate, round: Option<Instant>) -> Reply {
         self.require_leader(GroupId::Coordinator)?;
-        if codec::size(&request) > MAX_REQUEST_BYTES {
+        let (bytes, needs) = codec::level_needed_by(|| codec::size(&request));
+        // Its log entries are shared with other requests, so it must be refused before those are made.
+        if needs > self.map.read().level {
+            return Err(Box::pin(crate::levels::refusal(self, needs)).await);
+        }
+        if bytes > MAX_REQUEST_BYTES {
             return Err(RpcError::Malformed("the request is too long".into()));
         }
         let new_dir = self.new_dir_id(&request.op);

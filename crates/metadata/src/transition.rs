@@ -225,6 +225,7 @@ impl<'a> Acceptor<'a> {
         }
         if map.region_state(self.node.region).takes_part() && map.nodes.contains_key(&self.node.id)
         {
+            self.node.levels.adopt(map.level).await.map_err(|fault| self.node.stop(fault))?;
             tracing::warn!(
                 primary = map.region_name(map.primary),
                 "the primary region has changed"

@@ -75,6 +75,7 @@ impl World {
             revoked: Default::default(),
             primary: Default::default(),
             epoch: Default::default(),
+            level: Default::default(),
         };
         let heartbeat = |node| {
             let empty = |number| DiskReport::empty(DiskId(claim(node, number)), DISK_BYTES);

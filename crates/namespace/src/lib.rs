@@ -36,6 +36,7 @@ mod table;
 pub mod coordinator;
 mod inspection;
 mod key;
+pub mod level;
 mod locks;
 pub mod manifest;
 mod outcomes;

@@ -15,6 +15,9 @@ use tidewater_protocol::inspect::Row;
 use crate::Inspection;
 use crate::key::{Key, TYPICAL_KEY_BYTES};
 
+/// Every state machine has this table.
+const LEVEL_TAG: u8 = b'~';
+
 /// Rows from keys `K` to values `V`.
 pub struct Table<K, V> {
     tag: u8,
@@ -43,7 +46,13 @@ impl<V: Serialize + DeserializeOwned> Value for V {
 impl<K: Key, V: Value> Table<K, V> {
     /// The table stored under `tag`, which no other table of the same state machine may have.
     pub const fn new(tag: u8) -> Self {
+        assert!(tag != LEVEL_TAG);
         Table { tag, row: PhantomData }
+    }
+
+    /// The table of a group's [level](crate::level).
+    pub const fn of_level() -> Self {
+        Table { tag: LEVEL_TAG, row: PhantomData }
     }
 
     /// A table whose rows are cached in runs: all those together whose keys begin with the same id.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::task::{Context, Poll};
 
+use tidewater_protocol::upgrade::Release;
 use tidewater_protocol::{Date, PrimaryEpoch};
 use tokio::sync::oneshot;
 
@@ -17,12 +18,18 @@ pub struct Env {
     platform: Arc<dyn Platform>,
     revocations: Arc<Revocations>,
     epoch: Arc<AtomicU16>,
+    release: Arc<Release>,
 }
 
 impl Env {
     /// Runs on the given platform.
     pub fn new(platform: Arc<dyn Platform>) -> Env {
-        Env { platform, revocations: Arc::default(), epoch: Arc::default() }
+        Env {
+            platform,
+            revocations: Arc::default(),
+            epoch: Arc::default(),
+            release: Release::own().into(),
+        }
     }
 
     /// Runs on the current tokio runtime and real sockets, with the file's credential and routes.
@@ -35,7 +42,18 @@ impl Env {
             platform: Arc::new(RealPlatform::new(file, revocations.clone())?),
             revocations,
             epoch: Arc::default(),
+            release: Release::own().into(),
         })
+    }
+
+    /// The same machine, for a server that is of `release`.
+    pub fn of_release(self, release: Release) -> Env {
+        Env { release: release.into(), ..self }
+    }
+
+    /// The build that this process runs.
+    pub fn release(&self) -> &Release {
+        &self.release
     }
 
     /// Runs a task until it ends by itself.

@@ -122,7 +122,8 @@ fn record(
 ) -> Result<EpochRecord, Refusal> {
     lost.retain(|&it| old.region_state(it).takes_part());
     let epoch = PrimaryEpoch(old.epoch.0 + 1);
-    let mut map = ClusterMap { version: old.version + 1, primary, epoch, ..old.clone() };
+    let next = old.successor().map_err(|too_old| Refusal::Invalid(too_old.to_string()))?;
+    let mut map = ClusterMap { primary, epoch, ..next };
     lost.iter().for_each(|it| map.regions[usize::from(it.0)].state = RegionState::Lost);
     map.validate().map_err(Refusal::Invalid)?;
     map.version = map.version_in(epoch.term_at(Date(0)));

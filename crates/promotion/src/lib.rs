@@ -268,6 +268,8 @@ impl Operator {
         let nodes = Vec::from_iter(nodes.map(|(id, _)| id));
         let mut standings = self.ask(nodes.iter(), &GetStanding(Time::MAX)).await;
         self.learn(&mut standings);
+        // A program that could not write the next map must find that out before it fences anything.
+        self.map.successor().map_err(|too_old| Refusal::Invalid(too_old.to_string()))?;
         match standings.values().any(|it| it.is_deposed) {
             true => {
                 Err(Refusal::Invalid("another region has been promoted without this one".into()))

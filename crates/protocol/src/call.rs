@@ -106,6 +106,10 @@ methods! {
     250 GetBusiest: Admin,
     251 GetAncestors: Admin,
 
+    // Upgrades, at a node of either kind.
+    252 GetRelease: Reader,
+    253 MarkLevel: Admin,
+
     // Leave to send datagrams, from any metadata node.
     106 GetTicket: Reader,
 

@@ -124,7 +124,13 @@ mod tests {
     use crate::Access;
     use crate::read::FileStat;
 
-    /// It fails if an entry gains an added field, whose trailer would land in the middle of the message.
+    #[test]
+    fn an_entry_has_no_added_field() {
+        let samples = tidewater_formats::Samples::default().of::<Listed>().to_string();
+        let advice = "its trailer would land in the middle of a message, so `Entries` must not send such a page packed";
+        assert_eq!(samples.lines().find(|line| line.contains(" field ")), None, "{advice}");
+    }
+
     #[test]
     fn packed_entries_are_sent_and_veiled_as_plain_ones_are() {
         let user: User = example();

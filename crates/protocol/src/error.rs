@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::format::Level;
 use crate::{NodeId, Time};
 
 /// A definite no. It is an answer like any other: it has a time, and a repeated request gets it again.
@@ -137,6 +138,8 @@ pub enum RpcError {
     /// Like `Busy`, from a node that says when to come back.
     #[error("the node is overloaded")]
     Deferred { pause_ms: u16 },
+    #[error("that needs {needs}: upgrade every server, and then run `tidewater admin finalize`")]
+    NotFinalized { needs: Level },
 }
 
 impl RpcError {
@@ -153,6 +156,7 @@ impl RpcError {
                 | RpcError::Forbidden
                 | RpcError::Untrusted(_)
                 | RpcError::Malformed(_)
+                | RpcError::NotFinalized { .. }
                 | RpcError::LaterRelease { is_transient: false, .. }
         )
     }

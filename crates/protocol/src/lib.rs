@@ -55,6 +55,7 @@ mod time;
 pub mod transition;
 pub mod txn;
 pub mod unfinished;
+pub mod upgrade;
 pub mod upkeep;
 mod veil;
 mod version;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Added;
+use crate::format::{Level, TooOld};
 use crate::rack::check_rack;
 use crate::registry::StoragePolicy;
 use crate::{ClusterId, GroupId, NodeId, PrimaryEpoch, RegionId, Role, Serial, ShardCount};
@@ -36,6 +37,9 @@ pub struct ClusterMap {
     /// How often that has changed.
     #[serde(default, with = "Added::<181>")]
     pub epoch: PrimaryEpoch,
+    /// What the cluster may store. Only `admin finalize` raises it, and nothing lowers it.
+    #[serde(default, with = "Added::<4300>")]
+    pub level: Level,
 }
 
 /// One region.
@@ -142,6 +146,13 @@ impl ClusterMap {
     pub fn version_in(&self, term: u64) -> u64 {
         let upper = term - term % ClusterMap::ORDINALS;
         self.version.max(upper.saturating_add(ClusterMap::ordinal(self.version).into()))
+    }
+
+    /// A copy under the next version, to be changed and sent back. There is none if the map is of a later level, since
+    /// this program has dropped the fields that it does not know.
+    pub fn successor(&self) -> Result<ClusterMap, TooOld> {
+        Level::NEWEST.admit(self.level)?;
+        Ok(ClusterMap { version: self.version + 1, ..self.clone() })
     }
 
     /// The id of every region that is neither retired nor lost.
@@ -273,4 +284,11 @@ impl GroupId {
             GroupId::Coordinator | GroupId::Registry => 0,
         }
     }
+}
+
+#[test]
+fn a_map_of_a_later_level_cannot_be_changed() {
+    let map = |level| ClusterMap { level, version: 7, ..tidewater_formats::example() };
+    assert_eq!(map(Level::NEWEST).successor().map(|it| it.version), Ok(8));
+    assert!(map(Level(Level::NEWEST.0 + 1)).successor().is_err());
 }

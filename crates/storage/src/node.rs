@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tidewater_blocks::{Disk, FileSystem, LocalDirectory, OpenError, Usage};
 use tidewater_net::Env;
 use tidewater_protocol::block::{BlockId, BlockServiceError};
+use tidewater_protocol::format::Level;
 use tidewater_protocol::generation::Generation;
 use tidewater_protocol::{ClusterId, DiskId, RegionId, Time, VolumeId};
 use tokio::sync::Semaphore;
@@ -76,7 +77,8 @@ impl DiskConfig {
 
     async fn open(&self, env: &Env, cluster: ClusterId) -> Result<Disk, OpenError> {
         let (files, fresh, cap_bytes) = (self.files.clone(), DiskId(env.random()), self.cap_bytes);
-        env.blocking(move || Disk::open(files, cluster, fresh, cap_bytes)).await
+        let newest = env.release().newest;
+        env.blocking(move || Disk::open_up_to(newest, files, cluster, fresh, cap_bytes)).await
     }
 }
 
@@ -242,6 +244,11 @@ impl Storage {
         let mut disks: Vec<_> = self.drives().map(|drive| drive.disk.id()).collect();
         disks.sort_unstable();
         disks
+    }
+
+    /// The [level](Disk::level) of one of [`Storage::disks`].
+    pub fn level(&self, disk: DiskId) -> Level {
+        self.disk(disk).level()
     }
 
     /// The generation of one of [`Storage::disks`].

@@ -1,10 +1,14 @@
-//! Checks that today's types still read what each release stored.
+//! Checks that today's types still read what each release stored, and at its level store nothing else.
 //!
-//! Each sample of a released version must be among today's, under its own name or a new one. Samples may be added.
+//! Each sample of a released version must be among today's, under its own name or a new one. A sample may be
+//! added only from a later level on.
 
 use std::collections::BTreeSet;
 use std::fs;
 
+use tidewater_protocol::format::Level;
+
+use crate::tracer::FROM_LEVEL;
 use crate::{Format, directory, golden};
 
 /// In a released version's directory: the samples that are no longer read as they were, each with the reason.
@@ -27,8 +31,24 @@ pub fn check(format: Format, name: &str, samples: &str) -> Vec<String> {
         problems.extend(lost.map(|line| {
             format!("{version} stored this, and it is no longer read so (see formats/README.md):\n  {line}")
         }));
+        let first = match format {
+            Format::Disk => Level::FIRST.disk_format(),
+            _ => Level::FIRST.metadata_format(),
+        };
+        let number: u32 = version[kind.len()..].parse().expect("a version ends in its number");
+        let early = number.checked_sub(first).map(|level| too_early(&released, level, samples));
+        problems.extend(early.into_iter().flatten().map(|line| {
+            format!("{version} cannot read this, so it must be within a `Since` of a later level (see formats/README.md):\n  {line}")
+        }));
     }
     problems
+}
+
+/// The `samples` that could be stored at `level`, and that the release of that level lacks.
+fn too_early(released: &str, level: u32, samples: &str) -> Vec<String> {
+    let level_of = |line: &str| line.rsplit_once(FROM_LEVEL).and_then(|it| it.1.parse().ok());
+    let allowed: Vec<_> = samples.lines().filter(|line| level_of(line) <= Some(level)).collect();
+    lost(&allowed.join("\n"), released).into_iter().map(String::from).collect()
 }
 
 /// The lines of `released` that `samples` have under no name.
@@ -133,4 +153,51 @@ fn a_type_that_converts_its_old_layout_reads_old_bytes_and_loses_no_sample() {
     assert_eq!(codec::decode(&codec::encode(&Today(1 << 40))), Ok(Today(1 << 40)));
     assert_eq!(lost(&samples::<Released>(), &samples::<Today>()), [""; 0]);
     assert_eq!(lost(&samples::<Released>(), &samples::<u64>()).len(), 2);
+}
+
+#[test]
+fn what_a_release_lacks_must_be_within_a_since_of_a_later_level() {
+    use serde::{Deserialize, Serialize};
+    use tidewater_protocol::codec::{Added, Since};
+
+    #[derive(PartialEq, Serialize, Deserialize)]
+    enum Colour {
+        Red,
+        Grey(u8),
+    }
+    /// The samples of a release with these further fields, variants and tables.
+    macro_rules! release {
+        ({$($field:tt)*} {$($variant:tt)*} $($table:ty)?) => {{
+            #[derive(Serialize, Deserialize)]
+            struct File { size: u8, $($field)* }
+            #[derive(Serialize, Deserialize)]
+            enum Command { Save(File), Keep(Since<1, File>), $($variant)* }
+            crate::Samples::default().of::<Command>()$(.after::<$table>("ROWS", b"r"))?.to_string()
+        }};
+    }
+    let released = release!({} {});
+    for (today, is_safe) in [
+        (release!({} {}), true),
+        (
+            release!({ #[serde(default, with = "Added::<1>")] new: Option<Since<2, Colour>> } {}),
+            true,
+        ),
+        (
+            release!({ #[serde(default, with = "Added::<1>")] new: Option<Since<1, Colour>> } {}),
+            false,
+        ),
+        (release!({ #[serde(default, with = "Added::<1>")] new: u8 } {}), false),
+        (release!({} { Paint(u8, Since<2, Colour>) }), true),
+        (release!({} { Paint(Since<2, (File, Colour)>) }), true),
+        (release!({} { Paint(Option<Since<2, Colour>>) }), false),
+        (release!({} { Paint }), false),
+        (release!({} {} Since<2, Colour>), true),
+        (release!({} {} Vec<Since<2, Colour>>), false),
+        (release!({} {} u8), false),
+    ] {
+        assert_eq!(lost(&released, &today), [""; 0]);
+        assert_eq!(too_early(&released, 1, &today).is_empty(), is_safe, "{today}");
+    }
+    let moved = released.replace("Since<1", "Since<2").replace("level 1", "level 2");
+    assert!(!lost(&released, &moved).is_empty(), "a released level has changed");
 }

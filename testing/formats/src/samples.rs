@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::tracer::trace;
+use crate::tracer::{FROM_LEVEL, suffix, trace};
 
 /// A longer sample is shown by its start, its length and its hash.
 const MAX_SHOWN_BYTES: usize = 1024;
@@ -47,6 +47,11 @@ impl Samples {
         self
     }
 
+    /// Like [`Samples::bytes`], with the caller's word that they are stored only from `level` on.
+    pub fn bytes_since(&mut self, level: u16, name: &str, bytes: impl AsRef<[u8]>) -> &mut Self {
+        self.bytes(&format!("{name}{}", suffix(level)), bytes)
+    }
+
     /// Adds text that is part of a format, such as the name of a file.
     pub fn text(&mut self, name: &str, text: &str) -> &mut Self {
         let module = self.module.trim_start_matches("tidewater_");
@@ -67,7 +72,9 @@ impl Samples {
             1..=MAX_SHOWN_BYTES => hex(bytes),
             len => format!("{}.. {len} bytes, xxh3 {:032x}", hex(&bytes[..64]), xxh3_128(bytes)),
         };
-        self.lines.insert(format!("{} = {shown}", name.trim_start_matches("tidewater_")));
+        // The level goes with the bytes, so that a change of it does not pass for a new name.
+        let (name, level) = name.split_at(name.find(FROM_LEVEL).unwrap_or(name.len()));
+        self.lines.insert(format!("{} = {shown}{level}", name.trim_start_matches("tidewater_")));
     }
 }
 

@@ -17,6 +17,9 @@ use tidewater_protocol::codec;
 /// Only a type that contains itself is nested this deeply.
 const MAX_DEPTH: usize = 64;
 
+/// Ends the shape of what is never encoded without a [`codec::Since`], and is followed by the level of that.
+pub const FROM_LEVEL: &str = " from level ";
+
 /// The shape of a type or of one variant, and the bytes of a value.
 pub type Line = (String, Vec<u8>);
 
@@ -24,7 +27,8 @@ pub type Line = (String, Vec<u8>);
 pub fn trace<T: Serialize + DeserializeOwned>() -> Vec<Line> {
     let mut tracer = Tracer::default();
     tracer.run::<T>(Vec::new());
-    let whole = (short_name(type_name::<T>()), tracer.bytes.clone());
+    let name = short_name(type_name::<T>());
+    let whole = (format!("{name}{}", suffix(level_of(&name))), tracer.bytes.clone());
     while let Some(choices) = tracer.pending.pop() {
         tracer.run::<T>(choices);
     }
@@ -35,6 +39,16 @@ pub fn trace<T: Serialize + DeserializeOwned>() -> Vec<Line> {
 /// A value of `T` whose numbers all differ, so that its bytes show their order.
 pub fn example<T: Serialize + DeserializeOwned>() -> T {
     Tracer { step: 1, ..Tracer::default() }.run(Vec::new())
+}
+
+/// The level of the type with that short name if it is a [`codec::Since`], and otherwise zero.
+fn level_of(name: &str) -> u16 {
+    let level = name.strip_prefix("Since<").and_then(|rest| rest.split_once(','));
+    level.map_or(0, |(level, _)| level.parse().expect("its first parameter is a number"))
+}
+
+pub fn suffix(level: u16) -> String {
+    if level == 0 { String::new() } else { format!("{FROM_LEVEL}{level}") }
 }
 
 /// A type's name without any paths.
@@ -58,7 +72,7 @@ struct Tracer {
     enums_met: usize,
     /// The choices that lead to variants which have yet to be tried.
     pending: Vec<Vec<u32>>,
-    known: BTreeSet<String>,
+    known: BTreeSet<(String, u16)>,
     lines: Vec<Line>,
     /// The encoding of all that this run has answered.
     bytes: Vec<u8>,
@@ -67,6 +81,8 @@ struct Tracer {
     raise: u8,
     /// Whether the last field was an added one, which has no place in its type's shape.
     was_added: bool,
+    /// The highest level of any `Since` around the value that is being made.
+    level: u16,
     depth: usize,
 }
 
@@ -91,9 +107,12 @@ impl Tracer {
 
     /// Keeps the bytes from `start` on, if this is the first value of that name. All enums within the
     /// first have their first variants, so its bytes do not depend on where it was met.
-    fn note(&mut self, name: String, fields: &str, start: usize) {
-        if self.known.insert(name.clone()) {
-            self.lines.push((name + fields, self.bytes[start..].to_vec()));
+    ///
+    /// `own_level` is that of a `Since` which the value always holds.
+    fn note(&mut self, name: String, fields: &str, own_level: u16, start: usize) {
+        if self.known.insert((name.clone(), self.level)) {
+            let shape = name + fields + &suffix(self.level.max(own_level));
+            self.lines.push((shape, self.bytes[start..].to_vec()));
         }
     }
 
@@ -101,7 +120,7 @@ impl Tracer {
         let at = self.enums_met;
         self.enums_met += 1;
         self.choices.resize(self.choices.len().max(at + 1), 0);
-        if self.known.insert(name.to_owned()) {
+        if self.known.insert((name.to_owned(), self.level)) {
             let others = (1..variants as u32).map(|other| [&self.choices[..at], &[other]].concat());
             self.pending.extend(others);
         }
@@ -131,6 +150,10 @@ impl Parts<'_> {
         let is_added = std::mem::take(&mut self.tracer.was_added);
         self.types.push((!is_added).then(|| short_name(type_name::<S::Value>())));
         value
+    }
+
+    fn level(&self) -> u16 {
+        self.types.iter().flatten().map(|name| level_of(name)).max().unwrap_or(0)
     }
 
     fn shape(&self) -> String {
@@ -283,7 +306,7 @@ impl<'de> de::Deserializer<'de> for &mut Tracer {
         _: &str,
         visitor: V,
     ) -> Result<V::Value, Error> {
-        self.note(path_of::<V::Value>(), "", self.bytes.len());
+        self.note(path_of::<V::Value>(), "", 0, self.bytes.len());
         visitor.visit_unit()
     }
 
@@ -293,13 +316,20 @@ impl<'de> de::Deserializer<'de> for &mut Tracer {
         visitor: V,
     ) -> Result<V::Value, Error> {
         if name != codec::ADDED_FIELD {
-            return self.deserialize_tuple_struct(name, 1, visitor);
+            let outer = self.level;
+            self.level = outer.max(level_of(&short_name(type_name::<V::Value>())));
+            let value = self.visit_struct(1, &[], visitor);
+            self.level = outer;
+            return value;
         }
         // It gets a line of its own, and leaves the bytes of its type as they were.
         let field = (&visitor as &dyn de::Expected).to_string();
         let (start, raise) = (self.bytes.len(), self.raise);
         let default = visitor.visit_some(&mut *self)?;
-        self.note(format!("{field} then {}", short_name(type_name::<V::Value>())), "", start);
+        // `None` is the default, and so is never written.
+        let of = short_name(type_name::<V::Value>());
+        let level = of.strip_prefix("Option<").map_or(0, level_of);
+        self.note(format!("{field} then {of}"), "", level, start);
         self.bytes.truncate(start);
         (self.raise, self.was_added) = (raise, true);
         Ok(default)
@@ -334,8 +364,8 @@ impl<'de> de::Deserializer<'de> for &mut Tracer {
         self.emit(index);
         let mut parts = self.parts(0);
         let value = visitor.visit_enum(Variant(index, &mut parts))?;
-        let shape = parts.shape();
-        self.note(format!("{name}::{}", variants[index as usize]), &shape, start);
+        let (shape, level) = (parts.shape(), parts.level());
+        self.note(format!("{name}::{}", variants[index as usize]), &shape, level, start);
         Ok(value)
     }
 
@@ -360,8 +390,8 @@ impl Tracer {
         let start = self.bytes.len();
         let mut parts = Parts { names, ..self.parts(len) };
         let value = visitor.visit_seq(&mut parts)?;
-        let shape = parts.shape();
-        self.note(path_of::<V::Value>(), &shape, start);
+        let (shape, level) = (parts.shape(), parts.level());
+        self.note(path_of::<V::Value>(), &shape, level, start);
         Ok(value)
     }
 }

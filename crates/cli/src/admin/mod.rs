@@ -3,6 +3,7 @@
 mod bootstrap;
 mod credentials;
 mod disks;
+mod finalize;
 mod health;
 mod lost_files;
 mod nodes;
@@ -34,7 +35,7 @@ const CALL_PATIENCE: Duration = Duration::from_secs(3);
 /// How often a command starts, if each time the map is changed under it.
 const MAX_STARTS: usize = 5;
 
-/// Add, drain, replace and remove nodes and disks, change the primary, retire regions, revoke credentials, and change settings
+/// Add, drain, replace and remove nodes and disks, change the primary, retire regions, revoke credentials, change settings, and finalize an upgrade
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin drain east-storage-3")]
 pub struct Admin {
@@ -61,6 +62,7 @@ enum Command {
     Vouch(nodes::Vouch),
     Set(settings::Set),
     WaitHealthy(health::WaitHealthy),
+    Finalize(finalize::Finalize),
     Credentials(credentials::Credentials),
     Revoke(credentials::Revoke),
     Renew(credentials::Renew),
@@ -106,6 +108,7 @@ impl Command {
             Command::Vouch(command) => change(options, async |it| command.run(it).await).await,
             Command::Set(command) => change(options, async |it| command.run(it).await).await,
             Command::WaitHealthy(command) => command.run(options).await,
+            Command::Finalize(command) => change(options, async |it| command.run(it).await).await,
             Command::Credentials(command) => {
                 change(options, async |it| command.run(it).await).await
             }
@@ -134,7 +137,7 @@ impl Cluster<'_> {
     async fn next_map(&self) -> Result<ClusterMap> {
         let versions = self.client.status().await?.nodes.into_values().map(|node| node.map_version);
         let map = self.map_of_version(versions.max().unwrap_or(0)).await?;
-        Ok(ClusterMap { version: map.version + 1, ..map })
+        Ok(map.successor().map_err(Exit::no)?)
     }
 
     /// Returns once the change is in force, or the one that got in first, so that the next command

@@ -4,6 +4,7 @@ mod primary;
 mod racks;
 mod storage;
 mod troubles;
+mod upgrade;
 
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use futures::future::join_all;
 use serde::Serialize;
+use tidewater_client::upgrade::Servers;
 use tidewater_client::{Client, ClusterStatus};
 use tidewater_protocol::node::MarkFound;
 use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId};
@@ -18,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use self::storage::Storage;
 use self::troubles::{Trouble, Verdict};
+use self::upgrade::Upgrade;
 use crate::options::Options;
 use crate::output::{self, count, or_dash};
 use crate::times::in_words;
@@ -33,7 +36,7 @@ pub struct Status {
     /// Also list every region and metadata node
     #[arg(short, long)]
     verbose: bool,
-    /// Print {"verdict", "troubles", "trust_marks", "coordinator", "registry", "shards", "regions", "nodes"}. What is unknown is null
+    /// Print {"verdict", "troubles", "trust_marks", "upgrade", "coordinator", "registry", "shards", "regions", "nodes"}. What is unknown is null
     #[arg(long)]
     json: bool,
 }
@@ -44,6 +47,7 @@ struct Report<'a> {
     troubles: Vec<Trouble>,
     cluster: String,
     trust_marks: bool,
+    upgrade: Upgrade,
     coordinator: Group<'a>,
     registry: Group<'a>,
     shards: Vec<Group<'a>>,
@@ -96,8 +100,11 @@ impl Status {
     pub async fn run(self, options: &Options) -> Result<()> {
         let client = options.reader_anywhere().await?;
         let map = client.map();
-        let (status, storage) = ask(&client).await?;
-        let report = Report::new(&status, troubles::find(&status, &storage));
+        let servers = Servers::new(&client, &map);
+        let (asked, releases) = tokio::join!(ask(&client), servers.releases());
+        let (status, storage) = asked?;
+        let upgrade = Upgrade::new(&client.map(), &releases);
+        let report = Report::new(&status, troubles::find(&status, &storage), upgrade);
         if self.json {
             return output::json(&report);
         }
@@ -143,7 +150,7 @@ async fn ask_once(client: &Client) -> tidewater_client::Result<(ClusterStatus, V
 }
 
 impl<'a> Report<'a> {
-    fn new(status: &'a ClusterStatus, troubles: Vec<Trouble>) -> Report<'a> {
+    fn new(status: &'a ClusterStatus, troubles: Vec<Trouble>, upgrade: Upgrade) -> Report<'a> {
         let map = &status.map;
         let group = |id, group| {
             let leader = status.leader(group).and_then(|leader| map.nodes.get(&leader));
@@ -155,6 +162,7 @@ impl<'a> Report<'a> {
             troubles,
             cluster: map.cluster.to_string(),
             trust_marks: status.trust().is_on,
+            upgrade,
             coordinator: group(None, GroupId::Coordinator),
             registry: group(None, GroupId::Registry),
             shards: map.shards.all().map(|shard| group(Some(shard.0), shard.into())).collect(),
@@ -185,7 +193,8 @@ impl<'a> Report<'a> {
         });
         let trust = "--trust-marks is on: never restore a metadata machine from an image.";
         let trust = self.trust_marks.then(|| trust.into());
-        output::lines([verdict].into_iter().chain(troubles).chain(scrub).chain(trust))
+        let notes = scrub.into_iter().chain(trust).chain(self.upgrade.lines());
+        output::lines([verdict].into_iter().chain(troubles).chain(notes))
     }
 
     fn print_tables(&self) -> Result<()> {

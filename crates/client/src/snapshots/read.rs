@@ -177,7 +177,12 @@ impl<'a> SnapshotWalk<'a> {
             self.cache.forget_names();
         }
         let page = page.map_err(|no| self.no(no))?;
-        let stretches: Vec<Stretch> = codec::decode(&page).unwrap_or_default();
+        let stretches: Vec<Stretch> = match codec::decode_message(&page) {
+            Err(error) if error.may_be_newer() => {
+                return Err(Error::Config(format!("{error}; upgrade this program")));
+            }
+            decoded => decoded.unwrap_or_default(),
+        };
         let stretches: Vec<_> = stretches.into_iter().map(Arc::new).collect();
         self.cache.add_page(&stretches, page.len());
         let wanted = stretches.into_iter().find(|stretch| stretch.covers(dir, position));

@@ -20,13 +20,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidewater_kv::{CorruptionGuard, DiskStore, KvError, Source};
-use tidewater_protocol::format::OLDEST_METADATA_FORMAT;
+use tidewater_protocol::format::{Level, METADATA_FORMAT, OLDEST_METADATA_FORMAT};
 use tidewater_protocol::node::DataDisk;
 use tidewater_protocol::{ClusterId, GroupId, NodeId};
 
 use crate::layout::{Checkpoint, checkpoint_key};
 use crate::{Disks, Log};
-use identity::{FORMAT, check_identity};
+use identity::IdentityFile;
 use lock::Lock;
 pub use log::{FileLog, WalConfig};
 
@@ -46,7 +46,7 @@ pub enum OpenError {
     InUse(PathBuf),
     #[error("{} belongs to {found}, not to {expected}; give each node a directory of its own", .directory.display())]
     NotOurs { directory: PathBuf, found: String, expected: String },
-    #[error("{} has format {found}, but this program only knows formats {OLDEST_METADATA_FORMAT} to {FORMAT}; run the release that wrote it", .directory.display())]
+    #[error("{} has format {found}, but this program only knows formats {OLDEST_METADATA_FORMAT} to {METADATA_FORMAT}; run the release that wrote it", .directory.display())]
     UnknownFormat { directory: PathBuf, found: String },
     #[error("{} is not Tidewater's, and holds `{stray}`; give the node an empty directory", .directory.display())]
     Occupied { directory: PathBuf, stray: String },
@@ -72,7 +72,8 @@ pub fn open(
     fs::create_dir_all(directory).map_err(at(directory))?;
     check_unoccupied(directory)?;
     let lock = Arc::new(Lock::take(directory)?);
-    check_identity(directory, &format!("node {node} of cluster {cluster}"))?;
+    let owner = format!("node {node} of cluster {cluster}");
+    let identity = Arc::new(IdentityFile::open(directory, &owner, Level::NEWEST)?);
     let ([log_ward, store], ring) = (wards(directory), WalConfig::of(log_bytes));
     let mut log = FileLog::open_with_gaps(log_ward.clone(), lock.clone(), ring)?;
     let logged: Vec<_> = log.recover()?.records.into_iter().map(|(group, _)| group).collect();
@@ -88,6 +89,7 @@ pub fn open(
         store: Arc::new(store),
         log: Arc::new(log),
         high_water: Arc::new(high_water::MarkFiles::open(mark_dir, cluster, node)?),
+        identity,
     };
     sync_with_parent(directory).map_err(at(directory))?;
     Ok(disks)

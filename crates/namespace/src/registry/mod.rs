@@ -191,6 +191,9 @@ fn check_successor(old: &ClusterMap, new: &ClusterMap) -> Result<(), String> {
     if new.region_ids().any(|id| old.region_state(id) == RegionState::Retired) {
         return Err("a region that was retired stays so".into());
     }
+    if new.level < old.level {
+        return Err("an upgrade that was finalized stays so".into());
+    }
     if !new.revoked.is_superset(&old.revoked) {
         return Err("a credential that was revoked stays so".into());
     }

@@ -104,6 +104,7 @@ impl World {
             revoked: Default::default(),
             primary: Default::default(),
             epoch: Default::default(),
+            level: Default::default(),
         };
         let (shards, coordinator, leader, entries, leaps, rows_read) = Default::default();
         let mut world = World { map, shards, coordinator, leader, entries, leaps, rows_read };

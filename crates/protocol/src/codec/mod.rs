@@ -3,6 +3,7 @@
 //! It is postcard, which goes by position, and then a trailer with any [`Added`] fields.
 
 mod added;
+mod since;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use serde::de::DeserializeOwned;
 
 pub use added::{ADDED_FIELD, Added, Field, Required, Unstored};
 use added::{as_message, decode_with, first_pass, trailer_of};
+pub use since::{Since, level_needed_by};
 
 /// Most calls and replies are shorter than this.
 const SHORT_BYTES: usize = 256;

@@ -122,3 +122,27 @@ fn a_request_can_gain_a_field_that_its_log_entry_does_not() {
     assert_eq!(taken.priority, 5);
     assert_eq!(encode(&(7, taken)), encode(&(7, "a")));
 }
+
+#[test]
+fn what_a_level_adds_takes_that_level_to_make_and_shows_it_when_encoded() {
+    use crate::RpcError;
+    use crate::format::Level;
+
+    #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+    enum Command {
+        Old(u8, #[serde(default, with = "Added::<4>")] Option<Since<1, u8>>),
+        New(Since<2, u8>),
+    }
+    assert_eq!(Since::<2, u8>::new(Level(1), 7), Err(RpcError::NotFinalized { needs: Level(2) }));
+    let (label, new) = (Since::new(Level(2), 7).ok(), Since::new(Level(2), 7).unwrap());
+    assert_eq!(encode(&new), [7]);
+    for (commands, level) in [
+        (vec![Command::New(new), Command::Old(1, label)], Level(2)),
+        (vec![Command::Old(1, None), Command::Old(1, label)], Level(1)),
+        (vec![Command::Old(1, None)], Level::FIRST),
+    ] {
+        let ((bytes, inner), outer) = level_needed_by(|| level_needed_by(|| encode(&commands)));
+        assert_eq!([inner, outer, level_needed_by(|| size(&commands)).1], [level; 3]);
+        assert_eq!(decode(&bytes), Ok(commands));
+    }
+}

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tidewater_net::Env;
+use tidewater_protocol::upgrade::Release;
 use tidewater_protocol::{NodeId, Role};
 
 use crate::sim::{Death, Machine};
@@ -28,11 +30,18 @@ pub struct Node {
     role: Role,
     program: Arc<dyn Program>,
     may_give_up: Arc<AtomicBool>,
+    release: Arc<Mutex<Release>>,
 }
 
 impl Node {
     pub(super) fn new(id: NodeId, role: Role, machine: Machine, program: Arc<dyn Program>) -> Node {
-        Node { id, machine, role, program, may_give_up: Arc::default() }
+        let release = Arc::new(Release::own().into());
+        Node { id, machine, role, program, may_give_up: Arc::default(), release }
+    }
+
+    /// Has its next processes be of that release.
+    pub fn install(&self, release: Release) {
+        *self.release.lock() = release;
     }
 
     /// Starts the server, unless it is running.
@@ -46,6 +55,7 @@ impl Node {
             Death::PowerCut => program.power_cut(),
             Death::Kill => {}
         });
+        let env = env.of_release(self.release.lock().clone());
         let serving = self.program.run(env.clone());
         env.spawn(async move {
             let Some(why) = serving.await else {

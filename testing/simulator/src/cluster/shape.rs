@@ -126,6 +126,7 @@ impl Shape {
             revoked: Default::default(),
             primary: Default::default(),
             epoch: Default::default(),
+            level: Default::default(),
         };
         for region in map.region_ids() {
             let is_primary = region == RegionId::FIRST;

@@ -49,7 +49,7 @@ impl Program for StorageServer {
         let server = self.clone();
         Box::pin(async move {
             match server.start(&env).await {
-                Ok(_running) => std::future::pending().await,
+                Ok(mut running) => Some(running.too_old().await.to_string()),
                 Err(why) => Some(why),
             }
         })

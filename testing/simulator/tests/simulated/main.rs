@@ -44,6 +44,7 @@ mod starting;
 mod status;
 mod subtrees;
 mod top;
+mod upgrades;
 mod versions;
 
 use std::ops::{ControlFlow, Range};

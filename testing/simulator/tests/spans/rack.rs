@@ -98,6 +98,7 @@ impl Rack {
             revoked: Default::default(),
             primary: Default::default(),
             epoch: Default::default(),
+            level: Default::default(),
         };
         let (mut shelves, mut disks) = (Vec::new(), Vec::new());
         for node in (1..=geometry.width() as u32).map(NodeId) {

@@ -56,6 +56,7 @@ impl World {
             revoked: Default::default(),
             primary: Default::default(),
             epoch: Default::default(),
+            level: Default::default(),
         };
         let (state, catalog, census, nodes, unheard, now) = Default::default();
         let racks = Racks::new(&map);
