@@ -1,4 +1,4 @@
-//! The stopped clusters in `formats/clusters`, which the first release (commit 06cc586) wrote.
+//! The stopped clusters in `formats/clusters`, which releases wrote. Those of metadata 13 are the first's (commit 06cc586).
 
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use tidewater_formats::directory;
-use tidewater_protocol::format::{DISK_FORMAT, METADATA_FORMAT, WIRE};
+use tidewater_protocol::format::{DISK_FORMAT, Level, METADATA_FORMAT, WIRE};
 
 use crate::harness::{Cluster, command, eventually, noise, run};
 
@@ -82,12 +82,12 @@ fn directories_that_look_like_snapshots_by_name_or_by_id_stay_what_they_were() {
 
 #[test]
 fn three_regions_are_whole_after_an_upgrade_with_a_reboot() {
-    upgrade(|dir| set_marks(dir, false));
+    upgrade(THREE_REGIONS, |dir| set_marks(dir, false));
 }
 
 #[test]
 fn three_regions_are_whole_after_an_upgrade_with_no_reboot_and_outlive_their_primary() {
-    let (cluster, _) = &upgrade(|dir| set_marks(dir, true));
+    let (cluster, _) = &upgrade(THREE_REGIONS, |dir| set_marks(dir, true));
     cluster.ok("--region west sync --contents");
     cluster.ok("dev cut tw east");
     cluster.ok("admin promote west --lost east --yes");
@@ -98,7 +98,7 @@ fn three_regions_are_whole_after_an_upgrade_with_no_reboot_and_outlive_their_pri
 
 #[test]
 fn three_regions_are_whole_after_an_upgrade_that_is_killed_again_and_again() {
-    upgrade(|dir| {
+    upgrade(THREE_REGIONS, |dir| {
         set_marks(dir, true);
         let is_meta = |config: &PathBuf| config.to_str().unwrap().contains("-meta-");
         let configs: Vec<_> = paths_in(&dir.join("tw/nodes")).into_iter().filter(is_meta).collect();
@@ -111,6 +111,29 @@ fn three_regions_are_whole_after_an_upgrade_that_is_killed_again_and_again() {
             nodes.iter_mut().for_each(|node| _ = node.wait().unwrap());
         }
     });
+}
+
+#[test]
+fn each_release_has_three_regions_that_are_whole_after_an_upgrade() {
+    let released = paths_in(directory()).into_iter().filter(|it| it.join("RELEASED").exists());
+    let names = released.map(|it| it.file_name().unwrap().to_str().unwrap().to_owned());
+    let archives = names.filter(|it| it.starts_with("metadata-"));
+    let archives = Vec::from_iter(archives.map(|it| format!("three-regions.{it}.tar.gz")));
+    assert!(archives.iter().any(|it| it == THREE_REGIONS), "{archives:?}");
+    // That one has the tests above.
+    for archive in archives.iter().filter(|&it| it != THREE_REGIONS) {
+        let (cluster, _) = &upgrade(archive, |dir| set_marks(dir, true));
+        check_features(cluster);
+    }
+}
+
+/// Looks for what `use_features` in `scripts/make-sample-cluster` has left.
+fn check_features(cluster: &Cluster) {
+    for region in REGIONS {
+        compare(cluster, &format!("--region {region} get -r /.snapshots/kept"), "snapshot");
+    }
+    assert_eq!(cluster.ok("cat --unfinished /files/unfinished"), "half");
+    assert_eq!(cluster.client("east").map().epoch.0, 2);
 }
 
 /// The first release kept its high-water marks in memory, so they outlive its processes but not a reboot.
@@ -126,14 +149,16 @@ fn set_marks(dir: &Path, are_kept: bool) {
 }
 
 /// Starts the three regions after `prepare` has had their directory, and checks all that they should hold.
-fn upgrade(prepare: impl FnOnce(&Path)) -> (Cluster, File) {
-    let reserved = reserve(THREE_REGIONS);
+fn upgrade(archive: &str, prepare: impl FnOnce(&Path)) -> (Cluster, File) {
+    let reserved = reserve(archive);
     let cluster = Cluster::resume(|dir| {
-        unpack(THREE_REGIONS, dir);
+        unpack(archive, dir);
         prepare(dir);
     });
+    let level = Level(cluster.json("status")["upgrade"]["level"].as_u64().unwrap() as u16);
     for identity in paths_in(&cluster.local("tw/data")).iter().map(|dir| dir.join("identity")) {
-        let is_migrated = |text: String| text.contains(&format!("format {METADATA_FORMAT}:"));
+        let is_migrated =
+            |text: String| text.contains(&format!("format {}:", level.metadata_format()));
         assert!(fs::read_to_string(identity).map_or(true, is_migrated));
     }
     let date = fs::read_to_string(cluster.local("expected/date")).unwrap();
@@ -161,6 +186,10 @@ fn upgrade(prepare: impl FnOnce(&Path)) -> (Cluster, File) {
         cluster.ok(&format!("--region {region} mv /files/{region}.new /to/{region}"));
         assert!(cluster.get(&format!("/to/{region}")) == noise(seed, 300_000));
     }
+    let said = cluster.ok("admin finalize");
+    assert_eq!(said.starts_with("Nothing to do"), level == Level::NEWEST, "{said}");
+    let upgrade = cluster.json("status")["upgrade"].take();
+    assert!(upgrade["state"] == "none" && upgrade["level"] == Level::NEWEST.0, "{upgrade}");
     cluster.ok("check --tree-only");
     (cluster, reserved)
 }
