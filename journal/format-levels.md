@@ -65,3 +65,7 @@ Table tests cover the codec, the two guards, the identity files and the rule for
 
 **Tests that changed.** The sample clusters' identity files were compared with the newest format, and are now compared with that of the cluster's level. The unit test of the identity file likewise names the first level.
 Both are the same number in 0.2.0.
+
+`copying::a_backlog_from_the_primary_is_readable_and_drains` failed on seed 1, which this work had re-rolled. It waited for an instant with no backlog while a writer saved a file every 200 ms, and copies are reported only every 250 ms or more.
+In that run the backlog fell from 26 MB to a few files in 12 s. In the next 700 looks no file had waited over 4.5 s, so none was stuck, and the backlog was never zero.
+It and its twin from west now demand two things within the same 120 s, with the same workload, seeds and dead nodes: while the writer goes on, an instant at which no file has waited over 500 ms, which a third of those looks showed; and then, without the writer, no backlog at all.

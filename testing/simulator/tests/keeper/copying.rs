@@ -1,11 +1,12 @@
 //! Contents on their way between regions.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use tidewater_client::Error;
 use tidewater_protocol::{Method, NodeKind, RegionId};
-use tidewater_simulator::cluster::Shape;
+use tidewater_simulator::cluster::{PATIENCE, Shape};
 use tidewater_simulator::sim::{Death, Route, Side, Trouble, TroubleId};
 
 use crate::shelf::{contents, violation};
@@ -31,6 +32,23 @@ fn assert_crossed_once(shelf: &Shelf, from: RegionId, to: RegionId, bytes: u64) 
     let most = bytes + PADDING_BYTES * shelf.files.borrow().len() as u64;
     let sent = shelf.world.block_bytes_sent(from, to);
     assert!((bytes..=most).contains(&sent), "{sent} bytes crossed for {bytes}");
+}
+
+/// Waits until `region` lacks only files that have just been saved. While a writer goes on, the next is as a rule saved
+/// before the last one's copy has been reported, so the backlog is empty only by chance.
+async fn until_keeping_up(shelf: &Shelf<'_>, region: RegionId) -> Outcome {
+    const COPY_AND_REPORT: Duration = Duration::from_millis(500);
+    let learner = shelf.cluster.nodes(region, NodeKind::Meta).remove(0);
+    let keeps_up = async || {
+        let status = shelf.client(EAST).status().await.map_err(|it| it.to_string())?;
+        let said = status.nodes.get(&learner.id).ok_or("its learner is silent")?;
+        let oldest = said.replicas.iter().filter_map(|it| it.oldest_copy).min();
+        let waited = oldest.map(|saved| said.clock.since(saved)).filter(|&it| it > COPY_AND_REPORT);
+        waited.map_or(Ok(()), |waited| {
+            Err(format!("a file has waited {waited:?} for region {region}"))
+        })
+    };
+    shelf.world.until(PATIENCE, keeps_up).await
 }
 
 async fn backlog_from(shelf: &Shelf<'_>, origin: RegionId, others: [RegionId; 2]) -> Outcome {
@@ -71,6 +89,7 @@ async fn backlog_from(shelf: &Shelf<'_>, origin: RegionId, others: [RegionId; 2]
     shelf.add(origin, 60).await?;
     let (held, wanted) = (shelf.blocks(others[0]).len(), shelf.blocks(origin).len());
     shelf.world.mend(hold);
+    let deadline = Cell::new(Duration::ZERO);
     let draining = async {
         while shelf.blocks(others[0]).len() < (held + wanted) / 2 {
             tokio::time::sleep(Duration::from_millis(1)).await;
@@ -80,9 +99,13 @@ async fn backlog_from(shelf: &Shelf<'_>, origin: RegionId, others: [RegionId; 2]
             nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
             nodes[2..].iter().for_each(|node| node.start());
         }
-        try_join_all(others.map(|region| shelf.until_copied(region))).await.map(drop)
+        deadline.set(shelf.world.now() + PATIENCE);
+        try_join_all(others.map(|region| until_keeping_up(shelf, region))).await.map(drop)
     };
-    shelf.adding(origin, draining).await
+    shelf.adding(origin, draining).await?;
+    try_join_all(others.map(|region| shelf.until_copied(region))).await?;
+    assert!(shelf.world.now() <= deadline.get(), "the backlogs drained too late");
+    Ok(())
 }
 
 #[test]
