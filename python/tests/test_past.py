@@ -32,6 +32,7 @@ def test_each_read_takes_a_time(fs: TidewaterFileSystem, home: str, then: dateti
     assert fs.read_text(gone, at=then) == "old"
     assert fs.cat_file(table, 2, at=then) == b"1\n"
     assert (fs.info(table, at=then)["size"], fs.du(home, at=then)) == (4, 7)
+    assert (fs.isfile(gone, at=then), fs.size(table, at=then), fs.tail(gone, 2, at=then)) == (True, 4, b"ld")
     assert not fs.exists(f"{home}/new", at=then)
     assert fs.cat(table) == b"x\n22\n"
 

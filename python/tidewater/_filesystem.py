@@ -187,12 +187,15 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     def lexists(self, path: Path, **_: Any) -> bool:
         return self._type(path, follow=False) is not None
 
+    @taking_at
     def isdir(self, path: Path) -> bool:
         return self._type(path) == "directory"
 
+    @taking_at
     def isfile(self, path: Path) -> bool:
         return self._type(path) == "file"
 
+    @taking_at
     def modified(self, path: Path) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
 
@@ -250,9 +253,15 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
             if not topdown:
                 yield top, dirs, files
 
+    checksum = taking_at(AbstractFileSystem.checksum)
     du = taking_at(AbstractFileSystem.du)
     expand_path = taking_at(AbstractFileSystem.expand_path)
     glob = taking_at(AbstractFileSystem.glob)
+    head = taking_at(AbstractFileSystem.head)
+    read_block = taking_at(AbstractFileSystem.read_block)
+    size = taking_at(AbstractFileSystem.size)
+    sizes = taking_at(AbstractFileSystem.sizes)
+    tail = taking_at(AbstractFileSystem.tail)
 
     def _info_if_any(self, path: Path, follow: bool = True) -> Info | None:
         try:

@@ -6,7 +6,7 @@ mod tree;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use tidewater_client::{Change, Client, Error, Kind, umask};
+use tidewater_client::{Change, Client, Error, Kind, User, umask};
 
 use self::mode::Mode;
 pub use self::mode::octal_mode;
@@ -18,7 +18,7 @@ use crate::{accounts, paths};
 #[command(after_help = "Examples:\n  tidewater chmod 1777 /shared\n  \
                         tidewater chmod -R g+rX,o= /jobs/7")]
 pub struct Chmod {
-    /// Also change all that is below each directory. Symbolic links there are passed over
+    /// Also change all that is below each directory. Symbolic links there are passed over, and directories keep their set-gid bit but for g-s
     #[arg(short = 'R', long)]
     recursive: bool,
     /// The bits in octal, or a change to them such as u+w or go=rX
@@ -42,7 +42,7 @@ pub struct Chown {
     /// Also change all that is below each directory. Symbolic links are changed, not followed
     #[arg(short = 'R', long)]
     recursive: bool,
-    /// USER, USER:GROUP or :GROUP, as numbers or as this machine's names
+    /// USER, USER:GROUP or :GROUP, as numbers or as this machine's names. NAME: sets that user's own group too
     #[arg(value_parser = owner)]
     owner: Change,
     #[arg(required = true, value_name = "PATH")]
@@ -51,6 +51,10 @@ pub struct Chown {
 
 fn owner(text: &str) -> Result<Change> {
     let (user, group) = text.split_once(':').unwrap_or((text, ""));
+    if text.ends_with(':') && group.is_empty() && user.parse::<u32>().is_err() {
+        let User { uid, gid, .. } = accounts::user(user)?;
+        return Ok(Change { uid: Some(uid), gid: Some(gid), ..Change::default() });
+    }
     Ok(Change {
         uid: (!user.is_empty()).then(|| accounts::uid(user)).transpose()?,
         gid: (!group.is_empty()).then(|| accounts::gid(group)).transpose()?,

@@ -3,6 +3,7 @@
 use std::str::FromStr;
 
 const ALL_BITS: u16 = 0o7777;
+const SET_ID_BITS: u16 = 0o6000;
 const OPERATORS: [char; 3] = ['+', '-', '='];
 
 /// Parses permission bits in octal.
@@ -58,9 +59,11 @@ fn parse_clause(clause: &str) -> Option<Vec<Action>> {
 }
 
 impl Mode {
-    /// What becomes of the bits `old`.
+    /// What becomes of the bits `old`. A directory loses its set-id bits only to an `s`, so that a team's tree goes on
+    /// handing down its group.
     pub fn applied_to(&self, old: u16, is_directory: bool, umask: u16) -> u16 {
         match self {
+            Mode::Octal(mode) if is_directory => mode | old & SET_ID_BITS,
             Mode::Octal(mode) => *mode,
             Mode::Symbolic(actions) => {
                 actions.iter().fold(old, |mode, it| it.applied_to(mode, is_directory, umask))
@@ -76,7 +79,7 @@ impl Action {
             'w' => 0o222,
             'x' => 0o111,
             'X' if is_directory || mode & 0o111 != 0 => 0o111,
-            's' => 0o6000,
+            's' => SET_ID_BITS,
             't' => 0o1000,
             'u' => (mode >> 6 & 7) * 0o111,
             'g' => (mode >> 3 & 7) * 0o111,
@@ -85,10 +88,11 @@ impl Action {
         };
         let bits = self.letters.chars().fold(0, |bits, letter| bits | bits_of(letter));
         let bits = bits & self.classes.unwrap_or(!umask);
+        let kept = if is_directory { SET_ID_BITS } else { 0 };
         match self.operator {
             '+' => mode | bits,
             '-' => mode & !bits,
-            _ => mode & !self.classes.unwrap_or(ALL_BITS) | bits,
+            _ => mode & (kept | !self.classes.unwrap_or(ALL_BITS)) | bits,
         }
     }
 }
@@ -107,6 +111,9 @@ fn modes_change_as_by_chmod() {
         ("-w", 0o666, file, 0o466),
         ("a-w", 0o666, file, 0o444),
         ("=rw", 0o777, file, 0o644),
+        ("g=rx", 0o2775, directory, 0o2755),
+        ("750", 0o2775, directory, 0o2750),
+        ("g-s", 0o2775, directory, 0o775),
         ("g+s,+t", 0o775, directory, 0o3775),
     ] {
         let mode: Mode = text.parse().unwrap();
