@@ -2,12 +2,20 @@
 //!
 //! The timeout is TCP's (RFC 6298), with a far lower floor, so a lost packet costs a few round trips. But a crowd that
 //! repeated every late call so soon would feed each overload. So early repeats have a budget, which answers refill.
+//! That does not hold back a crowd of quiet clients, each of which has saved up its own. So a quiet client repeats early only
+//! once it has lost a packet. A repeat that is answered twice shows that it had not, as a duplicate SACK does in TCP.
 //! A later repeat needs evidence that the packet is lost and not queued: something has come from the server since.
 
 use std::time::Duration;
 
 /// The least that a call waits beyond the usual round trip. A read that has lost a packet still ends within its bound of 10 ms.
 const MIN_SLACK: Duration = Duration::from_millis(5);
+
+/// The same for a quiet client that knows of no loss. By then a server has either served a call or deferred it.
+const QUIET_SLACK: Duration = Duration::from_millis(50);
+
+/// A loss is remembered for this many answers. So at any rate of loss, under 0.1% of the calls wait for [`QUIET_SLACK`].
+const ANSWERS_AFTER_LOSS: u16 = 512;
 
 /// It takes this many answers to earn an early repeat, so those add at most an eighth to a server's load.
 const ANSWERS_PER_REPEAT: u32 = 8;
@@ -115,6 +123,8 @@ pub struct RepeatTimer {
     round_trip_us: u32,
     deviation_us: u32,
     saved_answers: u32,
+    /// For how many more answers the way is taken to lose packets.
+    lossy_answers: u16,
 }
 
 impl RepeatTimer {
@@ -129,12 +139,25 @@ impl RepeatTimer {
     }
 
     pub fn handle_answer(&mut self, is_crowded: bool) {
+        self.lossy_answers = self.lossy_answers.saturating_sub(1);
         let earned = self.saved_answers + u32::from(!is_crowded);
         self.saved_answers = earned.min(MAX_SAVED_REPEATS * ANSWERS_PER_REPEAT);
     }
 
-    pub fn timeout(&self) -> Duration {
-        let slack = Duration::from_micros((4 * self.deviation_us).into()).max(MIN_SLACK);
+    pub fn handle_repeat(&mut self) {
+        self.lossy_answers = ANSWERS_AFTER_LOSS;
+    }
+
+    /// An answer has come that nobody waits for.
+    pub fn handle_duplicate(&mut self) {
+        self.lossy_answers = 0;
+    }
+
+    /// For a call that is made this long after the last answer.
+    pub fn timeout(&self, rest: Duration) -> Duration {
+        let is_quiet = rest > MIN_SLACK && self.lossy_answers == 0;
+        let least = if is_quiet { QUIET_SLACK } else { MIN_SLACK };
+        let slack = Duration::from_micros((4 * self.deviation_us).into()).max(least);
         Duration::from_micros(self.round_trip_us.into()) + slack
     }
 
@@ -160,6 +183,22 @@ fn what_is_sent_again_depends_on_the_signs_of_life() {
     check(Signs::Connection, &[(100, Repeat), (200, Repeat), (400, Repeat), (800, Close)]);
     check(Signs::Datagrams, &[(100, Repeat), (200, Repeat), (400, Repeat), (800, UseConnection)]);
     check(Signs::Busy, &[(100, Repeat), (200, Repeat), (400, Repeat), (800, Repeat)]);
+}
+
+#[test]
+fn a_quiet_client_repeats_early_only_while_it_knows_of_a_loss() {
+    let mut timer = RepeatTimer::default();
+    let when_quiet = |timer: &RepeatTimer| timer.timeout(Duration::from_millis(100));
+    assert_eq!([timer.timeout(Duration::ZERO), when_quiet(&timer)], [MIN_SLACK, QUIET_SLACK]);
+    timer.handle_repeat();
+    timer.handle_duplicate();
+    assert_eq!(when_quiet(&timer), QUIET_SLACK);
+    timer.handle_repeat();
+    for _ in 0..ANSWERS_AFTER_LOSS {
+        assert_eq!(when_quiet(&timer), MIN_SLACK);
+        timer.handle_answer(false);
+    }
+    assert_eq!(when_quiet(&timer), QUIET_SLACK);
 }
 
 #[test]
