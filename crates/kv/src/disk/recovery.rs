@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,8 +14,9 @@ use super::manifest::recover_manifest;
 use super::{SERIAL_PREFIX, journal, plan, rebuild, serial_key, trouble};
 use crate::{Trouble, write_again};
 
-/// Small enough that replaying the journal at start takes about a second.
-const MEMTABLE_BYTES: u64 = 32 << 20;
+/// Small enough that replaying the journal at start takes about a second. Each store draws its own size. Replicas take
+/// the same writes, so with one size they would all flush in the same second, and all compact.
+const MEMTABLE_BYTES: Range<u64> = 24 << 20..40 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
 
 /// A journal begins as a file of zeros. No batch has this many in a row, since long values are compressed.
@@ -142,7 +144,7 @@ fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
 pub fn options(memory_bytes: u64) -> KeyspaceCreateOptions {
     KeyspaceCreateOptions::default()
         .compaction_strategy(Arc::new(plan::never()))
-        .max_memtable_size(MEMTABLE_BYTES.min(memory_bytes))
+        .max_memtable_size(rand::random_range(MEMTABLE_BYTES).min(memory_bytes))
         .data_block_compression_policy(CompressionPolicy::new([
             CompressionType::None,
             CompressionType::Lz4,
