@@ -3,6 +3,7 @@
 use std::ffi::c_long;
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
+use std::os::fd::RawFd;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -20,6 +21,9 @@ const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
 /// load it soon needs it again, and then a thread stands still while the kernel clears a huge page.
 const PURGE_DELAY_MS: c_long = 30_000;
 const SPARING_PURGE_DELAY_MS: c_long = 100;
+
+/// Room for as many connections as a server admits. It takes 256 KiB.
+const DESCRIPTORS_AHEAD: u64 = 1 << 15;
 
 /// Sets up logging and limits. A server says what it does, and a client only what goes wrong.
 pub fn prepare(is_server: bool) {
@@ -43,6 +47,10 @@ pub fn prepare(is_server: bool) {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::info!(%error, "cannot raise the limit on open files");
     }
+
+    // Once a process has threads, growing its table of descriptors holds up all who open one for an RCU grace period.
+    let last = maximum.unwrap_or(u64::MAX).min(DESCRIPTORS_AHEAD) - 1;
+    _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), last as RawFd);
 
     keep_freed_memory(PURGE_DELAY_MS);
 
