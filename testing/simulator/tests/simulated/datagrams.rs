@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use tidewater_client::Client;
 use tidewater_protocol::vitals::{RoleStats, Vitals};
 use tidewater_protocol::{GroupId, Method, NodeKind};
@@ -56,6 +56,34 @@ fn a_lost_datagram_costs_a_few_round_trips() {
         cluster.world.mend(loss);
         assert!(counts(cluster).await.0 >= before + 2000);
         assert!(waits[1990] < 4 * waits[1000] && waits[1999] < 100 * MS, "{:?}", &waits[1990..]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_quiet_client_repeats_nothing_into_a_short_stall_yet_mends_losses_quickly() {
+    check(0..4, Shape::default(), async |cluster| {
+        let (client, voters) = (reader(cluster).await?, cluster.voters(GroupId::Coordinator));
+        let quiet_read = async || {
+            sleep(10 * MS).await;
+            waits(&client, 1).await[0]
+        };
+        let stall = async {
+            voters.iter().for_each(|it| it.machine.set_paused(true));
+            sleep(40 * MS).await;
+            voters.iter().for_each(|it| it.machine.set_paused(false));
+        };
+        let before = client.peers().repeated_datagrams();
+        assert!(join(quiet_read(), stall).await.0 >= 30 * MS);
+        assert_eq!(client.peers().repeated_datagrams(), before);
+
+        let loss = cluster.world.afflict(Route::around(Side::Clients), Trouble::DatagramLoss(0.01));
+        let mut slow = 0;
+        for _ in 0..1000 {
+            slow += usize::from(quiet_read().await >= 50 * MS);
+        }
+        cluster.world.mend(loss);
+        assert!(slow <= 5 && client.peers().repeated_datagrams() > before, "{slow} were slow");
         Ok(())
     });
 }
