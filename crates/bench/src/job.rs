@@ -58,7 +58,8 @@ pub(crate) async fn prepare(
     let numbers = plan.part.of(plan.clients as u64);
     let jobs = hands.iter().zip(numbers).enumerate().map(|(index, (hand, number))| {
         let (world, client, key) = (world.clone(), hand.client.clone(), derive(!plan.seed, number));
-        let [calls, serials, published] = [key, 0, key].map(AtomicU64::new);
+        // If sizes followed the same sequence as calls, all jobs would publish their largest files at their 55th call.
+        let [calls, serials, published] = [key, 0, derive(!key, 0)].map(AtomicU64::new);
         Arc::new(Job { world, client, index, key, calls, serials, published })
     });
     let jobs: Vec<_> = jobs.collect();
