@@ -191,6 +191,11 @@ impl<M: Machine> Host<M> {
         self.0.shared.group(group).is_ok_and(|group| group.contents.is_locked_exclusive())
     }
 
+    /// Starts to load what a read of `group` will touch into the processor's cache.
+    pub fn prefetch(&self, group: GroupId) {
+        _ = self.0.shared.group(group).map(tidewater_buffers::prefetch);
+    }
+
     /// Waits, without limit, until the group's log time is later than `time`, and returns it. Every
     /// command raises the log time, so given the time of a read this waits for the next change.
     pub async fn wait_past(&self, group: GroupId, time: Time) -> Result<Time, RpcError> {

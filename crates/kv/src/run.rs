@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
+use tidewater_buffers::prefetch;
 
 use crate::layer::Change;
 
@@ -70,6 +71,8 @@ impl Segment {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
+        prefetch(&self.fingerprints[..self.rows().min(4 * STRIDE)]);
+        prefetch(&self.places[..self.rows().min(STRIDE)]);
         let wanted = fingerprint_of(key);
         for (fingerprints, places) in
             self.fingerprints.chunks(STRIDE).zip(self.places.chunks(STRIDE))

@@ -45,6 +45,8 @@ pub enum PortCall {
     Lookup(DirectoryRead<Lookup>),
     List(DirectoryRead<List>),
     StatDir(DirectoryRead<StatDir>),
+    /// A read by a path that ends early, or leads to a shard that is not here. The caller goes on from there.
+    DeadEnd(Way),
     Layout(GetLayout),
     Ask(Ask),
 }
@@ -80,6 +82,7 @@ impl PortReads {
         way: Option<Way>,
     ) -> Result<Option<DirectoryRead<Q>>, RpcError> {
         let read = Read::begin(&self.node, role, self.present, &query)?;
+        self.node.host.prefetch(read.shard.into());
         Ok(Some(DirectoryRead { query, read, way, confirmation: None }))
     }
 
@@ -87,13 +90,14 @@ impl PortReads {
         &self,
         role: &Role,
         ByPath { names, mut read }: ByPath<R>,
-    ) -> Result<Option<DirectoryRead<R>>, RpcError> {
+        call: fn(DirectoryRead<R>) -> PortCall,
+    ) -> Result<Option<PortCall>, RpcError> {
         let way = self.node.way_at_hand(role, self.present, &names, read.scope())?;
         let Some(dir) = way.as_ref().and_then(|way| way.end(&self.node, names.len())) else {
-            return Ok(None);
+            return Ok(way.map(PortCall::DeadEnd));
         };
         read.scope_mut().dir = dir;
-        self.begin_read(role, read, way)
+        Ok(self.begin_read(role, read, way)?.map(call))
     }
 
     fn poll_read<Q: PastRead<Value: serde::Serialize>>(
@@ -187,8 +191,8 @@ impl FastPath for PortReads {
     ) -> Result<Option<PortCall>, RpcError> {
         use PortCall::*;
         Ok(match method {
-            Method::LookupByPath => self.begin_by_path(role, decode_call(message)?)?.map(Lookup),
-            Method::ListByPath => self.begin_by_path(role, decode_call(message)?)?.map(List),
+            Method::LookupByPath => self.begin_by_path(role, decode_call(message)?, Lookup)?,
+            Method::ListByPath => self.begin_by_path(role, decode_call(message)?, List)?,
             Method::Lookup => self.begin_read(role, decode_call(message)?, None)?.map(Lookup),
             Method::List => self.begin_read(role, decode_call(message)?, None)?.map(List),
             Method::StatDir => self.begin_read(role, decode_call(message)?, None)?.map(StatDir),
@@ -209,6 +213,9 @@ impl FastPath for PortReads {
             PortCall::Lookup(read) => self.poll_read(role, read, waited, reply),
             PortCall::List(read) => self.poll_read(role, read, waited, reply),
             PortCall::StatDir(read) => self.poll_read(role, read, waited, reply),
+            PortCall::DeadEnd(way) => {
+                Ok(reply.send(&Walked::<()> { dirs: way.dirs.clone(), answer: None }))
+            }
             PortCall::Layout(call) => Ok(self.poll_layout(call, reply)),
             PortCall::Ask(ask) => Ok(reply.send(&self.node.host.answer_ask(*ask))),
         }

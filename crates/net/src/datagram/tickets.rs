@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+use tidewater_buffers::prefetch;
 use tidewater_protocol::{HashMap, Role, Serial, call};
 use tokio::time::{Instant, sleep};
 
@@ -170,7 +171,8 @@ impl Tickets {
     ) -> Result<(Caller, Calls<'a>), Rejection> {
         let header = Header::read(packet).filter(|header| header.kind == PacketKind::Call);
         let header = header.ok_or(Rejection::Ignore)?;
-        let caller = self.table.read().by_id.get(&header.ticket).cloned();
+        let caller =
+            self.table.read().by_id.get(&header.ticket).inspect(|it| prefetch(&*it.0)).cloned();
         let is_good = |it: &Caller| {
             it.0.machine == machine_of(from) && now < it.0.expires && !self.is_revoked(it)
         };

@@ -68,6 +68,8 @@ fn unless_would_block<T: Default>(result: io::Result<T>) -> io::Result<T> {
 pub struct Bound {
     udp: UdpSocket,
     port: u16,
+    /// Only then must a reply name the address that its call came to, which costs the kernel a look-up.
+    has_any_address: bool,
     offload: UdpSocketState,
     runtime: Handle,
     /// Only once a task has polled it. Otherwise each packet for a thread of its own would wake the runtime too.
@@ -78,7 +80,8 @@ impl Bound {
     pub fn new(address: SocketAddr, runtime: Handle) -> io::Result<Bound> {
         let udp = bind(address)?;
         let (port, offload) = (udp.local_addr()?.port(), UdpSocketState::new((&udp).into())?);
-        Ok(Bound { udp, port, offload, runtime, watched: OnceLock::new() })
+        let has_any_address = address.ip().is_unspecified();
+        Ok(Bound { udp, port, has_any_address, offload, runtime, watched: OnceLock::new() })
     }
 
     /// Sends single packets from the address `own` in one system call, and counts those before the first that failed.
@@ -140,7 +143,13 @@ impl DatagramSocket for Bound {
             let mut packets = 0;
             for (buffer, meta) in buffers.iter_mut().zip(&metas[..unless_would_block(received)?]) {
                 for packet in buffer[..meta.len].chunks_mut(meta.stride.max(1)) {
-                    take(packet, Source { address: meta.addr, own: meta.dst_ip });
+                    take(
+                        packet,
+                        Source {
+                            address: meta.addr,
+                            own: meta.dst_ip.filter(|_| self.has_any_address),
+                        },
+                    );
                     packets += 1;
                 }
             }

@@ -201,6 +201,26 @@ fn calls_that_arrive_together_share_an_ask_and_need_no_handler() {
 }
 
 #[test]
+fn a_path_that_ends_early_needs_no_handler() {
+    check(0..2, Shape::default(), async |cluster| {
+        cluster.caller(EAST).await?.must("mkdir /a").await?;
+        sleep(Duration::from_secs(2)).await;
+        let node = &cluster.voters(GroupId::Coordinator)[0];
+        let mut caller = warm_caller(cluster, node).await?;
+        let read = Lookup { scope: scope(&User::ROOT, LATEST, DirId::ROOT), name: name("file") };
+        let call = ByPath { names: vec![name("a"), name("missing")], read };
+        let walked = both_ways(&mut caller, &call, |it| (it.dirs.value.len(), it.answer)).await;
+        assert_eq!(walked, Ok((1, None)));
+        let before = counts(cluster, node).await.answered;
+        for _ in 0..20 {
+            caller.call(&call).await.unwrap();
+        }
+        assert!(counts(cluster, node).await.answered >= before + 20);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_read_outlasts_paused_voters_and_lost_asks_within_the_port() {
     for voters in [3, 5] {
         check(0..6, Shape { voters, ..Shape::default() }, async |cluster| {

@@ -73,6 +73,10 @@ impl Intake {
         Some(self.next_round).filter(|&next| now < next)
     }
 
+    pub fn is_crowd(&self) -> bool {
+        self.is_crowd
+    }
+
     pub fn should_sort(&self, now: Instant) -> bool {
         self.behind_since.is_some_and(|since| now - since >= SORT_AFTER)
     }

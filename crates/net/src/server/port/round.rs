@@ -133,6 +133,11 @@ impl<F: FastPath> Round<F> {
 
         let mut has_backlog = false;
         if self.intake.gathers_until(now).is_none() {
+            // What has been confirmed need not wait until a whole new batch is decoded.
+            if !self.waiting.is_empty() && self.intake.is_crowd() {
+                self.poll_waiting();
+                self.outgoing.send(&*self.shared.clients);
+            }
             has_backlog = self.take_calls(&mut receive);
             self.intake.end_round(now, has_backlog);
         }
@@ -170,6 +175,7 @@ impl<F: FastPath> Round<F> {
             if batch < FULL_BATCH_PACKETS || has_enough {
                 break batch >= FULL_BATCH_PACKETS;
             }
+            self.call_peers();
         };
         (self.is_sorting && self.take_from_backlog()) || has_more
     }
