@@ -33,6 +33,7 @@ mod paths;
 mod permissions;
 mod process;
 mod put;
+mod quota;
 mod revoked;
 mod s3;
 mod snapshot;
@@ -91,6 +92,7 @@ enum Command {
     Stat(stat::Stat),
     Du(du::Du),
     Df(df::Df),
+    Quota(quota::Quota),
     Mkdir(change::Mkdir),
     Cp(cp::Cp),
     Mv(change::Mv),
@@ -140,6 +142,7 @@ impl Command {
             Command::Rmdir(command) => block_on(command.run(options)),
             Command::History(command) => block_on(command.run(options)),
             Command::Restore(command) => block_on(command.run(options)),
+            Command::Quota(command) => block_on(command.run(options)),
             Command::Snapshot(command) => block_on(command.run(options)),
             Command::Ln(command) => block_on(command.run(options)),
             Command::Chmod(command) => block_on(command.run(options)),

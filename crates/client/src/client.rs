@@ -76,6 +76,7 @@ pub(crate) struct Shared {
     pub abandoned: Abandoned,
     pub contents: Contents,
     pub pins: Pins,
+    pub rooms: crate::quotas::KnownRooms,
     pub outlook: Posted,
 }
 

@@ -103,6 +103,7 @@ impl Client {
             snapshots: Default::default(),
             pins: Default::default(),
             outlook: Default::default(),
+            rooms: Default::default(),
             contents: Contents::new(env.clone(), peers.clone()),
             env,
             peers,

@@ -104,7 +104,7 @@ fn errno_of(no: FsError) -> i32 {
         | FsError::Outdated
         | FsError::LeaseLost
         | FsError::StalePath => libc::ESTALE,
-        FsError::PartlyPruned => libc::ESTALE,
+        FsError::PartlyPruned | FsError::Purged => libc::ESTALE,
         FsError::Locked | FsError::Claimed => libc::EWOULDBLOCK,
         FsError::NoXattr => libc::ENODATA,
         FsError::NeedsCoordinator | FsError::SiteChanged | FsError::TooLate => libc::EIO,
@@ -116,6 +116,7 @@ fn errno_of(no: FsError) -> i32 {
         FsError::SnapshotDamaged => libc::EIO,
         FsError::TooManyEntries => libc::EFBIG,
         FsError::QuotaExceeded => libc::EDQUOT,
+        FsError::CrossesQuota => libc::EXDEV,
     }
 }
 

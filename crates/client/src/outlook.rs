@@ -37,6 +37,10 @@ impl Posted {
         self.is_wanted.load(Ordering::Relaxed)
     }
 
+    pub fn has_quotas(&self) -> bool {
+        self.last.lock().0.has_quotas
+    }
+
     pub fn post(&self, outlook: Outlook) {
         let mut last = self.last.lock();
         *last = (outlook, last.1 + 1);

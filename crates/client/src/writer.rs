@@ -2,15 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::lease::Lease;
+use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::{Found, GetExtents};
 use tidewater_protocol::slice::SliceKey;
 use tidewater_protocol::write::{Change, Made, Mutate, NewContents, NewFile, Onto, Op, Opened};
 use tidewater_protocol::{
-    Entry, Extent, FileId, FsError, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, RpcError, ShardId,
+    DirId, Entry, Extent, FileId, FsError, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, RpcError, ShardId,
     Special, Time, Timed, User, Version, Xattrs,
 };
 use tokio::time::Instant;
@@ -22,13 +24,16 @@ use crate::patch::{Base, Part, Patch};
 use crate::path::Path;
 use crate::read::LastLink;
 use crate::retry::{Purpose, deadline_after};
-use crate::{AsPath, Client, Error, Excerpt, FileLock, Guard, Result, join};
+use crate::{AsPath, Client, Error, Excerpt, FileLock, Guard, Quotas, Result, join};
 
 const DEFAULT_MODE: u16 = 0o644;
 const SYMLINK_MODE: u16 = 0o777;
 
 /// How often a save is sent without a pause while the sites of its volumes keep changing. A guess.
 const PROMPT_SAVES: usize = 4;
+
+/// A file of up to this length is published without a question about quotas, until one has refused a save.
+const UNASKED_BYTES: u64 = 2 << 20;
 
 /// A file that is being written. Dropping it saves nothing.
 #[must_use = "a file is saved only by `close`"]
@@ -53,6 +58,9 @@ pub struct Writer {
     contents: Option<NewContents>,
     /// The request of a save whose outcome is unknown.
     in_doubt: Option<Box<Mutate>>,
+    /// The directory whose quotas are asked as the file grows, so that one which cannot fit is not uploaded in vain.
+    asks_quotas_of: Option<DirId>,
+    is_over_quota: bool,
 }
 
 impl Client {
@@ -64,7 +72,7 @@ impl Client {
 
     /// Like [`Client::create`], for bytes that may also be the next version of a file.
     pub async fn writer(&self, path: impl AsPath, onto: Onto) -> Result<Writer> {
-        self.writer_with(path, onto, self.new_key(), Time::ZERO).await
+        self.begin_writer(path, onto, self.new_key(), Time::ZERO).await
     }
 
     /// Draws the secret of a new file.
@@ -74,8 +82,19 @@ impl Client {
 
     /// Like [`Client::writer`], for a file that may be begun several times before it is saved. With the
     /// same key its id has the same random part, so it keeps its inode number. It must be born later
-    /// each time, for the ids to differ.
+    /// each time, for the ids to differ. No quota refuses it before the save.
     pub async fn writer_with(
+        &self,
+        path: impl AsPath,
+        onto: Onto,
+        key: WriteKey,
+        not_before: Time,
+    ) -> Result<Writer> {
+        let writer = self.begin_writer(path, onto, key, not_before).await?;
+        Ok(Writer { asks_quotas_of: None, ..writer })
+    }
+
+    async fn begin_writer(
         &self,
         path: impl AsPath,
         onto: Onto,
@@ -120,6 +139,8 @@ impl Client {
             link_of: None,
             contents: None,
             in_doubt: None,
+            asks_quotas_of: Some(place.dir.id),
+            is_over_quota: false,
         })
     }
 
@@ -145,6 +166,8 @@ impl Client {
             link_of: None,
             contents: Some(file.contents),
             in_doubt: Some(Box::new(Mutate { not_after: Time::ZERO, ..request })),
+            asks_quotas_of: None,
+            is_over_quota: false,
         })
     }
 
@@ -348,7 +371,29 @@ impl Writer {
     /// Appends `bytes`, which are stored in the background. After an error, or if the future is
     /// dropped, the file can no longer be saved. Pieces of 4 MiB are never copied.
     pub async fn write(&mut self, bytes: impl Into<Bytes>) -> Result<()> {
-        self.upload.write(bytes.into()).await
+        let bytes = bytes.into();
+        let wanted = Amount { bytes: self.upload.len() + bytes.len() as u64, files: 0 };
+        if let Some(dir) = self.asks_quotas_of
+            && !self.is_over_quota
+            && (wanted.bytes > UNASKED_BYTES
+                || self.client.shared.rooms.has_been_refused.load(Relaxed))
+        {
+            // It stays so if this future is dropped.
+            self.is_over_quota = true;
+            // As at the save, it is the files of its owner that give way.
+            let owner = self.change.uid.filter(|_| self.client.user().is_root());
+            let owner =
+                owner.map(|uid| self.client.as_user(User { uid, ..self.client.user().clone() }));
+            let quotas = Quotas::of(owner.as_ref().unwrap_or(&self.client));
+            quotas.require_room(dir, wanted, self.onto != Onto::Unfinished).await?;
+            self.is_over_quota = false;
+        }
+        self.require_whole()?;
+        self.upload.write(bytes).await
+    }
+
+    fn require_whole(&self) -> Result<()> {
+        if self.is_over_quota { Err(FsError::QuotaExceeded.into()) } else { Ok(()) }
     }
 
     /// How many bytes are sent at a time. Fewer wait in memory for the rest.
@@ -536,12 +581,16 @@ impl Writer {
 
     /// If this future is dropped the contents go with it, so they cannot be saved a second time.
     async fn commit(&mut self) -> Result<Timed<Option<Made>>> {
+        self.require_whole()?;
         let began = Instant::now();
         let mut contents = match self.contents.take() {
             Some(contents) => contents,
             None => self.finish_upload().await?,
         };
         let outcome = self.confirm_and_send(&mut contents, began).await;
+        if outcome.is_no(FsError::QuotaExceeded) {
+            self.client.shared.rooms.has_been_refused.store(true, Relaxed);
+        }
         match outcome {
             Ok(_) => self.upload.whereabouts.report_leftovers(),
             Err(_) => self.contents = Some(contents),

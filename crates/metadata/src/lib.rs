@@ -18,7 +18,7 @@
 //!    `registry` with its `census`, `racks`, `map` and `stored_map`, `dates`, `founding`, `vouch`, `divergence`, and `reconcile`
 //!    with its `pass` and `erased`.
 //! 6. For operators: `status`, `data_disk`, `vitals`, `busiest` and `inspect`.
-//! 7. `snapshots`, which has types of its own.
+//! 7. `snapshots` and `quotas`, which have types of their own.
 //! 8. `transition` to another primary region, and the `epoch_gate` that keeps epochs apart.
 //! 9. The format `levels`, which let servers of two releases work together.
 
@@ -52,6 +52,7 @@ mod paths;
 mod present;
 mod primary;
 mod pruning;
+mod quotas;
 mod racks;
 mod reads;
 mod reconcile;
@@ -191,6 +192,7 @@ impl MetadataServer {
         ];
         tasks.extend(config.data_dir.map(|it| env.spawn_owned(node.clone().watch_data_disk(it))));
         tasks.extend(snapshots::start(&node, &mut router, config.limits.cache_bytes / 8));
+        tasks.extend(quotas::start(&node, &mut router));
         if node.is_primary() {
             seals::routes(&node, &mut router);
             succession::routes(&node, &mut router);

@@ -31,6 +31,7 @@ use crate::open_files::OpenFiles;
 use crate::pace::Pace;
 use crate::paths::KnownPaths;
 use crate::primary::Regions;
+use crate::quotas::Rooms;
 use crate::reserve::Reserve;
 use crate::routing::Leaders;
 use crate::seals::Seals;
@@ -66,6 +67,7 @@ pub struct Node {
     pub watches: Watches,
     pub holds: Holds,
     pub reserve: Reserve,
+    pub rooms: Rooms,
     pub detached_steps: DetachedSteps,
     pub regions: Regions,
     pub dates: Dates,
@@ -142,6 +144,7 @@ impl Node {
             watches: Watches::default(),
             holds: Holds::default(),
             reserve: Reserve::default(),
+            rooms: Rooms::default(),
             detached_steps: DetachedSteps::default(),
             regions: Regions::new(map.regions.len()),
             dates: Dates::default(),

@@ -52,7 +52,7 @@ impl Lookout {
             false => self.storage_room_bytes.load(Relaxed),
         };
         let is_cut_off = !self.node.is_primary() && self.node.suspects_cut();
-        Outlook { room_bytes, is_cut_off }
+        Outlook { room_bytes, is_cut_off, has_quotas: self.node.rooms.has_quotas() }
     }
 
     /// Posts when the last poster has ceased to be true, or names less than a quarter of the room.
@@ -61,7 +61,7 @@ impl Lookout {
         loop {
             sleep(POST_PERIOD).await;
             let now = self.outlook();
-            if now.is_cut_off != posted.is_cut_off
+            if (now.is_cut_off, now.has_quotas) != (posted.is_cut_off, posted.has_quotas)
                 || !(now.room_bytes / 4..=now.room_bytes).contains(&posted.room_bytes)
             {
                 posted = now.rough();

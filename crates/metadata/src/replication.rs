@@ -136,7 +136,7 @@ impl Node {
 
     /// Those of `held` whose replacement is in two regions, is purged, or is about to be, and the names
     /// of the directories that are no longer kept.
-    async fn releasable(&self, held: Vec<HeldVersion>) -> Vec<Removed> {
+    pub async fn releasable(&self, held: Vec<HeldVersion>) -> Vec<Removed> {
         let (mut files, mut dirs) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         for version in &held {
             match version.waits_for {

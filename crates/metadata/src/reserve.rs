@@ -99,6 +99,7 @@ impl Level {
             | Op::ChangeDir { .. }
             | Op::ChangeFileXattr { .. }
             | Op::ChangeDirXattr { .. }
+            | Op::SetQuota { .. }
             | Op::ListClaim { .. } => self < Level::Exhausted,
             _ => self == Level::Ample,
         }

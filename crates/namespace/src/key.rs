@@ -71,6 +71,16 @@ impl Key for FileId {
     }
 }
 
+/// The rest of a key, as it is stored.
+impl Key for Bytes {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        bytes.extend_from_slice(self);
+    }
+    fn read(bytes: &mut Bytes) -> Option<Self> {
+        Some(std::mem::take(bytes))
+    }
+}
+
 /// A name has no terminator, so it can only be a key's last part.
 impl Key for Name {
     fn write(&self, bytes: &mut Vec<u8>) {

@@ -48,6 +48,7 @@ mod tally;
 pub use coordinator::Coordinator;
 pub use inspection::Inspection;
 pub use registry::Registry;
+pub use rules::quotas::{charge, chargeable};
 pub use rules::validate;
 pub use shard::Shard;
 

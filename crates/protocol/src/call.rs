@@ -162,6 +162,22 @@ methods! {
     215 HoldHistory: Meta,
     216 ShortOfRoom: Meta,
 
+    // Quotas.
+    205 GetRoom: Reader,
+    206 ListQuotas: Reader,
+    207 ListOwners: Reader,
+    208 PurgeHistory: Writer,
+    209 ReserveRoom: Meta,
+    210 EndReservation: Meta,
+    211 RefreshLedger: Meta,
+    212 PostRooms: Meta,
+    213 GetFacts: Meta,
+    214 SendLabels: Meta,
+    219 SumQuotas: Meta,
+    220 SumOwners: Meta,
+    221 SumAccounts: Meta,
+    222 ListSubdirectories: Meta,
+
     // Snapshots: 230 to 245.
     230 FindSnapshot: Reader,
     231 ListSnapshots: Reader,
@@ -273,6 +289,7 @@ impl Method {
         is_listing
             || matches!(self, ListSnapshots | ReadSnapshot | GetSlice | IsSliceReplicated)
             || matches!(self, Hello | Status | GetCalendar | AreReplicated | ListDoubts)
+            || matches!(self, ListQuotas | ListOwners)
             || matches!(self, GetTailAt | Pin | FindMetadata | ListUnfinished)
             || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)
     }

@@ -96,6 +96,10 @@ pub enum FsError {
     Linked,
     #[error("too many links")]
     TooManyLinks,
+    #[error("too many directories to move into a quota at once: move them in parts")]
+    CrossesQuota,
+    #[error("that version has been purged to make room")]
+    Purged,
 }
 
 /// Why a call got no answer.

@@ -43,6 +43,7 @@ mod name;
 pub mod node;
 pub mod permissions;
 pub mod planted;
+pub mod quota;
 pub mod rack;
 pub mod read;
 pub mod reconcile;

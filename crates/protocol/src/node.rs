@@ -358,11 +358,15 @@ pub struct Outlook {
     pub room_bytes: u64,
     /// Whether the node has lost the primary.
     pub is_cut_off: bool,
+    /// Whether any directory has a quota.
+    #[serde(default, with = "crate::codec::Added::<4002>")]
+    pub has_quotas: bool,
 }
 
 impl Outlook {
     /// Nothing is known to.
-    pub const CLEAR: Outlook = Outlook { room_bytes: u64::MAX, is_cut_off: false };
+    pub const CLEAR: Outlook =
+        Outlook { room_bytes: u64::MAX, is_cut_off: false, has_quotas: false };
 
     /// The same with half the room, so that it stays true for a while.
     pub fn rough(self) -> Outlook {

@@ -66,6 +66,10 @@ pub enum Bug {
     PurgeSharedRecord,
     /// A link is made with the bytes of a version that its source no longer has.
     LinkOutdatedVersion,
+    /// A quota's label is spread with no regard to the directories that are being made.
+    SpreadBeforeIntents,
+    /// Room that is reserved is freed before its write has been counted.
+    DropReservationsEarly,
 }
 
 #[cfg(feature = "planted")]

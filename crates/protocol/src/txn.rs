@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::lease::{Grant, Leased, Ranges};
 use crate::link::{LinkId, LinkedNames};
+use crate::quota::QuotaChange;
 use crate::write::{Bulk, Change, Removed};
 use crate::{
     Access, CoordinatorEpoch, DateOffset, DirId, Entry, Extent, File, FileId, FsError, Inode,
@@ -144,6 +145,10 @@ pub enum Fact {
     Tally(u64),
     /// A linked file has these names.
     Links(LinkId, LinkedNames),
+    /// The directory is under these quotas. If they are none, its subdirectories may still be labelled with some.
+    Quotas(DirId, Vec<DirId>),
+    /// So many bytes of the [restorable](Fact::Restorable) file are counted with the version after it.
+    SharedBytes(u64),
 }
 
 /// A shard's word that it holds an intent. A prepare gets none if its locks are taken, or if a
@@ -179,8 +184,8 @@ pub enum Effect {
     Put(DirId, Name, Entry),
     /// Sets the entry of the same file with other attributes, or a longer tail.
     Amend(DirId, Name, Entry),
-    /// Sets the entry of the same file with other contents. The history owns the old ones.
-    Rewrite(DirId, Name, Entry),
+    /// Sets the entry of the same file with other contents. The history owns the old ones, of which the new share so many bytes.
+    Rewrite(DirId, Name, Entry, #[serde(default, with = "crate::codec::Added::<4001>")] u64),
     /// Adds an extent to a tail, at its home. The tail is given with the length that it then has.
     Extend(Tail, Extent),
     /// Gives a file its tail, at their home. If the file lived in its entry, those bytes come first.
@@ -215,4 +220,8 @@ pub enum Effect {
     Join(FileId, Tail, Vec<Extent>),
     /// Sets the names of a linked file. With none, it ends the list.
     Links(LinkId, LinkedNames),
+    /// Tells a directory that is made or moved which quotas are above it.
+    Label(DirId, Vec<DirId>),
+    /// Sets or removes a directory's own quota.
+    SetQuota(DirId, QuotaChange),
 }

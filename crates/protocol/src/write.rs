@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::WriteKey;
 use crate::lease::{Lease, Leased, LockRequest};
 use crate::link::LinkSource;
+use crate::quota::{Charge, QuotaChange};
 use crate::snapshot::{CATALOG, SnapshotOp};
 use crate::volume::Epoch;
 use crate::{
@@ -44,6 +45,9 @@ pub struct Mutate {
     pub to_coordinator: bool,
     /// Whether a removal is one of many by which its directory is emptied. Other operations ignore it.
     pub bulk: Option<Bulk>,
+    /// The room in quotas that the leader has reserved for it. What a client puts here is dropped.
+    #[serde(default, with = "crate::codec::Added::<4000>")]
+    pub grant: Option<Box<Charge>>,
 }
 call!(Mutate => Outcome);
 
@@ -88,6 +92,7 @@ impl Mutate {
             not_after,
             to_coordinator: false,
             bulk: None,
+            grant: None,
         }
     }
 
@@ -184,6 +189,8 @@ pub enum Op {
     CheckPath { dir: Resolved },
     /// Changes the catalog of snapshots.
     Snapshot(SnapshotOp),
+    /// Sets or removes a directory's quota.
+    SetQuota { dir: Resolved, change: QuotaChange },
 }
 
 /// What a save expects of its name, and what becomes of the file that is there.
@@ -301,6 +308,7 @@ impl Op {
             | Op::Lock(_)
             | Op::Renew(_)
             | Op::Release(_)
+            | Op::SetQuota { .. }
             | Op::Snapshot(_)
             | Op::CheckPath { .. } => [None, None],
         };
@@ -310,9 +318,10 @@ impl Op {
     /// The directories that the operation reaches by path.
     pub fn dirs(&self) -> impl Iterator<Item = &Resolved> {
         let own = match self {
-            Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } | Op::CheckPath { dir } => {
-                Some(dir)
-            }
+            Op::ChangeDir { dir, .. }
+            | Op::ChangeDirXattr { dir, .. }
+            | Op::CheckPath { dir }
+            | Op::SetQuota { dir, .. } => Some(dir),
             _ => None,
         };
         self.places().map(|place| &place.dir).chain(own)
@@ -345,9 +354,10 @@ impl Op {
             | Op::Pause { at, .. }
             | Op::Restore { to: at, .. } => [Some(&mut at.dir), None],
             Op::Move { from, to, .. } => [Some(&mut from.dir), Some(&mut to.dir)],
-            Op::ChangeDir { dir, .. } | Op::ChangeDirXattr { dir, .. } | Op::CheckPath { dir } => {
-                [Some(dir), None]
-            }
+            Op::ChangeDir { dir, .. }
+            | Op::ChangeDirXattr { dir, .. }
+            | Op::CheckPath { dir }
+            | Op::SetQuota { dir, .. } => [Some(dir), None],
             Op::Lock(_) | Op::Renew(_) | Op::Release(_) | Op::Snapshot(_) => [None, None],
         };
         dirs.into_iter().flatten()

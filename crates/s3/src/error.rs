@@ -39,6 +39,8 @@ pub fn translate(error: Error) -> S3Error {
             FsError::NoSpace => {
                 return custom("InsufficientStorage", StatusCode::INSUFFICIENT_STORAGE, error);
             }
+            // As Ceph has it. Clients do not retry a 403.
+            FsError::QuotaExceeded => return custom("QuotaExceeded", StatusCode::FORBIDDEN, error),
             _ => S3ErrorCode::ServiceUnavailable,
         },
         Error::Refused(_) | Error::RetryLater(_) => S3ErrorCode::ServiceUnavailable,

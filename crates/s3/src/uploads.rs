@@ -3,6 +3,8 @@
 //!
 //! A part that is copied seldom ends where a span does, so it cannot share its bytes by itself. The upload keeps one whole copy
 //! of the *original* instead, and the part only names a range of that. The ranges of neighbouring parts are shared as one.
+//!
+//! The directory counts against the quotas that its object will be under.
 
 use std::time::{Duration, SystemTime};
 
@@ -10,8 +12,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use tidewater_client::{
-    Change, Client, DirId, Error, Excerpt, FsError, Listed, Name, Onto, Writer,
+    Change, Client, DirId, Error, Excerpt, FsError, Id, Listed, Name, Onto, Quotas, Time, Writer,
 };
+use tidewater_protocol::quota::{PurgeScope, QuotaChange};
 use tidewater_protocol::{Entry, ShardId};
 
 use crate::address::Address;
@@ -144,6 +147,36 @@ impl Uploads {
 }
 
 impl Upload {
+    /// Has the parts count against the quotas above the path of an `object`, or against none.
+    pub async fn count_against(&self, object: Option<&str>) -> S3Result<()> {
+        let quotas = Quotas::of(&self.root);
+        if !quotas.are_in_use() {
+            return Ok(());
+        }
+        let mut wanted = Vec::new();
+        let mut path = object.unwrap_or_default();
+        while let Some((parent, _)) = path.rsplit_once('/') {
+            path = parent;
+            if let Some(dir) = self.directory(path).await? {
+                wanted = quotas.room(dir).await.in_s3()?.quotas;
+                break;
+            }
+        }
+        let dir = self.directory(&self.path).await?.ok_or_else(|| s3_error!(NoSuchUpload))?;
+        // A replica may be behind, and an object must not be refused for its own parts.
+        if object.is_none() || quotas.room(dir).await.in_s3()?.quotas != wanted {
+            quotas.change(dir, QuotaChange::CountAgainst(wanted)).await.if_found()?;
+        }
+        Ok(())
+    }
+
+    async fn directory(&self, path: &str) -> S3Result<Option<DirId>> {
+        Ok(match self.root.lstat(path).await.if_found()?.map(|stat| stat.id) {
+            Some(Id::Directory(dir)) => Some(dir),
+            _ => None,
+        })
+    }
+
     /// Begins a part, which replaces an earlier one of its number when it is saved.
     pub async fn write_part(&self, number: i32) -> S3Result<Writer> {
         let mut writer = self.write(self.part_path(number), Onto::Replace).await?;
@@ -211,6 +244,7 @@ impl Upload {
     }
 
     async fn write(&self, path: String, onto: Onto) -> S3Result<Writer> {
+        self.count_against(Some(&self.manifest.path)).await?;
         let writer = self.root.writer(path, onto).await.if_found()?;
         let mut writer = writer.ok_or_else(|| s3_error!(NoSuchUpload))?;
         // Its space is the user's.
@@ -244,8 +278,21 @@ impl Upload {
             Err(error) if error.is(FsError::NotFound) => {}
             removed => _ = removed.in_s3()?,
         }
-        tokio::spawn(async move { self.root.remove_all(&self.path).await });
+        if Quotas::of(&self.root).are_in_use() {
+            _ = self.purge().await;
+        } else {
+            tokio::spawn(async move { self.root.remove_all(&self.path).await });
+        }
         Ok(())
+    }
+
+    /// Gives the parts' room back at once. As history they would keep an object's bytes beyond its own purge, uncounted.
+    async fn purge(&self) -> S3Result<()> {
+        let Some(dir) = self.directory(&self.path).await? else { return Ok(()) };
+        self.root.remove_all(&self.path).await.in_s3()?;
+        let purged =
+            Quotas::of(&self.root).purge(PurgeScope::Directory(dir), Some(self.uid), Time::MAX);
+        purged.await.map(drop).in_s3()
     }
 
     fn part_path(&self, number: i32) -> String {

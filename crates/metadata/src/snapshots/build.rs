@@ -191,8 +191,8 @@ struct Copier<'a> {
     manifest: ManifestWriter,
     /// The live directories that have been given numbers, and are not yet being read.
     unread: VecDeque<(DirId, Arc<Ancestors>)>,
-    /// For each home, the files that have yet to be held.
-    unheld: BTreeMap<ShardId, Vec<FileId>>,
+    /// The files that have yet to be held, by their home and the quotas that they are under.
+    unheld: BTreeMap<(ShardId, Vec<DirId>), Vec<FileId>>,
     totals: Totals,
     reported: Instant,
 }
@@ -225,8 +225,8 @@ impl<'a> Copier<'a> {
         }
         self.manifest.finish();
         self.send_pages().await;
-        for (home, files) in take(&mut self.unheld) {
-            self.send_holds(home, files).await;
+        for (batch, files) in take(&mut self.unheld) {
+            self.send_holds(batch, files).await;
         }
         Ok(self.totals)
     }
@@ -256,7 +256,7 @@ impl<'a> Copier<'a> {
         loop {
             let last = page.entries.last().filter(|_| page.more).map(|(name, _)| name.clone());
             for (name, found) in page.entries {
-                let found = self.copy_entry(copy, &name, found, &below).await?;
+                let found = self.copy_entry(copy, &name, found, &below, &page.quotas).await?;
                 self.manifest.add_entry(name, found);
             }
             self.send_pages().await;
@@ -272,6 +272,7 @@ impl<'a> Copier<'a> {
         name: &Name,
         mut found: Found,
         below: &Arc<Ancestors>,
+        quotas: &[DirId],
     ) -> Result<Found, FsError> {
         match &mut found.entry {
             Entry::Directory(child) => *child = self.enqueue(*child, below.clone()),
@@ -283,11 +284,12 @@ impl<'a> Copier<'a> {
                 self.totals.files += 1;
                 self.totals.bytes = self.totals.bytes.saturating_add(file.size());
                 for id in file.records() {
-                    let unheld = self.unheld.entry(id.home()).or_default();
+                    let batch = || (id.home(), quotas.to_vec());
+                    let unheld = self.unheld.entry(batch()).or_default();
                     unheld.push(id);
                     if unheld.len() == PartStep::MAX_HOLDS {
-                        let files = self.unheld.remove(&id.home()).unwrap_or_default();
-                        self.send_holds(id.home(), files).await;
+                        let files = self.unheld.remove(&batch()).unwrap_or_default();
+                        self.send_holds(batch(), files).await;
                     }
                 }
             }
@@ -323,8 +325,8 @@ impl<'a> Copier<'a> {
         }
     }
 
-    async fn send_holds(&self, home: ShardId, files: Vec<FileId>) {
-        self.send(home, PartStep::Hold(self.attempt.node.env.random(), files)).await;
+    async fn send_holds(&self, (home, quotas): (ShardId, Vec<DirId>), files: Vec<FileId>) {
+        self.send(home, PartStep::Hold(self.attempt.node.env.random(), files, quotas)).await;
     }
 
     async fn send(&self, shard: ShardId, step: PartStep) {

@@ -5,6 +5,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewater_client::{DirId, Quotas};
+use tidewater_protocol::quota::Amount;
 use tokio::time::{sleep, timeout};
 
 use super::{Draft, Work};
@@ -22,6 +24,7 @@ pub struct RefusedWrite {
     pub error: Error,
     /// The room that it needed. Later writes need as much, or a short one would pass for the trouble's end.
     room_bytes: u64,
+    quota_bytes: u64,
 }
 
 /// Has [`Draft::write`] wait for the primary. No caller is told this.
@@ -71,21 +74,48 @@ impl Draft {
         let (is_stream, earlier) = (self.writers.lock().rules.has_streamed(), work.refused_write);
         let room_bytes =
             self.bytes_to_store(work, offset, len).max(earlier.map_or(0, |it| it.room_bytes));
+        let mut charge = self.charge(work, offset, len);
+        charge.bytes = charge.bytes.max(earlier.map_or(0, |it| it.quota_bytes));
         let forecast = &self.desk.forecast;
         let outcome = match is_stream || forecast.require_primary(place.dir).await.is_ok() {
-            true => forecast.require_room(room_bytes).await.map_err(Error::from),
+            true => self.require_room(place.dir, room_bytes, charge).await,
             // A file that has waited in vain does not wait again.
             false if may_wait && earlier.is_none_or(|it| it.error != Error(libc::EROFS)) => {
                 return Err(CUT_OFF);
             }
             false => Err(Error(libc::EROFS)),
         };
-        work.refused_write =
-            outcome.err().filter(|_| !is_stream).map(|error| RefusedWrite { error, room_bytes });
+        work.refused_write = outcome.err().filter(|_| !is_stream).map(|error| RefusedWrite {
+            error,
+            room_bytes,
+            quota_bytes: charge.bytes,
+        });
         // A log may lack lines, as on a full local disk. Other output must not pass for whole, whatever comes later.
         outcome.map_err(
             |error| if is_stream && !self.is_log() { self.fail(work, error) } else { error },
         )
+    }
+
+    async fn require_room(&self, dir: DirId, room_bytes: u64, charge: Amount) -> Result<()> {
+        if Quotas::of(&self.desk.client).are_in_use() {
+            let client = self.outline.lock().client.clone();
+            Quotas::of(&client).require_room(dir, charge, true).await?;
+        }
+        Ok(self.desk.forecast.require_room(room_bytes).await?)
+    }
+
+    /// What the next save adds to quotas at the least, once that write is made.
+    fn charge(&self, work: &Work, offset: u64, len: u64) -> Amount {
+        let outline = self.outline.lock();
+        let size = outline.stat.size.max(offset.saturating_add(len));
+        let bytes = match outline.plan().map_or(outline.saved_len, |(_, from)| from) {
+            kept @ 1.. if offset >= kept => size - kept,
+            _ if work.body.is_patched(size) && work.body.needs_base() => {
+                size.saturating_sub(outline.saved_len).max(len)
+            }
+            _ => size,
+        };
+        Amount { bytes, files: (!outline.is_listed()).into() }
     }
 
     /// How much the next save has yet to send, once that write is made.

@@ -11,8 +11,11 @@ use std::time::{Duration, Instant};
 use futures::TryFutureExt;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tidewater_client::{Client, DirId, FsError, Name, Onto, Opened, Time, User, Version, WriteKey};
+use tidewater_client::{
+    Client, DirId, FsError, Name, Onto, Opened, Quotas, Time, User, Version, WriteKey,
+};
 use tidewater_protocol::codec::Required;
+use tidewater_protocol::quota::Amount;
 use tidewater_protocol::unfinished::has_room_for;
 use tidewater_protocol::volume::Health;
 use tidewater_protocol::{Access, ClusterId, Entry, GroupId, MAX_INLINE_BYTES, codec};
@@ -185,6 +188,7 @@ impl Desk {
         let size = note.spooled().end;
         let ask = async {
             client.require_writes(*dir).await?;
+            Quotas::of(&client).require_room(*dir, Amount { bytes: size, files: 0 }, false).await?;
             if size <= MAX_INLINE_BYTES as u64 {
                 return Ok(());
             }

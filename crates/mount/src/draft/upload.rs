@@ -247,7 +247,7 @@ impl Upload {
         let (place, (onto, from)) = (place.ok_or(Error::GONE)?, plan);
         let mut writer = match key {
             Some(key) => client.writer_with(&place, onto, key, self.not_before).await?,
-            None => client.writer(&place, onto).await?,
+            None => client.writer_with(&place, onto, client.new_key(), Time::ZERO).await?,
         };
         if let Some(base) = body.base_to_share().filter(|_| !onto.appends()) {
             writer.set_home(base.home)?;

@@ -270,7 +270,10 @@ impl Waiting {
             self.env.blocking(move || sent.remove()).await;
             return self.entries.lock().retain(|it| it.ticket.bytes != ticket.bytes);
         };
-        let is_refusal = matches!(error.0, libc::EACCES | libc::EPERM | libc::ENOENT | libc::EFBIG);
+        let is_refusal = matches!(
+            error.0,
+            libc::EACCES | libc::EPERM | libc::ENOENT | libc::EFBIG | libc::EDQUOT
+        );
         if self.update(&ticket, |entry| entry.has_failed) == Some(false) {
             let (path, kept) = (&ticket.note.path, ticket.bytes.display());
             tracing::warn!(path, %kept, %error, "an unfinished version waits in the spool");

@@ -212,6 +212,7 @@ fn judge(
         op,
         user,
         bulk: txn.request.bulk,
+        grant: txn.request.grant.as_deref(),
         now,
         date,
         facts: &vote.facts,

@@ -54,12 +54,18 @@ pub fn parent(state: &dyn State, id: DirId) -> Result<Option<DirId>, KvError> {
     Ok(get(state, id)?.map(|dir| dir.parent))
 }
 
+/// A directory's parent, and its own permissions.
+pub fn place(state: &dyn State, id: DirId) -> Result<Option<(DirId, Access)>, KvError> {
+    Ok(get(state, id)?.map(|dir| (dir.parent, dir.access)))
+}
+
 /// The parent, unless the tree has been doubted since the directory was put there.
 pub fn confirmed_parent(state: &dyn State, id: DirId) -> Result<Option<DirId>, KvError> {
     let doubted = existing(state, DirId::ROOT)?.placed;
     Ok(get(state, id)?.filter(|dir| dir.placed >= doubted).map(|dir| dir.parent))
 }
 
+/// The directory of that name in `parent`.
 pub fn child(state: &dyn State, parent: DirId, name: &Name) -> Result<Option<DirId>, KvError> {
     Ok(CHILDREN.get(state, &(parent, name.clone()))?.map(|child| child.value))
 }
@@ -261,8 +267,21 @@ pub fn trace(state: &dyn State, names: &[Name]) -> Result<Vec<Link>, KvError> {
 /// The directories in `parent`, or as many as are cheap to read on the off chance.
 pub fn first_children(state: &dyn State, parent: DirId) -> Result<Vec<(Name, DirId)>, KvError> {
     const MAX_CHILDREN: usize = 128;
-    let rows = CHILDREN.scan(state, &parent, &()).take(MAX_CHILDREN);
-    rows.map(|row| row.map(|((_, name), child)| (name, child.value))).collect()
+    children(state, parent, &None, MAX_CHILDREN)
+}
+
+/// The first `limit` directories in `parent` whose names come after `after`.
+pub fn children(
+    state: &dyn State,
+    parent: DirId,
+    after: &Option<Name>,
+    limit: usize,
+) -> Result<Vec<(Name, DirId)>, KvError> {
+    let rows = CHILDREN.scan(state, &parent, after);
+    let rows = rows.map(|row| row.map(|((_, name), child)| (name, child.value)));
+    rows.filter(|row| !row.as_ref().is_ok_and(|it| Some(&it.0) == after.as_ref()))
+        .take(limit)
+        .collect()
 }
 
 /// Applies what a decision at `time` does to directories.
@@ -302,6 +321,8 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             | Effect::MoveFile(..)
             | Effect::Amend(..)
             | Effect::SetParent(..)
+            | Effect::Label(..)
+            | Effect::SetQuota(..)
             | Effect::Rewrite(..)
             | Effect::KeepUnfinished(..)
             | Effect::BeginTail(..)

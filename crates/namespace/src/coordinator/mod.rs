@@ -41,7 +41,9 @@ use crate::outcomes::ReplyCache;
 use crate::table::{Cell, Table};
 pub use decision::{DecideResult, Decision, Prepared};
 use decision::{TALLIES, UNSETTLED};
-pub use dirs::{are_unused, carry_out, first_children, inspect, resolve, trace};
+pub use dirs::{
+    are_unused, carry_out, child, children, first_children, inspect, place, resolve, trace,
+};
 pub use driver::Driver;
 pub(crate) use reach::shard_of_lock;
 

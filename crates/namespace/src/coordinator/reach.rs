@@ -109,6 +109,8 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::KeepUnfinished(dir, ..)
         | Effect::MakeDir(dir, ..)
         | Effect::SetParent(dir, _)
+        | Effect::Label(dir, _)
+        | Effect::SetQuota(dir, _)
         | Effect::ChangeDir(dir, ..)
         | Effect::RemoveDir(dir, _) => Some(shards.of(*dir)),
         Effect::Reclaim(removed) => Some(shards.of(removed.dir)),

@@ -57,7 +57,7 @@ impl OpContext<'_> {
     pub(super) fn unless_linked(&self, onto: Onto, mut effects: Vec<Effect>) -> OpPlan {
         for effect in &mut effects {
             if let Effect::Amend(dir, name, Entry::File(file))
-            | Effect::Rewrite(dir, name, Entry::File(file)) = effect
+            | Effect::Rewrite(dir, name, Entry::File(file), _) = effect
                 && file.link.is_some()
             {
                 let Onto::Supersede { .. } = onto else { return Err(FsError::Linked) };
@@ -202,7 +202,7 @@ fn written<'a>(effects: &'a mut [Effect], dir: DirId, name: &Name) -> Option<Opt
         let (at, file) = match effect {
             Effect::Put(dir, name, entry)
             | Effect::Amend(dir, name, entry)
-            | Effect::Rewrite(dir, name, entry) => {
+            | Effect::Rewrite(dir, name, entry, _) => {
                 ((*dir, &*name), if let Entry::File(file) = entry { Some(file) } else { None })
             }
             Effect::Remove(dir, name, _) | Effect::MoveFile(dir, name, ..) => {

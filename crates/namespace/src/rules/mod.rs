@@ -6,6 +6,7 @@
 mod join;
 mod leases;
 pub mod links;
+pub mod quotas;
 mod save;
 mod snapshots;
 mod validate;
@@ -13,6 +14,7 @@ mod validate;
 use tidewater_protocol::permissions::{
     changed_access, changed_times, check_sticky, check_xattr_change, of_new_dir,
 };
+use tidewater_protocol::quota::Charge;
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{Bulk, Change, Made, Op, Removed};
 use tidewater_protocol::{
@@ -33,6 +35,8 @@ pub struct OpContext<'a> {
     pub user: &'a User,
     /// What a removed entry is marked with.
     pub bulk: Option<Bulk>,
+    /// The room in quotas that is reserved for it.
+    pub grant: Option<&'a Charge>,
     /// The date of the decision.
     pub date: Date,
     /// Its log time, by which leases run out.
@@ -61,11 +65,14 @@ pub struct Plan {
 impl OpContext<'_> {
     pub fn plan(&self) -> Result<Plan, FsError> {
         let effects = self.ruling()?;
+        if !effects.is_empty() {
+            self.require_grant()?;
+        }
         let made = match self.op {
             Op::MakeDir { .. } => self.new_dir.map(Made::Directory),
             Op::Save { at, onto, .. } if !onto.is_new_file() => {
                 let entry = effects.iter().find_map(|effect| match effect {
-                    Effect::Put(.., it) | Effect::Amend(.., it) | Effect::Rewrite(.., it) => {
+                    Effect::Put(.., it) | Effect::Amend(.., it) | Effect::Rewrite(_, _, it, _) => {
                         Some(it)
                     }
                     _ => None,
@@ -118,6 +125,7 @@ impl OpContext<'_> {
             Op::Snapshot(_) => Err(FsError::Invalid),
             Op::Renew(lease) => self.renew(lease),
             Op::Release(lease) => self.release(lease),
+            Op::SetQuota { dir, change } => self.set_quota(dir.id, change),
             Op::CheckPath { .. } => Ok(Vec::new()),
         }
     }
@@ -136,7 +144,8 @@ impl OpContext<'_> {
         self.require_unclaimed(at)?;
         let dir = self.new_dir.ok_or(FsError::NeedsCoordinator)?;
         let access = of_new_dir(self.access(at.dir.id)?, self.user, mode);
-        Ok(vec![Effect::MakeDir(dir, at.dir.id, access), put(at, Entry::Directory(dir))])
+        let made = [Effect::MakeDir(dir, at.dir.id, access), put(at, Entry::Directory(dir))];
+        Ok(made.into_iter().chain(self.label(dir, at)).collect())
     }
 
     fn remove_dir(&self, at: &Place, emptied_after: Option<Time>) -> OpPlan {
@@ -193,7 +202,7 @@ impl OpContext<'_> {
         replaced.map_or(Ok(()), |replaced| self.require_empty(replaced))?;
         let set_parent = (from.dir.id != to.dir.id).then_some(Effect::SetParent(dir, to.dir.id));
         let remove = replaced.map(|replaced| Effect::RemoveDir(replaced, None));
-        let effects = [remove, set_parent, Some(Effect::BreakPaths(dir))];
+        let effects = [remove, set_parent, Some(Effect::BreakPaths(dir)), self.label(dir, to)];
         Ok(effects.into_iter().flatten().collect())
     }
 
@@ -303,7 +312,9 @@ impl OpContext<'_> {
 
     fn may_remove_dir(&self, at: &Place, entry: &Entry) -> Result<DirId, FsError> {
         match entry {
-            Entry::Directory(dir) => self.may_remove(at, self.access(*dir)?).map(|()| *dir),
+            Entry::Directory(dir) => {
+                self.may_remove(at, self.access(*dir)?).and(self.may_end_quota(*dir)).map(|()| *dir)
+            }
             Entry::File(file) => self.may_remove(at, file.access).and(Err(FsError::NotDirectory)),
         }
     }
@@ -346,11 +357,15 @@ impl OpContext<'_> {
     }
 
     fn entry(&self, at: &Place) -> Option<&Entry> {
-        self.facts.iter().find_map(|fact| match fact {
-            Fact::Entry(dir, name, entry) if *dir == at.dir.id && *name == at.name => Some(entry),
-            _ => None,
-        })
+        entry_among(self.facts, at)
     }
+}
+
+fn entry_among<'a>(facts: &'a [Fact], at: &Place) -> Option<&'a Entry> {
+    facts.iter().find_map(|fact| match fact {
+        Fact::Entry(dir, name, entry) if *dir == at.dir.id && *name == at.name => Some(entry),
+        _ => None,
+    })
 }
 
 fn put(at: &Place, entry: Entry) -> Effect {

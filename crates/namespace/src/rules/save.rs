@@ -67,7 +67,10 @@ impl OpContext<'_> {
             _ if !keeps_entry => Some(put(at, Entry::File(file))),
             Some(old) if *old == file => None,
             _ if onto.appends() => Some(Effect::Amend(dir, name, Entry::File(file))),
-            _ => Some(Effect::Rewrite(dir, name, Entry::File(file))),
+            _ => {
+                let shared = old.map_or(0, |old| super::quotas::shared_bytes(old, new, onto));
+                Some(Effect::Rewrite(dir, name, Entry::File(file), shared))
+            }
         });
         Ok(effects)
     }

@@ -11,6 +11,7 @@ use tidewater_protocol::{
 };
 
 use super::history::{self, Ending, Past};
+use super::usage::{self, Counted, Item};
 use crate::Inspection;
 use crate::rules::{ROOT_ACCESS, times_at};
 use crate::table::Table;
@@ -119,7 +120,8 @@ pub fn set(
         (u64::from(entry.is_some()), u32::from(matches!(entry, Some(Entry::Directory(_)))))
     };
     let (added, gained) = counts(entry.as_ref());
-    let (removed, lost) = counts(swap(state, time, offset, dir, name, entry, ending)?.as_ref());
+    let (removed, lost) =
+        counts(swap(state, time, offset, (dir, name), entry, ending, 0)?.as_ref());
 
     let Live { mut version, entries, names_lost, parent, access_since } = existing(state, dir)?;
     keep_mtime_until(state, time, dir, &mut version)?;
@@ -163,12 +165,12 @@ pub fn amend(
     state: &mut dyn State,
     time: Time,
     offset: DateOffset,
-    dir: DirId,
-    name: Name,
+    key: (DirId, Name),
     entry: Entry,
     ending: Ending,
+    shared_bytes: u64,
 ) -> Result<(), KvError> {
-    swap(state, time, offset, dir, name, Some(entry), ending).map(drop)
+    swap(state, time, offset, key, Some(entry), ending, shared_bytes).map(drop)
 }
 
 /// Sets or clears a name, and returns what it led to, which goes into the history with that
@@ -177,13 +179,14 @@ fn swap(
     state: &mut dyn State,
     time: Time,
     offset: DateOffset,
-    dir: DirId,
-    name: Name,
+    key: (DirId, Name),
     entry: Option<Entry>,
     ending: Ending,
+    shared_bytes: u64,
 ) -> Result<Option<Entry>, KvError> {
-    let key = (dir, name);
-    let old = ENTRIES.get_alone(state, &key)?;
+    let (dir, old) = (key.0, ENTRIES.get_alone(state, &key)?);
+    let counted = old.as_ref().map(|old| Item::of_entry(&old.entry));
+    usage::note(state, dir, (Counted::Entries, &key), counted, entry.as_ref().map(Item::of_entry))?;
     let replaced_by = match (&old, &entry, &ending) {
         (Some(_), Some(Entry::File(new)), Ending::Removed) => Some(new.id),
         _ => None,
@@ -194,11 +197,10 @@ fn swap(
         Some(new) => ENTRIES.put(state, &key, &new),
         None => ENTRIES.delete(state, &key),
     }
-    Ok(old.map(|old| {
-        let past = Past { found: old.clone(), ending, replaced_by, bulk: None };
-        history::add_entry(state, dir, time, key.1, past);
-        old.entry
-    }))
+    let Some(old) = old else { return Ok(None) };
+    let past = Past { found: old.clone(), ending, replaced_by, bulk: None, shared_bytes };
+    history::add_entry(state, dir, time, key.1, past)?;
+    Ok(Some(old.entry))
 }
 
 /// Makes an empty directory. The coordinator has seen to it that no directory has ever had that id.

@@ -68,7 +68,7 @@ pub fn add(state: &mut dyn State, now: Time, version: &Removed) -> Result<(), Kv
 fn remove(state: &mut dyn State, version: Removed, past: &Past) -> Result<(), KvError> {
     let dir = version.dir;
     HELD.delete(state, &key(&version));
-    history::drop_entry(state, version, past);
+    history::drop_entry(state, version, past)?;
     match HELD_IN.get(state, &dir)? {
         Some(count @ 2..) => HELD_IN.put(state, &dir, &(count - 1)),
         _ => HELD_IN.delete(state, &dir),

@@ -16,11 +16,12 @@ use tidewater_protocol::{DirId, Directory, Entry, File, FileId, Name, Time, Time
 
 use super::dirs::Live;
 use super::held::{self, Awaited};
+use super::usage::{self, Counted, Item};
 use crate::Inspection;
 use crate::key::InnerName;
 use crate::table::{Cell, Table, due_keys};
 
-const PAST_ENTRIES: Table<(DirId, InnerName, Time), Past> = Table::new(b'h');
+pub const PAST_ENTRIES: Table<(DirId, InnerName, Time), Past> = Table::new(b'h');
 
 /// The same versions by their class in [`LIFETIMES`] and by when they ended, each with when it began.
 const BY_TIME: Table<((DirId, u8), Time, Name), Timed<Listed>> = Table::new(b'H');
@@ -56,6 +57,9 @@ pub struct Past {
     pub replaced_by: Option<FileId>,
     /// Whether it was removed in order to empty its directory.
     pub bulk: Option<Bulk>,
+    /// How many of its bytes the next version shares, and is charged for.
+    #[serde(default, with = "tidewater_protocol::codec::Added::<4003>")]
+    pub shared_bytes: u64,
 }
 
 impl Past {
@@ -80,6 +84,8 @@ pub enum Ending {
     Restored(Time),
     /// It is a file that was moved to this name. A later version owns the file.
     MovedTo(DirId, Name),
+    /// It was removed or replaced, and its file was purged early to make room.
+    Purged,
 }
 
 impl Ending {
@@ -89,13 +95,21 @@ impl Ending {
     }
 }
 
-pub fn add_entry(state: &mut dyn State, dir: DirId, until: Time, name: Name, past: Past) {
+pub fn add_entry(
+    state: &mut dyn State,
+    dir: DirId,
+    until: Time,
+    name: Name,
+    past: Past,
+) -> Result<(), KvError> {
     let found = &past.found;
     assert!(found.since < until, "the versions of one name are in the order of their times");
     let listed = Timed { time: found.since, value: Listed::from(found) };
     BY_TIME.put(state, &((dir, class_of(found, until)), until, name.clone()), &listed);
-    PAST_ENTRIES.put(state, &(dir, InnerName(name.clone()), until), &past);
+    let key = (dir, InnerName(name.clone()), until);
+    PAST_ENTRIES.put(state, &key, &past);
     ENDED.put(state, &(until, dir, Some(name)), &());
+    usage::note(state, dir, (Counted::History, &key), None, Some(Item::of_past(&past)))
 }
 
 /// The names whose versions have ended after `time`, oldest first. `None` stands for a directory's own version.
@@ -148,11 +162,12 @@ pub fn note_emptied(state: &mut dyn State, dir: DirId, after: Time) -> Result<()
 fn note_pruned(state: &mut dyn State, version: &Removed, past: &Past) -> Result<(), KvError> {
     let Removed { dir, until, .. } = *version;
     if past.replaced_by.is_none()
-        && past.ending.was_restorable_at(until)
+        && (past.ending.was_restorable_at(until) || past.ending == Ending::Purged)
         && removed_dir(state, dir)?.is_some()
     {
         let old = emptied(state, dir)?;
         let bulk = past.bulk.max(old.pruned.and_then(|(_, bulk)| bulk));
+        let until = old.pruned.map_or(until, |(later, _)| later.max(until));
         EMPTIED.put(state, &dir, &Emptied { pruned: Some((until, bulk)), ..old });
     }
     Ok(())
@@ -314,8 +329,28 @@ pub fn is_last_removed(state: &dyn State, removed: &Removed, as_of: Time) -> Res
 pub fn disown(state: &mut dyn State, time: Time, removed: &Removed) -> Result<(), KvError> {
     let past = PAST_ENTRIES.get(state, &key(removed))?;
     let past = past.ok_or_else(|| KvError("a version is restored, but was pruned".into()))?;
+    uncount(state, removed, &past)?;
     PAST_ENTRIES.put(state, &key(removed), &Past { ending: Ending::Restored(time), ..past });
     Ok(())
+}
+
+/// Notes that the file of a removed or replaced version has been let go. The version stays, for listings at its time.
+pub fn note_purged(state: &mut dyn State, version: &Removed, past: Past) -> Result<(), KvError> {
+    note_pruned(state, version, &past)?;
+    uncount(state, version, &past)?;
+    PAST_ENTRIES.put(state, &key(version), &Past { ending: Ending::Purged, ..past });
+    Ok(())
+}
+
+/// Whether the version that `name` had at `time` has been purged early.
+pub fn was_purged(state: &dyn State, dir: DirId, name: &Name, time: Time) -> Result<bool, KvError> {
+    let first = versions(state, dir, Some(name), Some((name.clone(), time))).next().transpose()?;
+    Ok(first.is_some_and(|(.., past)| past.found.since <= time && past.ending == Ending::Purged))
+}
+
+fn uncount(state: &mut dyn State, version: &Removed, past: &Past) -> Result<(), KvError> {
+    let row = (Counted::History, &key(version));
+    usage::note(state, version.dir, row, Some(Item::of_past(past)), None)
 }
 
 fn key(removed: &Removed) -> (DirId, InnerName, Time) {
@@ -354,7 +389,7 @@ pub fn prune(
                 if holds_replaced && past.awaits().is_some() {
                     held::add(state, now, &version)?;
                 } else {
-                    drop_entry(state, version, &past);
+                    drop_entry(state, version, &past)?;
                     owned.extend(is_owner.then_some(past.found.entry));
                 }
             }
@@ -369,10 +404,12 @@ pub fn get(state: &dyn State, version: &Removed) -> Result<Option<Past>, KvError
 }
 
 /// Deletes a version of an entry that has been pruned or released.
-pub fn drop_entry(state: &mut dyn State, version: Removed, past: &Past) {
+pub fn drop_entry(state: &mut dyn State, version: Removed, past: &Past) -> Result<(), KvError> {
+    uncount(state, &version, past)?;
     PAST_ENTRIES.delete(state, &key(&version));
     let Removed { dir, name, until } = version;
     BY_TIME.delete(state, &((dir, class_of(&past.found, until)), until, name));
+    Ok(())
 }
 
 /// Deletes whatever of a directory's own ended at `until`.
@@ -410,7 +447,7 @@ pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), KvError> 
             Ok(Some(Row::Dir { id, access: version.value.access, since: version.time, until }))
         },
     )?;
-    inspect_entries(state, page, |_, _| true)
+    inspect_entries(state, page, |_, ending| *ending != Ending::Purged)
 }
 
 /// Adds the versions of entries that are wanted, by when and how they ended.

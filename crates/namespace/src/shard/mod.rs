@@ -8,6 +8,7 @@
 //! `position` says where a directory was, and `uptime` how old the history is. `reconcile` gets
 //! back the records that were lost in a restore, and finds the files that it left with two names.
 //! `sharing` keeps the appends by those names apart. `unfinished` has the bytes that could not be saved.
+//! `usage` adds all that up, for quotas.
 
 mod breaks;
 pub mod changes;
@@ -30,6 +31,7 @@ pub mod snapshots;
 mod tails;
 mod unfinished;
 mod uptime;
+pub mod usage;
 mod write;
 mod youngest;
 
@@ -107,6 +109,8 @@ pub enum Command {
     Catalog(builds::Update),
     /// A change to this shard's part of a snapshot.
     SnapshotPart(SnapshotId, PartStep),
+    /// Work on usage and quotas.
+    Usage(usage::UsageStep),
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -122,7 +126,7 @@ pub enum Output {
     Fenced(Vec<FileId>),
     /// The reply to a step of reconciling.
     Progress(Progress),
-    /// Whether a command about snapshots took effect.
+    /// Whether a command about snapshots or usage took effect.
     IsHeeded(bool),
     /// There is nothing to say.
     Done,
@@ -199,6 +203,7 @@ impl Shard {
             Command::SnapshotPart(id, step) => {
                 Output::IsHeeded(self.parts.take_step(state, &self.files, *now, (id, step))?)
             }
+            Command::Usage(step) => Output::IsHeeded(self.take_usage_step(state, *now, step)?),
             Command::LeapReported(term) => {
                 self.reported_leap = term;
                 REPORTED_LEAP.put(state, &(), &term);

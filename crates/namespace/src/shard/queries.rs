@@ -7,7 +7,7 @@
 //! same, so such a read fails only if its answer may have been pruned.
 
 use tidewater_kv::{KvError, State};
-use tidewater_protocol::read::{Answer, Found, Lookup, Scope, StatDir};
+use tidewater_protocol::read::{Answer, Found, Lookup, Scope, StatDir, When};
 use tidewater_protocol::{Access, Call, DirId, Directory, FsError, Name, Redact, Time, Timed};
 
 use super::{Detached, Polled, dirs, history};
@@ -140,6 +140,12 @@ impl<'a> View<'a> {
             || dirs::entry_in(self.state, self.id, name, self.has_many_tombstones)?.is_some())
     }
 
+    fn was_purged(&self, name: &Name) -> Result<bool, KvError> {
+        let live = dirs::entry_in(self.state, self.id, name, self.has_many_tombstones)?;
+        Ok(live.is_none_or(|live| live.since > self.time)
+            && history::was_purged(self.state, self.id, name, self.time)?)
+    }
+
     pub(super) fn entry(&self, name: &Name) -> Result<Option<Found>, KvError> {
         match dirs::entry_in(self.state, self.id, name, self.has_many_tombstones)? {
             Some(live) if live.since <= self.time => Ok(Some(live)),
@@ -166,6 +172,9 @@ impl Query for Lookup {
     fn read(&self, view: &View, (): &mut ()) -> Result<Option<Result<Found, FsError>>, KvError> {
         Ok(Some(match view.entry(&self.name)? {
             None if view.is_pruned() && view.may_have_changed(&self.name)? => Err(FsError::Pruned),
+            Some(_) if matches!(self.scope.when, When::At(_)) && view.was_purged(&self.name)? => {
+                Err(FsError::Purged)
+            }
             found => found.ok_or(FsError::NotFound),
         }))
     }

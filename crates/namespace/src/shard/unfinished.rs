@@ -8,16 +8,18 @@ use tidewater_kv::{KvError, State};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::{Found, Scope};
 use tidewater_protocol::unfinished::{ListUnfinished, MAX_PER_NAME, UnfinishedVersions};
+use tidewater_protocol::write::Removed;
 use tidewater_protocol::{Access, Date, DirId, Entry, File, FsError, Name, Time};
 
 use super::files::Files;
 use super::queries::{Query, View};
+use super::usage::{self, Counted, Item};
 use crate::Inspection;
 use crate::key::InnerName;
 use crate::table::{Table, due_keys};
 
 /// By name, and by when each was stored. With each is the date of that.
-const VERSIONS: Table<(DirId, InnerName, Time), (Date, File)> = Table::new(b'y');
+pub const VERSIONS: Table<(DirId, InnerName, Time), (Date, File)> = Table::new(b'y');
 
 /// Their keys by [`Space`], oldest first. Each is one run, so that a look at an empty one stays in memory.
 const BY_AGE: Table<(u64, Time, (DirId, Name)), ()> = Table::in_runs(b'z');
@@ -69,7 +71,15 @@ pub fn add(
     assert!(kept.iter().all(|it| it.time < time), "a name's versions come in order");
     let new = Unfinished { time, date, file };
     BY_AGE.put(state, &new.key_by_age(dir, &name), &());
-    VERSIONS.put(state, &(dir, InnerName(name.clone()), time), &(date, new.file.clone()));
+    let key = (dir, InnerName(name.clone()), time);
+    VERSIONS.put(state, &key, &(date, new.file.clone()));
+    usage::note(
+        state,
+        dir,
+        (Counted::Unfinished, &key),
+        None,
+        Some(Item::of_unfinished(&new.file)),
+    )?;
     kept.push(new);
     if kept.len() > MAX_PER_NAME {
         let count = |uid| kept.iter().filter(|it| it.file.access.uid == uid).count();
@@ -87,8 +97,22 @@ fn remove(
     version: &Unfinished,
 ) -> Result<(), KvError> {
     BY_AGE.delete(state, &version.key_by_age(dir, &name));
-    VERSIONS.delete(state, &(dir, InnerName(name), version.time));
+    let (key, item) = ((dir, InnerName(name), version.time), Item::of_unfinished(&version.file));
+    VERSIONS.delete(state, &key);
+    usage::note(state, dir, (Counted::Unfinished, &key), Some(item), None)?;
     files.let_go(state, now, &version.file)
+}
+
+/// Drops one version, if it is still there.
+pub fn purge(
+    state: &mut dyn State,
+    files: &mut Files,
+    now: Time,
+    Removed { dir, name, until: time }: Removed,
+) -> Result<(), KvError> {
+    let row = VERSIONS.get(state, &(dir, InnerName(name.clone()), time))?;
+    let Some((date, file)) = row else { return Ok(()) };
+    remove(state, files, now, (dir, name), &Unfinished { time, date, file })
 }
 
 fn stored_by(

@@ -8,10 +8,10 @@ use tidewater_kv::{KvError, State};
 use tidewater_protocol::lease::Leased;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Steps, Sweep, Vote};
-use tidewater_protocol::write::{Mutate, Op, RequestId};
+use tidewater_protocol::write::{Mutate, Op, Removed, RequestId};
 use tidewater_protocol::{Date, DateOffset, DirId, Entry, FsError, Time, Timed, TxnId};
 
-use super::{Output, Shard, dirs, history, links, tails, unfinished};
+use super::{Output, Shard, dirs, history, links, tails, unfinished, usage};
 use crate::coordinator::shard_of_lock;
 use crate::rules::{self, OpContext, Plan};
 use crate::{locks, tally};
@@ -89,6 +89,7 @@ impl Shard {
             op,
             user,
             bulk: request.bulk,
+            grant: request.grant.as_deref(),
             now,
             date,
             facts: &facts,
@@ -166,7 +167,12 @@ impl Shard {
     }
 
     /// What is under `locks` now.
-    fn facts(&self, state: &dyn State, now: Time, locks: &[Lock]) -> Result<Vec<Fact>, KvError> {
+    pub fn facts(
+        &self,
+        state: &dyn State,
+        now: Time,
+        locks: &[Lock],
+    ) -> Result<Vec<Fact>, KvError> {
         let mut facts = Vec::new();
         for lock in locks {
             facts.extend(match lock {
@@ -221,6 +227,15 @@ impl Shard {
             if let Lock::Name(dir, name) = lock {
                 facts.extend(self.leases.claim(*dir, name));
             }
+            if let Lock::Removed(removed) = lock {
+                let shared = history::get(state, removed)?.map_or(0, |past| past.shared_bytes);
+                facts.extend((shared > 0).then_some(Fact::SharedBytes(shared)));
+            }
+            if let Lock::Name(dir, _) | Lock::Directory(dir) | Lock::Removed(Removed { dir, .. }) =
+                *lock
+            {
+                facts.extend(usage::account(state, dir)?.into_fact(dir));
+            }
         }
         Ok(facts)
     }
@@ -250,11 +265,11 @@ impl Shard {
                 dirs::set(state, time, offset, dir, name, None, MovedTo(to_dir, to_name))
             }
             Effect::Amend(dir, name, entry) => {
-                dirs::amend(state, time, offset, dir, name, entry, LivesOn)
+                dirs::amend(state, time, offset, (dir, name), entry, LivesOn, 0)
             }
-            Effect::Rewrite(dir, name, entry) => {
+            Effect::Rewrite(dir, name, entry, shared_bytes) => {
                 self.leases.end_claim(state, dir, &name);
-                dirs::amend(state, time, offset, dir, name, entry, Removed)
+                dirs::amend(state, time, offset, (dir, name), entry, Removed, shared_bytes)
             }
             Effect::BeginTail(file, tail, moved) => {
                 tails::begin(state, file, tail, moved);
@@ -278,8 +293,10 @@ impl Shard {
             Effect::Record(file, layout) => self.files.record(state, time, file, layout),
             Effect::MakeDir(dir, parent, access) => {
                 dirs::make(state, time, offset, dir, parent, access);
-                Ok(())
+                usage::open_account(state, dir)
             }
+            Effect::Label(dir, quotas) => self.inherit_quotas(state, time, dir, quotas),
+            Effect::SetQuota(dir, change) => self.set_quota(state, dir, change),
             Effect::SetParent(dir, parent) => dirs::set_parent(state, time, dir, parent),
             Effect::ChangeDir(dir, access, change) => {
                 dirs::change(state, time, offset, dir, access, &change)
@@ -288,7 +305,8 @@ impl Shard {
                 if let Some(after) = emptied_after {
                     history::note_emptied(state, dir, after)?;
                 }
-                dirs::remove(state, time, dir)
+                dirs::remove(state, time, dir)?;
+                usage::close_account(state, dir)
             }
             Effect::KeepUnfinished(dir, name, file) => {
                 let when = (time, offset.date_of(time));

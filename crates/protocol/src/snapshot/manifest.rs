@@ -121,6 +121,8 @@ pub struct CopiedPage {
     pub directory: Directory,
     /// Its entries, in order.
     pub entries: Vec<(Name, Found)>,
+    /// The quotas that the directory is under now.
+    pub quotas: Vec<DirId>,
     /// Whether others follow.
     pub more: bool,
 }

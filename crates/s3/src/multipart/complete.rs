@@ -50,7 +50,13 @@ pub async fn complete(
             saving.writer.join(&upload.excerpts(&parts).await?).await.in_s3()?;
             let mut digests = Digests::new(saving.version(size), etag, checksum);
             digests.upload = Some(id);
-            saving.save(upload.manifest.attributes.with(&digests)?).await?;
+            let xattrs = upload.manifest.attributes.with(&digests)?;
+            // The object takes the room of its parts.
+            upload.count_against(None).await?;
+            if let Err(error) = saving.save(xattrs).await {
+                _ = upload.count_against(Some(address.path())).await;
+                return Err(error);
+            }
             (digests.etag, digests.checksum)
         }
     };

@@ -6,12 +6,15 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::Added;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::{FileId, Time};
+use tidewater_protocol::quota::Usage;
+use tidewater_protocol::{DirId, FileId, Time};
 
-use super::{Files, owners};
+use super::{Files, RECORDS, owners};
 use crate::Inspection;
+use crate::shard::{tails, usage};
 use crate::table::Table;
 
 const HOLDS: Table<FileId, Holds> = Table::new(b'7');
@@ -21,10 +24,27 @@ struct Holds {
     count: u32,
     /// Whether the file's owner has let it go.
     is_purge_due: bool,
+    /// The quotas that the file was under when it was held.
+    #[serde(default, with = "Added::<4004>")]
+    quotas: Vec<DirId>,
+    /// What those are charged, from when no version is charged for it any more.
+    #[serde(default, with = "Added::<4005>")]
+    charged_bytes: u64,
 }
 
-pub fn add(state: &mut dyn State, id: FileId) -> Result<(), KvError> {
-    let holds = HOLDS.get(state, &id)?.unwrap_or_default();
+impl Holds {
+    fn charge(&self) -> Usage {
+        Usage { snapshot_bytes: self.charged_bytes, ..Usage::default() }
+    }
+}
+
+pub fn add(state: &mut dyn State, id: FileId, quotas: &[DirId]) -> Result<(), KvError> {
+    let mut holds = HOLDS.get(state, &id)?.unwrap_or_default();
+    let more: Vec<_> = quotas.iter().copied().filter(|it| !holds.quotas.contains(it)).collect();
+    if holds.is_purge_due {
+        usage::add_to_quotas(state, &more, holds.charge())?;
+    }
+    holds.quotas.extend(more);
     HOLDS.put(state, &id, &Holds { count: holds.count + 1, ..holds });
     Ok(())
 }
@@ -32,7 +52,16 @@ pub fn add(state: &mut dyn State, id: FileId) -> Result<(), KvError> {
 /// Returns whether `id` is held, and will be purged with its last hold.
 pub fn put_off_purge(state: &mut dyn State, id: FileId) -> Result<bool, KvError> {
     let holds = HOLDS.get(state, &id)?.filter(|_| !planted::is(Bug::PurgeHeldFile));
-    Ok(holds.map(|it| HOLDS.put(state, &id, &Holds { is_purge_due: true, ..it })).is_some())
+    let Some(mut holds) = holds else { return Ok(false) };
+    if !holds.is_purge_due && !holds.quotas.is_empty() {
+        holds.charged_bytes = match RECORDS.get(state, &id)? {
+            Some(record) => record.layout.size(),
+            None => tails::newest_at(state, id, Time::MAX)?.map_or(0, |tail| tail.len),
+        };
+        usage::add_to_quotas(state, &holds.quotas, holds.charge())?;
+    }
+    HOLDS.put(state, &id, &Holds { is_purge_due: true, ..holds });
+    Ok(true)
 }
 
 /// If the `pass` has found no owner of `id`, that owner's purge came in the time that this shard has lost.
@@ -66,6 +95,7 @@ impl Files {
             return Ok(());
         }
         HOLDS.delete(state, &id);
+        usage::add_to_quotas(state, &holds.quotas, -holds.charge())?;
         if holds.is_purge_due { self.purge(state, now, id) } else { Ok(()) }
     }
 }

@@ -5,8 +5,8 @@ use tidewater_protocol::read::{List, Scope, StatDir};
 use tidewater_protocol::snapshot::manifest::{CopiedPage, CopyDir};
 use tidewater_protocol::{FsError, codec};
 
-use crate::shard::dirs;
 use crate::shard::queries::{Query, View};
+use crate::shard::{dirs, usage};
 
 /// A page ends early once it is this long, which only extended attributes can make it.
 const FULL_PAGE_BYTES: usize = 2 << 20;
@@ -35,7 +35,8 @@ impl Query for CopyDir {
             Some((Err(no), _) | (_, Err(no))) => return Ok(Some(Err(no))),
             None => return Ok(None),
         };
-        let mut page = CopiedPage { directory, entries: Vec::new(), more: listed.more };
+        let quotas = usage::account(view.state, view.id)?.quotas;
+        let mut page = CopiedPage { directory, quotas, entries: Vec::new(), more: listed.more };
         // Most entries are still live, and one scan finds those sooner than a lookup of each.
         let live = dirs::entries(view.state, view.id, &self.0.after).take(listed.entries.len());
         let (mut live, mut bytes) = (live.peekable(), 0);

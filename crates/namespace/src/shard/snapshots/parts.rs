@@ -5,8 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::Added;
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::{FileId, SnapshotId, Time};
+use tidewater_protocol::{DirId, FileId, SnapshotId, Time};
 
 use super::ONE_RUN;
 use crate::manifest::Page;
@@ -55,8 +56,8 @@ pub enum PartStep {
     Open,
     /// Stores the page of that number, if the part is open.
     Store(u32, Page),
-    /// Holds the batch of that id, if the part is open.
-    Hold(u64, Vec<FileId>),
+    /// Holds the batch of that id, if the part is open. Its files are under those quotas.
+    Hold(u64, Vec<FileId>, #[serde(default, with = "Added::<4006>")] Vec<DirId>),
     /// Its snapshot is complete.
     Keep,
     /// Its snapshot is gone.
@@ -74,7 +75,7 @@ impl PartStep {
     pub fn checksum(&self) -> u64 {
         match self {
             PartStep::Store(..) => 1,
-            PartStep::Hold(batch, _) | PartStep::HoldAgain { batch, .. } => *batch,
+            PartStep::Hold(batch, ..) | PartStep::HoldAgain { batch, .. } => *batch,
             PartStep::Open | PartStep::Keep | PartStep::Release => 0,
         }
     }
@@ -142,14 +143,15 @@ impl Parts {
                 return Ok(false);
             }
             PartStep::Store(number, _) if PAGES.get(state, &(id, *number))?.is_some() => {}
-            PartStep::Hold(batch, _) | PartStep::HoldAgain { batch, .. }
+            PartStep::Hold(batch, ..) | PartStep::HoldAgain { batch, .. }
                 if BATCHES.get(state, &(id, *batch))?.is_some() => {}
             PartStep::Store(number, page) => {
                 PAGES.insert(state, &(id, *number), page);
                 part.checksum = with_step;
             }
-            PartStep::Hold(batch, held) | PartStep::HoldAgain { batch, files: held, .. } => {
-                held.iter().try_for_each(|&file| holds::add(state, file))?;
+            PartStep::Hold(batch, held, _) | PartStep::HoldAgain { batch, files: held, .. } => {
+                let quotas = if let PartStep::Hold(.., quotas) = &step { &quotas[..] } else { &[] };
+                held.iter().try_for_each(|&file| holds::add(state, file, quotas))?;
                 BATCHES.insert(state, &(id, *batch), held);
                 part.checksum = with_step;
             }

@@ -1,0 +1,169 @@
+//! Setting and listing quotas, asking what they leave, and getting room back.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tidewater_protocol::quota::{
+    Amount, GetRoom, ListOwners, ListQuotas, OwnerPage, PurgeCursor, PurgeHistory, PurgeKind,
+    PurgeScope, Quota, QuotaChange, Room,
+};
+use tidewater_protocol::write::Op;
+use tidewater_protocol::{DirId, FsError, GroupId, HashMap, ShardId, Time};
+use tokio::time::Instant;
+
+use crate::path::{Ending, Path};
+use crate::retry::{Purpose, deadline_after};
+use crate::walk::Target;
+use crate::{AsPath, Client, Result};
+
+/// For how long an answer about room stands. One that has come from the primary stands longer, since it is slow to get.
+pub const ROOM_ANSWER_LIFE: Duration = Duration::from_millis(250);
+const FAR_ANSWER_LIFE: Duration = Duration::from_secs(2);
+
+/// How long a writer waits for that answer before it goes on without. A guess.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// How many directories' answers are kept, and how many shards purge at once. Guesses.
+const MAX_ANSWERS: usize = 4096;
+const PARALLEL_PURGES: usize = 64;
+
+/// What a client has lately been told about room.
+#[derive(Default)]
+pub(crate) struct KnownRooms {
+    answers: Mutex<HashMap<DirId, KnownRoom>>,
+    /// Whether a quota has ever refused one of its saves.
+    pub has_been_refused: AtomicBool,
+}
+
+#[derive(Clone, Copy)]
+struct KnownRoom {
+    left: Amount,
+    expires: Instant,
+    /// If there is little room, how many writes the client had sent. Any further one may have taken it.
+    writes: Option<u64>,
+}
+
+/// The quotas of a cluster, as one client sees them.
+#[derive(Clone, Copy)]
+pub struct Quotas<'a>(&'a Client);
+
+impl<'a> Quotas<'a> {
+    /// For the user of `client`.
+    pub fn of(client: &'a Client) -> Quotas<'a> {
+        Quotas(client)
+    }
+
+    /// Whether a node has said that any directory has one.
+    pub fn are_in_use(self) -> bool {
+        self.0.shared.outlook.has_quotas()
+    }
+
+    /// Changes the quota of a directory, which only root may, and returns that directory. What it holds already is counted
+    /// in the background: see [`Quota::is_counting`].
+    pub async fn change(self, path: impl AsPath, change: QuotaChange) -> Result<DirId> {
+        let path = Path::new(path)?;
+        let mut walk = self.0.walk_to_write(&path)?;
+        loop {
+            let changed = match walk.target(Ending::Name).await {
+                Ok(Target::Directory(dir)) => {
+                    let (id, change) = (dir.id, change.clone());
+                    walk.mutate(Op::SetQuota { dir, change }).await.map(|_| id)
+                }
+                Ok(Target::Entry(_)) => unreachable!("the path is walked to its end"),
+                Err(error) => Err(error),
+            };
+            if walk.stands(&changed).await? {
+                return changed;
+            }
+        }
+    }
+
+    /// Those whose directories the user could find, by path.
+    pub async fn list(self) -> Result<Vec<Quota>> {
+        let call = ListQuotas { user: self.0.user().clone(), seen: self.0.seen() };
+        let mut quotas = self.0.call_replica(GroupId::Coordinator, &call).await?;
+        quotas.sort_by(|a, b| a.path.cmp(&b.path));
+        Ok(quotas)
+    }
+
+    /// What each user owns in the whole tree. Only root is told of others.
+    pub async fn owners(self) -> Result<OwnerPage> {
+        let mut all = OwnerPage { next: Some(0), ..OwnerPage::default() };
+        while let Some(from) = all.next {
+            let call = ListOwners { user: self.0.user().clone(), seen: self.0.seen(), from };
+            let page = self.0.call_replica(GroupId::Coordinator, &call).await?;
+            all.owners.extend(page.owners);
+            (all.next, all.is_counting) = (page.next, all.is_counting || page.is_counting);
+        }
+        Ok(all)
+    }
+
+    /// The quotas that `dir` is under, and about what they leave.
+    pub async fn room(self, dir: DirId) -> Result<Room> {
+        let call = GetRoom { dir, wanted: Amount::default(), purges_for: None };
+        self.0.call_replica(self.0.shared.routing.shards.of(dir).into(), &call).await
+    }
+
+    /// Says [`FsError::QuotaExceeded`] if `wanted` is known not to fit in `dir`. If it `may_purge`, the user's removed files
+    /// give way first, as they do to a save. In a cluster without quotas it asks nobody.
+    pub async fn require_room(self, dir: DirId, wanted: Amount, may_purge: bool) -> Result<()> {
+        let shared = &self.0.shared;
+        if !self.are_in_use() {
+            return Ok(());
+        }
+        let writes = shared.sequence.load(Relaxed);
+        let stands = |it: &KnownRoom| {
+            Instant::now() < it.expires
+                && it.writes.is_none_or(|then| then == writes)
+                && wanted.fits_in(it.left)
+        };
+        if shared.rooms.answers.lock().get(&dir).is_some_and(stands) {
+            return Ok(());
+        }
+        let call = GetRoom { dir, wanted, purges_for: may_purge.then(|| self.0.user().clone()) };
+        let hasty = self.0.with_timeout(PATIENCE.min(self.0.timeout));
+        let answer =
+            Box::pin(hasty.call_replica(shared.routing.shards.of(dir).into(), &call)).await;
+        // With no answer nothing is known, and the save decides.
+        let left = answer.as_ref().map_or(Amount::UNLIMITED, |room| room.left);
+        let is_tight = !wanted.is_ample(left);
+        let was_slow = answer.is_err() || (is_tight && !self.0.is_in_primary());
+        let expires = Instant::now() + if was_slow { FAR_ANSWER_LIFE } else { ROOM_ANSWER_LIFE };
+        let mut answers = shared.rooms.answers.lock();
+        if answers.len() == MAX_ANSWERS {
+            answers.clear();
+        }
+        answers.insert(dir, KnownRoom { left, expires, writes: is_tight.then_some(writes) });
+        if wanted.fits_in(left) { Ok(()) } else { Err(FsError::QuotaExceeded.into()) }
+    }
+
+    /// Purges for good the history of the files of `owner`, or of everybody, that had ended by that time. Returns how many
+    /// versions had to stay for now. Only root may purge what others own.
+    pub async fn purge(self, scope: PurgeScope, owner: Option<u32>, ended_by: Time) -> Result<u64> {
+        let (client, shards) = (self.0, self.0.shared.routing.shards);
+        let on = |shard: ShardId| async move {
+            let mut kept = 0;
+            for kind in [PurgeKind::Unfinished, PurgeKind::RemovedOrReplaced] {
+                let mut next = Some(PurgeCursor::default());
+                while let Some(from) = next {
+                    let (user, deadline) = (client.user().clone(), deadline_after(client.timeout));
+                    let call = PurgeHistory { shard, user, owner, scope, kind, ended_by, from };
+                    let done = client.call(Purpose::Write, shard.into(), &call, deadline).await??;
+                    (kept, next) = (kept + done.kept, done.next);
+                }
+            }
+            Result::<_>::Ok(kept)
+        };
+        let shards: Vec<_> = match scope {
+            PurgeScope::Directory(dir) => vec![shards.of(dir)],
+            PurgeScope::Quota(_) | PurgeScope::Everywhere => shards.all().collect(),
+        };
+        let kept = stream::iter(shards).map(on).buffer_unordered(PARALLEL_PURGES);
+        let kept: Vec<u64> = kept.try_collect().await?;
+        client.sync().await?;
+        Ok(kept.into_iter().sum())
+    }
+}

@@ -1,0 +1,200 @@
+//! Getting a write the room that it needs, and telling a mount beforehand whether there is any.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use tidewater_kv::{KvError, State};
+use tidewater_namespace::shard::usage;
+use tidewater_namespace::{Shard, charge, chargeable};
+use tidewater_net::{Context, Router};
+use tidewater_protocol::quota::{Amount, GetRoom, Room};
+use tidewater_protocol::txn::{Fact, Lock};
+use tidewater_protocol::write::{Mutate, Onto, Op, Outcome};
+use tidewater_protocol::{DirId, FsError, Role, RpcError, Time, call};
+
+use super::ledger::{EndReservation, RefreshLedger, Reservation, ReserveRoom};
+use super::{LEDGER, ask, subtrees};
+use crate::node::{Node, authorize, permit};
+use crate::reads::PATIENCE;
+
+/// For how long a write may use its grant. If its node dies, the room stays reserved for that long at most.
+const GRANT_LIFE: Duration = Duration::from_secs(10);
+
+/// The ledger tells every metadata node how much room each quota has.
+#[derive(Serialize, Deserialize)]
+pub struct PostRooms(pub BTreeMap<DirId, Amount>);
+call!(PostRooms => ());
+
+/// Asks a replica of a directory's shard what is under a lock there, and takes none.
+#[derive(Serialize, Deserialize)]
+struct GetFacts(DirId, Lock);
+call!(GetFacts => Vec<Fact>);
+
+/// What a node has heard of quotas.
+#[derive(Default)]
+pub struct Rooms {
+    posted: RwLock<BTreeMap<DirId, Amount>>,
+    /// Whether it has ever met one. Until then it works out no charge, and the rules tell it if that was wrong.
+    has_met_any: AtomicBool,
+}
+
+impl Rooms {
+    pub fn has_quotas(&self) -> bool {
+        !self.posted.read().is_empty()
+    }
+
+    pub(super) fn hear(&self, rooms: BTreeMap<DirId, Amount>) {
+        self.has_met_any.fetch_or(!rooms.is_empty(), Relaxed);
+        *self.posted.write() = rooms;
+    }
+}
+
+/// What quotas had to say to a request. A request may be a repeat of one that was applied, so only its group can say no.
+/// One that is refused is therefore logged all the same, without a grant.
+pub enum Admission {
+    /// It is about snapshots, whose quota is the catalog's business.
+    Exempt,
+    SetsQuota,
+    NeedsNothing,
+    Reserved(u64),
+    Refused(FsError),
+}
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, async |node: Arc<Node>, _, call: GetFacts| facts(&node, &call).await);
+    router.on(node, room);
+    let node = node.clone();
+    router.on_notice(move |_, PostRooms(rooms)| node.rooms.hear(rooms));
+}
+
+/// Gives `request` its grant, on the leader that is about to log it.
+pub async fn admit(node: &Node, request: &mut Mutate) -> Result<Admission, RpcError> {
+    request.grant = None;
+    match request.op {
+        Op::Snapshot(_) => Ok(Admission::Exempt),
+        Op::SetQuota { .. } => Ok(Admission::SetsQuota),
+        _ if node.rooms.has_met_any.load(Relaxed) && node.now() <= request.not_after => {
+            Box::pin(reserve(node, request)).await
+        }
+        _ => Ok(Admission::NeedsNothing),
+    }
+}
+
+async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcError> {
+    let mut found = Vec::new();
+    for (dir, lock) in chargeable(&request.op) {
+        let (shard, call) = (node.shards.of(dir), GetFacts(dir, lock));
+        found.extend(match node.holds(shard) {
+            true => facts(node, &call).await?,
+            false => ask(node, shard.into(), &call).await?,
+        });
+    }
+    let (Some(mut charge), Some(to)) = (charge(&request.op, &found), request.op.places().last())
+    else {
+        return Ok(Admission::NeedsNothing);
+    };
+    if let Some(top) = charge.subtree {
+        let Some(below) = subtrees::measure(node, top).await? else {
+            return Ok(Admission::Refused(FsError::CrossesQuota));
+        };
+        charge.amounts.iter_mut().for_each(|(_, amount)| *amount = amount.plus(below));
+    }
+    request.not_after = request.not_after.min(node.now() + GRANT_LIFE);
+    let (id, shard) = (node.env.random(), node.shards.of(to.dir.id));
+    let is_subtree = charge.subtree.is_some();
+    let purges_for = match &request.op {
+        Op::Save { onto: Onto::Unfinished, .. } | Op::Restore { .. } => None,
+        // Root saves it for its owner, as the S3 gateway does a part.
+        Op::Save { file, .. } if request.user.is_root() => file.change.uid.or(Some(0)),
+        _ => Some(request.user.uid),
+    };
+    let call = ReserveRoom {
+        amounts: charge.amounts.clone(),
+        purges_for,
+        reservation: Some((id, Reservation { shard, until: request.not_after, is_subtree })),
+    };
+    if !call_ledger(node, &call).await?.0 {
+        return Ok(Admission::Refused(FsError::QuotaExceeded));
+    }
+    request.grant = Some(Box::new(charge));
+    Ok(Admission::Reserved(id))
+}
+
+/// The failure is of the ledger. The client must not take it for one of its own request, or of that one's leader.
+async fn call_ledger(node: &Node, call: &ReserveRoom) -> Result<(bool, Amount), RpcError> {
+    node.call_leader_or_successor(LEDGER, call).await.or(Err(RpcError::Behind))
+}
+
+impl Admission {
+    /// Tells the ledger what came of the request, and gives the outcome for its client.
+    pub async fn conclude(self, node: &Node, mut outcome: Outcome) -> Outcome {
+        let no = match self {
+            Admission::Exempt => return outcome,
+            Admission::SetsQuota => {
+                if outcome.value.is_ok() {
+                    // If this is lost, the ledger finds the change by itself.
+                    _ = Box::pin(node.call_leader(LEDGER, &RefreshLedger)).await;
+                }
+                return outcome;
+            }
+            Admission::Refused(no) => no,
+            // If the rules found more to charge, the facts had changed. The client sends a new request.
+            Admission::NeedsNothing => FsError::TooLate,
+            Admission::Reserved(id) => {
+                let end = EndReservation(id, outcome.value.is_ok().then_some(outcome.time));
+                _ = node.peer(node.likely_leader(LEDGER)).map(|ledger| ledger.notify(&end));
+                FsError::TooLate
+            }
+        };
+        if outcome.value == Err(FsError::QuotaExceeded) {
+            node.rooms.has_met_any.store(true, Relaxed);
+            outcome.value = Err(no);
+        }
+        outcome
+    }
+}
+
+async fn facts(node: &Node, GetFacts(dir, lock): &GetFacts) -> Result<Vec<Fact>, RpcError> {
+    read_when_made(node, *dir, |shard, state, now| {
+        shard.facts(state, now, std::slice::from_ref(lock))
+    })
+    .await
+}
+
+/// A directory's making or moving is answered before it is settled, and only then does it have its label.
+async fn read_when_made<R>(
+    node: &Node,
+    dir: DirId,
+    read: impl Fn(&Shard, &dyn State, Time) -> Result<R, KvError>,
+) -> Result<R, RpcError> {
+    let (shard, asked) = (node.shards.of(dir), node.now());
+    node.read_until(shard, PATIENCE, |it, _, _| Ok((!it.may_yet_change(dir, asked)).then_some(())))
+        .await?;
+    node.read_or_fetch(shard, read).await
+}
+
+async fn room(node: Arc<Node>, context: Context, call: GetRoom) -> Result<Room, RpcError> {
+    let GetRoom { dir, wanted, purges_for } = call;
+    if let Some(user) = &purges_for {
+        authorize(&context, user).and(permit(!matches!(*context.role, Role::ReadOnly(_))))?;
+    }
+    let quotas = read_when_made(&node, dir, |_, state, _| usage::account(state, dir)).await?.quotas;
+    let posted = |quota| node.rooms.posted.read().get(quota).copied().unwrap_or_default();
+    let left = quotas.iter().map(posted).fold(Amount::UNLIMITED, Amount::least);
+    if wanted == Amount::default() || wanted.is_ample(left) {
+        return Ok(Room { quotas, left });
+    }
+    let amounts = quotas.iter().map(|&quota| (quota, wanted)).collect();
+    let call = ReserveRoom { amounts, purges_for: purges_for.map(|it| it.uid), reservation: None };
+    let left = match node.is_primary() || node.require_primary().is_ok() {
+        true => call_ledger(&node, &call).await?.1,
+        // Nothing can be saved now, for another reason.
+        false => Amount::UNLIMITED,
+    };
+    Ok(Room { quotas, left })
+}

@@ -1,0 +1,55 @@
+//! Quotas. `namespace::shard::usage` says how each shard counts, and `namespace::rules::quotas` what a write is charged.
+//!
+//! One node keeps the `ledger`: the `sums` of all shards, and the room that is reserved for writes under way. A write's
+//! `admission` asks it. Each shard's leader does the `labelling` of directories, and the `purging` that gives room back.
+//! `subtrees` walks directories, and `listing` answers users. See journal/quotas.md.
+
+mod admission;
+mod labelling;
+mod ledger;
+mod listing;
+mod purging;
+mod subtrees;
+mod sums;
+
+use std::sync::Arc;
+
+pub use admission::{Rooms, admit};
+use tidewater_net::{Router, Task};
+use tidewater_protocol::{Call, GroupId, RpcError, ShardId};
+
+use crate::node::Node;
+use crate::reads::PATIENCE;
+
+/// The group whose leader keeps the ledger. It stores nothing of it.
+const LEDGER: GroupId = GroupId::Shard(ShardId(0));
+
+/// Serves quotas for as long as the tasks are kept.
+pub fn start(node: &Arc<Node>, router: &mut Router) -> Vec<Task> {
+    for routes in
+        [admission::routes, listing::routes, purging::routes, subtrees::routes, sums::routes]
+    {
+        routes(node, router);
+    }
+    if !node.is_primary() {
+        return Vec::new();
+    }
+    let (ledger, labeller) =
+        (ledger::Ledger::new(node, router), labelling::Labeller::new(node, router));
+    vec![node.env.spawn_owned(ledger.run()), node.env.spawn_owned(labeller.run())]
+}
+
+/// Asks a replica of `group` in this region.
+async fn ask<C: Call>(node: &Node, group: GroupId, call: &C) -> Result<C::Reply, RpcError> {
+    node.call_any(node.map().replicas(group, node.region), call).await
+}
+
+/// Waits until the intents that `shard` has now are settled.
+async fn outwait_intents(node: &Node, shard: ShardId) -> Result<(), RpcError> {
+    let mut began = None;
+    node.read_until(shard, PATIENCE, |it, _, now| {
+        let began = *began.get_or_insert(now);
+        Ok(it.oldest_intent().is_none_or(|oldest| oldest > began).then_some(()))
+    })
+    .await
+}

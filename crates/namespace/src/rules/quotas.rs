@@ -1,0 +1,124 @@
+//! What an operation adds to quotas.
+//!
+//! No shard knows how full a quota is. So the leader works the charge out beforehand, reserves that much, and logs its
+//! *grant* with the request. The rules work it out again from the facts of the decision, and refuse what is not covered.
+
+use tidewater_protocol::quota::{Amount, Charge, QuotaChange};
+use tidewater_protocol::txn::{Effect, Fact, Lock};
+use tidewater_protocol::write::{NewContents, NewFile, Onto, Op};
+use tidewater_protocol::{DirId, Entry, File, FsError, Layout, MAX_DEPTH, Place};
+
+use super::{OpContext, OpPlan, entry_among};
+
+/// The locks whose facts [`charge`] needs, each with its directory. There are none if `op` can add nothing.
+pub fn chargeable(op: &Op) -> Vec<(DirId, Lock)> {
+    let removed = match op {
+        Op::Restore { from, .. } => Some((from.dir, Lock::Removed(from.clone()))),
+        Op::Move { from, to, .. } if from.dir.id != to.dir.id => None,
+        Op::Save { .. } | Op::MakeDir { .. } | Op::Claim { .. } | Op::ListClaim { .. } => None,
+        _ => return Vec::new(),
+    };
+    let names = op.places().map(|at| (at.dir.id, Lock::Name(at.dir.id, at.name.clone())));
+    names.chain(removed).collect()
+}
+
+/// What `op` adds if it succeeds, unless that is nothing. A file that it replaces goes on counting, as history.
+pub fn charge(op: &Op, facts: &[Fact]) -> Option<Charge> {
+    let to = op.places().last()?;
+    let quotas = quotas_of(facts, to.dir.id)?;
+    let files = entry_among(facts, to).is_none().into();
+    let (mut subtree, nothing) = (None, Amount::default());
+    // What the quotas gain, and what those gain instead that the entry was under already.
+    let (gain, source) = match op {
+        Op::Save { file, onto: Onto::Unfinished, .. } => {
+            (Amount { bytes: length(file), files: 0 }, None)
+        }
+        Op::Save { file, onto, .. } => {
+            let shared = match entry_among(facts, to) {
+                Some(Entry::File(old)) => shared_bytes(old, file, *onto),
+                _ => 0,
+            };
+            (Amount { bytes: length(file) - shared, files }, None)
+        }
+        Op::MakeDir { .. } | Op::Claim { .. } | Op::ListClaim { .. } => {
+            (Amount { bytes: 0, files }, None)
+        }
+        Op::Move { from, .. } => {
+            let mut bytes = 0;
+            match entry_among(facts, from)? {
+                Entry::File(file) => bytes = file.size(),
+                Entry::Directory(dir) => subtree = Some(*dir),
+            }
+            (Amount { bytes, files }, Some((from.dir.id, nothing)))
+        }
+        Op::Restore { from, .. } => {
+            let (mut bytes, mut shared) = (0, 0);
+            for fact in facts {
+                match fact {
+                    Fact::Restorable(file) => bytes = file.size(),
+                    Fact::SharedBytes(bytes) => shared = *bytes,
+                    _ => {}
+                }
+            }
+            (Amount { bytes, files }, Some((from.dir, Amount { bytes: shared, files })))
+        }
+        _ => return None,
+    };
+    let of = |quota: DirId| match source {
+        Some((dir, less)) if quotas_of(facts, dir).is_some_and(|it| it.contains(&quota)) => less,
+        _ => gain,
+    };
+    let amounts: Vec<_> =
+        quotas.iter().map(|&quota| (quota, of(quota))).filter(|it| it.1 != nothing).collect();
+    (!amounts.is_empty()).then_some(Charge { amounts, subtree })
+}
+
+fn length(file: &NewFile) -> u64 {
+    match &file.contents {
+        NewContents::Symlink(target) => target.len() as u64,
+        other => other.size().unwrap_or(0),
+    }
+}
+
+/// How much of `old` a patch takes over. Otherwise each commit to a database would count the whole file again.
+pub(super) fn shared_bytes(old: &File, new: &NewFile, onto: Onto) -> u64 {
+    let is_patch = new.joined().is_some() && matches!(onto, Onto::Follow(_) | Onto::Carry(..));
+    let not_stored = || length(new).saturating_sub(new.layout().map_or(0, Layout::size));
+    if is_patch { not_stored().min(old.size()) } else { 0 }
+}
+
+fn quotas_of(facts: &[Fact], dir: DirId) -> Option<&[DirId]> {
+    facts.iter().find_map(|fact| match fact {
+        Fact::Quotas(of, quotas) if *of == dir => Some(&quotas[..]),
+        _ => None,
+    })
+}
+
+impl OpContext<'_> {
+    pub(super) fn require_grant(&self) -> Result<(), FsError> {
+        let is_covered = |needed| self.grant.is_some_and(|grant| grant.covers(&needed));
+        let may_go_on = charge(self.op, self.facts).is_none_or(is_covered);
+        may_go_on.then_some(()).ok_or(FsError::QuotaExceeded)
+    }
+
+    pub(super) fn set_quota(&self, dir: DirId, change: &QuotaChange) -> OpPlan {
+        if matches!(change, QuotaChange::CountAgainst(quotas) if quotas.len() > MAX_DEPTH) {
+            return Err(FsError::Invalid);
+        }
+        let effects = vec![Effect::SetQuota(dir, change.clone())];
+        self.user.is_root().then_some(effects).ok_or(FsError::NotPermitted)
+    }
+
+    /// A quota ends with its directory, which its user could otherwise remove and make again.
+    pub(super) fn may_end_quota(&self, dir: DirId) -> Result<(), FsError> {
+        let has_quota = quotas_of(self.facts, dir).is_some_and(|it| it.contains(&dir));
+        if has_quota && !self.user.is_root() { Err(FsError::NotPermitted) } else { Ok(()) }
+    }
+
+    /// Gives `dir` the quotas of its new place, unless it has none there and had none before.
+    pub(super) fn label(&self, dir: DirId, to: &Place) -> Option<Effect> {
+        let matters = self.op.places().any(|at| quotas_of(self.facts, at.dir.id).is_some());
+        let quotas = quotas_of(self.facts, to.dir.id).unwrap_or_default();
+        matters.then(|| Effect::Label(dir, quotas.to_vec()))
+    }
+}

@@ -1,0 +1,241 @@
+//! What each directory, each user and each quota has on this shard.
+//!
+//! Every row that lists or owns a file is counted in the step that writes or drops it, so the sums are as exact as the
+//! rows, on every replica and after a restore. `counting` catches up with the rows of an earlier release.
+//!
+//! A directory is counted towards the quotas in its *label*: those at or above it. `labels` keeps that true.
+//! A quota's usage is the sum of its [`Total`]s on all shards. `purging` gives room back before the retention ends.
+
+mod counting;
+mod labels;
+mod purging;
+
+use serde::{Deserialize, Serialize};
+use tidewater_kv::{KvError, State};
+use tidewater_protocol::quota::{Amount, Usage};
+use tidewater_protocol::write::Removed;
+use tidewater_protocol::{DirId, Entry, File, Time};
+
+pub(super) use self::counting::{Counted, note};
+pub use self::counting::{is_counted, recount};
+pub use self::labels::{Label, Unspread, unspread};
+pub use self::purging::{Candidate, HistoryCount, PURGE_BATCH, histories};
+pub use self::purging::{past_candidates, unfinished_candidates};
+use super::history::{Ending, Past};
+use super::{Shard, dirs};
+use crate::table::Table;
+
+/// A row outlasts its directory for as long as that has history.
+const ACCOUNTS: Table<DirId, Account> = Table::new(b'#');
+const TOTALS: Table<(u64, DirId), Total> = Table::in_runs(b'$');
+/// By uid.
+const OWNERS: Table<u32, Usage> = Table::new(b'%');
+
+/// The keys of a table that is polled all begin with this, so that the cache holds them together.
+const ONE_RUN: u64 = 0;
+
+/// What one directory has, without those below it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// Its entries and their history.
+    pub usage: Usage,
+    /// Its label: the quotas above it from the top, and then its own.
+    pub quotas: Vec<DirId>,
+    /// A time at which its parent had those above it.
+    labelled: Time,
+    /// How often the label has changed.
+    generation: u64,
+    /// Whether its subdirectories may still have an earlier label.
+    is_unspread: bool,
+}
+
+/// One shard's part of a quota.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Total {
+    /// Only the shard of the quota's directory has them.
+    pub limits: Option<Amount>,
+    /// The sum of the accounts that are labelled with it, and of the files that snapshots keep for it.
+    pub usage: Usage,
+    /// How many directories have gained or lost it, and have yet to pass that on.
+    pub unspread: u64,
+    /// How many have done so. The shards are read one by one, and this shows work that has moved between them.
+    pub spread: u64,
+}
+
+/// What a shard's leader logs about usage.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UsageStep {
+    /// Counts a batch of the rows that have not been.
+    Count,
+    /// Gives directories the labels of their parents. It is heeded unless some must be sent again.
+    Label(Vec<Label>),
+    /// The subdirectories of each have been given its label of that generation.
+    Spread(Vec<(DirId, u64)>),
+    /// Purges these versions, newest first. It is heeded unless some must stay for now.
+    Purge(Vec<Removed>),
+    /// The same for unfinished versions.
+    PurgeUnfinished(Vec<Removed>),
+}
+
+/// What one row adds to the sums, and for which owner.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Item {
+    owner: Option<u32>,
+    usage: Usage,
+    /// Whether it is a version in the history that owns its file.
+    is_history: bool,
+}
+
+impl Item {
+    pub fn of_entry(entry: &Entry) -> Item {
+        let (owner, usage) = match entry {
+            Entry::Directory(_) => (None, Usage { directories: 1, ..Usage::default() }),
+            Entry::File(file) => {
+                (Some(file.access.uid), Usage { bytes: file.size(), files: 1, ..Usage::default() })
+            }
+        };
+        Item { owner, usage, is_history: false }
+    }
+
+    pub fn of_past(past: &Past) -> Item {
+        match &past.found.entry {
+            Entry::File(file) if past.ending == Ending::Removed => {
+                Item::in_history(file, past.shared_bytes, past.replaced_by.is_none())
+            }
+            _ => Item::default(),
+        }
+    }
+
+    pub fn of_unfinished(file: &File) -> Item {
+        Item::in_history(file, 0, true)
+    }
+
+    fn in_history(file: &File, shared_bytes: u64, is_expendable: bool) -> Item {
+        let usage = Usage {
+            history_bytes: file.size().saturating_sub(shared_bytes),
+            expendable_versions: is_expendable.into(),
+            ..Usage::default()
+        };
+        Item { owner: Some(file.access.uid), usage, is_history: true }
+    }
+}
+
+/// Counts `new` in place of `old`.
+fn replace(state: &mut dyn State, dir: DirId, old: Item, new: Item) -> Result<(), KvError> {
+    let mut change = new.usage;
+    change += -old.usage;
+    let mut account = account(state, dir)?;
+    account.usage += change;
+    for &quota in &account.quotas {
+        change_total(state, quota, |total| total.usage += change)?;
+    }
+    store(state, dir, &account)?;
+    if old.owner == new.owner {
+        add_to_owner(state, new.owner, change)?;
+    } else {
+        add_to_owner(state, old.owner, -old.usage)?;
+        add_to_owner(state, new.owner, new.usage)?;
+    }
+    purging::index(state, dir, old, u64::wrapping_sub)?;
+    purging::index(state, dir, new, u64::wrapping_add)
+}
+
+fn store(state: &mut dyn State, dir: DirId, account: &Account) -> Result<(), KvError> {
+    let is_needed = account.usage != Usage::default() || account.is_unspread;
+    match is_needed || dirs::get(state, dir)?.is_some() {
+        true => ACCOUNTS.put(state, &dir, account),
+        false => ACCOUNTS.delete(state, &dir),
+    }
+    Ok(())
+}
+
+fn add_to_owner(state: &mut dyn State, owner: Option<u32>, change: Usage) -> Result<(), KvError> {
+    let Some(uid) = owner else { return Ok(()) };
+    let mut usage = OWNERS.get(state, &uid)?.unwrap_or_default();
+    usage += change;
+    match usage == Usage::default() {
+        true => OWNERS.delete(state, &uid),
+        false => OWNERS.put(state, &uid, &usage),
+    }
+    Ok(())
+}
+
+fn change_total(
+    state: &mut dyn State,
+    quota: DirId,
+    change: impl FnOnce(&mut Total),
+) -> Result<(), KvError> {
+    let mut total = TOTALS.get(state, &(ONE_RUN, quota))?.unwrap_or_default();
+    change(&mut total);
+    match total == (Total { spread: total.spread, ..Total::default() }) {
+        true => TOTALS.delete(state, &(ONE_RUN, quota)),
+        false => TOTALS.put(state, &(ONE_RUN, quota), &total),
+    }
+    Ok(())
+}
+
+/// Gives a new directory its row, which spares its first write a search of the disk.
+pub(super) fn open_account(state: &mut dyn State, dir: DirId) -> Result<(), KvError> {
+    if is_counted(state)? {
+        ACCOUNTS.put(state, &dir, &Account::default());
+    }
+    Ok(())
+}
+
+/// Ends the quota of a directory that has been removed.
+pub(super) fn close_account(state: &mut dyn State, dir: DirId) -> Result<(), KvError> {
+    let Some(account) = ACCOUNTS.get(state, &dir)? else { return Ok(()) };
+    if account.quotas.contains(&dir) {
+        change_total(state, dir, |total| total.limits = None)?;
+    }
+    store(state, dir, &account)
+}
+
+/// Adds to `quotas` what belongs to no directory.
+pub(super) fn add_to_quotas(
+    state: &mut dyn State,
+    quotas: &[DirId],
+    change: Usage,
+) -> Result<(), KvError> {
+    quotas.iter().try_for_each(|&quota| change_total(state, quota, |it| it.usage += change))
+}
+
+/// The account of `dir`, which is empty if there is no such directory.
+pub fn account(state: &dyn State, dir: DirId) -> Result<Account, KvError> {
+    Ok(ACCOUNTS.get(state, &dir)?.unwrap_or_default())
+}
+
+/// This shard's parts of all quotas.
+pub fn totals(state: &dyn State) -> Result<Vec<(DirId, Total)>, KvError> {
+    TOTALS.scan(state, &ONE_RUN, &()).map(|row| row.map(|((_, dir), it)| (dir, it))).collect()
+}
+
+/// What the users from the uid `from` on own here.
+pub fn owners(state: &dyn State, from: u32) -> impl Iterator<Item = Result<(u32, Usage), KvError>> {
+    OWNERS.scan(state, &(), &from)
+}
+
+impl Shard {
+    /// Returns whether the step was heeded.
+    pub(super) fn take_usage_step(
+        &mut self,
+        state: &mut dyn State,
+        now: Time,
+        step: UsageStep,
+    ) -> Result<bool, KvError> {
+        match step {
+            UsageStep::Count => counting::count_batch(state)?,
+            UsageStep::Label(labels) => return self.take_labels(state, labels),
+            UsageStep::Spread(dirs) => labels::note_spread(state, dirs)?,
+            UsageStep::Purge(versions) => return self.purge_early(state, now, versions),
+            UsageStep::PurgeUnfinished(versions) => {
+                for version in versions {
+                    super::unfinished::purge(state, &mut self.files, now, version)?;
+                }
+            }
+        }
+        Ok(true)
+    }
+}
+
+pin_tables!(ACCOUNTS, TOTALS, OWNERS);
