@@ -31,7 +31,7 @@ use crate::open_files::OpenFiles;
 use crate::pace::Pace;
 use crate::paths::KnownPaths;
 use crate::primary::Regions;
-use crate::quotas::Rooms;
+use crate::quotas::QuotaNews;
 use crate::reserve::Reserve;
 use crate::routing::Leaders;
 use crate::seals::Seals;
@@ -67,7 +67,7 @@ pub struct Node {
     pub watches: Watches,
     pub holds: Holds,
     pub reserve: Reserve,
-    pub rooms: Rooms,
+    pub quotas: QuotaNews,
     pub detached_steps: DetachedSteps,
     pub regions: Regions,
     pub dates: Dates,
@@ -144,7 +144,7 @@ impl Node {
             watches: Watches::default(),
             holds: Holds::default(),
             reserve: Reserve::default(),
-            rooms: Rooms::default(),
+            quotas: QuotaNews::default(),
             detached_steps: DetachedSteps::default(),
             regions: Regions::new(map.regions.len()),
             dates: Dates::default(),

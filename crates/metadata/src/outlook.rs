@@ -52,7 +52,7 @@ impl Lookout {
             false => self.storage_room_bytes.load(Relaxed),
         };
         let is_cut_off = !self.node.is_primary() && self.node.suspects_cut();
-        Outlook { room_bytes, is_cut_off, has_quotas: self.node.rooms.has_quotas() }
+        Outlook { room_bytes, is_cut_off, has_quotas: self.node.quotas.has_quotas() }
     }
 
     /// Posts when the last poster has ceased to be true, or names less than a quarter of the room.

@@ -53,6 +53,9 @@ fn the_sample_cluster_starts_and_has_all_its_files() {
         cluster.ok(&format!("restore {dir}/removed"));
         assert_eq!(cluster.get(&format!("{dir}/removed")), contents(5000));
     }
+    cluster.ok("quota set / --bytes 1MB");
+    assert_eq!(cluster.json("quota list")[0]["bytes"], cluster.json("du -s /")[0]["bytes"]);
+    cluster.fails("ln -s over /stored/quota", 1, "quota exceeded");
     cluster.ok("check");
 }
 

@@ -16,6 +16,7 @@ use tidewater_protocol::quota::{Amount, GetRoom, Room};
 use tidewater_protocol::txn::{Fact, Lock};
 use tidewater_protocol::write::{Mutate, Onto, Op, Outcome};
 use tidewater_protocol::{DirId, FsError, Role, RpcError, Time, call};
+use tokio::sync::Notify;
 
 use super::ledger::{EndReservation, RefreshLedger, Reservation, ReserveRoom};
 use super::{LEDGER, ask, subtrees};
@@ -37,13 +38,15 @@ call!(GetFacts => Vec<Fact>);
 
 /// What a node has heard of quotas.
 #[derive(Default)]
-pub struct Rooms {
+pub struct QuotaNews {
     posted: RwLock<BTreeMap<DirId, Amount>>,
     /// Whether it has ever met one. Until then it works out no charge, and the rules tell it if that was wrong.
     has_met_any: AtomicBool,
+    /// Notified when a shard that this node leads may have a label to spread.
+    pub(super) relabelled: Notify,
 }
 
-impl Rooms {
+impl QuotaNews {
     pub fn has_quotas(&self) -> bool {
         !self.posted.read().is_empty()
     }
@@ -69,7 +72,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, async |node: Arc<Node>, _, call: GetFacts| facts(&node, &call).await);
     router.on(node, room);
     let node = node.clone();
-    router.on_notice(move |_, PostRooms(rooms)| node.rooms.hear(rooms));
+    router.on_notice(move |_, PostRooms(rooms)| node.quotas.hear(rooms));
 }
 
 /// Gives `request` its grant, on the leader that is about to log it.
@@ -78,7 +81,7 @@ pub async fn admit(node: &Node, request: &mut Mutate) -> Result<Admission, RpcEr
     match request.op {
         Op::Snapshot(_) => Ok(Admission::Exempt),
         Op::SetQuota { .. } => Ok(Admission::SetsQuota),
-        _ if node.rooms.has_met_any.load(Relaxed) && node.now() <= request.not_after => {
+        _ if node.quotas.has_met_any.load(Relaxed) && node.now() <= request.not_after => {
             Box::pin(reserve(node, request)).await
         }
         _ => Ok(Admission::NeedsNothing),
@@ -137,6 +140,7 @@ impl Admission {
             Admission::Exempt => return outcome,
             Admission::SetsQuota => {
                 if outcome.value.is_ok() {
+                    node.quotas.relabelled.notify_one();
                     // If this is lost, the ledger finds the change by itself.
                     _ = Box::pin(node.call_leader(LEDGER, &RefreshLedger)).await;
                 }
@@ -152,7 +156,7 @@ impl Admission {
             }
         };
         if outcome.value == Err(FsError::QuotaExceeded) {
-            node.rooms.has_met_any.store(true, Relaxed);
+            node.quotas.has_met_any.store(true, Relaxed);
             outcome.value = Err(no);
         }
         outcome
@@ -184,7 +188,7 @@ async fn room(node: Arc<Node>, context: Context, call: GetRoom) -> Result<Room, 
         authorize(&context, user).and(permit(!matches!(*context.role, Role::ReadOnly(_))))?;
     }
     let quotas = read_when_made(&node, dir, |_, state, _| usage::account(state, dir)).await?.quotas;
-    let posted = |quota| node.rooms.posted.read().get(quota).copied().unwrap_or_default();
+    let posted = |quota| node.quotas.posted.read().get(quota).copied().unwrap_or_default();
     let left = quotas.iter().map(posted).fold(Amount::UNLIMITED, Amount::least);
     if wanted == Amount::default() || wanted.is_ample(left) {
         return Ok(Room { quotas, left });

@@ -11,7 +11,6 @@ use tidewater_namespace::shard::{Command, Output};
 use tidewater_net::Router;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{GroupId, RpcError, ShardId, call};
-use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::outwait_intents;
@@ -29,92 +28,80 @@ const PARALLEL_SHARDS: usize = 16;
 struct SendLabels(ShardId, Vec<Label>);
 call!(SendLabels => bool);
 
-pub struct Labeller {
-    node: Arc<Node>,
-    has_work: Notify,
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, async |node: Arc<Node>, _, SendLabels(shard, labels)| {
+        let is_heeded = log(&node, shard, UsageStep::Label(labels)).await;
+        node.quotas.relabelled.notify_one();
+        is_heeded
+    });
 }
 
-impl Labeller {
-    pub fn new(node: &Arc<Node>, router: &mut Router) -> Arc<Labeller> {
-        let labeller = Arc::new(Labeller { node: node.clone(), has_work: Notify::new() });
-        router.on(&labeller, async |labeller: Arc<Labeller>, _, SendLabels(shard, labels)| {
-            let is_heeded = log(&labeller.node, shard, UsageStep::Label(labels)).await;
-            labeller.has_work.notify_one();
-            is_heeded
-        });
-        labeller
-    }
+/// What fails is found again at the next look.
+pub async fn run(node: Arc<Node>) {
+    let counting = async {
+        loop {
+            sleep(LOOK_PERIOD).await;
+            let count = async |shard| _ = count(&node, shard).await;
+            stream::iter(led(&node)).for_each_concurrent(PARALLEL_COUNTS, count).await;
+        }
+    };
+    let spreading = async {
+        loop {
+            _ = timeout(LOOK_PERIOD, node.quotas.relabelled.notified()).await;
+            let spread = async |shard| _ = spread(&node, shard).await;
+            stream::iter(led(&node)).for_each_concurrent(PARALLEL_SHARDS, spread).await;
+        }
+    };
+    tokio::join!(biased; counting, spreading);
+}
 
-    /// What fails is found again at the next look.
-    pub async fn run(self: Arc<Self>) {
-        let counting = async {
-            loop {
-                sleep(LOOK_PERIOD).await;
-                let count = async |shard| _ = self.count(shard).await;
-                stream::iter(self.led()).for_each_concurrent(PARALLEL_COUNTS, count).await;
-            }
+fn led(node: &Node) -> Vec<ShardId> {
+    let seats = node.host.seats();
+    let seats = seats.borrow();
+    let leads = |&shard: &ShardId| seats.get(&GroupId::Shard(shard)).is_some_and(|it| it.leading);
+    node.shards.all().filter(leads).collect()
+}
+
+async fn count(node: &Node, shard: ShardId) -> Result<(), RpcError> {
+    while !node.read(shard, |_, state, _| usage::is_counted(state))?
+        && !node.reserve.refuses_growth()
+    {
+        log(node, shard, UsageStep::Count).await?;
+    }
+    Ok(())
+}
+
+/// Spreads one batch of the shard's labels.
+async fn spread(node: &Node, shard: ShardId) -> Result<(), RpcError> {
+    let read = || node.read(shard, |_, state, now| Ok((usage::unspread(state)?, now)));
+    let (mut batch, _) = read()?;
+    if batch.is_empty() {
+        return Ok(());
+    }
+    if !planted::is(Bug::SpreadBeforeIntents) {
+        outwait_intents(node, shard).await?;
+    }
+    let (unchanged, time) = read()?;
+    batch.retain(|it| unchanged.contains(it));
+    let labels: BTreeMap<_, _> = batch.iter().map(|it| (it.dir, &it.quotas)).collect();
+    let mut subdirectories = Subdirectories::of(labels.keys().copied().collect());
+    while let Some(page) = subdirectories.next_page(node).await? {
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for child in page {
+            let (dir, parent, quotas) = (child.id, child.parent, labels[&child.parent].clone());
+            let label = Label { dir, parent, quotas, time };
+            by_shard.entry(node.shards.of(dir)).or_default().push(label);
+        }
+        let send = async |(shard, labels): (ShardId, _)| {
+            let is_heeded = node.call_leader(shard.into(), &SendLabels(shard, labels)).await?;
+            is_heeded.then_some(()).ok_or(RpcError::Behind)
         };
-        let spreading = async {
-            loop {
-                _ = timeout(LOOK_PERIOD, self.has_work.notified()).await;
-                let spread = async |shard| _ = self.spread(shard).await;
-                stream::iter(self.led()).for_each_concurrent(PARALLEL_SHARDS, spread).await;
-            }
-        };
-        tokio::join!(biased; counting, spreading);
+        stream::iter(by_shard).map(Ok).try_for_each_concurrent(PARALLEL_SHARDS, send).await?;
     }
-
-    fn led(&self) -> Vec<ShardId> {
-        let seats = self.node.host.seats();
-        let seats = seats.borrow();
-        let leads =
-            |&shard: &ShardId| seats.get(&GroupId::Shard(shard)).is_some_and(|it| it.leading);
-        self.node.shards.all().filter(leads).collect()
-    }
-
-    async fn count(&self, shard: ShardId) -> Result<(), RpcError> {
-        let node = &self.node;
-        while !node.read(shard, |_, state, _| usage::is_counted(state))?
-            && !node.reserve.refuses_growth()
-        {
-            log(node, shard, UsageStep::Count).await?;
-        }
-        Ok(())
-    }
-
-    /// Spreads one batch of the shard's labels.
-    async fn spread(&self, shard: ShardId) -> Result<(), RpcError> {
-        let node = &*self.node;
-        let read = || node.read(shard, |_, state, now| Ok((usage::unspread(state)?, now)));
-        let (mut batch, _) = read()?;
-        if batch.is_empty() {
-            return Ok(());
-        }
-        if !planted::is(Bug::SpreadBeforeIntents) {
-            outwait_intents(node, shard).await?;
-        }
-        let (unchanged, time) = read()?;
-        batch.retain(|it| unchanged.contains(it));
-        let labels: BTreeMap<_, _> = batch.iter().map(|it| (it.dir, &it.quotas)).collect();
-        let mut subdirectories = Subdirectories::of(labels.keys().copied().collect());
-        while let Some(page) = subdirectories.next_page(node).await? {
-            let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-            for child in page {
-                let (dir, parent, quotas) = (child.id, child.parent, labels[&child.parent].clone());
-                let label = Label { dir, parent, quotas, time };
-                by_shard.entry(node.shards.of(dir)).or_default().push(label);
-            }
-            let send = async |(shard, labels): (ShardId, _)| {
-                let is_heeded = node.call_leader(shard.into(), &SendLabels(shard, labels)).await?;
-                is_heeded.then_some(()).ok_or(RpcError::Behind)
-            };
-            stream::iter(by_shard).map(Ok).try_for_each_concurrent(PARALLEL_SHARDS, send).await?;
-        }
-        let spread = batch.iter().map(|it| (it.dir, it.generation)).collect();
-        log(node, shard, UsageStep::Spread(spread)).await?;
-        self.has_work.notify_one();
-        Ok(())
-    }
+    let spread = batch.iter().map(|it| (it.dir, it.generation)).collect();
+    log(node, shard, UsageStep::Spread(spread)).await?;
+    node.quotas.relabelled.notify_one();
+    Ok(())
 }
 
 /// Returns whether the step was heeded.

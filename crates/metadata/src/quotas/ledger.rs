@@ -182,7 +182,7 @@ impl Ledger {
         loop {
             sleep(REFRESH_PERIOD).await;
             let is_due = self.book().is_ok_and(|it| {
-                it.reading == 0 || !it.sums.quotas.is_empty() || self.node.rooms.has_quotas()
+                it.reading == 0 || !it.sums.quotas.is_empty() || self.node.quotas.has_quotas()
             });
             if is_due && let Err(failure) = self.post().await {
                 tracing::debug!(%failure, "the usage of quotas was not read");
@@ -227,7 +227,7 @@ impl Ledger {
         let (node, map) = (&self.node, self.node.map());
         let others = map.members().filter(|(id, it)| it.kind == NodeKind::Meta && **id != node.id);
         others.for_each(|(&id, it)| _ = node.peers.node(id, &it.address).notify(&rooms));
-        node.rooms.hear(rooms.0);
+        node.quotas.hear(rooms.0);
         Ok(())
     }
 

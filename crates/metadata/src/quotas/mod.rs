@@ -14,7 +14,7 @@ mod sums;
 
 use std::sync::Arc;
 
-pub use admission::{Rooms, admit};
+pub use admission::{QuotaNews, admit};
 use tidewater_net::{Router, Task};
 use tidewater_protocol::{Call, GroupId, RpcError, ShardId};
 
@@ -34,9 +34,9 @@ pub fn start(node: &Arc<Node>, router: &mut Router) -> Vec<Task> {
     if !node.is_primary() {
         return Vec::new();
     }
-    let (ledger, labeller) =
-        (ledger::Ledger::new(node, router), labelling::Labeller::new(node, router));
-    vec![node.env.spawn_owned(ledger.run()), node.env.spawn_owned(labeller.run())]
+    labelling::routes(node, router);
+    let ledger = ledger::Ledger::new(node, router);
+    vec![node.env.spawn_owned(ledger.run()), node.env.spawn_owned(labelling::run(node.clone()))]
 }
 
 /// Asks a replica of `group` in this region.

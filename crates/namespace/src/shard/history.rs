@@ -154,6 +154,7 @@ pub fn note_bulk(
 /// A removal that has lasted for longer than the retention period is taken to have lost entries.
 pub fn note_emptied(state: &mut dyn State, dir: DirId, after: Time) -> Result<(), KvError> {
     let pruned = Some((begins(state)?, None)).filter(|(begins, _)| *begins > after);
+    let pruned = pruned.max(emptied(state, dir)?.pruned);
     EMPTIED.put(state, &dir, &Emptied { after: Some(after), pruned });
     Ok(())
 }
@@ -162,8 +163,8 @@ pub fn note_emptied(state: &mut dyn State, dir: DirId, after: Time) -> Result<()
 fn note_pruned(state: &mut dyn State, version: &Removed, past: &Past) -> Result<(), KvError> {
     let Removed { dir, until, .. } = *version;
     if past.replaced_by.is_none()
-        && (past.ending.was_restorable_at(until) || past.ending == Ending::Purged)
-        && removed_dir(state, dir)?.is_some()
+        && (past.ending == Ending::Purged
+            || (past.ending.was_restorable_at(until) && removed_dir(state, dir)?.is_some()))
     {
         let old = emptied(state, dir)?;
         let bulk = past.bulk.max(old.pruned.and_then(|(_, bulk)| bulk));
@@ -336,10 +337,10 @@ pub fn disown(state: &mut dyn State, time: Time, removed: &Removed) -> Result<()
 
 /// Notes that the file of a removed or replaced version has been let go. The version stays, for listings at its time.
 pub fn note_purged(state: &mut dyn State, version: &Removed, past: Past) -> Result<(), KvError> {
-    note_pruned(state, version, &past)?;
     uncount(state, version, &past)?;
-    PAST_ENTRIES.put(state, &key(version), &Past { ending: Ending::Purged, ..past });
-    Ok(())
+    let past = Past { ending: Ending::Purged, ..past };
+    PAST_ENTRIES.put(state, &key(version), &past);
+    note_pruned(state, version, &past)
 }
 
 /// Whether the version that `name` had at `time` has been purged early.

@@ -9,4 +9,5 @@ mod lost_writes;
 mod reaping;
 mod reconciling;
 mod transactions;
+mod usage;
 mod world;

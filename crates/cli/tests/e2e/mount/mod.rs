@@ -18,6 +18,7 @@ mod names;
 mod paths;
 mod primary;
 mod programs;
+mod quotas;
 mod snapshots;
 mod stalls;
 mod users;

@@ -40,6 +40,11 @@ fn multipart_uploads() {
 }
 
 #[test]
+fn quotas() {
+    check("test_quotas", ONE_REGION);
+}
+
+#[test]
 fn regions_and_outages() {
     check("test_faults", "--regions 2 --rtt 10 --storage-nodes 3 --shards 8");
 }

@@ -1,0 +1,36 @@
+import json
+
+from support import MIB, Case, eventually, tidewater
+
+
+class Quotas(Case):
+    def used(self) -> int:
+        [quota] = json.loads(tidewater("quota", "list", "--json"))
+        return quota["bytes"] // MIB
+
+    def begin(self, key: str) -> dict[str, str]:
+        return {**self.at(key), "UploadId": self.s3.create_multipart_upload(**self.at(key))["UploadId"]}
+
+    def part(self, upload: dict[str, str], number: int, mebibytes: int) -> dict[str, object]:
+        answer = self.s3.upload_part(**upload, PartNumber=number, Body=bytes(mebibytes * MIB))
+        return {"PartNumber": number, "ETag": answer["ETag"]}
+
+    def test_parts_count_where_their_object_will_and_only_once(self) -> None:
+        upload, other = self.begin("d/e/big"), self.begin("other")
+        parts = [self.part(upload, 1, 5)]
+        tidewater("quota", "set", f"/{self.bucket}", "--bytes", "12MiB")
+        eventually("the gateway has heard of the quota", lambda: self.part(upload, 2, 0) and self.used() == 5)
+        parts.append(self.part(upload, 2, 5))
+        self.part(other, 1, 1)
+        with self.refused("QuotaExceeded"):
+            self.part(other, 2, 1)
+        with self.refused("QuotaExceeded"):
+            self.put("whole", bytes(MIB))
+        self.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+        self.s3.abort_multipart_upload(**other)
+        self.assertEqual((self.used(), self.get("d/e/big")), (10, bytes(10 * MIB)))
+        with self.refused("QuotaExceeded"):
+            self.s3.copy_object(**self.at("copy"), CopySource=self.at("d/e/big"))
+        self.s3.delete_object(**self.at("d/e/big"))
+        self.put("whole", bytes(11 * MIB))
+        self.assertEqual(self.keys(), ["whole"])
