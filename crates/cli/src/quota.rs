@@ -231,7 +231,7 @@ async fn purge(client: &Client, path: &Path, owner: Option<u32>) -> Result<()> {
             _ if began.elapsed() < client.timeout() => sleep(MAX_PAUSE).await,
             kept => {
                 let kept = output::count(kept as usize, "version");
-                let why = "a replacement is being copied, or a snapshot is being built";
+                let why = "they are open, their replacements are being copied, or a snapshot is being built";
                 let later = anyhow!(Error::RetryLater(RpcError::NotReplicated));
                 return Err(later.context(format!("up to {kept} must stay while {why}")));
             }

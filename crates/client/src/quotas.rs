@@ -84,9 +84,7 @@ impl<'a> Quotas<'a> {
     /// Those whose directories the user could find, by path.
     pub async fn list(self) -> Result<Vec<Quota>> {
         let call = ListQuotas { user: self.0.user().clone(), seen: self.0.seen() };
-        let mut quotas = self.0.call_replica(GroupId::Coordinator, &call).await?;
-        quotas.sort_by(|a, b| a.path.cmp(&b.path));
-        Ok(quotas)
+        self.0.call_replica(GroupId::Coordinator, &call).await
     }
 
     /// What each user owns in the whole tree. Only root is told of others.
@@ -103,7 +101,7 @@ impl<'a> Quotas<'a> {
 
     /// The quotas that `dir` is under, and about what they leave.
     pub async fn room(self, dir: DirId) -> Result<Room> {
-        let call = GetRoom { dir, wanted: Amount::default(), purges_for: None };
+        let call = GetRoom { dir, wanted: Amount::default(), purges_for: None, asked: Time::ZERO };
         self.0.call_replica(self.0.shared.routing.shards.of(dir).into(), &call).await
     }
 
@@ -123,7 +121,12 @@ impl<'a> Quotas<'a> {
         if shared.rooms.answers.lock().get(&dir).is_some_and(stands) {
             return Ok(());
         }
-        let call = GetRoom { dir, wanted, purges_for: may_purge.then(|| self.0.user().clone()) };
+        let call = GetRoom {
+            dir,
+            wanted,
+            purges_for: may_purge.then(|| self.0.user().clone()),
+            asked: self.0.now().max(self.0.seen()),
+        };
         let hasty = self.0.with_timeout(PATIENCE.min(self.0.timeout));
         let answer =
             Box::pin(hasty.call_replica(shared.routing.shards.of(dir).into(), &call)).await;

@@ -59,6 +59,13 @@ struct List {
 }
 
 impl OpenFiles {
+    /// Those of `files`, which are in order, that a client of this node has open.
+    pub fn among(&self, files: &[FileId]) -> BTreeSet<FileId> {
+        let lists = self.lists.lock();
+        let open = lists.by_client.values().flat_map(|list| &list.files);
+        open.filter(|file| files.binary_search(file).is_ok()).copied().collect()
+    }
+
     /// The oldest instant that a client of this node is reading at.
     pub fn oldest_instant(&self) -> Option<Time> {
         self.lists.lock().by_client.values().filter_map(|list| list.instant).min()

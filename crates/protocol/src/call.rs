@@ -177,6 +177,7 @@ methods! {
     220 SumOwners: Meta,
     221 SumAccounts: Meta,
     222 ListSubdirectories: Meta,
+    223 FindOpen: Meta,
 
     // Snapshots: 230 to 245.
     230 FindSnapshot: Reader,

@@ -138,6 +138,8 @@ pub struct GetRoom {
     pub dir: DirId,
     pub wanted: Amount,
     pub purges_for: Option<User>,
+    /// When the client first asked.
+    pub asked: Time,
 }
 call!(GetRoom => Room);
 
@@ -253,8 +255,6 @@ pub struct PurgeCursor {
 pub struct PurgeProgress {
     /// How many versions it had to leave for now.
     pub kept: u64,
-    /// Whether it has found any to purge.
-    pub has_found: bool,
     /// Where to go on, unless it has ended.
     pub next: Option<PurgeCursor>,
 }

@@ -119,6 +119,7 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
     let call = ReserveRoom {
         amounts: charge.amounts.clone(),
         purges_for,
+        asked: request.id.first_sent.max(request.seen).min(node.now()),
         reservation: Some((id, Reservation { shard, until: request.not_after, is_subtree })),
     };
     if !call_ledger(node, &call).await?.0 {
@@ -183,7 +184,7 @@ async fn read_when_made<R>(
 }
 
 async fn room(node: Arc<Node>, context: Context, call: GetRoom) -> Result<Room, RpcError> {
-    let GetRoom { dir, wanted, purges_for } = call;
+    let GetRoom { dir, wanted, purges_for, asked } = call;
     if let Some(user) = &purges_for {
         authorize(&context, user).and(permit(!matches!(*context.role, Role::ReadOnly(_))))?;
     }
@@ -194,7 +195,12 @@ async fn room(node: Arc<Node>, context: Context, call: GetRoom) -> Result<Room, 
         return Ok(Room { quotas, left });
     }
     let amounts = quotas.iter().map(|&quota| (quota, wanted)).collect();
-    let call = ReserveRoom { amounts, purges_for: purges_for.map(|it| it.uid), reservation: None };
+    let call = ReserveRoom {
+        amounts,
+        purges_for: purges_for.map(|it| it.uid),
+        asked: asked.min(node.now()),
+        reservation: None,
+    };
     let left = match node.is_primary() || node.require_primary().is_ok() {
         true => call_ledger(&node, &call).await?.1,
         // Nothing can be saved now, for another reason.

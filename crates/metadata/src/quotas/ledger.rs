@@ -11,11 +11,13 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use tidewater_namespace::shard::usage::Total;
 use tidewater_net::{Context, Router};
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::quota::{Amount, PurgeKind};
+use tidewater_protocol::quota::{Amount, PurgeKind, Usage};
+use tidewater_protocol::write::HORIZON;
 use tidewater_protocol::{DirId, NodeKind, RpcError, ShardId, Time, call};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::admission::PostRooms;
 use super::sums::{self, Sums};
@@ -29,7 +31,10 @@ const REFRESH_PERIOD: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(1);
 const LOOK_PERIOD: Duration = Duration::from_millis(10);
 
-/// What gives way to its owner's write, in this order, with its least age. One file by one, oldest first, would need an
+/// How long it takes a node to hear that a file has been closed.
+const CLOSE_IS_KNOWN: Duration = Duration::from_millis(400);
+
+/// What gives way to its owner's write, in this order, with its least age. To go strictly by age would need an
 /// index that each move of a directory rewrites.
 const PURGE_ORDER: [(PurgeKind, Duration); 4] = [
     (PurgeKind::Unfinished, Duration::ZERO),
@@ -44,6 +49,8 @@ pub struct ReserveRoom {
     pub amounts: Vec<(DirId, Amount)>,
     /// The user whose expendable versions may give way.
     pub purges_for: Option<u32>,
+    /// When the client first asked. One purge that has begun since is enough, however often it asks again.
+    pub asked: Time,
     pub reservation: Option<(u64, Reservation)>,
 }
 call!(ReserveRoom => (bool, Amount));
@@ -80,6 +87,10 @@ struct Book {
     reading: u64,
     reservations: BTreeMap<u64, (Reservation, Vec<(DirId, Amount)>)>,
     reserved: BTreeMap<DirId, Amount>,
+    /// The quotas and users for which a purge is running.
+    purging: BTreeSet<(DirId, u32)>,
+    /// Those for which one has lately ended in vain, with when it began.
+    exhausted: BTreeMap<(DirId, u32), Time>,
 }
 
 /// Why an amount does not fit in a quota.
@@ -88,8 +99,6 @@ enum Obstacle {
     Reservations,
     /// The sums may count directories that have left.
     Labels,
-    /// Its history, without which it would fit.
-    History(DirId),
     Usage,
 }
 
@@ -106,20 +115,32 @@ impl Book {
         self.room(quota).filter(|&room| !amount.fits_in(room))?;
         let total = &self.sums.quotas[&quota].total;
         let (limits, used) = (total.limits?, total.usage.charged());
-        let history = Amount { bytes: total.usage.history_bytes, files: 0 };
         Some(match () {
             () if amount.fits_in(limits.less(used)) => Obstacle::Reservations,
             () if !self.sums.is_settled(&self.earlier, quota) => Obstacle::Labels,
-            () if total.usage.expendable_versions == 0 => Obstacle::Usage,
-            () if amount.fits_in(limits.less(used.less(history))) => Obstacle::History(quota),
             () => Obstacle::Usage,
         })
     }
 
-    /// Grants `call` if it fits. A quota that `fresh` sums lack has been removed.
+    /// Whether a purge of the user's versions is worth trying. It is not if `amount` would not fit without any history.
+    fn may_make_room(&self, quota: DirId, uid: u32, amount: Amount, asked: Time) -> bool {
+        let Total { limits, usage, .. } = self.sums.quotas[&quota].total;
+        let rest = Usage { history_bytes: 0, ..usage }.charged();
+        let was_in_vain = self.exhausted.get(&(quota, uid)).is_some_and(|&began| began >= asked);
+        usage.expendable_versions > 0
+            && !was_in_vain
+            && limits.is_some_and(|limits| amount.fits_in(limits.less(rest)))
+    }
+
+    /// Grants `call` if it fits. A quota that fresh sums lack has been removed. Old ones say nothing of a quota that is
+    /// being counted, since that grows with no reservation.
     fn try_grant(&mut self, call: &ReserveRoom, is_fresh: bool) -> (bool, Amount) {
-        let unknown = if is_fresh { Amount::UNLIMITED } else { Amount::default() };
-        let room = |quota| self.room(quota).unwrap_or(unknown);
+        let is_counted =
+            |quota| !self.sums.is_counting && self.sums.is_settled(&self.earlier, quota);
+        let room = |quota| match is_fresh {
+            true => self.room(quota).unwrap_or(Amount::UNLIMITED),
+            false => self.room(quota).filter(|_| is_counted(quota)).unwrap_or_default(),
+        };
         let least = call.amounts.iter().map(|it| room(it.0)).fold(Amount::UNLIMITED, Amount::least);
         let fits = call.amounts.iter().all(|&(quota, amount)| amount.fits_in(room(quota)));
         if let (true, Some((id, reservation))) = (fits, call.reservation) {
@@ -155,16 +176,14 @@ fn add(reserved: &mut BTreeMap<DirId, Amount>, amounts: &[(DirId, Amount)]) {
 pub struct Ledger {
     node: Arc<Node>,
     book: Mutex<Book>,
-    /// Held while the sums are read, so that those who wait share the next reading.
-    reader: tokio::sync::Mutex<()>,
-    /// The quotas and users for which a purge is running.
-    purges: Mutex<BTreeSet<(DirId, u32)>>,
+    /// Held while the sums are read, so that those who wait share the next reading. It says when that may begin.
+    reader: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Ledger {
     pub fn new(node: &Arc<Node>, router: &mut Router) -> Arc<Ledger> {
-        let (book, reader, purges) = Default::default();
-        let ledger = Arc::new(Ledger { node: node.clone(), book, reader, purges });
+        let (book, reader) = Default::default();
+        let ledger = Arc::new(Ledger { node: node.clone(), book, reader });
         router.on(&ledger, Ledger::reserve);
         router.on(&ledger, async |ledger: Arc<Ledger>, _, RefreshLedger| ledger.post().await);
         let own = ledger.clone();
@@ -204,16 +223,21 @@ impl Ledger {
     /// Returns once the book has sums whose reading began after this call.
     async fn refresh(&self) -> Result<(), RpcError> {
         let (term, begun) = self.book().map(|it| (it.term, it.readings))?;
-        let _turn = self.reader.lock().await;
+        let mut turn = self.reader.lock().await;
+        if self.book()?.reading > begun {
+            return Ok(());
+        } else if let Some(rested) = turn.filter(|&it| it > Instant::now()) {
+            sleep_until(rested).await;
+        }
         let reading = {
             let mut book = self.book()?;
-            if book.reading > begun {
-                return Ok(());
-            }
             book.readings += 1;
             book.readings
         };
+        let began = Instant::now();
         let sums = sums::of_quotas(&self.node, Time::ZERO).await?;
+        // Writers that are refused again and again must not keep a core busy.
+        *turn = Some(Instant::now() + (2 * began.elapsed()).min(LOOK_PERIOD));
         let mut book = self.book()?;
         (book.term == term).then(|| book.take_sums(reading, sums)).ok_or(RpcError::Behind)
     }
@@ -239,67 +263,93 @@ impl Ledger {
         if let granted @ (true, _) = self.book()?.try_grant(&call, false) {
             return Ok(granted);
         }
-        let (began, mut purged) = (Instant::now(), BTreeSet::new());
+        self.node.wait_for_clock(call.asked).await?;
+        let began = Instant::now();
         loop {
-            let is_purging = |quota| Some(self.purges.lock().contains(&(quota, call.purges_for?)));
-            let was_purging = purged.iter().any(|&quota| is_purging(quota) == Some(true));
             self.refresh().await?;
-            let (answer, obstacles) = {
-                let mut book = self.book()?;
-                let obstacles = call.amounts.iter().map(|&(quota, it)| book.obstacle(quota, it));
-                let (obstacles, is_fresh) = (Vec::from_iter(obstacles.flatten()), book.reading > 0);
-                is_fresh
-                    .then(|| (book.try_grant(&call, true), obstacles))
-                    .ok_or(RpcError::Behind)?
-            };
-            if answer.0 || obstacles.iter().any(|it| matches!(it, Obstacle::Usage)) {
-                return Ok(answer);
-            }
             let is_late = began.elapsed() >= PATIENCE;
-            for obstacle in obstacles {
-                match (obstacle, call.purges_for) {
-                    (Obstacle::Reservations, _) => {}
-                    (Obstacle::Labels, _) if !is_late => {}
-                    (Obstacle::History(quota), Some(uid)) if !purged.contains(&quota) => {
-                        let amount = call.amounts.iter().find(|it| it.0 == quota).map(|it| it.1);
-                        // A purge for another write stops when that one fits, so this waits for a turn of its own.
-                        if self.purges.lock().insert((quota, uid)) {
-                            purged.insert(quota);
-                            let purge =
-                                self.clone().make_room(quota, uid, amount.unwrap_or_default());
-                            self.node.env.spawn(purge);
-                        }
-                    }
-                    (Obstacle::History(_), _) if was_purging => {}
-                    _ => return Ok(answer),
-                }
+            match self.decide(&call, is_late)? {
+                Some(answer) => return Ok(answer),
+                None if is_late => return Err(RpcError::Behind),
+                None => sleep(LOOK_PERIOD).await,
             }
-            if is_late {
-                return Err(RpcError::Behind);
-            }
-            sleep(LOOK_PERIOD).await;
         }
+    }
+
+    /// Answers `call` by fresh sums, unless room may be on its way.
+    fn decide(
+        self: &Arc<Self>,
+        call: &ReserveRoom,
+        is_late: bool,
+    ) -> Result<Option<(bool, Amount)>, RpcError> {
+        let mut book = self.book()?;
+        if book.reading == 0 {
+            return Ok(None);
+        }
+        let answer = book.try_grant(call, true);
+        if answer.0 {
+            return Ok(Some(answer));
+        }
+        let mut purges = Vec::new();
+        for &(quota, amount) in &call.amounts {
+            match (book.obstacle(quota, amount), call.purges_for) {
+                (None | Some(Obstacle::Reservations), _) => {}
+                (Some(Obstacle::Labels), _) if !is_late => {}
+                (Some(_), Some(uid)) if book.may_make_room(quota, uid, amount, call.asked) => {
+                    purges.push((quota, uid, amount))
+                }
+                _ => return Ok(Some(answer)),
+            }
+        }
+        // Room in the innermost quota is room in the others too.
+        if let Some((quota, uid, amount)) = purges.pop()
+            && book.purging.insert((quota, uid))
+        {
+            self.node.env.spawn(self.clone().make_room(quota, uid, amount));
+        }
+        Ok(None)
     }
 
     /// Purges the user's expendable versions until `amount` fits. It may outlast the call that began it.
     async fn make_room(self: Arc<Self>, quota: DirId, uid: u32, amount: Amount) {
-        let purge = async || {
+        let began = self.node.now();
+        let is_exhausted = self.purge_in_order(quota, uid, amount).await == Ok(false);
+        let mut book = self.book.lock();
+        book.purging.remove(&(quota, uid));
+        book.exhausted.retain(|_, earlier| began.since(*earlier) < HORIZON);
+        if is_exhausted {
+            book.exhausted.insert((quota, uid), began);
+        }
+    }
+
+    /// Returns whether that has made room.
+    async fn purge_in_order(
+        &self,
+        quota: DirId,
+        uid: u32,
+        amount: Amount,
+    ) -> Result<bool, RpcError> {
+        for pause in [Duration::ZERO, CLOSE_IS_KNOWN] {
+            sleep(pause).await;
+            let mut has_kept = false;
             for (kind, age) in PURGE_ORDER {
-                let shards = self.book().map(|book| match book.obstacle(quota, amount) {
-                    None | Some(Obstacle::Reservations | Obstacle::Usage) => Vec::new(),
-                    Some(_) => book.sums.quotas[&quota].expendable_on.clone(),
-                })?;
-                let ended_by = self.node.now() - age;
-                if purging::purge_on(&self.node, shards, (quota, uid), kind, ended_by).await? {
-                    self.refresh().await?;
+                let shards =
+                    self.book()?.sums.quotas.get(&quota).map(|it| it.expendable_on.clone());
+                let (node, shards) = (&self.node, shards.unwrap_or_default());
+                has_kept |=
+                    purging::purge_on(node, shards, (quota, uid), kind, node.now() - age).await?;
+                self.refresh().await?;
+                if matches!(
+                    self.book()?.obstacle(quota, amount),
+                    None | Some(Obstacle::Reservations)
+                ) {
+                    return Ok(true);
                 }
             }
-            Ok::<_, RpcError>(())
-        };
-        // A failure would pass for there being nothing to purge.
-        while purge().await.is_err() && self.book().is_ok() {
-            sleep(REFRESH_PERIOD).await;
+            if !has_kept {
+                break;
+            }
         }
-        self.purges.lock().remove(&(quota, uid));
+        Ok(false)
     }
 }

@@ -67,7 +67,9 @@ impl Lister {
             let is_counting = sums.is_counting || !sums.is_settled(&earlier, dir);
             Some(Quota { dir, path, limits, usage: sum.total.usage, is_counting })
         });
-        Ok(quotas.collect())
+        let mut quotas: Vec<_> = quotas.collect();
+        quotas.sort_by(|a, b| a.path.cmp(&b.path));
+        Ok(quotas)
     }
 
     async fn places(&self, mut wanted: Vec<DirId>) -> Result<Places, RpcError> {

@@ -1,30 +1,39 @@
 //! Purging one user's history before its retention has ended, and nobody else's.
 //!
 //! A replaced version goes on the same terms as one that is held: its replacement is in two regions, or is purged too.
+//! A file that some client has open stays, and goes on counting, as on a local disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_namespace::shard::usage::{self, Candidate, PURGE_BATCH, UsageStep};
 use tidewater_namespace::shard::{Awaited, HeldVersion};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::quota::{PurgeCursor, PurgeHistory, PurgeKind, PurgeProgress, PurgeScope};
-use tidewater_protocol::{DirId, FsError, RpcError, ShardId, Time, User};
+use tidewater_protocol::{DirId, FileId, FsError, NodeKind, RpcError, ShardId, Time, User, call};
 
 use super::labelling::log;
 use super::outwait_intents;
 use crate::node::{Node, authorize};
 
-/// How many batches one call reads. A guess that keeps it under a second.
-const BATCHES_PER_CALL: usize = 16;
+/// One call reads so many batches, or until it has about so many versions. Guesses that keep it under a second.
+const BATCHES_PER_CALL: usize = 256;
+const VERSIONS_PER_CALL: usize = 4096;
+
+/// Asks a metadata node which of these files, in order, its clients have open.
+#[derive(Serialize, Deserialize)]
+struct FindOpen(Vec<FileId>);
+call!(FindOpen => BTreeSet<FileId>);
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, purge);
+    router.on(node, async |node: Arc<Node>, _, FindOpen(files)| Ok(node.open_files.among(&files)));
 }
 
-/// Purges what a user has of one kind under a quota, and returns whether there was any.
+/// Purges what a user has of one kind under a quota, and returns whether any had to stay.
 pub async fn purge_on(
     node: &Node,
     shards: Vec<ShardId>,
@@ -33,15 +42,15 @@ pub async fn purge_on(
     ended_by: Time,
 ) -> Result<bool, RpcError> {
     let on = async |shard: ShardId| {
-        let (mut next, mut has_found) = (Some(PurgeCursor::default()), false);
+        let (mut next, mut has_kept) = (Some(PurgeCursor::default()), false);
         while let Some(from) = next {
             let (user, owner, scope) = (User::ROOT, Some(owner), PurgeScope::Quota(quota));
             let call = PurgeHistory { shard, user, owner, scope, kind, ended_by, from };
             let progress = node.call_leader(shard.into(), &call).await?.unwrap_or_default();
-            has_found |= progress.has_found;
+            has_kept |= progress.kept > 0;
             next = progress.next;
         }
-        Ok::<_, RpcError>(has_found)
+        Ok::<_, RpcError>(has_kept)
     };
     Ok(try_join_all(shards.into_iter().map(on)).await?.contains(&true))
 }
@@ -63,17 +72,46 @@ async fn purge(
     node.require_leader(shard.into())?;
     node.host.confirm(shard.into()).await?;
     outwait_intents(&node, shard).await?;
-    let mut progress = PurgeProgress { next: Some(call.from.clone()), ..PurgeProgress::default() };
+    let (mut chosen, mut next) = (Vec::new(), Some(call.from.clone()));
     for _ in 0..BATCHES_PER_CALL {
-        let Some(from) = progress.next.take() else { break };
-        let (chosen, next) = node.read(shard, |_, state, _| choose(state, &call, from))?;
-        progress.next = next;
-        if !chosen.is_empty() {
-            progress.kept += purge_batch(&node, &call, chosen).await?;
-            progress.has_found = true;
-        }
+        let Some(from) = next.take_if(|_| chosen.len() < VERSIONS_PER_CALL) else { break };
+        let batch;
+        (batch, next) = node.read(shard, |_, state, _| choose(state, &call, from))?;
+        chosen.extend(batch);
+        tokio::task::yield_now().await;
     }
-    Ok(Ok(progress))
+    let (found, mut purged, mut gone) = (chosen.len(), 0, BTreeSet::new());
+    if found > 0 {
+        let open = open_among(&node, &chosen).await;
+        chosen.retain(|it| it.owns.is_some_and(|(file, _)| !open.contains(&file)));
+    }
+    while !chosen.is_empty() {
+        let newest = chosen.split_off(chosen.len().saturating_sub(PURGE_BATCH));
+        purged += purge_batch(&node, shard, call.kind, newest, &mut gone).await?;
+    }
+    if purged > 0 {
+        let PurgeHistory { owner, kind, user, .. } = call;
+        tracing::info!(
+            shard = shard.0,
+            ?owner,
+            by = user.uid,
+            ?kind,
+            purged,
+            "history is purged early"
+        );
+    }
+    Ok(Ok(PurgeProgress { kept: (found - purged) as u64, next }))
+}
+
+/// A node that does not answer is taken to have none open, since no region may keep another from making room.
+async fn open_among(node: &Node, chosen: &[Candidate]) -> BTreeSet<FileId> {
+    let mut call = FindOpen(chosen.iter().filter_map(|it| Some(it.owns?.0)).collect());
+    call.0.sort_unstable();
+    let map = node.map();
+    let nodes: Vec<_> =
+        map.members().filter(|it| it.1.kind == NodeKind::Meta).map(|it| *it.0).collect();
+    let answers = join_all(nodes.into_iter().map(|id| node.call_node(id, &call))).await;
+    answers.into_iter().flatten().flatten().collect()
 }
 
 /// Reads a batch, and gives the versions to purge and where to go on.
@@ -141,31 +179,37 @@ fn choose_among(
     (batch, last.map(go_on))
 }
 
-/// Returns how many may have been left.
+/// Returns how many have surely been purged, and adds their files to those that are `gone`.
 async fn purge_batch(
     node: &Node,
-    &PurgeHistory { shard, kind, owner, ref user, .. }: &PurgeHistory,
+    shard: ShardId,
+    kind: PurgeKind,
     chosen: Vec<Candidate>,
-) -> Result<u64, RpcError> {
-    let (count, since) = (chosen.len(), node.read(shard, |_, _, now| Ok(now))?);
+    gone: &mut BTreeSet<FileId>,
+) -> Result<usize, RpcError> {
+    let since = node.read(shard, |_, _, now| Ok(now))?;
     let held = chosen.into_iter().rev().map(|it| HeldVersion {
         version: it.version,
         since,
         owns: it.owns.map(|(file, _)| file),
-        waits_for: it.replaced_by.map(Awaited::Replacement),
+        waits_for: it.replaced_by.filter(|file| !gone.contains(file)).map(Awaited::Replacement),
     });
-    let versions = node.releasable(held.collect()).await;
-    let purged = versions.len();
+    let held: Vec<_> = held.collect();
+    let versions = node.releasable(held.clone()).await;
+    let files: Vec<_> =
+        held.iter().filter(|it| versions.contains(&it.version)).filter_map(|it| it.owns).collect();
     let step = match kind {
         PurgeKind::Unfinished => UsageStep::PurgeUnfinished(versions),
         _ => UsageStep::Purge(versions),
     };
-    let is_heeded = purged > 0 && log(node, shard, step).await?;
-    tracing::debug!(shard = shard.0, ?owner, by = user.uid, purged, "history is purged early");
+    if files.is_empty() || !log(node, shard, step).await? {
+        return Ok(0);
+    }
+    gone.extend(&files);
     // Only a file's home knows that a snapshot keeps it, and so that it still counts.
     let unrelayed = node.read(shard, |it, state, _| it.files().unrelayed(state))?;
     if !unrelayed.is_empty() {
         node.relay(shard, unrelayed).await?;
     }
-    Ok((count - if is_heeded { purged } else { 0 }) as u64)
+    Ok(files.len())
 }

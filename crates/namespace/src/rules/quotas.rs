@@ -30,6 +30,10 @@ pub fn charge(op: &Op, facts: &[Fact]) -> Option<Charge> {
     let (mut subtree, nothing) = (None, Amount::default());
     // What the quotas gain, and what those gain instead that the entry was under already.
     let (gain, source) = match op {
+        // These fail, so nothing must be purged for them.
+        Op::Save { onto: Onto::Nothing, .. } | Op::Move { replace: false, .. } if files == 0 => {
+            return None;
+        }
         Op::Save { file, onto: Onto::Unfinished, .. } => {
             (Amount { bytes: length(file), files: 0 }, None)
         }

@@ -1,6 +1,7 @@
 //! Nothing gets round a quota, its user can get room back, and the counts stay right whatever fails.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -14,7 +15,7 @@ use tidewater_simulator::faults::{Fault, Nemesis};
 
 use crate::shelf::violation;
 use crate::snapshots::{fails_with, forgetful, until_no_block_is_left};
-use crate::{EAST, Outcome, Shelf, WEST, check, pass_s, shape};
+use crate::{EAST, Outcome, Shelf, WEST, pass_s, run, shape};
 
 type Result<T = ()> = tidewater_client::Result<T>;
 
@@ -72,6 +73,17 @@ fn says<T>(no: FsError, result: Result<T>) {
 #[track_caller]
 fn refused<T>(result: Result<T>) {
     says(FsError::QuotaExceeded, result);
+}
+
+/// Runs a scenario whose files are not the shelf's. After it, `check` must find nothing wrong.
+fn check(seeds: Range<u64>, shape: Shape, scenario: impl AsyncFn(&Shelf) -> Outcome + Sync) {
+    run(seeds, shape, async |shelf| {
+        scenario(shelf).await?;
+        for region in shelf.cluster.map().region_ids() {
+            shelf.until_copied(region).await.and(shelf.until_sound(region).await)?;
+        }
+        Ok(())
+    });
 }
 
 fn two_sets() -> Shape {
@@ -358,7 +370,10 @@ async fn compare_with_the_tree(shelf: &Shelf<'_>) -> Outcome {
         assert_eq!(BTreeMap::from_iter(owners), owned);
         for node in map.replicas(GroupId::Coordinator, region) {
             let call = ListQuotas { user: User::ROOT, seen: client.seen() };
-            assert_eq!(shelf.cluster.admin.call(&map.nodes[node].address, &call).await.unwrap(), quotas);
+            assert_eq!(
+                shelf.cluster.observer.call(&map.nodes[node].address, &call).await.unwrap(),
+                quotas
+            );
         }
     }
     Ok(())

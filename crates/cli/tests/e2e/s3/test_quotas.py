@@ -1,5 +1,7 @@
 import json
+from contextlib import suppress
 
+from botocore.exceptions import ClientError
 from support import MIB, Case, eventually, tidewater
 
 
@@ -14,6 +16,11 @@ class Quotas(Case):
     def part(self, upload: dict[str, str], number: int, mebibytes: int) -> dict[str, object]:
         answer = self.s3.upload_part(**upload, PartNumber=number, Body=bytes(mebibytes * MIB))
         return {"PartNumber": number, "ETag": answer["ETag"]}
+
+    def fits(self, key: str, mebibytes: int) -> bool:
+        with suppress(ClientError):
+            return bool(self.put(key, bytes(mebibytes * MIB)))
+        return False
 
     def test_parts_count_where_their_object_will_and_only_once(self) -> None:
         upload, other = self.begin("d/e/big"), self.begin("other")
@@ -32,5 +39,5 @@ class Quotas(Case):
         with self.refused("QuotaExceeded"):
             self.s3.copy_object(**self.at("copy"), CopySource=self.at("d/e/big"))
         self.s3.delete_object(**self.at("d/e/big"))
-        self.put("whole", bytes(11 * MIB))
+        eventually("the object is closed, and gives way", lambda: self.fits("whole", 11))
         self.assertEqual(self.keys(), ["whole"])
