@@ -127,7 +127,8 @@ impl Book {
         let Total { limits, usage, .. } = self.sums.quotas[&quota].total;
         let rest = Usage { history_bytes: 0, ..usage }.charged();
         let was_in_vain = self.exhausted.get(&(quota, uid)).is_some_and(|&began| began >= asked);
-        usage.expendable_versions > 0
+        // A purge takes a removed version before those that it replaced.
+        (usage.expendable_versions > 0 || self.purging.contains(&(quota, uid)))
             && !was_in_vain
             && limits.is_some_and(|limits| amount.fits_in(limits.less(rest)))
     }

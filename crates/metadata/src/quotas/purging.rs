@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ use tidewater_namespace::shard::{Awaited, HeldVersion};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::quota::{PurgeCursor, PurgeHistory, PurgeKind, PurgeProgress, PurgeScope};
 use tidewater_protocol::{DirId, FileId, FsError, NodeKind, RpcError, ShardId, Time, User, call};
+use tokio::time::{sleep, timeout};
 
 use super::labelling::log;
 use super::outwait_intents;
@@ -22,6 +24,9 @@ use crate::node::{Node, authorize};
 /// One call reads so many batches, or until it has about so many versions. Guesses that keep it under a second.
 const BATCHES_PER_CALL: usize = 256;
 const VERSIONS_PER_CALL: usize = 4096;
+
+/// A healthy region lags by less than this.
+const MARK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Asks a metadata node which of these files, in order, its clients have open.
 #[derive(Serialize, Deserialize)]
@@ -85,9 +90,15 @@ async fn purge(
         let open = open_among(&node, &chosen).await;
         chosen.retain(|it| it.owns.is_some_and(|(file, _)| !open.contains(&file)));
     }
+    // A replaced version waits for all that has been appended to its replacement by then.
+    let since = node.read(shard, |_, _, now| Ok(now))?.min(call.ended_by);
+    if call.kind == PurgeKind::RemovedOrReplaced && chosen.iter().any(|it| it.replaced_by.is_some())
+    {
+        _ = timeout(MARK_PATIENCE, until_two_regions_show(&node, since)).await;
+    }
     while !chosen.is_empty() {
         let newest = chosen.split_off(chosen.len().saturating_sub(PURGE_BATCH));
-        purged += purge_batch(&node, shard, call.kind, newest, &mut gone).await?;
+        purged += purge_batch(&node, shard, call.kind, since, newest, &mut gone).await?;
     }
     if purged > 0 {
         let PurgeHistory { owner, kind, user, .. } = call;
@@ -101,6 +112,13 @@ async fn purge(
         );
     }
     Ok(Ok(PurgeProgress { kept: (found - purged) as u64, next }))
+}
+
+async fn until_two_regions_show(node: &Node, time: Time) {
+    let wanted = node.map().region_ids().count().min(2);
+    while node.marks().iter().filter(|&&mark| mark >= time).count() < wanted {
+        sleep(MARK_PATIENCE / 50).await;
+    }
 }
 
 /// A node that does not answer is taken to have none open, since no region may keep another from making room.
@@ -184,10 +202,10 @@ async fn purge_batch(
     node: &Node,
     shard: ShardId,
     kind: PurgeKind,
+    since: Time,
     chosen: Vec<Candidate>,
     gone: &mut BTreeSet<FileId>,
 ) -> Result<usize, RpcError> {
-    let since = node.read(shard, |_, _, now| Ok(now))?;
     let held = chosen.into_iter().rev().map(|it| HeldVersion {
         version: it.version,
         since,
