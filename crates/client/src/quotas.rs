@@ -34,8 +34,8 @@ const PARALLEL_PURGES: usize = 64;
 #[derive(Default)]
 pub(crate) struct KnownRooms {
     answers: Mutex<HashMap<DirId, KnownRoom>>,
-    /// Whether a quota has ever refused one of its saves.
-    pub has_been_refused: AtomicBool,
+    /// Whether it has saved a file, and no quota has refused one since.
+    pub has_had_room: AtomicBool,
 }
 
 #[derive(Clone, Copy)]

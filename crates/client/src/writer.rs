@@ -32,7 +32,7 @@ const SYMLINK_MODE: u16 = 0o777;
 /// How often a save is sent without a pause while the sites of its volumes keep changing. A guess.
 const PROMPT_SAVES: usize = 4;
 
-/// A file of up to this length is published without a question about quotas, until one has refused a save.
+/// A file of up to this length is published without a question about quotas, by a client whose last save had room.
 const UNASKED_BYTES: u64 = 2 << 20;
 
 /// A file that is being written. Dropping it saves nothing.
@@ -373,10 +373,10 @@ impl Writer {
     pub async fn write(&mut self, bytes: impl Into<Bytes>) -> Result<()> {
         let bytes = bytes.into();
         let wanted = Amount { bytes: self.upload.len() + bytes.len() as u64, files: 0 };
+        let has_had_room = self.client.shared.rooms.has_had_room.load(Relaxed);
         if let Some(dir) = self.asks_quotas_of
             && !self.is_over_quota
-            && (wanted.bytes > UNASKED_BYTES
-                || self.client.shared.rooms.has_been_refused.load(Relaxed))
+            && wanted.bytes > if has_had_room { UNASKED_BYTES } else { MAX_INLINE_BYTES as u64 }
         {
             // It stays so if this future is dropped.
             self.is_over_quota = true;
@@ -588,8 +588,8 @@ impl Writer {
             None => self.finish_upload().await?,
         };
         let outcome = self.confirm_and_send(&mut contents, began).await;
-        if outcome.is_no(FsError::QuotaExceeded) {
-            self.client.shared.rooms.has_been_refused.store(true, Relaxed);
+        if outcome.is_ok() || outcome.is_no(FsError::QuotaExceeded) {
+            self.client.shared.rooms.has_had_room.store(outcome.is_ok(), Relaxed);
         }
         match outcome {
             Ok(_) => self.upload.whereabouts.report_leftovers(),

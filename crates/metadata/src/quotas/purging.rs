@@ -15,7 +15,7 @@ use tidewater_namespace::shard::{Awaited, HeldVersion};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::quota::{PurgeCursor, PurgeHistory, PurgeKind, PurgeProgress, PurgeScope};
 use tidewater_protocol::{DirId, FileId, FsError, NodeKind, RpcError, ShardId, Time, User, call};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::labelling::log;
 use super::outwait_intents;
@@ -25,8 +25,8 @@ use crate::node::{Node, authorize};
 const BATCHES_PER_CALL: usize = 256;
 const VERSIONS_PER_CALL: usize = 4096;
 
-/// A healthy region lags by less than this.
-const MARK_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a call waits for replacements to be in two regions. A healthy region lags by less.
+const COPY_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Asks a metadata node which of these files, in order, its clients have open.
 #[derive(Serialize, Deserialize)]
@@ -92,13 +92,12 @@ async fn purge(
     }
     // A replaced version waits for all that has been appended to its replacement by then.
     let since = node.read(shard, |_, _, now| Ok(now))?.min(call.ended_by);
-    if call.kind == PurgeKind::RemovedOrReplaced && chosen.iter().any(|it| it.replaced_by.is_some())
-    {
-        _ = timeout(MARK_PATIENCE, until_two_regions_show(&node, since)).await;
-    }
+    let patience =
+        if call.kind == PurgeKind::RemovedOrReplaced { COPY_PATIENCE } else { Duration::ZERO };
+    let deadline = Instant::now() + patience;
     while !chosen.is_empty() {
         let newest = chosen.split_off(chosen.len().saturating_sub(PURGE_BATCH));
-        purged += purge_batch(&node, shard, call.kind, since, newest, &mut gone).await?;
+        purged += purge_batch(&node, shard, call.kind, since, deadline, newest, &mut gone).await?;
     }
     if purged > 0 {
         let PurgeHistory { owner, kind, user, .. } = call;
@@ -112,13 +111,6 @@ async fn purge(
         );
     }
     Ok(Ok(PurgeProgress { kept: (found - purged) as u64, next }))
-}
-
-async fn until_two_regions_show(node: &Node, time: Time) {
-    let wanted = node.map().region_ids().count().min(2);
-    while node.marks().iter().filter(|&&mark| mark >= time).count() < wanted {
-        sleep(MARK_PATIENCE / 50).await;
-    }
 }
 
 /// A node that does not answer is taken to have none open, since no region may keep another from making room.
@@ -203,6 +195,7 @@ async fn purge_batch(
     shard: ShardId,
     kind: PurgeKind,
     since: Time,
+    deadline: Instant,
     chosen: Vec<Candidate>,
     gone: &mut BTreeSet<FileId>,
 ) -> Result<usize, RpcError> {
@@ -213,7 +206,13 @@ async fn purge_batch(
         waits_for: it.replaced_by.filter(|file| !gone.contains(file)).map(Awaited::Replacement),
     });
     let held: Vec<_> = held.collect();
-    let versions = node.releasable(held.clone()).await;
+    let versions = loop {
+        let versions = node.releasable(held.clone()).await;
+        if versions.len() == held.len() || Instant::now() >= deadline {
+            break versions;
+        }
+        sleep(COPY_PATIENCE / 20).await;
+    };
     let files: Vec<_> =
         held.iter().filter(|it| versions.contains(&it.version)).filter_map(|it| it.owns).collect();
     let step = match kind {

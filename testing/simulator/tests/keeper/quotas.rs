@@ -166,7 +166,8 @@ fn a_quota_is_set_on_what_is_there_and_nests_and_follows_its_directory() {
 
 #[test]
 fn only_what_a_writer_has_removed_gives_way_and_only_when_it_must() {
-    check(0..3, two_sets(), async |shelf| {
+    // The blocks of the saves that were refused are swept.
+    check(0..3, Shape { care: forgetful(2).care, ..two_sets() }, async |shelf| {
         let root = shelf.client(EAST);
         limit(root, "/q", 100 * KB, 100).await;
         let (alice, bob) = (&user(shelf, WEST, 1).await, &user(shelf, EAST, 2).await);
