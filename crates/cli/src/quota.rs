@@ -69,12 +69,12 @@ enum Action {
     },
     /// Erase for good the removed, replaced and unfinished versions of your files, to have their room now
     #[command(after_help = "Examples:\n  tidewater quota purge /teams/vision\n  \
-                            tidewater quota purge / --user 1007")]
+                            tidewater quota purge / --user alice")]
     Purge {
         /// A directory that has a quota, or / for the whole tree
         path: PathBuf,
         /// Those of this user's files instead. Only root may
-        #[arg(long, value_name = "UID")]
+        #[arg(long, value_parser = crate::accounts::uid)]
         user: Option<u32>,
         /// Those of everybody's files. Only root may
         #[arg(long, conflicts_with = "user")]

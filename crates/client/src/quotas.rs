@@ -14,6 +14,7 @@ use tidewater_protocol::write::Op;
 use tidewater_protocol::{DirId, FsError, GroupId, HashMap, ShardId, Time};
 use tokio::time::Instant;
 
+use crate::error::IsNo;
 use crate::path::{Ending, Path};
 use crate::retry::{Purpose, deadline_after};
 use crate::walk::Target;
@@ -36,13 +37,29 @@ pub(crate) struct KnownRooms {
     answers: Mutex<HashMap<DirId, KnownRoom>>,
     /// Whether it has saved a file, and no quota has refused one since.
     pub has_had_room: AtomicBool,
+    /// What all its saves may have added.
+    saved: Mutex<Amount>,
+}
+
+impl KnownRooms {
+    pub fn note_save<T>(&self, bytes: u64, outcome: &Result<T>) {
+        if outcome.is_ok() {
+            let mut saved = self.saved.lock();
+            *saved = saved.plus(Amount { bytes, files: 1 });
+        }
+        if outcome.is_ok() || outcome.is_no(FsError::QuotaExceeded) {
+            self.has_had_room.store(outcome.is_ok(), Relaxed);
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
 struct KnownRoom {
     left: Amount,
     expires: Instant,
-    /// If there is little room, how many writes the client had sent. Any further one may have taken it.
+    /// What the client had saved by then.
+    saved: Amount,
+    /// How many writes it had sent, if room is tight and a question is cheap. Any further one may have taken the room.
     writes: Option<u64>,
 }
 
@@ -112,11 +129,11 @@ impl<'a> Quotas<'a> {
         if !self.are_in_use() {
             return Ok(());
         }
-        let writes = shared.sequence.load(Relaxed);
+        let (writes, saved) = (shared.sequence.load(Relaxed), *shared.rooms.saved.lock());
         let stands = |it: &KnownRoom| {
             Instant::now() < it.expires
                 && it.writes.is_none_or(|then| then == writes)
-                && wanted.fits_in(it.left)
+                && wanted.fits_in(it.left.less(saved.less(it.saved)))
         };
         if shared.rooms.answers.lock().get(&dir).is_some_and(stands) {
             return Ok(());
@@ -139,7 +156,10 @@ impl<'a> Quotas<'a> {
         if answers.len() == MAX_ANSWERS {
             answers.clear();
         }
-        answers.insert(dir, KnownRoom { left, expires, writes: is_tight.then_some(writes) });
+        answers.insert(
+            dir,
+            KnownRoom { left, expires, saved, writes: (is_tight && !was_slow).then_some(writes) },
+        );
         if wanted.fits_in(left) { Ok(()) } else { Err(FsError::QuotaExceeded.into()) }
     }
 

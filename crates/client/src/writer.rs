@@ -588,9 +588,7 @@ impl Writer {
             None => self.finish_upload().await?,
         };
         let outcome = self.confirm_and_send(&mut contents, began).await;
-        if outcome.is_ok() || outcome.is_no(FsError::QuotaExceeded) {
-            self.client.shared.rooms.has_had_room.store(outcome.is_ok(), Relaxed);
-        }
+        self.client.shared.rooms.note_save(contents.size().unwrap_or(0), &outcome);
         match outcome {
             Ok(_) => self.upload.whereabouts.report_leftovers(),
             Err(_) => self.contents = Some(contents),

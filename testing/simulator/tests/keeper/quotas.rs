@@ -105,9 +105,6 @@ fn no_kind_of_write_gets_round_a_quota() {
         }
         refused(put(root, "/q/g", 40 * KB + 1).await);
         says(FsError::Exists, save(alice, "/q/a/b/f", Onto::Nothing, 50 * KB).await);
-        let mut copy = alice.create("/q/copy").await.unwrap();
-        copy.join(&[alice.lookup("/q/a/b/f").await.unwrap()]).await.unwrap();
-        refused(copy.close().await);
 
         alice.make_dir_all("/0/d/e", 0o755).await.unwrap();
         put(alice, "/0/d/e/f", 50 * KB).await.unwrap();

@@ -31,6 +31,9 @@ fn a_quota_fails_the_write_and_removing_files_gives_room_back() {
             os.mkdir("a/q/e")
         tidewater("quota", "set", "/q", "--files", "none")
         fails(1, "quota exceeded", "put", "local", "/q/long")
+        fails(1, "quota exceeded", "cp", "/q/d/old", "/q/copy")
+        with raises(errno.EDQUOT):
+            os.link("a/q/d/old", "a/q/link")
         fails(1, "not a directory", "quota", "set", "/q/d/old", "--files", "1")
         fails(1, "no quota of its own", "quota", "purge", "/q/d")
         fails(2, "invalid value", "quota", "set", "/q", "--bytes", "much")
