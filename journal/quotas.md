@@ -5,7 +5,7 @@
 One user filled the cluster for all. Finding who took a walk of the whole tree, and the runbook's cure, a shorter retention, destroyed everybody's removed files.
 
 A quota is a sum over a subtree, and a subtree is spread over all shards. Directories move, with everything below them, in one step. Bytes outlive their names, in the history and in snapshots.
-Only the chosen options were built, so what is said against the others is reasoning.
+What is said against an option is reasoning, unless it says that the option was built.
 
 ## Counting
 
@@ -49,9 +49,10 @@ History must count, or a loop that rewrites one file fills the cluster. Then `rm
 |---|---|
 | Wait for the retention, as with ZFS's snapshots | A user on a mount removes everything and is still refused |
 | Only a command to purge | The same, until somebody tells them of it |
-| Purge the quota's oldest history whenever room is needed | One user's job destroys another's removed file, which is the old cure again. And a job gone wrong rewrites a file until its last good version is gone |
+| Purge the quota's oldest history whenever room is needed | One user's job destroys another's removed file, which is the old cure again |
 | A second limit for history | The same question when that one is full |
-| **What the writer has removed gives way; the rest takes a command** | Chosen. `rm` is the owner's word that they want the room. A rewrite is not |
+| What the writer has removed gives way; the rest takes a command | Built first ("Add quotas on directories, and usage by user"). `rm` is the owner's word that they want the room, and a rewrite is not. But in the audit a 200 kB SQLite database filled 10 MB in 94 commits, and then could not be read, since its rollback needed room |
+| **All of the writer's own history gives way, replaced versions last** | Chosen. Under a tight quota a job gone wrong can push out its own last good version |
 
 The order is by three ages, not strictly oldest first: that would need an index by quota and time, which each move of a directory rewrites. The index is by owner and directory, which no move touches.
 Unfinished versions go first. Otherwise the bytes of the very write that was refused would fill the quota, unseen.

@@ -22,7 +22,7 @@ const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// Limit what a directory may hold, and show who uses how much
 ///
 /// A quota counts the lengths of the files below its directory, their history, and what only snapshots keep.
-/// When a write needs the room, what its user has removed there is purged early.
+/// When a write needs the room, its user's own history there is purged early.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater quota set /teams/vision --bytes 10TB\n  \
                         tidewater quota list -h")]

@@ -122,8 +122,8 @@ impl<'a> Quotas<'a> {
         self.0.call_replica(self.0.shared.routing.shards.of(dir).into(), &call).await
     }
 
-    /// Says [`FsError::QuotaExceeded`] if `wanted` is known not to fit in `dir`. If it `may_purge`, the user's removed files
-    /// give way first, as they do to a save. In a cluster without quotas it asks nobody.
+    /// Says [`FsError::QuotaExceeded`] if `wanted` is known not to fit in `dir`. If it `may_purge`, the user's history
+    /// gives way first, as it does to a save. In a cluster without quotas it asks nobody.
     pub async fn require_room(self, dir: DirId, wanted: Amount, may_purge: bool) -> Result<()> {
         let shared = &self.0.shared;
         if !self.are_in_use() {

@@ -59,7 +59,7 @@ pub struct Usage {
     pub directories: u64,
     /// The lengths of the removed, replaced and unfinished versions.
     pub history_bytes: u64,
-    /// How many of those versions were removed or are unfinished, and so give way to their owner's writes.
+    /// How many of those versions were removed or are unfinished, and so are the first to give way to their owner's writes.
     pub expendable_versions: u64,
     /// The bytes that only snapshots keep. They are not counted by user.
     pub snapshot_bytes: u64,

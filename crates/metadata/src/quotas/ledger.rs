@@ -36,18 +36,21 @@ const CLOSE_IS_KNOWN: Duration = Duration::from_millis(400);
 
 /// What gives way to its owner's write, in this order, with its least age. To go strictly by age would need an
 /// index that each move of a directory rewrites.
-const PURGE_ORDER: [(PurgeKind, Duration); 4] = [
+const PURGE_ORDER: [(PurgeKind, Duration); 7] = [
     (PurgeKind::Unfinished, Duration::ZERO),
     (PurgeKind::Removed, Duration::from_hours(1)),
     (PurgeKind::Removed, Duration::from_mins(1)),
     (PurgeKind::Removed, Duration::ZERO),
+    (PurgeKind::RemovedOrReplaced, Duration::from_hours(1)),
+    (PurgeKind::RemovedOrReplaced, Duration::from_mins(1)),
+    (PurgeKind::RemovedOrReplaced, Duration::ZERO),
 ];
 
 /// Asks whether the `amounts` fit, and reserves them under an id if so. The reply also has the least room there was.
 #[derive(Serialize, Deserialize)]
 pub struct ReserveRoom {
     pub amounts: Vec<(DirId, Amount)>,
-    /// The user whose expendable versions may give way.
+    /// The user whose history may give way.
     pub purges_for: Option<u32>,
     /// When the client first asked. One purge that has begun since is enough, however often it asks again.
     pub asked: Time,
@@ -127,10 +130,7 @@ impl Book {
         let Total { limits, usage, .. } = self.sums.quotas[&quota].total;
         let rest = Usage { history_bytes: 0, ..usage }.charged();
         let was_in_vain = self.exhausted.get(&(quota, uid)).is_some_and(|&began| began >= asked);
-        // A purge takes a removed version before those that it replaced.
-        (usage.expendable_versions > 0 || self.purging.contains(&(quota, uid)))
-            && !was_in_vain
-            && limits.is_some_and(|limits| amount.fits_in(limits.less(rest)))
+        !was_in_vain && limits.is_some_and(|limits| amount.fits_in(limits.less(rest)))
     }
 
     /// Grants `call` if it fits. A quota that fresh sums lack has been removed. Old ones say nothing of a quota that is
@@ -311,7 +311,7 @@ impl Ledger {
         Ok(None)
     }
 
-    /// Purges the user's expendable versions until `amount` fits. It may outlast the call that began it.
+    /// Purges the user's history until `amount` fits. It may outlast the call that began it.
     async fn make_room(self: Arc<Self>, quota: DirId, uid: u32, amount: Amount) {
         let began = self.node.now();
         let is_exhausted = self.purge_in_order(quota, uid, amount).await == Ok(false);
@@ -334,8 +334,7 @@ impl Ledger {
             sleep(pause).await;
             let mut has_kept = false;
             for (kind, age) in PURGE_ORDER {
-                let shards =
-                    self.book()?.sums.quotas.get(&quota).map(|it| it.expendable_on.clone());
+                let shards = self.book()?.sums.quotas.get(&quota).map(|it| it.history_on.clone());
                 let (node, shards) = (&self.node, shards.unwrap_or_default());
                 has_kept |=
                     purging::purge_on(node, shards, (quota, uid), kind, node.now() - age).await?;

@@ -41,18 +41,18 @@ pub struct Sums {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Sum {
     pub total: Total,
-    /// The shards on which it has expendable versions.
-    pub expendable_on: Vec<ShardId>,
+    /// The shards on which it has history.
+    pub history_on: Vec<ShardId>,
 }
 
 impl Sums {
     fn add(&mut self, quota: DirId, part: Sum) {
-        let Sum { total, expendable_on } = self.quotas.entry(quota).or_default();
+        let Sum { total, history_on } = self.quotas.entry(quota).or_default();
         total.limits = total.limits.or(part.total.limits);
         total.usage += part.total.usage;
         total.unspread += part.total.unspread;
         total.spread += part.total.spread;
-        expendable_on.extend(part.expendable_on);
+        history_on.extend(part.history_on);
     }
 
     /// Whether just the directories below `quota` had its label at some moment between the `earlier` sums and these. One
@@ -76,8 +76,8 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
             sums.times.insert(shard, time);
             sums.is_counting |= !is_counted;
             for (quota, total) in totals {
-                let expendable_on = (total.usage.expendable_versions > 0).then_some(shard);
-                sums.add(quota, Sum { total, expendable_on: Vec::from_iter(expendable_on) });
+                let history_on = (total.usage.history_bytes > 0).then_some(shard);
+                sums.add(quota, Sum { total, history_on: Vec::from_iter(history_on) });
             }
             tokio::task::consume_budget().await;
         }

@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use tidewater_client::{Client, FsError, Listed, Onto, Part, Quotas, Snapshots, Time, User};
+use tidewater_client::{
+    Client, FsError, History, Listed, Onto, Part, Quotas, Snapshots, Time, User,
+};
 use tidewater_protocol::planted::Bug;
 use tidewater_protocol::quota::{ListQuotas, PurgeScope, Quota, QuotaChange, Usage};
 use tidewater_protocol::write::Change;
@@ -121,10 +123,24 @@ fn no_kind_of_write_gets_round_a_quota() {
         for _ in 0..5 {
             put(alice, "/q/g", 10 * KB).await.unwrap();
         }
-        refused(put(alice, "/q/g", 1).await);
+        refused(put(root, "/q/g", 1).await);
         let (bytes, history_bytes) = (60 * KB, 40 * KB);
         let expected = Usage { bytes, files: 2, directories: 2, history_bytes, ..Usage::default() };
         assert_eq!([usage(root, "/q").await, usage(alice, "/q").await], [expected; 2]);
+        for _ in 0..20 {
+            put(alice, "/q/g", 10 * KB).await.unwrap();
+        }
+        assert_eq!(
+            History::of(alice, "/q/g")
+                .await
+                .unwrap()
+                .versions()
+                .await
+                .unwrap()
+                .get(5)
+                .map(|it| it.size),
+            None
+        );
         Ok(())
     });
 }
@@ -162,7 +178,7 @@ fn a_quota_is_set_on_what_is_there_and_nests_and_follows_its_directory() {
 }
 
 #[test]
-fn only_what_a_writer_has_removed_gives_way_and_only_when_it_must() {
+fn only_a_writers_own_history_gives_way_and_only_when_it_must() {
     // The blocks of the saves that were refused are swept.
     check(0..3, Shape { care: forgetful(2).care, ..two_sets() }, async |shelf| {
         let root = shelf.client(EAST);
@@ -194,7 +210,7 @@ fn only_what_a_writer_has_removed_gives_way_and_only_when_it_must() {
         for _ in 0..600 {
             put(near, "/q/often", 50).await.unwrap();
         }
-        refused(put(near, "/q/often", 1).await);
+        refused(put(bob, "/q/more", 1).await);
         near.remove("/q/often").await.unwrap();
         put(near, "/q/3", 30 * KB).await.unwrap();
 
