@@ -26,6 +26,7 @@ CODES = {
     "ServiceUnavailable": "EAGAIN",
     "SlowDown": "EAGAIN",
     "NoSuchKey": "ENOENT",
+    "QuotaExceeded": "EDQUOT",
 }
 
 

@@ -43,14 +43,14 @@ def save(path, piece, mode, how):
                 sys.exit(0)
 
 
-def abandon(path, piece, how):
+def abandon(path, piece, how, mode="wb"):
     """Each of these saves nothing."""
     if how == "never closed":
-        fs.open(path, "wb").write(pieces.encode(piece))
+        fs.open(path, mode).write(pieces.encode(piece))
         gc.collect()
         return
     with contextlib.suppress(ZeroDivisionError), fs.transaction if how == "transaction" else contextlib.nullcontext():
-        with fs.open(path, "wb") as file:
+        with fs.open(path, mode) as file:
             file.write(pieces.encode(piece))
             if how == "raises":
                 raise ZeroDivisionError
@@ -85,6 +85,10 @@ def rename(path, to):
 def read(path):
     with fs.open(path) as file:
         return pieces.decode(file.read(20) + file.read())
+
+
+def read_at(path, date):
+    return pieces.decode(fs.cat_file(path, at=date))
 
 
 def keep(path):

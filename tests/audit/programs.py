@@ -32,10 +32,10 @@ def insert(client, call, filling, begin):
     client.sys("sql", client.local(DATABASE), f"insert into rows values ({count}, {call['id']}, randomblob({filling}))", f"update counter set n = {count}")
 
 
-def make_database(r):
+def make_database(r, *pragmas):
     maker = r.set_up(["pad"])
     tables = ["create table counter as select 0 as n", "create table rows (n integer primary key, id unique, filling)"]
-    maker.sys("sql", maker.local(DATABASE), "begin", *tables, "commit")
+    maker.sys("sql", maker.local(DATABASE), *pragmas, "begin", *tables, "commit")
     maker.sys("hang_up", maker.local(DATABASE))
     need(maker.mkdir(READY))
     return maker
