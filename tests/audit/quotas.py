@@ -15,7 +15,10 @@ MAX_BYTES, MAX_FILES = 400_000, 8
 
 @story
 def rationed(r: Round) -> None:
-    """Files are saved, copied, linked and moved into `q` until it is full. Then it is emptied, and takes a large one."""
+    """Files are saved, copied, linked and moved into `q` until it is full. Then it is emptied, and takes a large one.
+
+    That purges files which share their bytes with others outside `q`.
+    """
     witness, (root,), piece = r.set_up(["q"]), r.commands("east"), sized(r, 60_000)
     need(witness.replace("f", piece))
     root.run("quota", "set", root.full("q"), "--bytes", str(MAX_BYTES), "--files", str(MAX_FILES))
@@ -51,6 +54,8 @@ def rationed(r: Round) -> None:
         due = [sum(files.values()), len(files)]
         within(30, lambda: usage() == due)
         r.record.saw("usage-is-wrong", "W3", value=usage(), due=due, of=r.name)
+    for path in sorted(files, key=files.get)[-2:]:
+        copy(root, path, path.replace("q/", "copy-of-"), need(witness.read(path))["value"])
     for path in files:
         need(witness.remove(path))
     root.marks["has_room"] = ends <= DEFINITE | NO_EFFECT | {"ok"}
