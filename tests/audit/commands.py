@@ -3,7 +3,7 @@
 import json
 import stat
 
-from clients import Client, Python
+from clients import Client, Failed, Python
 from faults import Nemesis, fault
 from rounds import Round, moment, need, story
 
@@ -45,7 +45,12 @@ def appended(r: Round) -> None:
         r.together(appenders, step, 1)
         r.witness().read("f")
     for at, date in moments:
-        r.random.choice(pythons).ask("read", "f", "read_at", date, at=at)
+        client = r.random.choice(pythons)
+        with client.call("read", "f", at=at) as call:
+            try:
+                call["value"] = client.sys("python", "read_at", client.full("f"), date)
+            except Failed as failure:
+                raise Failed(failure.errno.replace("ESTALE", "EXPIRED"), failure.said) from None
 
 
 @fault(1)
