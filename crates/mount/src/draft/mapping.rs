@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use tidewater_client::{Client, Inode};
+use tidewater_client::{Client, FsError, Inode};
 
 use super::Draft;
 use crate::caller::Caller;
@@ -36,6 +36,12 @@ impl Draft {
     pub fn listed_file(&self) -> Option<Inode> {
         let outline = self.outline.lock();
         outline.version().filter(|_| outline.is_listed()).map(|it| it.inode)
+    }
+
+    /// Whether its file has several names, and so cannot be changed.
+    pub async fn is_linked(&self) -> bool {
+        let _work = self.work.lock().await;
+        self.require_unlinked().await == Err(FsError::Linked.into())
     }
 
     /// Acts for the user who opened it.

@@ -127,9 +127,15 @@ impl Mappings<'_> {
         }
         let began = Instant::now();
         while let Some(place) = draft.place().filter(|_| !is_private) {
-            match self.claim(open, claim_by(Owner::Mapping(handle), handle, open)).await {
+            // Its pages could never be saved, and few programs would hear of that.
+            let is_linked = draft.is_linked().await;
+            let claimed = match is_linked {
+                true => Err(FsError::Linked.into()),
+                false => self.claim(open, claim_by(Owner::Mapping(handle), handle, open)).await,
+            };
+            match claimed {
                 Err(Error::LOCKED) if began.elapsed() < CLAIM_GRACE => sleep(CLAIM_POLL).await,
-                Err(error) if error == Error::LOCKED || is_locked => {
+                Err(error) if error == Error::LOCKED || is_locked || is_linked => {
                     let path = self.fs.desk.inodes.lock().path(&place);
                     tracing::warn!(path, thread, %error, "refused a mapping that could not claim its file");
                     return Err(Error::MAPPED);

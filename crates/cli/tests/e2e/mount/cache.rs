@@ -175,7 +175,7 @@ fn a_descriptor_that_is_opened_without_a_request_can_be_of_an_old_parent() {
     let script = r#"
         def opens() -> bool:
             with contextlib.suppress(FileNotFoundError):
-                os.unlink("f", dir_fd=os.open("a/d/..", os.O_PATH))
+                os.stat("a/d"), os.unlink("f", dir_fd=os.open("a/d/..", os.O_PATH))
             return not exists("b/f")
         def attempt() -> bool:
             os.mkdir("a/d")

@@ -113,6 +113,10 @@ fn numpy_lmdb_and_forked_workers() {
             del array
             assert (numpy.load(f"{b}/x.npy") == [[1], [2], [3], [4]]).all()
 
+            array = numpy.memmap(f"{a}/sparse", mode="w+", shape=8_000_000)
+            join(fork(lambda: numpy.memmap(f"{a}/sparse").put(5, 9)))
+            assert array[5] == 9
+
             numpy.arange(100, dtype="i4").tofile(f"{a}/raw")
             before = os.stat(f"{b}/raw").st_ctime_ns
             assert numpy.memmap(f"{a}/raw", dtype="i4").sum() == 4950
