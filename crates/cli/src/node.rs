@@ -66,7 +66,7 @@ impl Node {
         }
         let new_disks = if self.accept_new_disks { NewDisks::Accepted } else { NewDisks::Wait };
         let ended = block_on_threads(config.threads, async {
-            let env = Env::real(&config.cluster)?.of_release(version::release());
+            let env = Env::for_node(&config.cluster)?.of_release(version::release());
             let _naming = env.spawn_owned(name_rack(env.clone(), config.clone()));
             let monitor = start_monitor(&env, &config).await;
             match work {

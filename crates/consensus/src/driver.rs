@@ -6,14 +6,14 @@ use std::sync::Arc;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_kv::KvError;
-use tidewater_net::{Env, Peer, Task};
+use tidewater_net::{Env, JobTimes, Peer, Task};
 use tidewater_protocol::NodeId;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::addresses::Addresses;
 use crate::applier::Progress;
-use crate::job::Done;
+use crate::job::{Done, Job};
 use crate::links::PULSE;
 use crate::message::Envelope;
 use crate::node::{Node, Request, TICK};
@@ -30,12 +30,13 @@ pub struct Driver<M: Machine> {
     addresses: Arc<Addresses>,
     jobs: FuturesUnordered<Task<Result<Done, KvError>>>,
     batches: FuturesUnordered<Task<Result<Vec<Progress>, KvError>>>,
+    log_times: JobTimes,
 }
 
 impl<M: Machine> Driver<M> {
     pub fn new(env: Env, node: Node<M>, disks: Disks, addresses: Arc<Addresses>) -> Driver<M> {
-        let (jobs, batches) = Default::default();
-        Driver { env, node, disks, addresses, jobs, batches }
+        let (jobs, batches, log_times) = Default::default();
+        Driver { env, node, disks, addresses, jobs, batches, log_times }
     }
 
     /// Runs until there is a fault, or nobody is left to make requests.
@@ -74,6 +75,7 @@ impl<M: Machine> Driver<M> {
                 () = std::future::ready(()), if self.node.has_work() => {}
                 () = sleep(round_in.unwrap_or_default()), if round_in.is_some() => {}
             }
+            tidewater_net::x::count("turn", 0, 0); // XX
             // Other tasks that are ready to run may have more for this turn, which then shares its
             // packets and its write of the log.
             tokio::task::yield_now().await;
@@ -117,6 +119,7 @@ impl<M: Machine> Driver<M> {
     /// Runs small batches here, and hands the others to threads that may block.
     fn apply(&mut self) -> Result<(), KvError> {
         while let Some(batch) = self.node.poll_batch() {
+            tidewater_net::x::count("batch-small", self.node.is_small(&batch) as u8, 0); // XX
             if self.node.is_small(&batch) {
                 self.node.handle_applied(batch.run()?)?;
                 self.node.turn();
@@ -131,7 +134,12 @@ impl<M: Machine> Driver<M> {
     fn carry_out(&mut self) {
         while let Some(job) = self.node.poll_job() {
             let disks = self.disks.clone();
-            self.jobs.push(self.env.blocking(move || job.run(&disks)));
+            self.jobs.push(match job {
+                Job::WriteLog(..) | Job::WriteMark(_) => {
+                    self.env.blocking_timed(&self.log_times, move || job.run(&disks))
+                }
+                _ => self.env.blocking(move || job.run(&disks)),
+            });
         }
         let (wall, known) = (self.env.wall_time(), self.addresses.all());
         while let Some((to, envelope)) = self.node.poll_envelope(wall) {

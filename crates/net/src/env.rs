@@ -9,8 +9,8 @@ use tidewater_protocol::upgrade::Release;
 use tidewater_protocol::{Date, PrimaryEpoch};
 use tokio::sync::oneshot;
 
-use crate::tls::{Notary, RealPlatform};
-use crate::{ClusterFile, ConfigError, Platform, Revocations};
+use crate::tls::{Notary, RealPlatform, Solo};
+use crate::{ClusterFile, ConfigError, JobTimes, Platform, Revocations};
 
 /// The machine that this code runs on, real or simulated. Cheap to clone.
 #[derive(Clone)]
@@ -37,9 +37,18 @@ impl Env {
     /// # Panics
     /// Outside a tokio runtime. The handle itself can then be used from any thread.
     pub fn real(file: &ClusterFile) -> Result<Env, ConfigError> {
+        Env::real_with(file, None)
+    }
+
+    /// Like [`Env::real`], for a node, which has its runtime to itself. Its tasks keep to one thread while one is enough.
+    pub fn for_node(file: &ClusterFile) -> Result<Env, ConfigError> {
+        Env::real_with(file, Solo::start(tokio::runtime::Handle::current()))
+    }
+
+    fn real_with(file: &ClusterFile, solo: Option<Arc<Solo>>) -> Result<Env, ConfigError> {
         let revocations = Arc::new(Revocations::checked_by(Notary(file.clone())));
         Ok(Env {
-            platform: Arc::new(RealPlatform::new(file, revocations.clone())?),
+            platform: Arc::new(RealPlatform::new(file, revocations.clone(), solo)?),
             revocations,
             epoch: Arc::default(),
             release: Release::own().into(),
@@ -86,6 +95,18 @@ impl Env {
     ) -> Task<T> {
         let (result, handle) = oneshot::channel();
         self.platform.spawn_blocking(Box::new(move || drop(result.send(work()))));
+        Task(Some(handle))
+    }
+
+    /// Like [`Env::blocking`], for a small write to a disk. `times` belongs to all such writes to that disk. The work must
+    /// wait for no task.
+    pub fn blocking_timed<T: Send + 'static>(
+        &self,
+        times: &JobTimes,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Task<T> {
+        let (result, handle) = oneshot::channel();
+        self.platform.spawn_timed(times, Box::new(move || drop(result.send(work()))));
         Task(Some(handle))
     }
 

@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 use tidewater_protocol::{Date, PrimaryEpoch, Role, RpcError, Serial};
 use tokio::time::Instant;
 
+use crate::JobTimes;
 use crate::datagram::DatagramSocket;
 
 /// The largest encoded call or reply.
@@ -26,6 +27,11 @@ pub trait Platform: Send + Sync + 'static {
 
     /// Runs work that may block, away from the threads that run tasks.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+
+    /// The same for one of a series of like jobs. While those are brief, it may save the change of threads.
+    fn spawn_timed(&self, _times: &JobTimes, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(work);
+    }
 
     /// This machine's wall clock, which may jump either way.
     fn wall_time(&self) -> Date;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_blocks::{Block, Disk};
-use tidewater_net::Env;
+use tidewater_net::{Env, JobTimes};
 use tidewater_protocol::block::{BlockServiceError, MAX_BATCH_BLOCKS, MAX_BATCH_BYTES};
 use tidewater_protocol::volume::Epoch;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -31,6 +31,7 @@ pub(crate) struct Batches {
     /// Of users, and of nodes.
     turns: [Arc<Semaphore>; 2],
     queues: Arc<Mutex<Queues>>,
+    times: JobTimes,
 }
 
 #[derive(Default)]
@@ -44,7 +45,7 @@ struct Queues {
 impl Batches {
     pub fn new(env: &Env, disk: Arc<Disk>) -> Batches {
         let turns = [(); 2].map(|()| Arc::new(Semaphore::new(MAX_QUEUED_CALLS)));
-        Batches { env: env.clone(), disk, turns, queues: Arc::default() }
+        Batches { env: env.clone(), disk, turns, queues: Arc::default(), times: JobTimes::default() }
     }
 
     /// Stores `blocks` in one batch, and says how it went with each.
@@ -59,7 +60,7 @@ impl Batches {
             let (caller, outcomes) = oneshot::channel();
             if self.queues.lock().push(queue, Write { blocks, caller, _turn }) {
                 let (disk, queues) = (self.disk.clone(), self.queues.clone());
-                drop(self.env.blocking(move || write_until_idle(&disk, &queues)));
+                drop(self.env.blocking_timed(&self.times, move || write_until_idle(&disk, &queues)));
             }
             outcomes.await.ok()
         };

@@ -1,0 +1,273 @@
+//! Keeping a server's work on one thread for as long as one is enough.
+//!
+//! tokio wakes a second thread whenever two tasks are ready, and a job for the disk wakes a third, which then wakes
+//! the first again. Each of those costs more than most tasks and small writes do (journal/one-thread-when-enough.md).
+//! So a server that has time to spare is *solo*: woken tasks join one queue, which one task of tokio's, the *runner*,
+//! works off. So do the jobs for a disk that has lately been quick.
+//!
+//! A watchdog ends that when the threads get busy, or when the runner stands still, as on a disk that hangs. Tasks
+//! then run on all of tokio's threads, and jobs on its pool. Only time depends on which way a task is run.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, Instant};
+
+use futures::future::BoxFuture;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+/// How often the watchdog looks. A disk that hangs holds up other work for two of these at most.
+const WATCH_PERIOD: Duration = Duration::from_millis(20);
+
+/// Solo ends when the threads together are busy for more than the first share of the time, and begins again below
+/// the second. The share is a moving mean over about so many periods. All three are guesses.
+const BUSY_SHARE: f64 = 0.75;
+const CALM_SHARE: f64 = 0.6;
+const MEAN_OF_PERIODS: f64 = 4.0;
+
+type Job = Box<dyn FnOnce() + Send>;
+
+pub struct Solo {
+    runtime: Handle,
+    /// It changes only under the lock on `queue`, and nothing is queued while it is false.
+    is_on: AtomicBool,
+    queue: Mutex<Queue>,
+}
+
+#[derive(Default)]
+struct Queue {
+    tasks: VecDeque<Arc<SharedTask>>,
+    /// These come after all tasks, so that what has to be sent is on its way while the disk works.
+    jobs: VecDeque<Job>,
+    has_runner: bool,
+    /// How many steps runners have begun.
+    steps: u64,
+}
+
+enum Step {
+    Poll(Arc<SharedTask>),
+    RunJob,
+}
+
+/// A task that either the runner or its [`Twin`] may poll.
+struct SharedTask {
+    solo: Arc<Solo>,
+    future: Mutex<Option<BoxFuture<'static, ()>>>,
+    is_queued: AtomicBool,
+    twin: AtomicWaker,
+}
+
+/// tokio's own task for a [`SharedTask`]. They end together.
+struct Twin(Arc<SharedTask>);
+
+impl Solo {
+    fn new(runtime: Handle) -> Arc<Solo> {
+        Arc::new(Solo { runtime, is_on: false.into(), queue: Mutex::default() })
+    }
+
+    /// Returns nothing for a runtime with one thread, which has none to go on with while a disk hangs.
+    pub fn start(runtime: Handle) -> Option<Arc<Solo>> {
+        if runtime.metrics().num_workers() < 2 {
+            return None;
+        }
+        let solo = Solo::new(runtime);
+        let watched = Arc::downgrade(&solo);
+        let watchdog = std::thread::Builder::new().name("watchdog".into());
+        watchdog.spawn(move || watch(&watched)).expect("a node can start its threads");
+        Some(solo)
+    }
+
+    pub fn spawn(self: &Arc<Self>, future: BoxFuture<'static, ()>) {
+        let (solo, future) = (self.clone(), Mutex::new(Some(future)));
+        let task = SharedTask { solo, future, is_queued: false.into(), twin: AtomicWaker::new() };
+        self.runtime.spawn(Twin(Arc::new(task)));
+    }
+
+    /// Runs a job that may block, but is not expected to.
+    pub fn spawn_brief(self: &Arc<Self>, job: Job) {
+        if let Err(job) = self.offer(job, |queue| &mut queue.jobs) {
+            self.runtime.spawn_blocking(job);
+        }
+    }
+
+    /// Queues `item` for the runner, or gives it back if the server is not solo.
+    fn offer<T>(
+        self: &Arc<Self>,
+        item: T,
+        line: impl FnOnce(&mut Queue) -> &mut VecDeque<T>,
+    ) -> Result<(), T> {
+        let mut queue = self.queue.lock();
+        if !self.is_on.load(Relaxed) {
+            return Err(item);
+        }
+        line(&mut queue).push_back(item);
+        let has_runner = std::mem::replace(&mut queue.has_runner, true);
+        drop(queue);
+        if !has_runner {
+            self.runtime.spawn(self.clone().run());
+        }
+        Ok(())
+    }
+
+    async fn run(self: Arc<Self>) {
+        if crate::x::on(if crate::x::is_storage() { 3 } else { 5 }) { // XX
+            static LAST: Mutex<Option<Instant>> = Mutex::new(None); // XX
+            let gap = Duration::from_micros(if crate::x::is_storage() { 3000 } else { 1500 }); // XX
+            let since = LAST.lock().map_or(gap, |it| it.elapsed()); // XX
+            if since < gap && crate::x::IDLE.lock().is_some_and(|it| it.elapsed().as_micros() > 40) { // XX
+                std::thread::sleep(gap - since); // XX
+                tokio::task::yield_now().await; // XX
+                *LAST.lock() = Some(Instant::now()); // XX
+            } else if since >= gap { *LAST.lock() = Some(Instant::now()); } // XX
+        } // XX
+        while let Some(step) = self.next_step() {
+            match step {
+                Step::Poll(task) => {
+                    task.is_queued.swap(false, AcqRel);
+                    if task.poll().is_ready() {
+                        task.twin.wake();
+                    }
+                    // Sockets and timers are looked at whenever tokio's budget is spent.
+                    tokio::task::coop::consume_budget().await;
+                }
+                Step::RunJob => {
+                    // No other thread can take the task that tokio means to run next on this one.
+                    tokio::task::yield_now().await;
+                    let job = self.queue.lock().jobs.pop_front();
+                    job.into_iter().for_each(|job| job());
+                }
+            }
+        }
+        *crate::x::IDLE.lock() = Some(Instant::now()); // XX
+    }
+
+    /// The runner must end if there is none.
+    fn next_step(&self) -> Option<Step> {
+        let mut queue = self.queue.lock();
+        let task = queue.tasks.pop_front().map(Step::Poll);
+        let step = task.or_else(|| (!queue.jobs.is_empty()).then_some(Step::RunJob));
+        (queue.has_runner, queue.steps) = (step.is_some(), queue.steps + 1);
+        step
+    }
+
+    /// The runner's present step, if there is a runner.
+    fn step(&self) -> Option<u64> {
+        let queue = self.queue.lock();
+        queue.has_runner.then_some(queue.steps)
+    }
+
+    fn begin(&self) {
+        let _queue = self.queue.lock();
+        self.is_on.store(true, Relaxed);
+    }
+
+    /// Hands all that is queued to tokio.
+    fn end(&self) {
+        let mut queue = self.queue.lock();
+        if !self.is_on.swap(false, Relaxed) {
+            return;
+        }
+        let (tasks, jobs) = (std::mem::take(&mut queue.tasks), std::mem::take(&mut queue.jobs));
+        drop(queue);
+        tasks.iter().for_each(|task| task.leave_to_twin());
+        jobs.into_iter().for_each(|job| drop(self.runtime.spawn_blocking(job)));
+        // The thread that this wakes will take over the sockets and timers.
+        self.runtime.spawn(async {});
+    }
+
+    /// For how long tokio's threads have worked, all together.
+    fn busy_time(&self) -> Duration {
+        let metrics = self.runtime.metrics();
+        (0..metrics.num_workers()).map(|it| metrics.worker_total_busy_duration(it)).sum()
+    }
+}
+
+/// The watchdog's thread.
+fn watch(solo: &Weak<Solo>) {
+    let (mut watchdog, mut last_look) = (Watchdog::default(), Instant::now());
+    loop {
+        std::thread::sleep(WATCH_PERIOD);
+        let Some(solo) = solo.upgrade() else { return };
+        let period = std::mem::replace(&mut last_look, Instant::now()).elapsed();
+        crate::x::tick(solo.is_on.load(Relaxed)); // XX
+        if !crate::x::on(0) { watchdog.allows_solo(period, solo.busy_time(), None); solo.end(); continue; } // XX
+        match watchdog.allows_solo(period, solo.busy_time(), solo.step()) {
+            true => solo.begin(),
+            false => solo.end(),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Watchdog {
+    busy_time: Duration,
+    busy_share: f64,
+    is_busy: bool,
+    step: Option<u64>,
+}
+
+impl Watchdog {
+    /// Takes one look, `period` after the last.
+    fn allows_solo(&mut self, period: Duration, busy_time: Duration, step: Option<u64>) -> bool {
+        let busy = busy_time.saturating_sub(std::mem::replace(&mut self.busy_time, busy_time));
+        self.busy_share += (busy.div_duration_f64(period) - self.busy_share) / MEAN_OF_PERIODS;
+        self.is_busy = self.busy_share > if self.is_busy { CALM_SHARE } else { BUSY_SHARE };
+        let stands_still = std::mem::replace(&mut self.step, step) == step && step.is_some();
+        !self.is_busy && !stands_still
+    }
+}
+
+impl SharedTask {
+    fn poll(self: &Arc<Self>) -> Poll<()> {
+        let (waker, mut future) = (Waker::from(self.clone()), self.future.lock());
+        if let Some(running) = &mut *future {
+            std::task::ready!(running.as_mut().poll(&mut Context::from_waker(&waker)));
+        }
+        *future = None;
+        Poll::Ready(())
+    }
+
+    fn leave_to_twin(&self) {
+        self.is_queued.swap(false, AcqRel);
+        self.twin.wake();
+    }
+}
+
+impl Wake for SharedTask {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    /// Whoever clears `is_queued` has the task polled afterwards, so a wake that finds it set is not lost.
+    fn wake_by_ref(self: &Arc<Self>) {
+        if !self.solo.is_on.load(Relaxed) {
+            self.twin.wake();
+        } else if !self.is_queued.swap(true, AcqRel)
+            && self.solo.offer(self.clone(), |queue| &mut queue.tasks).is_err()
+        {
+            self.leave_to_twin();
+        }
+    }
+}
+
+impl Future for Twin {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        self.0.twin.register(context.waker());
+        self.0.poll()
+    }
+}
+
+impl Drop for Twin {
+    /// A future holds its own wakers, so nothing else would free it when the runtime shuts down.
+    fn drop(&mut self) {
+        self.0.twin.take();
+        *self.0.future.lock() = None;
+    }
+}
