@@ -7,8 +7,6 @@ fn main() {
     println!("cargo::rerun-if-env-changed=TIDEWATER_COMMIT");
     let commit = std::env::var("TIDEWATER_COMMIT").ok().or_else(checked_out_commit);
     println!("cargo::rustc-env=TIDEWATER_COMMIT={}", commit.as_deref().unwrap_or("unknown"));
-    // The kernel can map code in huge pages only if it lies alike in the file and in memory.
-    println!("cargo::rustc-link-arg-bins=-Wl,-z,max-page-size=0x200000");
 }
 
 fn checked_out_commit() -> Option<String> {

@@ -75,7 +75,6 @@ impl<M: Machine> Driver<M> {
                 () = std::future::ready(()), if self.node.has_work() => {}
                 () = sleep(round_in.unwrap_or_default()), if round_in.is_some() => {}
             }
-            tidewater_net::x::count("turn", 0, 0); // XX
             // Other tasks that are ready to run may have more for this turn, which then shares its
             // packets and its write of the log.
             tokio::task::yield_now().await;
@@ -119,7 +118,6 @@ impl<M: Machine> Driver<M> {
     /// Runs small batches here, and hands the others to threads that may block.
     fn apply(&mut self) -> Result<(), KvError> {
         while let Some(batch) = self.node.poll_batch() {
-            tidewater_net::x::count("batch-small", self.node.is_small(&batch) as u8, 0); // XX
             if self.node.is_small(&batch) {
                 self.node.handle_applied(batch.run()?)?;
                 self.node.turn();

@@ -22,10 +22,6 @@ const LONG_ROUND_WRITERS: usize = 24;
 /// A round begins at the coordinator. A shard's own writes wait this much longer, to be logged with its steps.
 pub const STEPS_ARRIVE: Duration = Duration::from_millis(2);
 
-/// A round's saves ask the registry this much before it begins. A later answer would miss the steps, and the saves would
-/// take packets and syncs of their own.
-pub const SAVES_CONFIRM: Duration = Duration::from_millis(3);
-
 /// Writes are counted over this period and the last.
 const PERIOD: Duration = Duration::from_millis(50);
 

@@ -135,7 +135,6 @@ impl Node {
         let (mut owed, mut is_eager) = (self.seals.owed.subscribe(), false);
         loop {
             let period = match is_eager {
-                true if self.pace.has_crowd() && tidewater_net::x::on(7) => 2 * CROWDED_PERIOD, // XX
                 true if self.pace.has_crowd() => CROWDED_PERIOD,
                 true => EAGER_PERIOD,
                 false => IDLE_PERIOD,

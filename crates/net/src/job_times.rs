@@ -37,3 +37,14 @@ impl JobTimes {
         Duration::from_nanos(self.mean_ns.load(Relaxed)) < BRIEF
     }
 }
+
+#[test]
+fn a_disk_must_earn_its_name_and_loses_it_with_one_stall() {
+    let times = JobTimes::default();
+    let after = |(jobs, micros)| {
+        (0..jobs).for_each(|_| times.add(Duration::from_micros(micros)));
+        times.are_brief()
+    };
+    let history = [(50, 50), (100, 50), (1, 10_000), (100, 50), (100, 1000)];
+    assert_eq!(history.map(after), [false, true, false, true, false]);
+}

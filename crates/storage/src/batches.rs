@@ -45,7 +45,13 @@ struct Queues {
 impl Batches {
     pub fn new(env: &Env, disk: Arc<Disk>) -> Batches {
         let turns = [(); 2].map(|()| Arc::new(Semaphore::new(MAX_QUEUED_CALLS)));
-        Batches { env: env.clone(), disk, turns, queues: Arc::default(), times: JobTimes::default() }
+        Batches {
+            env: env.clone(),
+            disk,
+            turns,
+            queues: Arc::default(),
+            times: JobTimes::default(),
+        }
     }
 
     /// Stores `blocks` in one batch, and says how it went with each.
@@ -60,7 +66,9 @@ impl Batches {
             let (caller, outcomes) = oneshot::channel();
             if self.queues.lock().push(queue, Write { blocks, caller, _turn }) {
                 let (disk, queues) = (self.disk.clone(), self.queues.clone());
-                drop(self.env.blocking_timed(&self.times, move || write_until_idle(&disk, &queues)));
+                drop(
+                    self.env.blocking_timed(&self.times, move || write_until_idle(&disk, &queues)),
+                );
             }
             outcomes.await.ok()
         };

@@ -115,7 +115,6 @@ struct Sender<W>(W);
 impl<W: AsyncWrite + Unpin + Send> FrameSender for Sender<W> {
     fn send(&mut self, frames: Vec<Frame>) -> BoxFuture<'_, io::Result<()>> {
         Box::pin(async move {
-            crate::x::count("send", frames[0].kind as u8, frames[0].method); // XX
             let sizes = frames.iter().map(|frame| frame.size_bytes().min(SHORT_BYTES));
             let mut buffer = Vec::with_capacity(frames.len() * HEADER_BYTES + sizes.sum::<usize>());
             for frame in frames {

@@ -26,7 +26,6 @@ pub struct Socket {
     consumed: usize,
     next_read_bytes: usize,
     last_write: Instant,
-    reno: bool, // XX
 }
 
 impl Socket {
@@ -34,16 +33,13 @@ impl Socket {
         tcp.set_nodelay(true)?;
         SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
         let (buffer, last_write) = (Vec::new(), Instant::now());
-        Ok(Socket {
-reno: false, // XX
- tcp, buffer, consumed: 0, next_read_bytes: MIN_READ_BYTES, last_write })
+        Ok(Socket { tcp, buffer, consumed: 0, next_read_bytes: MIN_READ_BYTES, last_write })
     }
 
     /// Once Linux has waited in vain for data to put an acknowledgement on, it sends the next at once,
     /// in a packet of its own. A quiet caller would do that for most replies, so it is told to go on waiting.
     fn for_writing(&mut self) -> Pin<&mut TcpStream> {
         let now = Instant::now();
-        if self.reno != crate::x::on(4) { self.reno ^= true; _ = SockRef::from(&self.tcp).set_tcp_congestion(if self.reno { b"reno" } else { b"bbr" }); } // XX
         if now - std::mem::replace(&mut self.last_write, now) >= LULL {
             // It only saves packets, and a broken socket will fail the write.
             _ = self.tcp.set_quickack(false);

@@ -10,8 +10,8 @@
 
 use std::collections::VecDeque;
 use std::pin::Pin;
-use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
@@ -115,16 +115,6 @@ impl Solo {
     }
 
     async fn run(self: Arc<Self>) {
-        if crate::x::on(if crate::x::is_storage() { 3 } else { 5 }) { // XX
-            static LAST: Mutex<Option<Instant>> = Mutex::new(None); // XX
-            let gap = Duration::from_micros(if crate::x::is_storage() { 3000 } else { 1500 }); // XX
-            let since = LAST.lock().map_or(gap, |it| it.elapsed()); // XX
-            if since < gap && crate::x::IDLE.lock().is_some_and(|it| it.elapsed().as_micros() > 40) { // XX
-                std::thread::sleep(gap - since); // XX
-                tokio::task::yield_now().await; // XX
-                *LAST.lock() = Some(Instant::now()); // XX
-            } else if since >= gap { *LAST.lock() = Some(Instant::now()); } // XX
-        } // XX
         while let Some(step) = self.next_step() {
             match step {
                 Step::Poll(task) => {
@@ -143,7 +133,6 @@ impl Solo {
                 }
             }
         }
-        *crate::x::IDLE.lock() = Some(Instant::now()); // XX
     }
 
     /// The runner must end if there is none.
@@ -194,8 +183,6 @@ fn watch(solo: &Weak<Solo>) {
         std::thread::sleep(WATCH_PERIOD);
         let Some(solo) = solo.upgrade() else { return };
         let period = std::mem::replace(&mut last_look, Instant::now()).elapsed();
-        crate::x::tick(solo.is_on.load(Relaxed)); // XX
-        if !crate::x::on(0) { watchdog.allows_solo(period, solo.busy_time(), None); solo.end(); continue; } // XX
         match watchdog.allows_solo(period, solo.busy_time(), solo.step()) {
             true => solo.begin(),
             false => solo.end(),
@@ -269,5 +256,101 @@ impl Drop for Twin {
     fn drop(&mut self) {
         self.0.twin.take();
         *self.0.future.lock() = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use tokio::runtime::{Builder, Runtime};
+    use tokio::sync::{mpsc, oneshot};
+
+    use super::*;
+
+    /// Each test is its own watchdog, so none depends on time.
+    fn unwatched() -> (Runtime, Arc<Solo>) {
+        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let solo = Solo::new(runtime.handle().clone());
+        solo.begin();
+        (runtime, solo)
+    }
+
+    #[test]
+    fn tasks_timers_and_other_disks_go_on_while_a_job_hangs() {
+        let (_runtime, solo) = unwatched();
+        let ((tell, events), (_release, released)) = (channel(), channel::<()>());
+        let ((wake, woken), tell_of_task, tell_of_hang) =
+            (oneshot::channel(), tell.clone(), tell.clone());
+        solo.spawn(Box::pin(async move {
+            woken.await.unwrap();
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            tell_of_task.send("task").unwrap();
+        }));
+        solo.spawn_brief(Box::new(move || {
+            tell_of_hang.send("hangs").unwrap();
+            _ = released.recv();
+        }));
+        assert_eq!(events.recv(), Ok("hangs"));
+        wake.send(()).unwrap();
+        solo.spawn_brief(Box::new(move || tell.send("job").unwrap()));
+
+        let mut watchdog = Watchdog::default();
+        let looks =
+            [(); 3].map(|()| watchdog.allows_solo(WATCH_PERIOD, Duration::ZERO, solo.step()));
+        assert_eq!(looks, [true, false, false]);
+        solo.end();
+        let mut ended = Vec::from_iter(events.iter().take(2));
+        ended.sort_unstable();
+        assert_eq!(ended, ["job", "task"]);
+    }
+
+    #[test]
+    fn no_wake_is_lost_while_solo_begins_and_ends() {
+        let (_runtime, solo) = unwatched();
+        let ((send, mut numbers), (tell, sums)) = (mpsc::channel(1), channel());
+        solo.spawn(Box::pin(async move {
+            for number in 1..=1000 {
+                send.send(number).await.unwrap();
+            }
+        }));
+        solo.spawn(Box::pin(async move {
+            let mut sum = 0;
+            while let Some(number) = numbers.recv().await {
+                sum += number;
+            }
+            tell.send(sum).unwrap();
+        }));
+        let sum = [Solo::end, Solo::begin].into_iter().cycle().find_map(|change| {
+            change(&solo);
+            sums.recv_timeout(Duration::from_micros(10)).ok()
+        });
+        assert_eq!(sum, Some(500_500));
+    }
+
+    #[test]
+    fn a_task_that_holds_its_own_waker_ends_with_the_runtime() {
+        let ((runtime, solo), (tell, events)) = (unwatched(), channel());
+        solo.spawn(Box::pin(async move {
+            let (_wake, woken) = oneshot::channel::<()>();
+            tell.send(()).unwrap();
+            _ = woken.await;
+        }));
+        events.recv().unwrap();
+        drop(runtime);
+        assert_eq!(events.try_recv(), Err(std::sync::mpsc::TryRecvError::Disconnected));
+    }
+
+    #[test]
+    fn a_server_that_fills_its_thread_gets_more_until_it_is_calm_again() {
+        let (mut watchdog, mut busy_time) = (Watchdog::default(), Duration::ZERO);
+        let after_ten_looks = |share| {
+            let look = |_| {
+                busy_time += WATCH_PERIOD.mul_f64(share);
+                watchdog.allows_solo(WATCH_PERIOD, busy_time, None)
+            };
+            [(); 10].map(look)[9]
+        };
+        assert_eq!([0.7, 1.0, 0.7, 0.5].map(after_ten_looks), [true, false, false, true]);
     }
 }
