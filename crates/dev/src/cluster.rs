@@ -127,7 +127,8 @@ impl DevCluster {
 
     /// Starts whatever is not running, and waits until the cluster serves.
     pub async fn up(&self) -> Result<()> {
-        let (peers, nodes) = (self.peers()?, self.planned());
+        let env = Env::real(&self.cluster_file()?)?;
+        let (peers, nodes) = (Peers::new(env.clone()), self.planned());
         if let Some(config) = &self.plan.relay {
             let mut command = Command::new(&self.program);
             command.args(["dev", "relay"]).arg(&self.dir);
@@ -150,7 +151,7 @@ impl DevCluster {
             if is_new {
                 ready::bootstrap(&peers, &joined).await?;
             }
-            ready::serves(&peers, &joined).await.map(Ok)
+            ready::serves(&env, &peers, &joined).await.map(Ok)
         });
         serves.await.context("the cluster does not serve; `tidewater status` says why")??;
         if is_new {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use tidewater_net::Peers;
+use tidewater_net::{Env, Peers};
 use tidewater_protocol::node::{Bootstrap, CatchUp, Hello, Status};
 use tidewater_protocol::volume::{Geometry, Health};
 use tidewater_protocol::{Call, NodeKind, RpcError};
@@ -32,10 +32,10 @@ pub async fn bootstrap(peers: &Peers, nodes: &[&PlannedNode]) -> Result<()> {
 }
 
 /// Succeeds if all these nodes take their full part, so that any of them can be killed at once.
-pub async fn serves(peers: &Peers, nodes: &[&PlannedNode]) -> Result<()> {
+pub async fn serves(env: &Env, peers: &Peers, nodes: &[&PlannedNode]) -> Result<()> {
     let meta = || nodes.iter().filter(|node| node.kind == NodeKind::Meta);
     let checks =
-        meta().map(async |node| has_caught_up(peers, node).await.context(node.name.clone()));
+        meta().map(async |node| has_caught_up(env, peers, node).await.context(node.name.clone()));
     try_join_all(checks).await?;
     for (index, name) in REGIONS.into_iter().enumerate() {
         let storage = nodes.iter().filter(|n| n.region == name && n.kind == NodeKind::Storage);
@@ -53,8 +53,9 @@ pub async fn serves(peers: &Peers, nodes: &[&PlannedNode]) -> Result<()> {
     Ok(())
 }
 
-async fn has_caught_up(peers: &Peers, node: &PlannedNode) -> Result<()> {
+async fn has_caught_up(env: &Env, peers: &Peers, node: &PlannedNode) -> Result<()> {
     let map = ask(peers, node, &Hello { map_version: 0 }).await?.map.context("it has no map")?;
+    env.observe_epoch(map.epoch);
     let status = ask(peers, node, &Status).await?;
     for replica in &status.replicas {
         ensure!(replica.leader.is_some(), "{} has no leader", replica.group);

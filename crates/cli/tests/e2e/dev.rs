@@ -118,3 +118,12 @@ fn regions_are_apart_and_can_be_cut_and_healed() {
     cluster.ok("--region west sync");
     assert_eq!(cluster.paths("--region west -R /"), ["/dir", "/dir/before", "/dir/during"]);
 }
+
+#[test]
+fn up_finds_that_a_cluster_serves_after_its_primary_has_moved() {
+    let cluster = Cluster::up("--regions 2 --meta-nodes 1 --storage-nodes 0 --shards 4 --rtt 0");
+    cluster.ok("admin move-primary west --timeout 2m");
+    cluster.ok("dev down tw");
+    cluster.ok("dev up tw");
+    cluster.ok("--region west mkdir /d");
+}

@@ -136,6 +136,7 @@ fn check_features(cluster: &Cluster) {
         compare(cluster, &format!("--region {region} get -r /.snapshots/kept"), "snapshot");
     }
     assert_eq!(cluster.ok("cat --unfinished /files/unfinished"), "half");
+    assert_eq!(cluster.ok("cat /linked /linked-too"), "one file".repeat(2));
     assert_eq!(cluster.client("east").map().epoch.0, 2);
 }
 
