@@ -63,6 +63,15 @@ Three paths wrote maps, where we expected one: `SetMap`, the record of a new epo
 The simulator's servers are told which levels they know, so two releases run there with the real code: `simulated/upgrades.rs`. They cannot differ in a type.
 Table tests cover the codec, the two guards, the identity files and the rule for samples. `scripts/rehearse-upgrade` has two real builds. Its edits go after short anchors, since a diff's context would go stale within a day.
 
+One run of that script, with debug builds, at a load average of over 100 on 32 cores. Its 21 servers were restarted 66 times.
+
+| Old client | Did | Failed or wrong | Longest wait |
+|---|---|---|---|
+| the main job, twice over, at 1,500 calls a second each | 506,304 calls | 0 | 729 ms |
+| a mount in east and one in north, each holding a lock | 1,132 files published and read back | 0 | not measured |
+
+It took 211 s, after 338 s for the second build. So CI does not run it. Run it before each release.
+
 **Tests that changed.** The sample clusters' identity files were compared with the newest format, and are now compared with that of the cluster's level. The unit test of the identity file likewise names the first level.
 Both are the same number in 0.2.0.
 
