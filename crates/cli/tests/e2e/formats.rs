@@ -137,6 +137,10 @@ fn check_features(cluster: &Cluster) {
     }
     assert_eq!(cluster.ok("cat --unfinished /files/unfinished"), "half");
     assert_eq!(cluster.ok("cat /linked /linked-too"), "one file".repeat(2));
+    eventually("the quota has its limit and its count", || {
+        let quota = cluster.json("quota list")[0].take();
+        quota["path"] == "/limited" && quota["max_files"] == 7 && quota["bytes"] == 5
+    });
     assert_eq!(cluster.client("east").map().epoch.0, 2);
 }
 
