@@ -78,5 +78,13 @@ So these causes come from reading the code. The scenarios in `consensus/src/test
 - **Lag was judged for each group.** Seven seconds away leave a node some 150 entries behind in each of 256 groups, which is a second of work, and far below the limit of 1,024 in any one. So it offered to lead, and
   its readers waited for up to 800 ms. The lags are now added up. Above 1,024 the node is handed nothing, and above 4,096 its lagging replicas send readers elsewhere.
 
+Three runs each in turn, with a paused leader, 2,000 clients and 2,100 writes a second on seven cores of a busy machine. No call failed. The newer build had other changes too, to the client among them.
+**The pause is not shown to cost less**, and the goal for the north, of 450 ms, is missed.
+
+| Longest wait in any region, ms | Before | After |
+|---|---|---|
+| During the pause | 978, 432, 501 | 802, 518, 543 |
+| After the waking | 831, 445, 539 | 541, 422, 407 |
+
 **Not changed.** Patience is four times a voter's own longest stall, so on a machine with stalls of 100 ms a paused leader still takes 400 ms to replace. Twice the stall would break the rule that voters who stall for 100 ms bear
 with a leader that stalls for 250. A write from afar that meets the hand-over to a returning node still takes a second round trip.

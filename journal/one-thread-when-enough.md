@@ -5,7 +5,7 @@
 In the crowd of 40,000 clients, the 1.5% of calls that write or move bytes took half of the servers' time. A write cost the nine replicas 1,240 µs against a goal of 300, and a publish cost the storage nodes over 2 ms against 0.8.
 [The last profile](where-the-crowds-time-goes.md) blamed wake-ups, at 40 to 80 µs each. **We removed those between a node's own threads, and gained only a tenth or less. Both goals are still missed by far.**
 
-All figures here are from a small crowd with twenty times the writes: three regions on seven cores, tmpfs, no LTO, while compilers filled the machine's other cores and its one shared cache.
+The figures are from a small crowd with twenty times the writes: three regions on seven cores, tmpfs, no LTO, while compilers filled the machine's other cores and its one shared cache.
 
 | At 2,100 writes a second, 800 of them publishes | 12 storage nodes | 6 learners | 3 voters |
 |---|---|---|---|
@@ -42,7 +42,7 @@ The code is in "Experiment: one thread while one is enough, naps, Reno and huge 
 ## The design
 
 tokio wakes another thread whenever two tasks are ready. A runtime with one thread would not, but a node must be able to use all of its cores. So `net/tls/solo.rs` lets either of two things poll a task:
-a *runner*, while the node is *solo*, and otherwise an ordinary task of tokio's. A watchdog looks every 20 ms. It ends solo when the threads together are over three quarters busy, or when the runner has stood still since the last look.
+a *runner*, while the node is *solo*, and otherwise an ordinary task of tokio's. A watchdog looks every 20 ms. It ends solo when the threads together are busy for over 55% of the time, or when the runner has stood still since the last look.
 
 Writing the log on the driver's own task would have been simpler. But then a hung disk would stop the heartbeats and the reads, and nobody could report it. So a write is still a job with a result, and consensus and storage do not know where it runs.
 No sync and no order of syncs has changed. A job goes to the runner only while such jobs on that disk take under 300 µs on average. A disk starts out as slow, and one stall of 10 ms makes it so again.
@@ -50,6 +50,12 @@ No sync and no order of syncs has changed. A job goes to the runner only while s
 
 What it costs: a disk that was quick and then hangs holds up the node's other tasks once, for up to 40 ms, and keeps one of its threads until it returns. The read port is not affected. An idle node wakes 50 more times a second.
 The simulator has its own platform, so this is tested by unit tests, and on real processes whose disks hang.
+
+## In the whole crowd
+
+One run each with 40,000 clients at 290,000 calls a second, off and on: storage took 11.7 and 10.9 µs a call, and **the metadata nodes gained nothing**, with 37.6 and 37.5. The primary's slowest 1% of `move` took 47 and 63 ms.
+That may be noise, or a round's burst on one thread, since the limit was then 75%, which is about what a voter used. So we lowered it to 55%, where such voters run as they did before.
+**All figures on this page are with the limit of 75%**, and those from here on also with the early question of saves.
 
 ## Few clients
 

@@ -25,9 +25,10 @@ use tokio::runtime::Handle;
 const WATCH_PERIOD: Duration = Duration::from_millis(20);
 
 /// Solo ends when the threads together are busy for more than the first share of the time, and begins again below
-/// the second. The share is a moving mean over about so many periods. All three are guesses.
-const BUSY_SHARE: f64 = 0.75;
-const CALM_SHARE: f64 = 0.6;
+/// the second. The share is a moving mean over about so many periods. All three are guesses. The shares are low
+/// because a round's work comes in a burst, and on one thread all of it is in its writes' waits.
+const BUSY_SHARE: f64 = 0.55;
+const CALM_SHARE: f64 = 0.45;
 const MEAN_OF_PERIODS: f64 = 4.0;
 
 type Job = Box<dyn FnOnce() + Send>;
@@ -351,6 +352,6 @@ mod tests {
             };
             [(); 10].map(look)[9]
         };
-        assert_eq!([0.7, 1.0, 0.7, 0.5].map(after_ten_looks), [true, false, false, true]);
+        assert_eq!([0.5, 1.0, 0.5, 0.3].map(after_ten_looks), [true, false, false, true]);
     }
 }
