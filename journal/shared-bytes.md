@@ -26,7 +26,9 @@ Joined extents are dated zero, as bytes that move out of an entry are. Otherwise
 
 Completing 512 MiB in 16 parts takes 13 to 32 ms on a busy machine.
 
-## What `link` and `cp` must still mind
+## What `link` and `cp` had to mind
+
+They have [been built since](hard-links.md).
 
 - All stored parts need one home. One file always has that, with its tail.
 - A join has at most 10,000 extents, of which 256 KiB inline. A long log must be copied.

@@ -170,7 +170,7 @@ impl Draft {
         self.move_to_newest(&mut work, is_abandoned).await
     }
 
-    async fn move_to_newest(&self, work: &mut Work, is_abandoned: bool) -> Result<bool> {
+    pub(super) async fn move_to_newest(&self, work: &mut Work, is_abandoned: bool) -> Result<bool> {
         let Some(place) = self.place() else { return Ok(false) };
         let mut newest = self.newest().await?;
         let own = self.outline.lock().version();

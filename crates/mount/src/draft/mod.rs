@@ -271,9 +271,8 @@ impl Draft {
             self.settle_first(&mut work).await?;
         }
         work.require_sound().map_err(|_| Error::WALK_AGAIN)?;
-        if flags & (libc::O_TRUNC | libc::O_APPEND) != 0 {
-            self.require_unlinked().await?;
-        }
+        // A store into a mapping cannot be refused, so the open is.
+        self.require_unlinked().await?;
         if flags & libc::O_TRUNC != 0 {
             self.see_newest().await?;
         }

@@ -443,6 +443,10 @@ impl Outline {
             return;
         }
         (self.access_as_of, self.stat.is_linked) = (Some(time), file.link.is_some());
+        if self.stat.is_linked && !self.is_dirty() {
+            // This mount may have changed them through another name.
+            (self.stat.times, self.xattrs) = (file.times, file.xattrs.clone());
+        }
         if !self.pending.touches_access() {
             let written = self.after_save(file.access);
             self.stat.access = if self.is_dirty() { written } else { file.access };

@@ -304,6 +304,10 @@ impl Draft {
                     if fence.is_some_and(|it| it.is_lifted()) => {}
                 ClientError::FsError(FsError::LeaseLost, _)
                     if onto.appends() && self.spare_for_bystander(work) => {}
+                ClientError::FsError(FsError::Linked, _) if onto.appends() && self.is_log() => {
+                    Box::pin(self.set_lines_aside(work)).await;
+                    return Err(error.into());
+                }
                 ClientError::FsError(FsError::Outdated, _) if may_overwrite_claim => {
                     self.outline.lock().give_up_claim();
                     work.claim = None;

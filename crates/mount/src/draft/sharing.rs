@@ -43,6 +43,15 @@ impl Draft {
         })
     }
 
+    /// A link has overtaken a log's unsaved lines. They become an unfinished version, and the log goes on without them
+    /// once it has one name again.
+    pub(super) async fn set_lines_aside(&self, work: &mut Work) {
+        if self.move_to_newest(work, true).await.is_ok() && !self.is_dirty() {
+            self.readers.lock().settle(false);
+            self.outline.lock().is_overtaken = true;
+        }
+    }
+
     /// Like a write at its end of that `range` of an original, but the bytes stay in the cluster and the save shares them.
     /// The original becomes the draft's base, so there can be only one.
     pub async fn share(

@@ -21,7 +21,7 @@ fn linked_names_are_one_file_that_cannot_be_changed_until_it_has_one_name() {
         for number, size in enumerate([0, 10, 5000, 5 << 20]):
             data, one, two = noise(size, size), f"f{number}", f"d{number}/g"
             os.mkdir(f"a/d{number}"), write(f"a/{one}", data)
-            before = os.stat(f"a/{one}")
+            before, fd = os.stat(f"a/{one}"), os.open(f"a/{one}", os.O_RDWR)
             os.link(f"a/{one}", f"a/{two}")
             with raises(errno.EEXIST): os.link(f"b/{one}", f"b/{two}")
             assert same(os.stat(f"a/{two}")) == (before.st_ino, 2, *same(before)[2:])
@@ -30,13 +30,9 @@ fn linked_names_are_one_file_that_cannot_be_changed_until_it_has_one_name() {
                 os.listdir(os.path.dirname(path))
                 assert same(os.stat(path)) == (before.st_ino, 2, 0o100600, *same(before)[3:]), path
                 assert os.getxattr(path, "user.key") == b"value"
-                for mode in "wa":
+                for mode in ["w", "a", "r+"]:
                     with raises(errno.EPERM): open(path, mode)
                 with raises(errno.EPERM): os.truncate(path, 1)
-                fd = os.open(path, os.O_RDWR)
-                with raises(errno.EPERM): os.write(fd, b"x")
-                with raises(errno.EPERM): os.ftruncate(fd, 1)
-                os.close(fd)
                 assert read(path) == data
             with open(f"a/{one}") as first, open(f"b/{two}") as second:
                 fcntl.flock(first, fcntl.LOCK_EX)
@@ -44,11 +40,12 @@ fn linked_names_are_one_file_that_cannot_be_changed_until_it_has_one_name() {
                 fcntl.flock(first, fcntl.LOCK_UN)
             os.rename(f"a/{one}", f"a/{two}")
             assert read(f"a/{one}") == data
-            fd = os.open(f"a/{two}", os.O_RDWR)
-            os.unlink(f"b/{one}")
+            with raises(errno.EPERM): os.write(fd, b"y")
+            with raises(errno.EPERM): os.ftruncate(fd, 1)
+            os.unlink(f"b/{two}")
             os.write(fd, b"x"), os.close(fd)
-            assert read(f"b/{two}") == b"x" + data[1:]
-            assert same(os.stat(f"a/{two}"))[:2] == (before.st_ino, 1)
+            assert read(f"b/{one}") == b"x" + data[1:]
+            assert same(os.stat(f"a/{one}"))[:2] == (before.st_ino, 1)
 
         # An open file goes on under the name that it is linked to.
         fd = create("a/draft", os.O_EXCL)
@@ -65,6 +62,14 @@ fn linked_names_are_one_file_that_cannot_be_changed_until_it_has_one_name() {
         os.write(fd, b"late"), os.link("b/d0/final", "b/other")
         with raises(errno.EPERM): os.close(fd)
         assert read("b/d0/final") == read("b/other") == b"first, second"
+
+        # A log goes on without such lines. Its periodic save may come first.
+        fd = os.open("a/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        os.write(fd, b"1"), os.fsync(fd), os.link("b/log", "b/backup")
+        with contextlib.suppress(PermissionError): os.write(fd, b"2"), os.fsync(fd)
+        with raises(errno.EPERM): os.write(fd, b"3")
+        os.unlink("b/backup"), os.write(fd, b"4"), os.close(fd)
+        assert read("b/log") == b"14"
 
         def commit(mount, version):
             write(f"{mount}/by-{mount}", mount.encode() * 2000)
