@@ -21,7 +21,7 @@ def rationed(r: Round) -> None:
     """
     witness, (root,), piece = r.set_up(["q"]), r.commands("east"), sized(r, 60_000)
     need(witness.replace("f", piece))
-    root.run("quota", "set", root.full("q"), "--bytes", str(MAX_BYTES), "--files", str(MAX_FILES))
+    need(root.change("quota", "q", "quota", "set", root.full("q"), f"--bytes={MAX_BYTES}", f"--files={MAX_FILES}"))
     for command in r.commands("west", "north"):
         need(command.sync())
     clients = r.processes(3) + r.commands(None) + r.pythons(None) + [r.s3()]
