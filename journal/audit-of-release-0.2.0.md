@@ -15,9 +15,22 @@ We could have given each feature its own assertions, or put it into the model th
 
 **A wrong guess.** The first run called `ECANCELED` from `link` a violation, five times. Each mount had just failed to save an append to that file. `link` refuses such a file as `rename` does, which no page said. Now one does, and the judge allows it only after such a failure.
 
-## What was found by hand
+## What was found
 
-FINDINGS
+The two worst were found by the record, under faults. Trying mappings by hand, in turns, had shown neither.
+
+| Finding | How |
+|---|---|
+| **WAL mode lost a confirmed commit.** Its writer had waited for another's close, and died without a checkpoint. | Seed 600008. A script then lost one in 2 of 29 databases with no fault, and in none of 96 after the fix. |
+| **A mapping showed two versions at once, and saved their mix.** It had begun in a cut with no claim. A page fault after the heal got the claim, and with it the newer version. | Seed 600008 again, after that fix. |
+| A quota's purge took a file that had just been opened and removed. Its reader got `EIO`. | By hand. |
+| An SQLite database of 200 kB filled a quota of 10 MB in 94 commits, and then could not be read. | By hand. |
+| `numpy.memmap` wrote to a linked file and exited with 0, and nothing was saved. | By hand. |
+| A link that lasted a few seconds ended a job's log for good. | By hand. |
+| `chmod -R` cleared the set-gid bit of directories, and eight reads in Python took no `at=`. | By hand. |
+| The close of a mapped file in a cut gave `EIO`, which no page admitted. One does now, and the judge allows it during a fault if nothing is saved. | Seed 600008, once. |
+
+By design, `strip` and vim's `:wq` fail on a linked file. So a program that used to fall back from `link` to a copy now leaves files that cannot be edited.
 
 These held, in the primary and outside it: git, `rsync --link-dest`, tar, `cp -a`, xauth, lock files by `link`, mixes of `cat` and `cp`, SQLite with `mmap_size` on three mounts, WAL mode in turns with kills, gold and Go's linker.
 Copies outlived their originals' purge, also in a region that was cut off throughout. No move, restore, snapshot, sparse file or killed writer got round a quota, and no user read another's bytes.
@@ -38,6 +51,7 @@ Each was compared with its old text. None was run against its old bug. No test f
 | `s3::regions_and_outages` | Yes. It waits until the nodes have stopped, and asserts the same. |
 | `pjdfstest`, `cpython.py` | Stricter: seven expected failures and three excuses fewer. |
 | `refusals.bash`, `coreutils`, `before_close_the_writer_may_do_anything`, `test_tree.py` | Yes. Each refusal of a link, mapping, WAL mode or append became a test that it works, or of the refusal that is left. |
+| `linked_names_are_one_file_*`, and the test of `O_PATH` in `cache.rs` | Yes. Both are new in this release. The first moved its refused `write` to a descriptor from before the link. |
 | `import`'s two tests | Yes. Hard links are now checked to be kept. The full cluster is filled with zeros in their place, and must still be refused. |
 | `nor_back_up_from_a_stale_directory` | Stricter: seven kinds of write, for three. |
 | The sample clusters' identity files, and `identity.rs` | Yes. Both numbers are the same in 0.2.0, and the clusters are also finalized. |
