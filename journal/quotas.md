@@ -60,6 +60,7 @@ Unfinished versions go first. Otherwise the bytes of the very write that was ref
 A purged version keeps its row, so past listings stay right. Open files are pinned only after an eighth of the retention, which is too late here, but each node has its clients' lists, so a purge asks all nodes.
 A replaced version goes by the rule of [held versions](held-versions.md). The simulator found two mistakes here. A write was refused in the middle of its own purge, once the removed
 version had gone and only those that it had replaced were left. And a version whose replacement had been appended to could never be purged: we asked whether two regions showed the appends up to *now*.
+Later it found a third: a write went ahead while its purge still ran, and the purge, seeing the quota full again, took the next age too.
 
 ## Shared bytes
 
@@ -67,6 +68,27 @@ version had gone and only those that it had replaced were left. And a version wh
 - **A patch** would then cost a 1 GB database 1 GB for each commit. The version before it is charged only for what the patch stored. The rules cannot see whose spans a patch names, so a modified client can cheat until the retention ends. It can also upload blocks and never save them.
 - **Snapshots.** Charging a snapshot its whole size is simplest, but a nightly one of a half-full directory would stop all writes. The file's home already knows when only holds keep it, so the hold has the quotas, and is charged from then on.
 - **S3's parts** are under `/.s3`. Adding up a user's uploads in the gateway would miss other users' and race with itself. So the upload's directory gets the label of the object's, and loses it just before the join.
+
+## Measured
+
+`main.toml` at a fiftieth of its size, 20,000 calls a second for 9 s from 24 clients, three regions, development builds, all on 8 cores of a busy machine. These are the CPU seconds of the nine metadata nodes, in alternate runs:
+
+| | Runs | Mean |
+|---|---|---|
+| Before (920db8cb) | 32.6, 32.1, 34.0 | 32.9 |
+| Counting, with no quota | 32.9, 33.4, 32.6 | 33.0 |
+| With a quota of 10 TB on the whole tree | 33.4, 33.5, 34.0 | 33.6, or 2.2% more |
+
+The runs differ by more than the means do, and 40,000 clients were not tried.
+
+One writer of 4 KiB files on a mount, in two runs, took 4.8 and 4.1 ms a file outside any quota, 5.1 and 4.8 under an ample one, and 5.7 and 5.5 under one of 100 MB. From 100 ms away that was 124, 126 and 320 ms.
+Near a limit the mount had asked the primary again after each write of its own. It now subtracts its own saves from the last answer, and took 155 ms.
+
+150 commits to a small SQLite database took 5.3 s with no quota or an ample one, and 8.9 s under 10 MB, where the longest took 1.3 s: a purge waits for the newest replacement to be copied. S3's puts and a 64 MiB upload were no slower under a quota.
+
+24 writers on mounts in two regions raced for a quota of 3,000 files' bytes while each of the three voters was killed in turn. They saved exactly 3,000, in one run.
+
+A listing of 1,000 quotas on empty directories took 22 ms. The sums are read twice a second, and that work grows with the quotas times the shards that each is spread over. We did not measure thousands of wide ones.
 
 ## Not done
 

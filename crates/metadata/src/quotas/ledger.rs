@@ -5,7 +5,7 @@
 //!
 //! None of it is stored. A new leader reads the sums again, and knows nothing of the writes that are under way.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -90,8 +90,8 @@ struct Book {
     reading: u64,
     reservations: BTreeMap<u64, (Reservation, Vec<(DirId, Amount)>)>,
     reserved: BTreeMap<DirId, Amount>,
-    /// The quotas and users for which a purge is running.
-    purging: BTreeSet<(DirId, u32)>,
+    /// The quotas and users for which a purge is running, with what it must still make room for.
+    purging: BTreeMap<(DirId, u32), Amount>,
     /// Those for which one has lately ended in vain, with when it began.
     exhausted: BTreeMap<(DirId, u32), Time>,
 }
@@ -147,6 +147,15 @@ impl Book {
         if let (true, Some((id, reservation))) = (fits, call.reservation) {
             add(&mut self.reserved, &call.amounts);
             self.reservations.insert(id, (reservation, call.amounts.clone()));
+        }
+        // A purge must not take the write that it has made room for as a reason to go on.
+        for &(quota, amount) in call.amounts.iter().filter(|_| fits) {
+            if let Some(wanted) =
+                call.purges_for.and_then(|uid| self.purging.get_mut(&(quota, uid)))
+                && wanted.fits_in(amount)
+            {
+                *wanted = Amount::default();
+            }
         }
         (fits, least)
     }
@@ -284,7 +293,10 @@ impl Ledger {
         is_late: bool,
     ) -> Result<Option<(bool, Amount)>, RpcError> {
         let mut book = self.book()?;
-        if book.reading == 0 {
+        // In the middle of a purge, a file that a snapshot keeps may be counted neither as that nor as history.
+        let is_purging =
+            |uid| call.amounts.iter().any(|it| book.purging.contains_key(&(it.0, uid)));
+        if book.reading == 0 || (!is_late && call.purges_for.is_some_and(is_purging)) {
             return Ok(None);
         }
         let answer = book.try_grant(call, true);
@@ -304,17 +316,18 @@ impl Ledger {
         }
         // Room in the innermost quota is room in the others too.
         if let Some((quota, uid, amount)) = purges.pop()
-            && book.purging.insert((quota, uid))
+            && !book.purging.contains_key(&(quota, uid))
         {
-            self.node.env.spawn(self.clone().make_room(quota, uid, amount));
+            book.purging.insert((quota, uid), amount);
+            self.node.env.spawn(self.clone().make_room(quota, uid));
         }
         Ok(None)
     }
 
-    /// Purges the user's history until `amount` fits. It may outlast the call that began it.
-    async fn make_room(self: Arc<Self>, quota: DirId, uid: u32, amount: Amount) {
+    /// Purges the user's history until what is wanted fits. It may outlast the call that began it.
+    async fn make_room(self: Arc<Self>, quota: DirId, uid: u32) {
         let began = self.node.now();
-        let is_exhausted = self.purge_in_order(quota, uid, amount).await == Ok(false);
+        let is_exhausted = self.purge_in_order(quota, uid).await == Ok(false);
         let mut book = self.book.lock();
         book.purging.remove(&(quota, uid));
         book.exhausted.retain(|_, earlier| began.since(*earlier) < HORIZON);
@@ -324,12 +337,7 @@ impl Ledger {
     }
 
     /// Returns whether that has made room.
-    async fn purge_in_order(
-        &self,
-        quota: DirId,
-        uid: u32,
-        amount: Amount,
-    ) -> Result<bool, RpcError> {
+    async fn purge_in_order(&self, quota: DirId, uid: u32) -> Result<bool, RpcError> {
         for pause in [Duration::ZERO, CLOSE_IS_KNOWN] {
             sleep(pause).await;
             let mut has_kept = false;
@@ -339,10 +347,9 @@ impl Ledger {
                 has_kept |=
                     purging::purge_on(node, shards, (quota, uid), kind, node.now() - age).await?;
                 self.refresh().await?;
-                if matches!(
-                    self.book()?.obstacle(quota, amount),
-                    None | Some(Obstacle::Reservations)
-                ) {
+                let book = self.book()?;
+                let wanted = book.purging.get(&(quota, uid)).copied().unwrap_or_default();
+                if matches!(book.obstacle(quota, wanted), None | Some(Obstacle::Reservations)) {
                     return Ok(true);
                 }
             }
