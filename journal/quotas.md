@@ -58,6 +58,7 @@ The order is by three ages, not strictly oldest first: that would need an index 
 Unfinished versions go first. Otherwise the bytes of the very write that was refused would fill the quota, unseen.
 
 A purged version keeps its row, so past listings stay right. Open files are pinned only after an eighth of the retention, which is too late here, but each node has its clients' lists, so a purge asks all nodes.
+We first accepted that a list is half a second late. The audit then lost an open file to `(rm f; filter > f) < f`, so a purge now waits until the lists must have it.
 A replaced version goes by the rule of [held versions](held-versions.md). The simulator found two mistakes here. A write was refused in the middle of its own purge, once the removed
 version had gone and only those that it had replaced were left. And a version whose replacement had been appended to could never be purged: we asked whether two regions showed the appends up to *now*.
 Later it found a third: a write went ahead while its purge still ran, and the purge, seeing the quota full again, took the next age too.

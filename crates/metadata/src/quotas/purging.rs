@@ -28,6 +28,10 @@ const VERSIONS_PER_CALL: usize = 4096;
 /// How long a call waits for replacements to be in two regions. A healthy region lags by less.
 const COPY_PATIENCE: Duration = Duration::from_secs(1);
 
+/// By this long after a version's end, the nodes know who has it open: another region lags by a quarter of a second, and a
+/// client names its files within half a second. The rest is slack.
+const OPEN_IS_KNOWN: Duration = Duration::from_millis(1300);
+
 /// Asks a metadata node which of these files, in order, its clients have open.
 #[derive(Serialize, Deserialize)]
 struct FindOpen(Vec<FileId>);
@@ -86,7 +90,11 @@ async fn purge(
         tokio::task::yield_now().await;
     }
     let (found, mut purged, mut gone) = (chosen.len(), 0, BTreeSet::new());
-    if found > 0 {
+    if let Some(newest) = chosen.iter().map(|it| it.version.until).max() {
+        // No program opens an unfinished version, or the parts in an upload's directory.
+        if call.kind != PurgeKind::Unfinished && !matches!(call.scope, PurgeScope::Directory(_)) {
+            sleep(OPEN_IS_KNOWN.saturating_sub(node.now().since(newest))).await;
+        }
         let open = open_among(&node, &chosen).await;
         chosen.retain(|it| it.owns.is_some_and(|(file, _)| !open.contains(&file)));
     }

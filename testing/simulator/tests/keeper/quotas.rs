@@ -229,6 +229,21 @@ fn only_a_writers_own_history_gives_way_and_only_when_it_must() {
 }
 
 #[test]
+fn a_file_that_was_opened_just_before_its_removal_keeps_its_room_until_it_is_closed() {
+    check(0..2, shape(2, 3), async |shelf| {
+        let root = shelf.client(EAST);
+        limit(root, "/q", 100 * KB, 100).await;
+        put(root, "/q/f", 90 * KB).await.unwrap();
+        shelf.client(WEST).sync().await.unwrap();
+        let reader = shelf.client(WEST).open("/q/f").await.unwrap();
+        root.remove("/q/f").await.unwrap();
+        refused(put(root, "/q/g", 20 * KB).await);
+        drop(reader);
+        put(root, "/q/g", 20 * KB).await.map_err(violation)
+    });
+}
+
+#[test]
 fn a_directory_whose_files_were_purged_is_not_restored_as_whole() {
     check(0..1, shape(1, 3), async |shelf| {
         let root = shelf.client(EAST);
