@@ -103,3 +103,18 @@ My first version of the last left out the directories among the write's own hops
 
 What stays is in [limits.md](../docs/limits.md). 934 gets `ENOTDIR` for `rmdir(f)` and for `f/g`, since the kernel judges a kept name by its kind before it calls the file system. The one cure is to keep no file's name, and that is the cache.
 850 is a stale read, which `--cache` allows.
+
+## Rows that expired under their reader
+
+A warm `du` of 1,000 files makes ten requests, yet its profile was mostly threads waking. A row is lent no longer than its directory's permissions, and only the listing was renewed at three quarters of the time.
+So I take it that rows were now and then given with no lifetime left, and each cost a lookup. The permissions are now renewed along with the listing.
+
+Milliseconds for one command by a user, its start included, as the mean of 120. Three runs in turn on 8 cores, without LTO, with the machine's other cores at a load of 130:
+
+| | `--cache 250ms`, before | after | `--cache 1h`, after | tmpfs, beside "after" |
+|---|---|---|---|---|
+| `ls -l` | 22.2; 17.9; 23.1 | 11.3; 18.1; 19.8 | 13.2; 14.8; 16.1 | 10.7; 11.1; 11.3 |
+| `du` | 17.5; 11.9; 13.4 | 9.8; 9.4; 14.2 | 8.8; 9.9; 11.3 | 3.3; 3.7; 3.0 |
+
+The ranges overlap. By this method `ls -l` went from 1.9 times tmpfs to 1.6, and **`du` from 4.1 to 3.0, which still misses the goal**. An hour's cache is no quicker, so the rest is the cost of giving the kernel 1,000 rows again.
+`FOPEN_CACHE_DIR` would spare that, and was not built. The kernel has one cached listing for all who have a directory open, so a reader could be moved from one instant's rows to another's halfway, and a rewind would ask nobody.
