@@ -41,6 +41,8 @@ The claim is taken at SQLite's first lock on the index, so it needs no `/proc`, 
 
 ## What went wrong
 
+- **WAL mode lost a commit**, which my own runs at 10 ms had not shown: [1681](bugs/1681-wal-index-of-a-holder-that-has-gone.md).
+- A worker that opened the file after another had been killed got `ECANCELED` at its close. A living opener now answers for all the pages.
 - The WAL test hung, on [an old fault of unlocks](bugs/1680-unlock-fails-for-a-relatives-close.md).
 - A claim moved its draft to the newest version only if no page had ever been cached. A process that had mapped privately before then lost its update at an unchecked close. The kernel drops the pages at each `mmap`, so the claim now always moves.
 - I refused a linked file's pages only when they were written back, so that numpy could read one. `memmap(path)[0] = 7` then exited with 0 and saved nothing. It is now refused at the fault.

@@ -353,13 +353,20 @@ impl Rules {
         match self.unfinished {
             None => Decision::Save,
             _ if self.has_streamed || writer.has_unsaved_writes => Decision::Save,
+            // Nothing shows whose the pages are, so a living opener answers for them all.
+            _ if self.has_living_mapper() => Decision::Save,
             Some(Unfinished::ByHeir) if writer.has_opened || writer.has_written => Decision::Save,
             _ if writer.has_written && !has_other_changes => Decision::Wait,
+
             _ => {
                 self.unfinished = Some(Unfinished::ByOpener);
                 Decision::Cancel
             }
         }
+    }
+
+    fn has_living_mapper(&self) -> bool {
+        self.opens.values().any(|it| it.has_mapped_changes && self.has_writes_of(it.opener))
     }
 
     pub fn forget(&mut self, is_gone: impl Fn(Pid) -> bool) {

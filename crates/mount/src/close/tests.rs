@@ -210,6 +210,8 @@ fn a_mapping_is_saved_by_a_sync_and_by_its_end() {
     check("a updates, a closes, b stores, b is killed, a releases = Save");
     check("a updates, b updates, b stores, b is killed, b releases, a syncs = Save");
     check("a updates, b stores, b syncs = Save, a exits, b stores, b exits, b releases = Save");
+    check("a updates, b updates, b stores, b is killed, c updates, c closes = Save");
+    check("a updates, c inherits, b updates, b stores, b is killed, c stores, c syncs = Save");
     check("a updates, a maps, a syncs, a closes, a releases, a is last");
 }
 

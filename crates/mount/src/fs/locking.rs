@@ -11,6 +11,7 @@ use tidewater_protocol::{Entry, Name};
 use tokio::sync::Notify;
 
 use super::files::{Open, OpenFile};
+use super::mappings::opens_wal_index;
 use super::{FileSystem, Handle};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
@@ -55,6 +56,9 @@ impl FileSystem {
         open.lock_waits.fetch_add(waits, SeqCst);
         let outcome = self.wait_for_lock(caller, open.clone(), wanted, interrupted).await;
         open.lock_waits.fetch_sub(waits, SeqCst);
+        if wanted.is_exclusive && matches!(wanted.owner, Owner::Record(_)) {
+            open.has_failed_try.store(outcome == Err(Error::LOCKED), SeqCst);
+        }
         outcome
     }
 
@@ -217,6 +221,8 @@ impl FileSystem {
         };
         let whole = Lock { process: 0, first: 0, last: END, is_exclusive: false, ..wanted };
         let is_exclusive = match is_taken(&wanted).await? {
+            // No other mount's WAL index can be shared.
+            Some(true) if opens_wal_index(&open, &wanted) => true,
             Some(true) => !wanted.is_exclusive || is_taken(&whole).await? == Some(true),
             None if Box::pin(self.has_unsaved_transaction(&open, &wanted)).await == Some(true) => {
                 true
@@ -340,6 +346,17 @@ impl FileSystem {
     }
 
     pub(super) async fn unlock_at_release(&self, handle: Handle, open: &Open) {
+        // Shared bytes that outlasted a claim would look like a process with which the pages can be shared.
+        if let Some(locks) =
+            self.locks_if_any(open).filter(|it| it.table.lock().any(Lock::is_claim))
+        {
+            let _ = self
+                .give_up(0, open, |held| held.handle == handle && !held.is_claim(), (0, END))
+                .await;
+            let _turn = locks.turn.lock().await;
+            locks.narrow(&self.desk.stats).await;
+            locks.until_returned().await;
+        }
         let _ = self.give_up(0, open, |held| held.handle == handle, (0, END)).await;
     }
 

@@ -8,6 +8,7 @@
 //! So a stranger that comes later is turned away at its open or at its lock, where there is an errno for it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use tidewater_client::{Client, FsError, Inode, InodeNumber, Wanted};
@@ -150,16 +151,17 @@ impl Mappings<'_> {
 
     /// Claims SQLite's WAL index at its first lock, and refuses its later ones if that claim has been lost.
     pub(super) async fn before_lock(self, open: &Open, wanted: &Lock) -> Result<()> {
-        let is_first =
-            (wanted.first, wanted.last) == (SQLITE_WAL_INDEX_BYTE, SQLITE_WAL_INDEX_BYTE);
-        let first = || claim_by(Owner::WalIndex(wanted.handle), wanted.handle, open);
-        if open.may_be_database
-            && open.mappable().is_some()
-            && let Some(claim) = claim_of(open, wanted.handle).or(is_first.then(first))
-        {
-            return Box::pin(self.claim(open, claim)).await;
+        if !open.may_be_database || open.mappable().is_none() {
+            return Ok(());
         }
-        Ok(())
+        let claim = match claim_of(open, wanted.handle) {
+            Some(claim) => claim,
+            None if !opens_wal_index(open, wanted) => return Ok(()),
+            // SQLite builds the index anew only after an exclusive lock. The saved one may lack a killed holder's commits.
+            None if !wanted.is_exclusive => return Err(Error::LOCKED),
+            None => claim_by(Owner::WalIndex(wanted.handle), wanted.handle, open),
+        };
+        Box::pin(self.claim(open, claim)).await
     }
 
     /// Takes a claim, or checks that it still holds.
@@ -174,7 +176,9 @@ impl Mappings<'_> {
         let _turn =
             timeout(client.timeout(), locks.turn.lock()).await.map_err(|_| Error(libc::ENOLCK))?;
         let is_new = claim_of(open, claim.handle).is_none();
-        if is_new && locks.table.lock().conflict(&claim).is_some() {
+        // LMDB takes a failed try to mean that another process keeps the pages up to date.
+        let is_misled = open.has_failed_try.load(SeqCst) && !locks.table.lock().any(Lock::is_claim);
+        if is_new && (is_misled || locks.table.lock().conflict(&claim).is_some()) {
             return Err(Error::LOCKED);
         }
         if let Some(file) = file {
@@ -280,6 +284,11 @@ impl Mappings<'_> {
             _ = timeout(self.fs.client.timeout(), draft.unmappings.closed()).await;
         }
     }
+}
+
+/// Whether that is the lock by which SQLite finds out if others use its WAL index.
+pub(super) fn opens_wal_index(open: &Open, lock: &Lock) -> bool {
+    open.may_be_database && [lock.first, lock.last] == [SQLITE_WAL_INDEX_BYTE; 2]
 }
 
 fn claim_by(owner: Owner, handle: Handle, open: &Open) -> Lock {

@@ -90,7 +90,11 @@ impl FileLocks {
             let Some(lease) = self.lease(is_exclusive) else { continue };
             let needed = self.table.lock().ranges(|held| held.is_exclusive == is_exclusive, None);
             // Bytes that are locked exclusively may stay in the shared lease, which saves an upgrade a request.
-            let allowed = self.table.lock().ranges(|held| held.is_exclusive || !is_exclusive, None);
+            let allows = |held: &Lock| match is_exclusive {
+                true => held.is_exclusive,
+                false => !(held.is_claim() && held.is_closed),
+            };
+            let allowed = self.table.lock().ranges(allows, None);
             if lease.ranges().is_some_and(|leased| allowed.covers(&leased)) {
                 continue;
             }

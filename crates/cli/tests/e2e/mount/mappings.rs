@@ -227,6 +227,22 @@ fn sqlite_in_wal_mode_loses_no_commit_to_a_rival_or_to_a_kill() {
 }
 
 #[test]
+fn nobody_is_let_believe_that_it_shares_pages_with_a_holder_that_has_gone() {
+    let script = r#"
+        write("a/db-shm", b"stale"), write("a/lock", b"stale")
+        holder, second = Process(), Process()
+        with raises(errno.EAGAIN):
+            fcntl.lockf(os.open("a/db-shm", os.O_RDWR | os.O_NOFOLLOW), fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 128)
+        holder("fd = os.open('b/lock', os.O_RDWR); fcntl.lockf(fd, fcntl.LOCK_SH)")
+        with raises(errno.EAGAIN):
+            second("fd = os.open('a/lock', os.O_RDWR); fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)")
+        holder.kill(), second("fcntl.lockf(fd, fcntl.LOCK_SH)")
+        second.pipe.send("os._exit(mmap.mmap(fd, 0)[0])"), join(second.pid, -signal.SIGBUS)
+    "#;
+    Machine::new().python(script);
+}
+
+#[test]
 fn a_mapping_reads_in_a_cut_and_is_saved_after_it() {
     let script = r#"
         write("far/f", b"00"), write("far/g", b"read")
