@@ -53,3 +53,5 @@ The claim is taken at SQLite's first lock on the index, so it needs no `/proc`, 
 
 Besides `mappings.rs`: for 45 s, twice, four processes on three mounts in two regions raised a mapped counter, and four wrote to a WAL database and were killed at random, while a metadata node was killed every 5 s.
 The counter had all of its 589 and 590 steps, and the database all of its 375 and 383 commits. A mount that was stopped for 33 s lost its claim, and its connection then got "locking protocol". `fsx` ran 8,000 steps.
+
+Filling and syncing 32 MiB through a mapping took 0.13 to 0.24 s, and writing it 0.06 to 0.26. A rename with all those pages unsynced took 0.7 s, since a mount can ask for them only by invalidating them.
