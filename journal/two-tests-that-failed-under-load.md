@@ -15,7 +15,8 @@ We did not see the failure again, so that cause is inferred.
 
 ## The scripts of bug 125
 
-They called a file unreadable after one second, with 32 readers at once. A file that fails so now gets a second read of 20 s. With the bug, its blocks stay on the wrong disks for a quarter of an hour.
+They call a file unreadable after one second, with 32 readers at once, and so can fail on a starved machine. `3f33fc6b` gave such a file a second read of 20 s. The audit pointed out that the hand-on of stray blocks could then hide the bug, so that was taken back.
+It also found that any removal in a round excused the `EIO` above. Now the read's own path must have been removed, replaced or moved.
 
 ## Held bytes and promotions
 

@@ -145,13 +145,19 @@ fn check_bytes(
         let what = if is_primary { "files read in the primary" } else { "files read elsewhere" };
         findings.judge_call(Promise::P3, what, read, verdict);
     }
-    let retires = |it: &Record| {
-        matches!(it.op, Op::Remove { .. } | Op::Move { replace: true, .. })
-            && it.outcome != Outcome::Refused
+    // A file that was moved away may have been removed under its new name.
+    let retires = |it: &Record, read: &Record| {
+        let Op::Get { path: own } = &read.op else { return false };
+        let takes_it = match &it.op {
+            Op::Remove { path } => path == own,
+            Op::Move { from, to, replace } => from == own || (*replace && to == own),
+            _ => false,
+        };
+        takes_it && it.outcome != Outcome::Refused
     };
     for read in round.gone.iter().map(|&place| &round.calls[place]) {
         let is_excused = circumstances.excuses_gone(read.region, read.began..read.ended)
-            && round.calls.iter().any(retires);
+            && round.calls.iter().any(|it| retires(it, read));
         let verdict = is_excused.then_some(()).ok_or_else(|| format!("EIO: {read}"));
         findings.judge(Promise::P3, "errors that are not retryable", 1, verdict);
     }
