@@ -53,6 +53,10 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [listing-past-tombstones](listing-past-tombstones.md): listing a directory that has lost many names, and encoded pages
 - [spreading-directories](spreading-directories.md): directories that are published from one name
 - [snapshots](snapshots.md): pictures of a subtree, and a `check` in bounded memory
+- [format-levels](format-levels.md): upgrades without a stop, and going back
+- [quotas](quotas.md): sums over subtrees that move, one ledger, and whose history gives way
+- [telling-slow-from-cut-off](telling-slow-from-cut-off.md): when a region may say that the primary is unreachable
+- [one-thread-when-enough](one-thread-when-enough.md): fewer wake-ups, which gained a tenth at most
 
 ## Contents
 
@@ -77,6 +81,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [racks](racks.md): placing blocks so that a rack can fail
 - [small-files-in-batches](small-files-in-batches.md): copying and confirming many short spans in one call
 - [seeks](seeks.md): layouts and pacing for spinning disks
+- [hard-links](hard-links.md): links and copies that move no bytes
 
 ## Clients and the network
 
@@ -114,6 +119,8 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [disk-cache](disk-cache.md): a cache on the compute node's disk
 - [mount-cache](mount-cache.md): names that the kernel may keep, with writes that are never stale
 - [floods](floods.md): keeping the excess in the clients, and fair shares
+- [shared-mappings](shared-mappings.md): when a mapping saves, and whom it keeps out
+- [whole-trees-and-earlier-times](whole-trees-and-earlier-times.md): `chmod -R`, and Python's append and `at=`
 
 ## Testing and measuring
 
@@ -141,6 +148,14 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [where-the-crowds-time-goes](where-the-crowds-time-goes.md): a profile at full size, and what came of it
 - [separate-machines](separate-machines.md): real power cuts, lost packets, and growth with the replica sets
 - [second-review-of-changed-tests](second-review-of-changed-tests.md): the tests that the speed work changed
+- [attacks-tried](attacks-tried.md): every attack, and what it found
+- [auditing-creates-and-promotions](auditing-creates-and-promotions.md): the audit of creates from afar, caches and changes of the primary
+- [third-review-of-changed-tests](third-review-of-changed-tests.md): whether each is as strict as before
+- [two-tests-that-failed-under-load](two-tests-that-failed-under-load.md): their causes
+- [audit-of-release-0.2.0](audit-of-release-0.2.0.md): what the audit found in links, mappings and quotas
+- [packages](packages.md): the Debian package, the wheel, and where the compiler is pinned
+- [measurements/performance](measurements/performance.md): earlier runs on one machine
+- [measurements/scaling](measurements/scaling.md): earlier runs on many
 
 ## The shelved work
 
