@@ -43,9 +43,10 @@ The claim is taken at SQLite's first lock on the index, so it needs no `/proc`, 
 
 - **WAL mode lost a commit**, which my own runs at 10 ms had not shown: [1681](bugs/1681-wal-index-of-a-holder-that-has-gone.md).
 - A worker that opened the file after another had been killed got `ECANCELED` at its close. A living opener now answers for all the pages.
+- **A mapping mixed two versions**, and saved the mix. It had begun in a cut without a claim, and a fault after the heal took one and moved its draft. The audit found that. Only a draft that has no mapping yet moves now.
 - The WAL test hung, on [an old fault of unlocks](bugs/1680-unlock-fails-for-a-relatives-close.md).
-- A claim moved its draft to the newest version only if no page had ever been cached. A process that had mapped privately before then lost its update at an unchecked close. The kernel drops the pages at each `mmap`, so the claim now always moves.
-- I refused a linked file's pages only when they were written back, so that numpy could read one. `memmap(path)[0] = 7` then exited with 0 and saved nothing. It is now refused at the fault.
+- A claim moved its draft to the newest version only if no page had ever been cached. A process that had mapped privately before then lost its update at an unchecked close. The kernel drops the pages at each `mmap`, so a first mapping's claim now moves it anyway.
+- I refused a linked file's pages only when they were written back, so that numpy could read one. `memmap(path)[0] = 7` then exited with 0 and saved nothing. It is now refused at the open, or at the fault if the link came after that.
 - From afar, the workers of a new sparse array each got a draft of their own, and some got `SIGBUS`. It stopped with the commit "Add hard links, and copies that share stored bytes".
   I take the cause from that diff: the client had left the holes out of a new file's length, so the parent's draft followed no known version.
 

@@ -44,6 +44,17 @@ impl Draft {
         self.require_unlinked().await == Err(FsError::Linked.into())
     }
 
+    /// Moves it to the newest version for a first mapping. The kernel has dropped its pages at that `mmap`. One that began
+    /// without a claim has pages of this version, and must stay on it.
+    pub async fn catch_up_unless_mapped(&self) -> Result<()> {
+        let mut work = self.work.lock().await;
+        if self.is_mapped() {
+            Ok(())
+        } else {
+            self.move_to_newest(&mut work, false).await.map(drop)
+        }
+    }
+
     /// Acts for the user who opened it.
     pub fn client(&self) -> Client {
         self.outline.lock().client.clone()

@@ -209,8 +209,7 @@ impl Mappings<'_> {
             return Ok(());
         }
         if let Owner::Mapping(_) = claim.owner {
-            // The kernel has dropped its pages at the `mmap`.
-            return draft.catch_up().await.map(drop);
+            return draft.catch_up_unless_mapped().await;
         }
         let is_own = |it: &Arc<Open>| it.may_be_database && it.process == claim.process;
         let is_indexed = |it: &Arc<Open>| {

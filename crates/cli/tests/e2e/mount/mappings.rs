@@ -245,20 +245,27 @@ fn nobody_is_let_believe_that_it_shares_pages_with_a_holder_that_has_gone() {
 #[test]
 fn a_mapping_reads_in_a_cut_and_is_saved_after_it() {
     let script = r#"
-        write("far/f", b"00"), write("far/g", b"read")
+        write("far/f", b"00"), write("far/g", b"1" * 2_000_000)
         pages = mapped("far/f")
         pages[:1] = b"1"
         tidewater("dev", "cut", "tw", "west")
         with raises(errno.EROFS, errno.ETIMEDOUT):
             pages.flush()
         pages[1:] = b"2"
-        assert mapped("far/g")[:] == b"read"
+        unclaimed = mapped("far/g")
+        assert unclaimed[:1] == b"1"
+        write("b/g", b"2" * 2_000_000)
         tidewater("dev", "heal", "tw")
         def is_saved() -> bool:
             with contextlib.suppress(OSError):
                 return pages.flush() is None
         eventually(is_saved, 300)
         assert read("b/f") == b"12"
+        assert unclaimed[:] == b"1" * 2_000_000
+        unclaimed[:1] = b"3"
+        with raises(errno.ESTALE):
+            unclaimed.flush()
+        assert read("b/g") == b"2" * 2_000_000
     "#;
     Machine::up(TWO_REGIONS, &["b --region east", "far --region west --timeout 10s"])
         .python_with(HELPERS, script);

@@ -3,7 +3,7 @@ python3 -c 'import numpy; numpy.save("a/array.npy", numpy.arange(1000))'
 before=$(cat b/array.npy | md5sum)
 
 ln a/array.npy a/link; echo other > a/other; fails 'not permitted' cp a/other a/array.npy
-ulimit -c 0; fails 'Bus error' bash -c 'python3 -c "$0"; exit $?' 'import numpy; numpy.load("a/array.npy", mmap_mode="r+")[0] = 7'
+fails 'not permitted' python3 -c 'import numpy; numpy.load("a/array.npy", mmap_mode="r+")[0] = 7'
 rm a/link
 fails 'supported' fallocate --punch-hole -l 4096 a/array.npy
 fails 'not supported' setfattr -n trusted.key -v value a/array.npy
