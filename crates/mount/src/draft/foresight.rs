@@ -85,6 +85,24 @@ impl Draft {
             }
             false => Err(Error(libc::EROFS)),
         };
+        self.note_forecast(work, outcome, room_bytes, charge)
+    }
+
+    /// The same before it becomes a copy of `size` shared bytes. Those take no room, but count against quotas.
+    pub(super) async fn foresee_copy(&self, work: &mut Work, dir: DirId, size: u64) -> Result<()> {
+        let charge = Amount { bytes: size, files: (!self.is_listed()).into() };
+        let outcome = self.require_room(dir, 0, charge).await;
+        self.note_forecast(work, outcome, 0, charge)
+    }
+
+    fn note_forecast(
+        &self,
+        work: &mut Work,
+        outcome: Result<()>,
+        room_bytes: u64,
+        charge: Amount,
+    ) -> Result<()> {
+        let is_stream = self.writers.lock().rules.has_streamed();
         work.refused_write = outcome.err().filter(|_| !is_stream).map(|error| RefusedWrite {
             error,
             room_bytes,

@@ -83,6 +83,7 @@ impl Draft {
         self.guard_write(&mut work, thread).await?;
         let admitted = self.writers.lock().written_by(thread, handle);
         require_seen(thread).and(admitted).map_err(|error| self.fail(&mut work, error))?;
+        self.foresee_copy(&mut work, target.dir, range.end).await?;
         if range.start == 0 {
             work.body.begin_copy(Base::found(version, place, found));
         }

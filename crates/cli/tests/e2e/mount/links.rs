@@ -117,6 +117,14 @@ fn copies_store_no_bytes_and_can_be_changed_apart() {
             os.close(fd)
             assert read(f"b/part-{number}") == expected + b"end"
         assert read("b/first") == data
+        os.mkdir("a/limited"), tidewater("quota", "set", "/limited", "--bytes", "1MB")
+        def is_refused():
+            fd = create("a/limited/copy")
+            try: os.copy_file_range(source, fd, len(data), 0)
+            except OSError as error: return error.errno == errno.EDQUOT
+            finally:
+                with contextlib.suppress(OSError): os.close(fd)
+        eventually(is_refused)
         tidewater("check", "--contents")
         "#);
 }
