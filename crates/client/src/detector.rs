@@ -63,9 +63,21 @@ struct Recent {
     /// The slowest answer to a read and to a write, with when each came.
     slowest: [Option<(Duration, Instant)>; 2],
     crowded_at: Option<Instant>,
+    budget: Option<(f32, Instant)>,
 }
 
 impl Detector {
+    /// Adds to the budget of retries, unless that would overdraw it. It drifts to two with a half-life of ten seconds.
+    pub fn credit(&self, amount: f32, now: Instant) -> bool {
+        let budget = &mut self.0.lock().budget;
+        let (left, at) = budget.unwrap_or((2.0, now));
+        let left = 2.0 + (left - 2.0) * 0.5f32.powf((now - at).as_secs_f32() / 10.0) + amount;
+        if left >= 0.0 {
+            *budget = Some((left, now));
+        }
+        left >= 0.0
+    }
+
     pub fn handle_slow_answer(&self, purpose: Purpose, began: Instant, now: Instant) {
         if now - began > self.slowest(purpose, now) {
             self.0.lock().slowest[purpose as usize] = Some((now - began, now));
@@ -82,9 +94,22 @@ impl Detector {
         slowest.filter(|&(_, came)| now - came < MEMORY).map_or(Duration::ZERO, |(took, _)| took)
     }
 
+    fn is_crowded(&self, now: Instant) -> bool {
+        self.0.lock().crowded_at.is_some_and(|at| now - at < MEMORY)
+    }
+
+    /// How long reads wait in a crowd. No node of any kind is suspected before it has had as long, since every
+    /// suspicion costs a crowded cluster dials and repeats.
+    pub fn queueing(&self, now: Instant) -> Duration {
+        match self.is_crowded(now) {
+            true => self.slowest(Purpose::Read, now).min(CROWDED_WRITE),
+            false => Duration::ZERO,
+        }
+    }
+
     /// How long an answer may well take. A quiet client has seen no recent write, and goes by what its reads are told.
     pub fn expected(&self, purpose: Purpose, now: Instant) -> Duration {
-        let is_crowded = self.0.lock().crowded_at.is_some_and(|at| now - at < MEMORY);
+        let is_crowded = self.is_crowded(now);
         let least = (is_crowded && purpose == Purpose::Write).then_some(CROWDED_WRITE);
         self.slowest(purpose, now).max(least.unwrap_or_default())
     }

@@ -28,6 +28,11 @@ pub(crate) async fn until_better_node(
     began: Instant,
 ) {
     let slowest = shared.detector.slowest(purpose, began);
+    let slowest = if tidewater_net::on('c') {
+        slowest.max(shared.detector.slowest(Purpose::Read, began))
+    } else {
+        slowest
+    };
     sleep_until(began + if purpose == Purpose::Read { 2 * slowest } else { slowest }).await;
     let is_better = match (purpose, route.leading) {
         (Purpose::Read, _) => is_silent_beside_standby(shared, group, route, began).await,

@@ -69,6 +69,8 @@ pub(super) struct Patience {
     /// A write is given up once its node has been silent for this long. That wastes the span's other
     /// blocks, so it takes more to decide than a hedge does.
     pub write_silence: Duration,
+    /// What every wait gets on top, because the cluster is crowded.
+    pub queueing: Duration,
     /// No call is waited for longer than this, unless it is the network that holds it up.
     pub call: Duration,
     /// A span of which a block is missing is given up after this long, if only late disks could still give it.
@@ -76,10 +78,21 @@ pub(super) struct Patience {
 }
 
 impl Patience {
+    pub fn allow_for(&mut self, queueing: Duration) {
+        if !tidewater_net::on('a') {
+            return;
+        }
+        self.queueing = queueing;
+        self.min_hedge += queueing;
+        self.read_silence += queueing;
+        self.write_silence += queueing;
+    }
+
     const OF_A_USER: Patience = Patience {
         min_hedge: Duration::from_millis(20),
         read_silence: crate::detector::SILENCE_LIMIT,
         write_silence: Duration::from_secs(1),
+        queueing: Duration::ZERO,
         call: Duration::from_secs(15),
         after_missing: Duration::MAX,
     };
@@ -88,6 +101,7 @@ impl Patience {
         min_hedge: Duration::from_secs(5),
         read_silence: Duration::from_secs(1),
         write_silence: Duration::from_secs(2),
+        queueing: Duration::ZERO,
         call: Duration::from_secs(60),
         after_missing: Duration::MAX,
     };

@@ -60,6 +60,7 @@ impl Client {
         let (contents, deadline) = (&self.shared.contents, deadline_after(self.timeout));
         let (io, progress) = contents.io.watched();
         let (mut io, mut left_behind) = (io.with_key(key), Vec::new());
+        io.patience.allow_for(self.shared.detector.queueing(Instant::now()));
         io.relay = Some(contents.relay.clone());
         // A span leaves a stalled node only once, or a cluster that is overloaded would get it again and again.
         let (mut retry, mut may_leave) = (self.retry(Purpose::Read, deadline), true);

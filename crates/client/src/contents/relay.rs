@@ -99,7 +99,7 @@ impl BlockIo {
         };
         let setback = tokio::select! {
             biased;
-            answer = timeout(PATIENCE, calling) => match answer {
+            answer = timeout(PATIENCE + self.patience.queueing, calling) => match answer {
                 Ok(Ok((Relayed::Failed, _)) | Err(_)) | Err(_) => Relayed::Failed,
                 Ok(Ok((relayed, _))) => return relayed,
             },

@@ -62,6 +62,7 @@ impl StoredFile {
         let mut retry = self.client.retry(Purpose::Read, deadline);
         let unreadable = Error::RetryLater(RpcError::Unreadable);
         let (mut io, progress) = self.client.shared.contents.io.watched();
+        io.patience.allow_for(self.client.shared.detector.queueing(tokio::time::Instant::now()));
         io.slice = self.slice.as_ref().map(|(key, _)| key.clone());
         // Only the first round goes by the relay, whose word that a block is missing or damaged proves nothing.
         io.relay = self.slice.is_none().then(|| self.client.shared.contents.relay.clone());

@@ -34,6 +34,13 @@ const REST_IF_BLOCKED: Duration = Duration::from_secs(30);
 const BUSY_COUNTS_FOR: Duration = Duration::from_secs(3);
 const BUSY_PATIENCE: Duration = Duration::from_millis(700);
 
+/// A client that had heard nothing for this long before its call has that patience before it pings. It is likely one of a crowd,
+/// whose pings would be more packets than its calls: 3,000 a second to 1,200 in `simulated/overload.rs`.
+const QUIET: Duration = Duration::from_millis(100);
+
+/// A call that has been held or queued gets no early repeat, so it need not be looked at any sooner.
+const CROWDED_TIMEOUT: Duration = Duration::from_millis(100);
+
 /// A queue in the network shows only in a late pong, which counts in the same way until a timely one comes. This outlasts
 /// the rests of a quiet client.
 const LATE_PONG_COUNTS_FOR: Duration = Duration::from_secs(10);
@@ -185,7 +192,7 @@ impl Link {
                 }
                 Some(Event::Held) => continue,
                 Some(Event::Sent(sent)) => {
-                    (schedule, last_sent) = (Schedule::new(open.timeout), sent)
+                    (schedule, last_sent) = (Schedule::new(open.timeout.max(CROWDED_TIMEOUT)), sent)
                 }
                 None => {
                     let signs = self.signs_of_life(channel, &schedule, last_sent)?;
@@ -209,7 +216,7 @@ impl Link {
                     self.state.lock().repeats += u64::from(is_repeated);
                 }
             }
-            timer.as_mut().reset(Instant::now() + schedule.next_wait());
+            timer.as_mut().reset(Instant::now().max(last_sent) + schedule.next_wait());
         }
     }
 
@@ -235,7 +242,7 @@ impl Link {
         if state.down.is_some() {
             return None;
         }
-        let late_pong = state.lag.late_pong(Duration::ZERO);
+        let late_pong = state.lag.late_pong(Duration::ZERO).max(channel.slow_answer());
         let is_busy = busy_until.is_some_and(|until| now < until + BUSY_COUNTS_FOR)
             || late_pong.is_some_and(|came| now < came + LATE_PONG_COUNTS_FOR);
         if is_busy && schedule.age() < BUSY_PATIENCE {
@@ -250,7 +257,13 @@ impl Link {
         }
         if schedule.is_late() {
             let silence = heard.map_or(Duration::MAX, |heard| now - heard).min(schedule.age());
-            if silence >= PING_INTERVAL && state.lag.is_ping_due(now) && !self.is_backed_up() {
+            if crate::on('k')
+                && state.silent_since.is_none()
+                && heard.is_some_and(|it| it + QUIET <= last_sent)
+            {
+                state.spares_pings_until = Some(last_sent + BUSY_PATIENCE);
+            }
+            if silence >= PING_INTERVAL && state.is_ping_due(now) && !self.is_backed_up() {
                 self.ping(&mut state, now);
             }
             state.silent_since = Some(state.silent_since.unwrap_or(now).min(now - silence));

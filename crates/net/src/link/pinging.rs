@@ -30,6 +30,18 @@ const NEAR_SILENCE: Duration = Duration::from_secs(6);
 /// only add to the congestion.
 const LAGS_OF_SILENCE: u32 = 40;
 
+impl State {
+    pub(super) fn is_ping_due(&self, now: Instant) -> bool {
+        let is_spared = self.calls.is_empty() && self.spares_pings_until > Some(now);
+        self.lag.is_ping_due(now) && !is_spared && !self.is_known_busy(now)
+    }
+
+    fn is_known_busy(&self, now: Instant) -> bool {
+        let busy_until = self.channel().and_then(|it| it.busy_until()).filter(|_| crate::on('b'));
+        busy_until.is_some_and(|it| now < it + PING_INTERVAL / 2)
+    }
+}
+
 impl Link {
     /// Pings the server while anything is outstanding, and returns if it stops answering.
     pub(super) async fn until_silent(&self) {
@@ -41,14 +53,15 @@ impl Link {
             sleep(PING_INTERVAL).await;
             let max_silence = self.consult_witness();
             let (mut state, now) = (self.state.lock(), Instant::now());
-            let is_alive = replace(&mut heard, state.heard) < state.heard;
+            let is_alive =
+                replace(&mut heard, state.heard) < state.heard || state.is_known_busy(now);
             silence = if is_alive { Duration::ZERO } else { silence + PING_INTERVAL };
             let max_silence = if state.is_near { NEAR_SILENCE } else { max_silence };
             if silence >= max_silence + LAGS_OF_SILENCE * state.lag.get(now) {
                 return;
             }
             self.outbox.set_gap(state.lag.gap(now));
-            if state.is_waiting() && state.lag.is_ping_due(now) && !self.is_backed_up() {
+            if state.is_waiting() && state.is_ping_due(now) && !self.is_backed_up() {
                 self.ping(&mut state, now);
             }
         }
