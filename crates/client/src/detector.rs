@@ -25,7 +25,7 @@ pub(crate) const SILENCE_LIMIT: Duration = Duration::from_millis(300);
 const LAGS_OF_SILENCE: u32 = 10;
 
 /// However slow other answers have been, they excuse no longer a silence than this.
-const MAX_USUAL_SILENCE: Duration = Duration::from_secs(1);
+pub(crate) const MAX_USUAL_SILENCE: Duration = Duration::from_secs(1);
 
 /// For how long a slow answer, or word of a crowd, makes a client more patient. A guess.
 const MEMORY: Duration = Duration::from_secs(10);
@@ -63,21 +63,9 @@ struct Recent {
     /// The slowest answer to a read and to a write, with when each came.
     slowest: [Option<(Duration, Instant)>; 2],
     crowded_at: Option<Instant>,
-    budget: Option<(f32, Instant)>,
 }
 
 impl Detector {
-    /// Adds to the budget of retries, unless that would overdraw it. It drifts to two with a half-life of ten seconds.
-    pub fn credit(&self, amount: f32, now: Instant) -> bool {
-        let budget = &mut self.0.lock().budget;
-        let (left, at) = budget.unwrap_or((2.0, now));
-        let left = 2.0 + (left - 2.0) * 0.5f32.powf((now - at).as_secs_f32() / 10.0) + amount;
-        if left >= 0.0 {
-            *budget = Some((left, now));
-        }
-        left >= 0.0
-    }
-
     pub fn handle_slow_answer(&self, purpose: Purpose, began: Instant, now: Instant) {
         if now - began > self.slowest(purpose, now) {
             self.0.lock().slowest[purpose as usize] = Some((now - began, now));

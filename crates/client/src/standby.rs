@@ -27,12 +27,8 @@ pub(crate) async fn until_better_node(
     route: &Route,
     began: Instant,
 ) {
-    let slowest = shared.detector.slowest(purpose, began);
-    let slowest = if tidewater_net::on('c') {
-        slowest.max(shared.detector.slowest(Purpose::Read, began))
-    } else {
-        slowest
-    };
+    let slowest = [purpose, Purpose::Read].map(|it| shared.detector.slowest(it, began));
+    let slowest = slowest[0].max(slowest[1]);
     sleep_until(began + if purpose == Purpose::Read { 2 * slowest } else { slowest }).await;
     let is_better = match (purpose, route.leading) {
         (Purpose::Read, _) => is_silent_beside_standby(shared, group, route, began).await,

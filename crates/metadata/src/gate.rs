@@ -105,11 +105,7 @@ impl State {
     fn begin_period(&mut self, ends: Instant) {
         self.limit = match self.stragglers {
             0 => self.limit.filter(|_| self.has_deferred).map(|it| it.max(2 * self.finished)),
-            _ => Some(self.finished.max(if tidewater_net::on('w') {
-                8 * MIN_LIMIT
-            } else {
-                MIN_LIMIT
-            })),
+            _ => Some(self.finished.max(MIN_LIMIT)),
         };
         (self.period, self.period_ends) = (self.period + 1, ends);
         (self.stragglers, self.finished, self.has_deferred) = (self.open, 0, false);

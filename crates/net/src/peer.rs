@@ -253,6 +253,10 @@ impl Peer {
                 {
                     return Ok((read_reply(answer)?.0, Some(news)));
                 }
+                // The server has probably restarted, and its whole crowd must not dial it at once.
+                if channel.was_refused() && !self.is_connected() {
+                    return Err(RpcError::Unreachable);
+                }
             }
             Some(Way::ConnectionUntilOpen) => drop(self.open_channel()),
             Some(Way::Connection) | None => {}
@@ -266,8 +270,11 @@ impl Peer {
 
     /// Gets ready for [`Peer::call_cheaply`] now, and not after the first few reads.
     pub async fn prepare_datagrams(&self) {
-        if let Way::ConnectionUntilOpen = self.link.way_for_read(true) {
-            _ = self.open_channel().await;
+        match self.link.way_for_read(true) {
+            Way::ConnectionUntilOpen => _ = self.open_channel().await,
+            // A server that has restarted refuses the ticket, so the next call of this gets a new one.
+            Way::Datagram(channel) if !self.is_connected() => _ = self.link.probe(&channel).await,
+            Way::Datagram(_) | Way::Connection => {}
         }
     }
 

@@ -79,9 +79,6 @@ pub(super) struct Patience {
 
 impl Patience {
     pub fn allow_for(&mut self, queueing: Duration) {
-        if !tidewater_net::on('a') {
-            return;
-        }
         self.queueing = queueing;
         self.min_hedge += queueing;
         self.read_silence += queueing;

@@ -122,7 +122,7 @@ impl Link {
             }
         };
         sleep(rest).await;
-        self.state.lock().datagrams = Datagrams::default();
+        self.state.lock().datagrams = Datagrams::Unused { reads: READS_BEFORE_TICKET - 1 };
     }
 
     async fn open_channel(&self) -> Result<Option<(Arc<Channel>, Instant)>, RpcError> {
@@ -134,14 +134,19 @@ impl Link {
         Ok(channel.ok().map(|channel| (channel, renew_at)))
     }
 
+    /// Whether datagrams get through.
+    pub async fn probe(&self, channel: &Channel) -> bool {
+        // The probe has no method, so the server declines it.
+        let (heard, probe) = (channel.heard(), Frame::empty(FrameKind::Call, 0));
+        Box::pin(self.call_by_datagram(channel, &probe, 0)).await;
+        channel.heard() != heard
+    }
+
     /// Lets reads use the channel whenever a probe has come back. Never returns.
     async fn keep_open(&self, channel: &Arc<Channel>, opening: oneshot::Sender<()>) {
         let (mut opening, mut rest) = (Some(opening), REST);
         loop {
-            // The probe has no method, so the server declines it.
-            let (heard, probe) = (channel.heard(), Frame::empty(FrameKind::Call, 0));
-            Box::pin(self.call_by_datagram(channel, &probe, 0)).await;
-            if channel.heard() == heard {
+            if !self.probe(channel).await {
                 drop(opening.take());
                 sleep(rest).await;
                 rest = (2 * rest).min(REST_IF_BLOCKED / 2);
@@ -242,7 +247,7 @@ impl Link {
         if state.down.is_some() {
             return None;
         }
-        let late_pong = state.lag.late_pong(Duration::ZERO).max(channel.slow_answer());
+        let late_pong = state.lag.late_pong(Duration::ZERO);
         let is_busy = busy_until.is_some_and(|until| now < until + BUSY_COUNTS_FOR)
             || late_pong.is_some_and(|came| now < came + LATE_PONG_COUNTS_FOR);
         if is_busy && schedule.age() < BUSY_PATIENCE {
@@ -257,10 +262,9 @@ impl Link {
         }
         if schedule.is_late() {
             let silence = heard.map_or(Duration::MAX, |heard| now - heard).min(schedule.age());
-            if crate::on('k')
-                && state.silent_since.is_none()
-                && heard.is_some_and(|it| it + QUIET <= last_sent)
-            {
+            // If no datagram has come since the last time, only a ping can show a firewall.
+            let has_worked = answered.map(|it| it + BUSY_PATIENCE) > state.spares_pings_until;
+            if has_worked && heard.is_some_and(|it| it + QUIET <= last_sent) {
                 state.spares_pings_until = Some(last_sent + BUSY_PATIENCE);
             }
             if silence >= PING_INTERVAL && state.is_ping_due(now) && !self.is_backed_up() {

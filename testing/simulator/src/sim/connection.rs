@@ -42,7 +42,6 @@ pub async fn connect(dialer: Arc<Process>, address: &str) -> Result<Connection, 
     let (handshake, accepted) = oneshot::channel();
     travel(here, there).await;
     for _ in 0..DIAL_BATCHES {
-        super::network::count(here, there, "dial".into());
         let queued = here.world().network().queue_for(here, there).await;
         if !queued.is_zero() {
             sleep(queued).await;
@@ -147,12 +146,6 @@ impl FrameSender for Sending {
             if bytes > STRETCH_BYTES {
                 self.squeeze_through(bytes).await;
             }
-            let kind =
-                frames.first().map(|it| match tidewater_protocol::Method::from_number(it.method) {
-                    Some(method) if it.kind != FrameKind::RpcError => format!("{method:?}"),
-                    _ => format!("{:?}", it.kind),
-                });
-            super::network::count(from, &self.to, kind.unwrap_or_default());
             let queued = world.network().queue_for(from, &self.to).await;
             let mut arrival = Instant::now() + queued + Network::latency(from, &self.to);
             let mut result = Ok(());

@@ -61,7 +61,6 @@ impl Socket {
                 _ => {}
             }
         }
-        super::network::count(from, to, "udp".into());
         let Some(queued) = world.network().try_to_queue(from, to) else { return };
         let source = SocketAddr::new(address_of(from), self.port);
         for copy in 1..=copies {

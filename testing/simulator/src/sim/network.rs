@@ -133,7 +133,6 @@ impl Network {
                 return wait;
             }
             sleep(pause).await;
-            count(from, to, "retx".into());
             pause *= 2;
         }
     }
@@ -253,32 +252,4 @@ impl fmt::Display for Side {
             Side::Rest => f.write_str("all others"),
         }
     }
-}
-
-thread_local! {
-    static COUNTS: std::cell::RefCell<(u64, BTreeMap<String, u32>)> = Default::default();
-}
-
-/// Prints each second what has been sent to metadata nodes.
-pub(super) fn count(from: &Machine, to: &Machine, kind: String) {
-    if std::env::var_os("COUNT").is_none()
-        || !["east-1", "east-2", "east-3"].contains(&&**to.name())
-    {
-        return;
-    }
-    COUNTS.with_borrow_mut(|(second, counts)| {
-        if std::mem::replace(second, to.world().now().as_secs()) != *second {
-            let mut counts = std::mem::take(counts);
-            counts.retain(|_, count| *count >= 40);
-            if !to.world().network().troubles(from, to).is_empty() {
-                println!(
-                    "{second} {}",
-                    format!("{counts:?}").replace(['"', ','], "").replace(": ", "=")
-                );
-            }
-        }
-        let side = if from.name().contains("client") { "c" } else { "n" };
-        *counts.entry(format!("{side}.{kind}")).or_default() += 1;
-        *counts.entry(format!("#{}", to.index())).or_default() += 1;
-    });
 }
