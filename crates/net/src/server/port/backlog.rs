@@ -45,6 +45,8 @@ struct Line<P> {
     packets: VecDeque<(Instant, u32, P)>,
     /// How many of the first have been acknowledged.
     acknowledged: usize,
+    /// How many turns it must let pass. Each call takes one, or a flood's full packets would get ten times their share.
+    debt: u32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -69,8 +71,11 @@ impl<P> Backlog<P> {
         if self.lines.get(&uid).map_or(1, |it| it.packets.len()) * self.lines.len() >= MAX_PACKETS {
             return;
         }
-        let line =
-            self.lines.entry(uid).or_insert(Line { packets: VecDeque::new(), acknowledged: 0 });
+        let line = self.lines.entry(uid).or_insert(Line {
+            packets: VecDeque::new(),
+            acknowledged: 0,
+            debt: 0,
+        });
         if line.packets.is_empty() {
             self.turns.push_back(uid);
         }
@@ -78,9 +83,17 @@ impl<P> Backlog<P> {
     }
 
     pub fn pop(&mut self, now: Instant) -> Option<(P, Verdict)> {
-        let uid = self.turns.pop_front()?;
-        let line = self.lines.get_mut(&uid).expect("each turn is a line's");
+        let (uid, line) = loop {
+            let uid = self.turns.pop_front()?;
+            let line = self.lines.get_mut(&uid).expect("each turn is a line's");
+            if line.debt == 0 || self.turns.is_empty() {
+                break (uid, line);
+            }
+            line.debt -= 1;
+            self.turns.push_back(uid);
+        };
         let (came, calls, packet) = line.packets.pop_front().expect("no line is empty");
+        line.debt = calls.saturating_sub(1);
         line.acknowledged = line.acknowledged.saturating_sub(1);
         match line.packets.is_empty() {
             true => drop(self.lines.remove(&uid)),
@@ -128,6 +141,14 @@ mod tests {
         let order = Vec::from_iter(std::iter::from_fn(|| Some(backlog.pop(now)?.0)));
         assert_eq!(order, [1, 2, 3, 1, 2, 1, 1]);
         assert!(backlog.is_empty() && backlog.lines.is_empty());
+    }
+
+    #[test]
+    fn full_packets_get_their_user_no_more_calls() {
+        let (mut backlog, now) = (Backlog::default(), Instant::now());
+        [3, 3, 1, 1, 1, 1].into_iter().for_each(|calls| backlog.push(calls, now, calls, calls));
+        let order = Vec::from_iter(std::iter::from_fn(|| Some(backlog.pop(now)?.0)));
+        assert_eq!(order, [3, 1, 1, 1, 3, 1]);
     }
 
     #[test]
