@@ -264,7 +264,7 @@ impl Link {
             let silence = heard.map_or(Duration::MAX, |heard| now - heard).min(schedule.age());
             // If no datagram has come since the last time, only a ping can show a firewall.
             let has_worked = answered.map(|it| it + BUSY_PATIENCE) > state.spares_pings_until;
-            if has_worked && heard.is_some_and(|it| it + QUIET <= last_sent) {
+            if crate::on('k') && has_worked && heard.is_some_and(|it| it + QUIET <= last_sent) {
                 state.spares_pings_until = Some(last_sent + BUSY_PATIENCE);
             }
             if silence >= PING_INTERVAL && state.is_ping_due(now) && !self.is_backed_up() {

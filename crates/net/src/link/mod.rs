@@ -184,7 +184,8 @@ impl Link {
     pub fn silent_since(&self) -> Option<Instant> {
         let state = self.state.lock();
         let since = Some(state.silent_since?).max(state.channel().and_then(Channel::heard));
-        let since = since.max(state.channel().and_then(Channel::busy_until));
+        let since =
+            since.max(state.channel().and_then(Channel::busy_until).filter(|_| crate::on('a')));
         drop(state);
         since.max(self.witnessed())
     }

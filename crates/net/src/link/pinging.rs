@@ -38,7 +38,7 @@ impl State {
 
     /// A server that has just said that it is crowded, or how long a call will queue, has shown that it lives.
     fn is_known_busy(&self, now: Instant) -> bool {
-        let busy_until = self.channel().and_then(|it| it.busy_until());
+        let busy_until = self.channel().and_then(|it| it.busy_until()).filter(|_| crate::on('a'));
         busy_until.is_some_and(|it| now < it + PING_INTERVAL / 2)
     }
 }
