@@ -89,7 +89,7 @@ impl Detector {
     /// How long reads wait in a crowd. No node of any kind is suspected before it has had as long, since every
     /// suspicion costs a crowded cluster dials and repeats.
     pub fn queueing(&self, now: Instant) -> Duration {
-        match self.is_crowded(now) && tidewater_net::on('a') {
+        match self.is_crowded(now) {
             true => self.slowest(Purpose::Read, now).min(CROWDED_WRITE),
             false => Duration::ZERO,
         }

@@ -28,7 +28,7 @@ pub(crate) async fn until_better_node(
     began: Instant,
 ) {
     let slowest = [purpose, Purpose::Read].map(|it| shared.detector.slowest(it, began));
-    let slowest = slowest[0].max(slowest[usize::from(tidewater_net::on('a'))]);
+    let slowest = slowest[0].max(slowest[1]);
     sleep_until(began + if purpose == Purpose::Read { 2 * slowest } else { slowest }).await;
     let is_better = match (purpose, route.leading) {
         (Purpose::Read, _) => is_silent_beside_standby(shared, group, route, began).await,

@@ -254,7 +254,7 @@ impl Peer {
                     return Ok((read_reply(answer)?.0, Some(news)));
                 }
                 // The server has probably restarted, and its whole crowd must not dial it at once.
-                if crate::on('r') && channel.was_refused() && !self.is_connected() {
+                if channel.was_refused() && !self.is_connected() {
                     return Err(RpcError::Unreachable);
                 }
             }

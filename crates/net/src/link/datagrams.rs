@@ -34,10 +34,6 @@ const REST_IF_BLOCKED: Duration = Duration::from_secs(30);
 const BUSY_COUNTS_FOR: Duration = Duration::from_secs(3);
 const BUSY_PATIENCE: Duration = Duration::from_millis(700);
 
-/// A client that had heard nothing for this long before its call has that patience before it pings. It is likely one of a crowd,
-/// whose pings would be more packets than its calls: 3,000 a second to 1,200 in `simulated/overload.rs`.
-const QUIET: Duration = Duration::from_millis(100);
-
 /// A call that has been held or queued gets no early repeat, so it need not be looked at any sooner.
 const CROWDED_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -262,11 +258,6 @@ impl Link {
         }
         if schedule.is_late() {
             let silence = heard.map_or(Duration::MAX, |heard| now - heard).min(schedule.age());
-            // If no datagram has come since the last time, only a ping can show a firewall.
-            let has_worked = answered.map(|it| it + BUSY_PATIENCE) > state.spares_pings_until;
-            if crate::on('k') && has_worked && heard.is_some_and(|it| it + QUIET <= last_sent) {
-                state.spares_pings_until = Some(last_sent + BUSY_PATIENCE);
-            }
             if silence >= PING_INTERVAL && state.is_ping_due(now) && !self.is_backed_up() {
                 self.ping(&mut state, now);
             }

@@ -95,8 +95,6 @@ struct State {
     is_connected: bool,
     /// When the oldest thing was sent that no sign of life has followed.
     silent_since: Option<Instant>,
-    /// Until when a late datagram is no reason for a ping.
-    spares_pings_until: Option<Instant>,
     /// Counts signs of life.
     heard: u64,
     /// How many connections have broken since the last of them.
@@ -184,8 +182,7 @@ impl Link {
     pub fn silent_since(&self) -> Option<Instant> {
         let state = self.state.lock();
         let since = Some(state.silent_since?).max(state.channel().and_then(Channel::heard));
-        let since =
-            since.max(state.channel().and_then(Channel::busy_until).filter(|_| crate::on('a')));
+        let since = since.max(state.channel().and_then(Channel::busy_until));
         drop(state);
         since.max(self.witnessed())
     }

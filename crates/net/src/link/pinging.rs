@@ -32,13 +32,12 @@ const LAGS_OF_SILENCE: u32 = 40;
 
 impl State {
     pub(super) fn is_ping_due(&self, now: Instant) -> bool {
-        let is_spared = self.calls.is_empty() && self.spares_pings_until > Some(now);
-        self.lag.is_ping_due(now) && !is_spared && !self.is_known_busy(now)
+        self.lag.is_ping_due(now) && !self.is_known_busy(now)
     }
 
     /// A server that has just said that it is crowded, or how long a call will queue, has shown that it lives.
     fn is_known_busy(&self, now: Instant) -> bool {
-        let busy_until = self.channel().and_then(|it| it.busy_until()).filter(|_| crate::on('a'));
+        let busy_until = self.channel().and_then(|it| it.busy_until());
         busy_until.is_some_and(|it| now < it + PING_INTERVAL / 2)
     }
 }

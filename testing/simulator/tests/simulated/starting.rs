@@ -89,7 +89,7 @@ fn a_stall_of_a_whole_set_makes_no_client_dial() {
 }
 
 #[test]
-fn the_clients_of_a_node_that_has_restarted_come_back_little_by_little() {
+fn no_read_dials_a_node_that_has_restarted_and_all_its_clients_come_back() {
     check(0..2, shape(), async |cluster| {
         let (clients, node) =
             (readers(cluster, 90).await?, &cluster.nodes(WEST, NodeKind::Meta)[0]);

@@ -86,7 +86,7 @@ impl<P> Backlog<P> {
         let (uid, line) = loop {
             let uid = self.turns.pop_front()?;
             let line = self.lines.get_mut(&uid).expect("each turn is a line's");
-            if !crate::on('m') || line.debt == 0 || self.turns.is_empty() {
+            if line.debt == 0 || self.turns.is_empty() {
                 break (uid, line);
             }
             line.debt -= 1;
@@ -100,9 +100,7 @@ impl<P> Backlog<P> {
             false => self.turns.push_back(uid),
         }
         let verdict = match now - came {
-            waited if waited < if crate::on('n') { MAX_WAIT } else { SILENT_WAIT } => {
-                Verdict::Serve { is_crowded: waited >= CROWDED_WAIT }
-            }
+            waited if waited < MAX_WAIT => Verdict::Serve { is_crowded: waited >= CROWDED_WAIT },
             _ => Verdict::Defer(self.book_return(uid, calls, now)),
         };
         Some((packet, verdict))
@@ -115,7 +113,7 @@ impl<P> Backlog<P> {
         mut limit: usize,
         mut take: impl FnMut(&P, Duration),
     ) {
-        for uid in self.turns.iter().filter(|_| crate::on('n')) {
+        for uid in &self.turns {
             let line = self.lines.get_mut(uid).expect("each turn is a line's");
             let silent = line.packets.range(line.acknowledged..).take(limit);
             for (.., packet) in silent.take_while(|(came, ..)| now - *came >= SILENT_WAIT) {

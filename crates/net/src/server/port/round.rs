@@ -372,11 +372,7 @@ impl<F: FastPath> Round<F> {
             unsealed.take_if(|it| !it.is(to)).inspect(|it| self.outgoing.seal(it));
             let (waited, reply) =
                 (self.now - *began, self.outgoing.reply(to, arrival.id, arrival.is_repeat));
-            let waited = if to.is_crowded && crate::on('a') {
-                waited / CROWDED_PATIENCE_FACTOR
-            } else {
-                waited
-            };
+            let waited = if to.is_crowded { waited / CROWDED_PATIENCE_FACTOR } else { waited };
             let is_costly = || Method::from_number(arrival.method).is_some_and(Method::is_costly);
             let polled = match self.intake.has_had_its_share(to.uid) && is_costly() {
                 true => Ok(Progress::LeftToHandler),
