@@ -19,7 +19,10 @@ An open loop at three times the peak leaves two seconds of backlog for each of i
 | s | While most of a set is in trouble, reads keep to the nodes that they have tickets for |
 | r | A read whose ticket is refused goes to the standby, and does not dial |
 
-They are in "Experiment: switches for the handling of floods, and counts of packets by kind" and "Experiment: a switch for each change against floods".
+**All but n are in the product.** Together with m, a round acknowledged up to 192 full packets, and the light user of `simulated/floods.rs` waited 20 ms behind one, which failed the test.
+Counting that limit in calls should mend it, and was not tried. The last commit with n is "Keep the changes against floods that helped, and record them all".
+
+The switches are in "Experiment: switches for the handling of floods, and counts of packets by kind" and "Experiment: a switch for each change against floods".
 
 ## On real processes
 
@@ -36,8 +39,8 @@ Five times the base rate for 7 s, on 3 + 5 cores of a machine whose others were 
 | and at least 1,024 writes open, not 128 | 84,000 | 31,000 |
 | **That last at full size**, 90,000 a second and three times that | | **339,000, against 119,000** |
 | 5,000 clients, 18,000 a second, unoptimized: before | 55,000 | 65,000 |
-| a, m, s | 67,000 | 68,000 |
-| **a, m, n, s** | 73,000 | 25,000 |
+| **a, m, s** | 67,000 | 68,000 |
+| a, m, n, s | 73,000 | 25,000 |
 
 **We were wrong that a client had one packet under way.** A packet's calls are answered in several, above all in the primary, and each of those let out another. Deferring had hidden that.
 We take it for why n failed alone and at full size, and m mends it. **The final code has not been run at full size.**
@@ -59,7 +62,7 @@ A collapse begins with dials, and is kept up by 2,000 to 3,000 pings a second fo
 | and s, and a quiet client pings only after 700 ms | 0, **54**, 0, 27, 0, 0 |
 | and r, and clients return to a node over 30 s | 28, 26, 26, 0, 43, 0, 34, 29, 28 |
 | A later build: none of the switches | 38, 39, 0, 34 |
-| **a, m, n, s, r** | 32, 32, 32, 34 |
+| a, m, n, s, r | 32, 32, 32, 34 |
 | and the later pings | 33, 32, 35, 35 |
 
 So it still collapses once, but had no second collapse on four seeds. We had expected most from the slow return and the later pings, and kept neither.

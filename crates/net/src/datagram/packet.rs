@@ -161,8 +161,6 @@ pub enum RecordKind {
     Declined = 4,
     /// Its message is a `u16` of milliseconds.
     Deferred = 5,
-    /// Likewise.
-    Queued = 6,
 }
 
 pub struct Record<'a> {
@@ -194,12 +192,10 @@ impl<'a> Record<'a> {
     /// A kind that only a later release knows sends the caller to its connection.
     pub fn answer(self) -> Answer<'a> {
         let Record { id, kind, method: class, message } = self;
-        let time = |ms| Duration::from_millis(u16::from_le_bytes(ms).into());
         let outcome = match message {
             &[low, high] if kind == RecordKind::Deferred as u8 => {
-                Outcome::Deferred(time([low, high]))
+                Outcome::Deferred(Duration::from_millis(u16::from_le_bytes([low, high]).into()))
             }
-            &[low, high] if kind == RecordKind::Queued as u8 => Outcome::Queued(time([low, high])),
             _ if kind == RecordKind::Reply as u8 => Outcome::Reply(message),
             _ if kind == RecordKind::Failure as u8 => Outcome::Failure { class, message },
             _ => Outcome::Declined,
@@ -271,6 +267,4 @@ pub enum Outcome<'a> {
     Declined,
     /// The server has had no time for the call. Its user is to send nothing for this long, and then repeat it.
     Deferred(Duration),
-    /// The server has the call, and expects to answer it within this time. Its user is to send nothing until it has.
-    Queued(Duration),
 }

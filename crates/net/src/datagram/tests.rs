@@ -25,7 +25,7 @@ tidewater_formats::pin!(Wire: |samples| {
     NEWS.write(&mut news);
     assert_eq!(news.len(), NEWS_BYTES);
     samples.bytes("news in a datagram", news);
-    for kind in [RecordKind::Call, RecordKind::Reply, RecordKind::Failure, RecordKind::Declined, RecordKind::Deferred, RecordKind::Queued] {
+    for kind in [RecordKind::Call, RecordKind::Reply, RecordKind::Failure, RecordKind::Declined, RecordKind::Deferred] {
         samples.bytes(&format!("record of kind {}", kind as u8), Record::head(1, kind, 2, 3));
     }
     for kind in [PacketKind::Call, PacketKind::Reply] {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// A packet that is lost, or has only slow calls, holds up the next for this long. It is well above the time that a
-/// server takes to acknowledge one.
+/// server lets a packet queue.
 const MAX_HOLD: Duration = Duration::from_millis(250);
 
 /// A window that has not been used for this long is forgotten. A guess.
@@ -57,12 +57,6 @@ impl Windows {
     pub fn handle_deferral(&mut self, uid: u32, until: Instant) {
         self.0.retain(|it| it.uid != uid);
         self.0.push(Window { uid, opens_at: until, is_deferred: true });
-    }
-
-    /// The packet under way should be answered by `until`.
-    pub fn handle_queued(&mut self, uid: u32, until: Instant) {
-        self.0.retain(|it| it.uid != uid);
-        self.0.push(Window { uid, opens_at: until + MAX_HOLD, is_deferred: false });
     }
 
     pub fn narrow(&mut self, uid: u32, now: Instant) {

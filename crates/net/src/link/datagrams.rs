@@ -34,7 +34,7 @@ const REST_IF_BLOCKED: Duration = Duration::from_secs(30);
 const BUSY_COUNTS_FOR: Duration = Duration::from_secs(3);
 const BUSY_PATIENCE: Duration = Duration::from_millis(700);
 
-/// A call that has been held or queued gets no early repeat, so it need not be looked at any sooner.
+/// A call that has been held gets no early repeat, so it need not be looked at any sooner.
 const CROWDED_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A queue in the network shows only in a late pong, which counts in the same way until a timely one comes. This outlasts
@@ -217,7 +217,7 @@ impl Link {
                     self.state.lock().repeats += u64::from(is_repeated);
                 }
             }
-            timer.as_mut().reset(Instant::now().max(last_sent) + schedule.next_wait());
+            timer.as_mut().reset(Instant::now() + schedule.next_wait());
         }
     }
 

@@ -35,7 +35,7 @@ impl State {
         self.lag.is_ping_due(now) && !self.is_known_busy(now)
     }
 
-    /// A server that has just said that it is crowded, or how long a call will queue, has shown that it lives.
+    /// A server that has just said that it is crowded, or when to come back, has shown that it lives.
     fn is_known_busy(&self, now: Instant) -> bool {
         let busy_until = self.channel().and_then(|it| it.busy_until());
         busy_until.is_some_and(|it| now < it + PING_INTERVAL / 2)

@@ -52,7 +52,6 @@ impl PortCaller {
                     Outcome::Reply(message) => result = Some(Ok(decode(message))),
                     Outcome::Failure { message, .. } => result = Some(Err(decode(message))),
                     Outcome::Deferred(_) => result = Some(Err(RpcError::Busy)),
-                    Outcome::Queued(_) => {}
                     Outcome::Declined => result = Some(Err(RpcError::Unreachable)),
                 });
             };

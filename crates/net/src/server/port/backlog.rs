@@ -1,7 +1,7 @@
 //! The packets that wait at a port which is behind: a line for each user. There is no socket or clock in here.
 //!
-//! The lines take turns, so a flood delays only its own user. A packet that has to wait is *acknowledged*, so that its caller
-//! neither repeats it nor sends another. One that has waited too long is *deferred*: its caller is told when to come back.
+//! The lines take turns, so a flood delays only its own user. A packet that has waited too long is *deferred*: its caller
+//! is told when to come back.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,12 +14,8 @@ use crate::Returns;
 /// After this wait a user is told to keep only one packet under way. The queue of a few busy clients is shorter.
 const CROWDED_WAIT: Duration = Duration::from_millis(20);
 
-/// After this wait a packet is acknowledged. That is a sign of life, and comes well before a client suspects the node.
-const SILENT_WAIT: Duration = Duration::from_millis(50);
-
-/// After this wait it is deferred. Doing that any sooner had a node that was short of time defer seven calls for each that
-/// it served (journal/floods.md).
-const MAX_WAIT: Duration = Duration::from_secs(3);
+/// After this wait a packet is deferred. That is a sign of life, and comes well before a client suspects the node.
+const MAX_WAIT: Duration = Duration::from_millis(50);
 
 /// A user's deferred packets come back this far apart. At 8 µs each, deferring them all again takes 4% of one core.
 const RETURN_GAP: Duration = Duration::from_micros(200);
@@ -34,19 +30,11 @@ const MAX_PAUSE: Duration = Duration::from_secs(2);
 const MAX_PACKETS: usize = 1 << 16;
 
 pub struct Backlog<P> {
-    /// By uid. None is empty.
-    lines: HashMap<u32, Line<P>>,
-    turns: VecDeque<u32>,
+    /// By uid, with when each packet came and how many calls it has. None is empty.
+    lines: HashMap<u32, VecDeque<(Instant, u32, P)>>,
+    /// Each uid, and how many turns it must let pass. A call takes one, or a flood's full packets would get ten times their share.
+    turns: VecDeque<(u32, u32)>,
     returns: Returns,
-}
-
-struct Line<P> {
-    /// With when each came and how many calls it has.
-    packets: VecDeque<(Instant, u32, P)>,
-    /// How many of the first have been acknowledged.
-    acknowledged: usize,
-    /// How many turns it must let pass. Each call takes one, or a flood's full packets would get ten times their share.
-    debt: u32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -58,7 +46,7 @@ pub enum Verdict {
 impl<P> Default for Backlog<P> {
     fn default() -> Backlog<P> {
         let (lines, turns) = Default::default();
-        Backlog { lines, turns, returns: Returns::new(SILENT_WAIT..=MAX_PAUSE) }
+        Backlog { lines, turns, returns: Returns::new(MAX_WAIT..=MAX_PAUSE) }
     }
 }
 
@@ -68,59 +56,36 @@ impl<P> Backlog<P> {
     }
 
     pub fn push(&mut self, uid: u32, came: Instant, calls: u32, packet: P) {
-        if self.lines.get(&uid).map_or(1, |it| it.packets.len()) * self.lines.len() >= MAX_PACKETS {
+        if self.lines.get(&uid).map_or(1, VecDeque::len) * self.lines.len() >= MAX_PACKETS {
             return;
         }
-        let line = self.lines.entry(uid).or_insert(Line {
-            packets: VecDeque::new(),
-            acknowledged: 0,
-            debt: 0,
-        });
-        if line.packets.is_empty() {
-            self.turns.push_back(uid);
+        let line = self.lines.entry(uid).or_default();
+        if line.is_empty() {
+            self.turns.push_back((uid, 0));
         }
-        line.packets.push_back((came, calls, packet));
+        line.push_back((came, calls, packet));
     }
 
     pub fn pop(&mut self, now: Instant) -> Option<(P, Verdict)> {
-        let (uid, line) = loop {
-            let uid = self.turns.pop_front()?;
-            let line = self.lines.get_mut(&uid).expect("each turn is a line's");
-            if line.debt == 0 || self.turns.is_empty() {
-                break (uid, line);
+        let uid = loop {
+            match self.turns.pop_front()? {
+                (uid, debt @ 1..) if !self.turns.is_empty() => {
+                    self.turns.push_back((uid, debt - 1))
+                }
+                (uid, _) => break uid,
             }
-            line.debt -= 1;
-            self.turns.push_back(uid);
         };
-        let (came, calls, packet) = line.packets.pop_front().expect("no line is empty");
-        line.debt = calls.saturating_sub(1);
-        line.acknowledged = line.acknowledged.saturating_sub(1);
-        match line.packets.is_empty() {
+        let line = self.lines.get_mut(&uid).expect("each turn is a line's");
+        let (came, calls, packet) = line.pop_front().expect("no line is empty");
+        match line.is_empty() {
             true => drop(self.lines.remove(&uid)),
-            false => self.turns.push_back(uid),
+            false => self.turns.push_back((uid, calls.saturating_sub(1))),
         }
         let verdict = match now - came {
             waited if waited < MAX_WAIT => Verdict::Serve { is_crowded: waited >= CROWDED_WAIT },
             _ => Verdict::Defer(self.book_return(uid, calls, now)),
         };
         Some((packet, verdict))
-    }
-
-    /// Gives `take` up to `limit` packets that are to be acknowledged, each with twice the longest wait in its line.
-    pub fn acknowledge(
-        &mut self,
-        now: Instant,
-        mut limit: usize,
-        mut take: impl FnMut(&P, Duration),
-    ) {
-        for uid in &self.turns {
-            let line = self.lines.get_mut(uid).expect("each turn is a line's");
-            let silent = line.packets.range(line.acknowledged..).take(limit);
-            for (.., packet) in silent.take_while(|(came, ..)| now - *came >= SILENT_WAIT) {
-                take(packet, MAX_WAIT.min(2 * (now - line.packets[0].0)));
-                (line.acknowledged, limit) = (line.acknowledged + 1, limit - 1);
-            }
-        }
     }
 
     pub fn book_return(&mut self, uid: u32, calls: u32, now: Instant) -> Duration {
@@ -152,20 +117,6 @@ mod tests {
     }
 
     #[test]
-    fn a_packet_that_waits_is_acknowledged_once_and_keeps_its_place() {
-        let (mut backlog, began) = (Backlog::default(), Instant::now());
-        [0, 10, 20, 30].into_iter().for_each(|ms| backlog.push(1, began + ms * MS, 1, ms));
-        let mut round = |ms: u32, limit| {
-            let (now, mut told) = (began + ms * MS, Vec::new());
-            backlog.acknowledge(now, limit, |&it, time| told.push((it, time.as_millis())));
-            (told, backlog.pop(now).unwrap().0)
-        };
-        assert_eq!(round(70, 2), (vec![(0, 140), (10, 140)], 0));
-        assert_eq!(round(79, 2), (vec![(20, 138)], 10));
-        assert_eq!(round(80, 2), (vec![(30, 120)], 20));
-    }
-
-    #[test]
     fn the_wait_decides_and_a_crowd_comes_back_one_by_one() {
         let (mut backlog, now) = (Backlog::default(), Instant::now() + MAX_WAIT);
         let mut verdict = |uid, waited_ms: u32| {
@@ -173,10 +124,10 @@ mod tests {
             backlog.pop(now).unwrap().1
         };
         let served = [false, true].map(|is_crowded| Verdict::Serve { is_crowded });
-        assert_eq!([verdict(1, 19), verdict(1, 2999)], served);
-        let deferred = Vec::from_iter((0..20_000).map(|_| verdict(1, 3000)));
+        assert_eq!([verdict(1, 19), verdict(1, 49)], served);
+        let deferred = Vec::from_iter((0..20_000).map(|_| verdict(1, 50)));
         let pauses = [50, 51, 250, 2000].map(|ms| Verdict::Defer(ms * MS));
         assert_eq!([0, 5, 1000, 19_999].map(|at| deferred[at]), pauses);
-        assert_eq!(verdict(2, 3000), pauses[0]);
+        assert_eq!(verdict(2, 50), pauses[0]);
     }
 }

@@ -85,7 +85,6 @@ impl PeerPorts {
             let Some(Access { session, .. }) = access else { continue };
             let opened = session.open(packet, |answer| match answer.outcome {
                 Outcome::Reply(message) => fast_path.handle_peer_reply(node, answer.id, message),
-                Outcome::Queued(_) => {}
                 Outcome::Failure { .. } | Outcome::Declined | Outcome::Deferred(_) => {
                     fast_path.handle_peer_failure(node)
                 }

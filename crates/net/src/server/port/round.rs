@@ -28,9 +28,6 @@ const FULL_BATCH_PACKETS: usize = 32;
 /// A round receives no more once it has this many calls or packets, so that peers wait about a millisecond at most.
 const ROUND_CALLS: usize = 96;
 
-/// A round acknowledges up to this many packets, which keeps up with a flood of three times what it serves.
-const ROUND_ACKNOWLEDGEMENTS: usize = 2 * ROUND_CALLS;
-
 /// A round that sorts receives up to this many packets, which takes about a millisecond too.
 const SORTED_PACKETS: usize = 512;
 
@@ -203,17 +200,8 @@ impl<F: FastPath> Round<F> {
             };
             taken.push((packet, verdict));
         }
-        let (has_more, mut waiting) = (!backlog.is_empty(), Vec::new());
-        backlog.acknowledge(self.now, ROUND_ACKNOWLEDGEMENTS, |packet, within| {
-            let ids: SmallVec<[u64; 12]> = packet.calls().map(|call| call.id).collect();
-            waiting.push((packet.to.clone(), ids, within));
-        });
+        let has_more = !backlog.is_empty();
         drop(backlog);
-        for (to, ids, within) in waiting {
-            self.counts.deferred += ids.len() as u64;
-            ids.into_iter().for_each(|id| self.outgoing.replies.acknowledge(id, within));
-            self.outgoing.seal(&to);
-        }
         // Another thread may have received some of them since this one last looked at the present.
         self.tell_time();
         for (packet, verdict) in taken {
