@@ -26,7 +26,7 @@ The switches are in "Experiment: switches for the handling of floods, and counts
 
 ## On real processes
 
-Five times the base rate for 7 s, on 3 + 5 cores of a machine whose others were overloaded. One run each, so small differences mean nothing.
+Five times the base rate for 7 s, on 3 + 5 cores of a machine whose others were overloaded. One or two runs each, so small differences mean nothing.
 
 | | Served in the flood | Failed |
 |---|---|---|
@@ -38,9 +38,9 @@ Five times the base rate for 7 s, on 3 + 5 cores of a machine whose others were 
 | a, n, s, and fewer pings | 85,000 | 19,000 |
 | and at least 1,024 writes open, not 128 | 84,000 | 31,000 |
 | **That last at full size**, 90,000 a second and three times that | | **339,000, against 119,000** |
-| 5,000 clients, 18,000 a second, unoptimized: before | 55,000 | 65,000 |
+| 5,000 clients, 18,000 a second, unoptimized: before | 55,000; 51,000 | 65,000; 56,000 |
 | **a, m, s** | 67,000 | 68,000 |
-| a, m, n, s | 73,000 | 25,000 |
+| a, m, n, s | 73,000; 66,000 | 25,000; 36,000 |
 
 **We were wrong that a client had one packet under way.** A packet's calls are answered in several, above all in the primary, and each of those let out another. Deferring had hidden that.
 We take it for why n failed alone and at full size, and m mends it. **The final code has not been run at full size.**
