@@ -48,7 +48,8 @@ We take it for why n failed alone and at full size, and m mends it. **The final 
 ## Another user's flood
 
 4,000 clients made 15,000 calls a second while another user offered nine times that, with a, n and s. The first user's median was 250 to 500 ms and 1,128 writes failed, so **its bounds were missed**.
-Turns went by packet, and the flood's packets hold ten calls.
+Turns went by packet, and the flood's packets hold ten calls. Unoptimized and at 10,000 a second, a, m, n and s took the first user's median `stat` from 51 ms to 22, its slowest 1% from 4.6 s to 2.3,
+and its failed calls from 7,233 to 916. Those are nearly all writes, which share one queue once they are admitted.
 
 ## On links that are short of packets
 
