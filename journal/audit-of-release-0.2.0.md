@@ -42,8 +42,8 @@ Each was compared with its old text. None was run against its old bug. No test f
 | Test | As strict? |
 |---|---|
 | R2 in `audit/datagrams.py` | Stricter. It wants 90 of 100 reads by datagram, for 25. Its wait only outlasts the cache of the metrics. |
-| The fault runner's `EIO` | **No, and rightly so for shared files**: the old check forbade what K8 admits. The excuse needs the reader's region to have been cut off beyond its grace. **In a ledger it is too wide.** Any removal in the round will do, so `EIO` for a file that nobody touched would pass, from the end of the grace to 10 s after the heal. |
-| The two scripts of bug 125 | **No.** [That bug's page](bugs/125-saved-onto-disks-that-were-given-up.md) says that a longer wait lets the hand-on of stray blocks hide it. The hand-on had 15 or 20 s already, and now has 20 more. They still check that the files can be read. That none is saved on the wrong disks rests on `a_writer_with_an_old_list_of_volumes_saves_nothing_onto_a_rack_that_returned`, which is unchanged and uses no time, but has no lagging registry. |
+| The fault runner's `EIO` | **No, and rightly so for shared files**: the old check forbade what K8 admits. The excuse needs the reader's region to have been cut off beyond its grace. In a ledger it was too wide at first, since any removal in the round would do. Now the read's own path must have been removed, replaced or moved. |
+| The two scripts of bug 125 | **It was not, and has been taken back.** [That bug's page](bugs/125-saved-onto-disks-that-were-given-up.md) says that a longer wait lets the hand-on of stray blocks hide it. Both scripts are as they were, and so can fail on a starved machine. |
 | `a_backlog_*_drains` | As strict in all that is promised. The backlog must still reach zero by the old deadline, now without the writer. Beside the writer no file may have waited over 500 ms at some look, so a starved one still fails it. |
 | Script 1024 | Yes. Its extra lock is on another file, before the part that is judged. |
 | `verification_excuses_refusals_only_for_a_while` | Yes. Only the time before the refusals begin is longer. |
@@ -52,6 +52,7 @@ Each was compared with its old text. None was run against its old bug. No test f
 | `pjdfstest`, `cpython.py` | Stricter: seven expected failures and three excuses fewer. |
 | `refusals.bash`, `coreutils`, `before_close_the_writer_may_do_anything`, `test_tree.py` | Yes. Each refusal of a link, mapping, WAL mode or append became a test that it works, or of the refusal that is left. |
 | `linked_names_are_one_file_*`, and the test of `O_PATH` in `cache.rs` | Yes. Both are new in this release. The first moved its refused `write` to a descriptor from before the link. |
+| `a_mapping_reads_in_a_cut_and_is_saved_after_it` | Stricter. The mapping must also stay on its version after the heal. |
 | `import`'s two tests | Yes. Hard links are now checked to be kept. The full cluster is filled with zeros in their place, and must still be refused. |
 | `nor_back_up_from_a_stale_directory` | Stricter: seven kinds of write, for three. |
 | The sample clusters' identity files, and `identity.rs` | Yes. Both numbers are the same in 0.2.0, and the clusters are also finalized. |

@@ -19,4 +19,4 @@ hands the block on. That also covers a courier whose copy of the registry is beh
 **Left.** The check and the save are in two groups' logs. A site that changes between them is like one that changes just after the save.
 
 **On a starved machine.** Both scripts give each read one second. With a sound cluster and its readers on one core beside 60 busy loops, 28 of 200 such reads of one file said "retry later". So there the scripts can fail with nothing lost.
-They kept their second, since a longer wait would let the hand-on of stray blocks hide this bug. They now have a second try all the same, and [are less strict](../audit-of-release-0.2.0.md#tests-that-were-changed).
+They keep their second, since a longer wait would let the hand-on of stray blocks hide this bug.
