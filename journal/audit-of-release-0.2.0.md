@@ -30,6 +30,8 @@ The two worst were found by the record, under faults. Trying mappings by hand, i
 | `chmod -R` cleared the set-gid bit of directories, and eight reads in Python took no `at=`. | By hand. |
 | The close of a mapped file in a cut gave `EIO`, which no page admitted. One does now, and the judge allows it during a fault if nothing is saved. | Seed 600008, once. |
 
+All the others were mended. Seed 600008 then held with the seven new kinds of round, under cuts, killed mounts and stopped storage.
+
 By design, `strip` and vim's `:wq` fail on a linked file. So a program that used to fall back from `link` to a copy now leaves files that cannot be edited.
 
 These held, in the primary and outside it: git, `rsync --link-dest`, tar, `cp -a`, xauth, lock files by `link`, mixes of `cat` and `cp`, SQLite with `mmap_size` on three mounts, WAL mode in turns with kills, gold and Go's linker.
