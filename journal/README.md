@@ -119,6 +119,8 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [disk-cache](disk-cache.md): a cache on the compute node's disk
 - [mount-cache](mount-cache.md): names that the kernel may keep, with writes that are never stale
 - [floods](floods.md): keeping the excess in the clients, and fair shares
+- [cold-start](cold-start.md): 40,000 clients in one second, with one handshake each
+- [queueing-a-flood](queueing-a-flood.md): what else was tried against floods
 - [shared-mappings](shared-mappings.md): when a mapping saves, and whom it keeps out
 - [whole-trees-and-earlier-times](whole-trees-and-earlier-times.md): `chmod -R`, and Python's append and `at=`
 

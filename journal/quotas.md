@@ -91,6 +91,18 @@ Near a limit the mount had asked the primary again after each write of its own. 
 
 A listing of 1,000 quotas on empty directories took 22 ms. The sums are read twice a second, and that work grows with the quotas times the shards that each is spread over. We did not measure thousands of wide ones.
 
+## What a second reader found
+
+All five concern early purges, and were reproduced.
+
+| Finding | Outcome |
+|---|---|
+| A `cp` that ended in "permission denied" had first purged its user's removed files | Mended. A reservation begins no purge. Only the rules' "quota exceeded" does, and the client then sends a new request. An upload checks its rights before it asks for one |
+| A purge reached a deep tree that had just been moved out | Mended. No purge begins or goes on while the quota's labels spread |
+| A write that could not fit, because of others' history, first purged all of its own user's | Left, and documented. It would need sums by user and quota, and would not help a file whose length is not yet known |
+| A removed directory's history stays charged to a quota after its parent has left, and can be purged there | Left, and documented. The coordinator's tree has no removed directories to spread a label to |
+| If the newest version is purged and an older one is another user's, `restore` brings back the older | Left, as a known issue |
+
 ## Not done
 
 `check` does not compare the sums with the rows. It reads a shard in many pages while that changes, and the sums have no history to read at its instant.

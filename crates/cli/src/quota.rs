@@ -223,6 +223,11 @@ async fn purge(client: &Client, path: &Path, owner: Option<u32>) -> Result<()> {
     };
     let scope = scope.await.map_err(Error::before_write)?;
     let scope = scope.ok_or(Error::from(FsError::Invalid)).context("it has no quota of its own")?;
+    // A directory that has just been moved out must not be reached.
+    let is_counting = |it: &quota::Quota| scope == PurgeScope::Quota(it.dir) && it.is_counting;
+    while quotas.list().await.map_err(Error::before_write)?.iter().any(is_counting) {
+        sleep(MAX_PAUSE).await;
+    }
     // What is removed while this runs was not meant.
     let ended_by = client.seen();
     loop {

@@ -385,7 +385,17 @@ impl Writer {
             let owner =
                 owner.map(|uid| self.client.as_user(User { uid, ..self.client.user().clone() }));
             let quotas = Quotas::of(owner.as_ref().unwrap_or(&self.client));
-            quotas.require_room(dir, wanted, self.onto != Onto::Unfinished).await?;
+            if let Err(full) = quotas.require_room(dir, wanted, false).await {
+                if self.onto == Onto::Unfinished {
+                    return Err(full);
+                }
+                // No history gives way to a file that may be refused anyway. Then the save decides.
+                let replaces = self.onto != Onto::Nothing;
+                let path = (self.path.base, self.path.prefix(self.path.end().saturating_sub(1)));
+                if Box::pin(self.client.check_save(path, replaces)).await.is_ok() {
+                    quotas.require_room(dir, wanted, true).await?;
+                }
+            }
             self.is_over_quota = false;
         }
         self.require_whole()?;

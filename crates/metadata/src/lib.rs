@@ -1,4 +1,4 @@
-//! The metadata server. It runs the state machines of `tree` on the host of `consensus`, and does
+//! The metadata server. It runs the state machines of `namespace` on the host of `consensus`, and does
 //! all the waiting and talking that they cannot.
 //!
 //! There is one type, `Node`. Each module adds the handlers and the background tasks of one subject

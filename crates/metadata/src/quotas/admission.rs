@@ -17,8 +17,9 @@ use tidewater_protocol::txn::{Fact, Lock};
 use tidewater_protocol::write::{Mutate, Onto, Op, Outcome};
 use tidewater_protocol::{DirId, FsError, Role, RpcError, Time, call};
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
-use super::ledger::{EndReservation, RefreshLedger, Reservation, ReserveRoom};
+use super::ledger::{EndReservation, LOOK_PERIOD, RefreshLedger, Reservation, ReserveRoom};
 use super::{LEDGER, ask, subtrees};
 use crate::node::{Node, authorize, permit};
 use crate::reads::PATIENCE;
@@ -66,6 +67,8 @@ pub enum Admission {
     NeedsNothing,
     Reserved(u64),
     Refused(FsError),
+    /// It does not fit. If that proves to be its only fault, its user's history gives way by this call.
+    Full(Box<ReserveRoom>),
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
@@ -123,7 +126,10 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
         reservation: Some((id, Reservation { shard, until: request.not_after, is_subtree })),
     };
     if !call_ledger(node, &call).await?.0 {
-        return Ok(Admission::Refused(FsError::QuotaExceeded));
+        return Ok(match purges_for {
+            Some(_) => Admission::Full(Box::new(ReserveRoom { reservation: None, ..call })),
+            None => Admission::Refused(FsError::QuotaExceeded),
+        });
     }
     request.grant = Some(Box::new(charge));
     Ok(Admission::Reserved(id))
@@ -132,6 +138,18 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
 /// The failure is of the ledger. The client must not take it for one of its own request, or of that one's leader.
 async fn call_ledger(node: &Node, call: &ReserveRoom) -> Result<(bool, Amount), RpcError> {
     node.call_leader_or_successor(LEDGER, call).await.or(Err(RpcError::Behind))
+}
+
+/// Returns whether there may be room now. The ledger answers only after a purge has ended, which can take several calls.
+async fn make_room(node: &Node, call: &ReserveRoom) -> bool {
+    let deadline = Instant::now() + GRANT_LIFE;
+    while Instant::now() < deadline {
+        match call_ledger(node, call).await {
+            Ok((fits, _)) => return fits,
+            Err(_) => sleep(LOOK_PERIOD).await,
+        }
+    }
+    true
 }
 
 impl Admission {
@@ -148,6 +166,11 @@ impl Admission {
                 return outcome;
             }
             Admission::Refused(no) => no,
+            Admission::Full(_) if outcome.value != Err(FsError::QuotaExceeded) => return outcome,
+            Admission::Full(call) => match Box::pin(make_room(node, &call)).await {
+                true => FsError::TooLate,
+                false => FsError::QuotaExceeded,
+            },
             // If the rules found more to charge, the facts had changed. The client sends a new request.
             Admission::NeedsNothing => FsError::TooLate,
             Admission::Reserved(id) => {

@@ -29,7 +29,7 @@ const REFRESH_PERIOD: Duration = Duration::from_millis(500);
 
 /// How long a write waits for others to end, for labels to spread or for a purge, and how often it looks. Guesses.
 const PATIENCE: Duration = Duration::from_secs(1);
-const LOOK_PERIOD: Duration = Duration::from_millis(10);
+pub const LOOK_PERIOD: Duration = Duration::from_millis(10);
 
 /// How long it takes a node to hear that a file has been closed.
 const CLOSE_IS_KNOWN: Duration = Duration::from_millis(400);
@@ -50,7 +50,8 @@ const PURGE_ORDER: [(PurgeKind, Duration); 7] = [
 #[derive(Serialize, Deserialize)]
 pub struct ReserveRoom {
     pub amounts: Vec<(DirId, Amount)>,
-    /// The user whose history may give way.
+    /// The user whose history may give way. A reservation waits for such a purge but begins none, since the rules may
+    /// yet refuse its write for another reason.
     pub purges_for: Option<u32>,
     /// When the client first asked. One purge that has begun since is enough, however often it asks again.
     pub asked: Time,
@@ -303,13 +304,18 @@ impl Ledger {
         if answer.0 {
             return Ok(Some(answer));
         }
-        let mut purges = Vec::new();
+        let (mut purges, purges_for) =
+            (Vec::new(), call.purges_for.filter(|_| call.reservation.is_none()));
         for &(quota, amount) in &call.amounts {
-            match (book.obstacle(quota, amount), call.purges_for) {
+            match (book.obstacle(quota, amount), purges_for) {
                 (None | Some(Obstacle::Reservations), _) => {}
                 (Some(Obstacle::Labels), _) if !is_late => {}
-                (Some(_), Some(uid)) if book.may_make_room(quota, uid, amount, call.asked) => {
-                    purges.push((quota, uid, amount))
+                (Some(obstacle), Some(uid))
+                    if book.may_make_room(quota, uid, amount, call.asked) =>
+                {
+                    // While labels spread, a purge would reach directories that have left.
+                    purges
+                        .extend(matches!(obstacle, Obstacle::Usage).then_some((quota, uid, amount)))
                 }
                 _ => return Ok(Some(answer)),
             }
@@ -336,7 +342,7 @@ impl Ledger {
         }
     }
 
-    /// Returns whether that has made room.
+    /// Returns whether there may be room now.
     async fn purge_in_order(&self, quota: DirId, uid: u32) -> Result<bool, RpcError> {
         for pause in [Duration::ZERO, CLOSE_IS_KNOWN] {
             sleep(pause).await;
@@ -349,7 +355,7 @@ impl Ledger {
                 self.refresh().await?;
                 let book = self.book()?;
                 let wanted = book.purging.get(&(quota, uid)).copied().unwrap_or_default();
-                if matches!(book.obstacle(quota, wanted), None | Some(Obstacle::Reservations)) {
+                if !matches!(book.obstacle(quota, wanted), Some(Obstacle::Usage)) {
                     return Ok(true);
                 }
             }

@@ -229,6 +229,21 @@ fn only_a_writers_own_history_gives_way_and_only_when_it_must() {
 }
 
 #[test]
+fn nothing_is_purged_for_a_write_that_is_denied() {
+    check(0..2, Shape { care: forgetful(2).care, ..two_sets() }, async |shelf| {
+        let root = shelf.client(EAST);
+        limit(root, "/q", 100 * KB, 100).await;
+        root.make_dir("/q/closed", 0o755).await.unwrap();
+        let alice = &user(shelf, EAST, 1).await;
+        put(alice, "/q/f", 80 * KB).await.unwrap();
+        alice.remove("/q/f").await.unwrap();
+        says(FsError::AccessDenied, put(alice, "/q/closed/g", 40 * KB).await);
+        alice.restore("/q/f").await.unwrap();
+        Ok(())
+    });
+}
+
+#[test]
 fn a_file_that_was_opened_just_before_its_removal_keeps_its_room_until_it_is_closed() {
     check(0..2, shape(2, 3), async |shelf| {
         let root = shelf.client(EAST);
