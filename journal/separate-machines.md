@@ -30,3 +30,7 @@ At 30,000 for each set their slowest 1% was ten times one set's, and at the high
 
 We expected a sharp peak. There is none, since a client's calls gather into one packet while it waits. Three sets were much busier at a low rate: their metadata machines used about 80% of their cores at 10,000 for each set, where one set's used 60%.
 We did not profile that. Seals, gossip and steps between sets are the suspects.
+
+## Power cuts again, for 0.2.0
+
+**The question:** a node now makes its writes to a quick disk on the thread that runs its tasks, and new leaders feed learners in a new way. The simulator does not run the first. Do both outlast a real loss of power, and do a quota's counts?
