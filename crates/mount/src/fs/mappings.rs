@@ -316,7 +316,8 @@ fn claim_of(open: &Open, handle: Handle) -> Option<Lock> {
 async fn is_claimed(client: &Client, file: Inode) -> bool {
     let ranges = Ranges::new([(MAPPED_BYTE, MAPPED_BYTE)]);
     let known = client.last_known_lock(file, client.seen()).await;
-    known.is_ok_and(|it| it.is_some_and(|(_, held)| held.overlaps(&ranges))) && {
+    let has_claim = |held: Ranges| held.as_slice().iter().any(|it| it.1 == MAPPED_BYTE);
+    known.is_ok_and(|it| it.is_some_and(|(_, held)| has_claim(held))) && {
         let wanted = Wanted { is_shared: true, ranges, beside: None };
         client.test_lock(file, wanted, None).await.is_err_and(|it| it.is(FsError::Locked))
     }

@@ -11,8 +11,9 @@ use crate::procfs::Pid;
 /// The last byte of a lock that covers a file however it grows.
 pub const END: u64 = i64::MAX as u64;
 
-/// A byte that no file has, and that only a mapping's claim covers in the primary.
-pub const MAPPED_BYTE: u64 = u64::MAX - 1;
+/// A byte that no file has. In the primary only a mapping's claim ends there: a record lock ends before it, and the
+/// library's lock of a whole file goes beyond.
+pub const MAPPED_BYTE: u64 = END + 1;
 
 /// Who holds a lock, by the kernel's number. A `flock` conflicts with no other kind.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
