@@ -47,7 +47,7 @@ A job's calls and its files' sizes both followed the golden ratio from the same 
 ### All replicas flushed and compacted in the same second
 
 They take the same writes into memtables of one size. Nine of them took up to 3 cores for seconds. On separate machines all of a shard's voters would still slow down together. Each store now draws its size, from 24 to 40 MiB.
-Most bursts are now about one core, and some still reach two. This was not timed by itself.
+Most bursts are now about one core, but some still reach nearly three. This was not timed by itself.
 
 **It is still what ends the rate.** With one core idle, most slow seconds are those of a flush or a compaction. On one shared ext4 disk, they held up the primary's reads for over 100 ms.
 Idle priority for those threads was not tried: they take locks that readers need, and would starve on a full machine.
@@ -81,6 +81,24 @@ The last single change does next to nothing in a learner, so up to 0.6 in that c
 | The load's processes free to move among its cores | 40 µs a call for 33 at 300,000, and the same waits. But it is needed on a disk, where the two processes of one core fell 2 s behind |
 
 One flat row for a directory was not built. Caches and rows are 16% of a port, so halving them would save 1.6 µs of the servers' 47.
+
+## The results
+
+`92fd7787` with fat LTO [held 250,000 for 120 s in three runs of three](../docs/performance.md#40000-clients), with about three server cores idle. No higher rate was tried with it.
+**Most of the rise from 160,000 is the measurement's**, since the earlier code held 230,000 once on a warm machine. The other runs, with thin LTO, on four machines:
+
+| Code | Offered | Seconds | Bounds missed | `stat`, slowest 1%, ms |
+|---|---|---|---|---|
+| With the seven switches | 280,000 | 60 | 0; 18 with no warm-up; 30 while the host took cores | 7.7; 14; 23 |
+| | 180,000, five voters and a user | 15 | 3 | 8.0 |
+| | 70,000, ten times the writes | 15 | 25 | 15 |
+| A draft of `999b7bb2` | 300,000 | 60 | 22; 22 | 18; 18 |
+| | 200,000, on ext4 | 15 | 23 | 38 |
+| That, and one thread while one is enough | 290,000; 320,000 | 25 | 17; 31 | 15; 24 |
+| `2df40173`, which has quotas too | 270,000 | 60 | 18 | 13 |
+
+Before quotas and the one thread, a single run had `create` 10% above `06cc586` and `move` 3% below. With both, three runs had them 8% and 12% below. We did not time the two apart.
+`scripts/bench-fleet` did not end within the 170 s that we gave it, and left no figure. A scrub period of 14 days, in place of the dev cluster's 5 minutes, showed no clear gain in one run.
 
 ## What is left
 
