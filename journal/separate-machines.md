@@ -34,3 +34,8 @@ We did not profile that. Seals, gossip and steps between sets are the suspects.
 ## Power cuts again, for 0.2.0
 
 **The question:** a node now makes its writes to a quick disk on the thread that runs its tasks, and new leaders feed learners in a new way. The simulator does not run the first. Do both outlast a real loss of power, and do a quota's counts?
+
+The same nine machines and load, for 200 s, with a development build of the release's servers and the default MTU. The whole job was under a quota. Power was cut 12 times: four times on one voter, twice in the primary, once in the west, and five times everywhere.
+
+No answer was wrong, and the ledgers matched. `check --contents` reported no problem in 12,396 files and 27,915 blocks in each region. The quota's 13,760 entries and 54,992,657 live bytes were exactly those of a walk.
+1,174 calls failed, and the longest wait was 19 s. The marks' device again kept its unsynced writes.
