@@ -22,3 +22,10 @@ It also found that any removal in a round excused the `EIO` above. Now the read'
 
 The relay delivers at a heal what it has held, so a write that only the lost region should have can reach a survivor. The runbook now heals after `promote`, and still expects that write in the export.
 The tests on a mount and after an upgrade, and the audit, already heal after the promotion or never.
+
+## The simulator broke the operator's word
+
+Seed 13 of `reaping_races_moves_restores_repair_and_every_fault…` ended with a diverged voter: the registry had lost a committed entry. Marks were trusted, and the fault "old disk" had rolled a rebooted voter's log and mark back together.
+That is just what `--trust-marks` promises never happens. The fault for whole machines turns trust off first, but this older one did not look. The node judged itself whole, and made a majority with the voter that had been left out.
+
+Under trust that fault now rolls back the data and leaves the mark, which the node must notice. Without trust it is as it was. No seed or limit changed. It can still break the word while trust is being switched.

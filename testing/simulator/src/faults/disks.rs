@@ -105,7 +105,11 @@ impl Nemesis<'_> {
         let (part, restore) = self.world.pick(&parts);
         self.world.note(format_args!("{machine} gets an {age} {part}"));
         let disks = self.cluster.meta_disks(claim.node.id);
-        disks.restore_mark(&image);
+        // To trust marks is to promise that a log and its mark never go back together.
+        let is_trusted = self.trusts_marks.try_read().is_ok_and(|is_on| *is_on);
+        if !(is_trusted && age == "old" && part != "store") {
+            disks.restore_mark(&image);
+        }
         restore(&disks, image);
         self.linger().await;
         self.recover(claim).await
