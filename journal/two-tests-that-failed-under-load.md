@@ -29,3 +29,8 @@ Seed 13 of `reaping_races_moves_restores_repair_and_every_fault…` ended with a
 That is just what `--trust-marks` promises never happens. The fault for whole machines turns trust off first, but this older one did not look. The node judged itself whole, and made a majority with the voter that had been left out.
 
 Under trust that fault now rolls back the data and leaves the mark, which the node must notice. Without trust it is as it was. No seed or limit changed. It can still break the word while trust is being switched.
+
+## A mount's memory
+
+`a_million_entries_are_listed_in_bounded_memory` allows 400 MiB. Three runs peaked at 379, 401 and 410. We did not find what had grown, or since when.
+A mount now trims its inodes beyond 70,000 and not 100,000, and the first run of that peaked at 361. The price is that a tree between those sizes no longer stays with the kernel. The test is unchanged.

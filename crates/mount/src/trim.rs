@@ -27,7 +27,7 @@ use crate::inodes::{Ino, Inodes};
 use crate::procfs::Procfs;
 
 /// Beyond this many inodes a pass is due. It spares half as many: those that were found last.
-const MAX_KNOWN: usize = 100_000;
+const MAX_KNOWN: usize = 70_000;
 
 /// How many inodes are added between two passes at least. At twice as many, lookups wait. A guess.
 const ADDED_PER_PASS: usize = 20_000;
