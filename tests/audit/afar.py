@@ -1,11 +1,10 @@
-"""Creates whose open returns before the primary has answered."""
+"""Creates and truncations from outside the primary, which race with what the primary does."""
 
 import os
 import time
 
 from clients import Failed, Process, now
 from rounds import Round, arrived, need, story
-from unsaved import salvaged
 
 
 @story
@@ -52,17 +51,14 @@ def afar(r: Round) -> None:
 def outrun(r: Round) -> None:
     """The primary makes a file and appends to it. At once a mount whose region may show the name as free truncates it.
 
-    As `job > f 2>&1` it takes away all earlier bytes. As a private file it may instead fail, and be kept unfinished.
+    It does so as a private file, or as `job > f 2>&1` does. Either way none of the earlier bytes stay.
     """
     maker = r.set_up(files=["ready"])
     writer = r.process(next(mount for mount in r.mounts if mount.region != "east"))
     arrived(writer, "ready")
     need(maker.replace("f", r.piece(1000))), need(maker.append("f", r.piece(1000)))
     if r.random.random() < 0.5:
-        writer.marks["may_meet_earlier_appends"] = True
-        call = writer.replace("f", r.piece(60_000))
-        if (call["end"], call.get("said")) == ("ESTALE", "close"):
-            salvaged(*r.commands("east"), "f", call["pieces"], writer)
+        writer.replace("f", r.piece(60_000))
     else:
         with writer.call("replace", "f", pieces=[r.piece(1000)], how="2>&1") as call:
             fd = writer.open("f", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)

@@ -2,12 +2,9 @@
 import os, subprocess, threading, time
 
 import pieces
-from checks import PRIMARY
 from clients import Command, Process, now
 from rig import BINARY, within
 from rounds import REGIONS, GivenUp, arrived, counter, need, story
-
-ARRIVAL = 3  # seconds in which a check that nothing holds up reaches the primary; the documents say half a round trip
 
 
 @story
@@ -117,23 +114,15 @@ def identical(r):
 
 @story
 def occupied(r):
-    """A directory's only file is unsaved when another client removes the directory, or moves another onto it.
-
-    Outside the primary an open without O_EXCL returns before its check has arrived. Two writes in the same directory
-    that are answered afterwards show that no outage holds the check up, so from then on it is only late.
-    """
+    """A directory's only file is unsaved when another client removes the directory, or moves another onto it."""
     witness = r.set_up(["d", "e"], ["ready"])
     (writer,), evictor = r.processes(1), r.random.choice([r.process(r.mounts[0]), r.process(r.mounts[1]), *r.commands(None)])
-    flag, pause = r.random.choice([(os.O_TRUNC, 0), (os.O_TRUNC, 0), (os.O_EXCL, 0), (os.O_TRUNC, ARRIVAL)])
+    flag, pause = r.random.choice([(os.O_TRUNC, 0), (os.O_TRUNC, 0), (os.O_EXCL, 0), (os.O_TRUNC, 3)])
     arrived(writer, "ready"), arrived(evictor, "ready")
     with writer.call("create", "d/f", pieces=[r.piece()]) as call:
         fd = writer.open("d/f", os.O_WRONLY | os.O_CREAT | flag)
         writer.put(fd, call["pieces"])
         evictor.marks = {"occupied_since": call["t0"], "occupant": writer.name}
-        if writer.region != PRIMARY and flag == os.O_TRUNC:
-            (neighbour,) = r.processes(1)
-            is_in_reach = pause and neighbour.mkdir("d/x")["end"] == "ok" and neighbour.rmdir("d/x")["end"] == "ok"
-            evictor.marks["check_may_be_under_way"] = not is_in_reach
         time.sleep(pause)
         evictor.rename("e", "d") if isinstance(evictor, Process) and r.random.random() < 0.4 else evictor.rmdir("d")
         call["created"], call["t0"] = call["t0"], now()
@@ -143,7 +132,7 @@ def occupied(r):
 
 @story
 def resumed(r):
-    """`rm -r` is killed halfway, and later run again, as a command or on a mount. `restore` brings back what both runs took, or names what a mount's took long before."""
+    """`rm -r` is killed halfway, and later run again, as a command or on a mount. `restore` brings back what both runs took."""
     directories = ["d" + "/d" * depth for depth in range(5)]
     files = [f"{directory}/{name}" for directory in directories for name in "az"]
     witness = r.set_up(directories, files)
@@ -170,10 +159,7 @@ def resumed(r):
         call["end"] = "ok" if start_removal(r.mounts[-1]).wait() == 0 else "maybe"
     if witness.stat("d")["end"] != "ENOENT":
         raise GivenUp
-    need(restorer.sync())
-    with restorer.call("restore", "d") as call:
-        call["named"] = [word.removeprefix(restorer.full("") + "/") for word in restorer.run("restore", restorer.full("d")).decode().partition("\n")[2].split()]
-    need(call)
+    need(restorer.sync()), need(restorer.restore("d"))
     looker.tree()
 
 

@@ -4,7 +4,7 @@ import os
 import time
 
 import pieces
-from clients import Failed, Process, now
+from clients import Process, now
 from contents import sized, write_whole
 from programs import DATABASE, insert, look, make_database
 from rounds import Round, arrived, need, story
@@ -26,9 +26,6 @@ def update(r: Round, client: Process, how: str) -> dict:
             if how != "kill":
                 client.sys(how, fd)
             call["end"] = "killed" if how == "kill" else "ok"
-        except Failed as failure:
-            is_untaken = (failure.errno, failure.said) == ("EIO", how)
-            raise Failed("UNTAKEN" if is_untaken else failure.errno, failure.said) from None
         finally:
             client.leave()
     return call
