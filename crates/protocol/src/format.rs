@@ -37,7 +37,7 @@ impl Level {
     pub const FIRST: Level = Level(0);
 
     /// The newest that this build knows.
-    pub const NEWEST: Level = Level(0);
+    pub const NEWEST: Level = Level(1);
 
     /// What a metadata directory of this level is marked with.
     pub const fn metadata_format(self) -> u32 {

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewater_consensus::Limits;
+use tidewater_protocol::format::Level;
 use tidewater_protocol::registry::StoragePolicy;
 use tidewater_protocol::{ClusterId, ClusterMap, Node, NodeId, NodeKind, Region, RegionId};
 
@@ -126,7 +127,7 @@ impl Shape {
             revoked: Default::default(),
             primary: Default::default(),
             epoch: Default::default(),
-            level: Default::default(),
+            level: Level::NEWEST,
         };
         for region in map.region_ids() {
             let is_primary = region == RegionId::FIRST;
