@@ -20,6 +20,9 @@ const THREE_REGIONS: &str = "three-regions.metadata-13.tar.gz";
 /// One metadata node, with `/.snapshots/mine/f` and `/d/1/f` to `/d/64/f`, each of which holds its path.
 const LOOKALIKES: &str = "lookalikes.metadata-13.tar.gz";
 
+/// Three metadata nodes with `/saved`, which aborted when 0.2.0 ran `quota set --files 1000` through the link `/home/project`.
+const UNLOCKED_QUOTA: &str = "unlocked-quota.metadata-14.tar.gz";
+
 const REGIONS: [&str; 3] = ["east", "west", "north"];
 
 /// A cluster's addresses are in its data, so a machine can run only one copy of it at a time.
@@ -80,6 +83,17 @@ fn directories_that_look_like_snapshots_by_name_or_by_id_stay_what_they_were() {
     let both = cluster.ok(&format!("cat /.snapshots/s/{}/f {alike}/f", &alike["/d/".len()..]));
     assert_eq!(both, format!("{alike}/fchanged"));
     assert_eq!(cluster.paths("-R /.snapshots/s /d").len(), 4 * 64);
+    cluster.ok("check");
+}
+
+#[test]
+fn a_cluster_that_died_of_a_decision_without_a_lock_starts_and_carries_it_out() {
+    let _reserved = reserve(UNLOCKED_QUOTA);
+    let cluster = Cluster::resume(|into| unpack(UNLOCKED_QUOTA, into));
+    assert_eq!(cluster.get("/saved"), b"saved");
+    eventually("the quota is set", || cluster.json("quota list")[0]["max_files"] == 1000);
+    cluster.ok("quota set /home/project --files 5");
+    assert_eq!(cluster.json("quota list")[0]["max_files"], 5);
     cluster.ok("check");
 }
 

@@ -53,6 +53,10 @@ pub struct Driver {
     to_decide: VecDeque<(Time, Prepared)>,
     /// Those that are decided, each with the number of shards that have yet to settle.
     settling: HashMap<TxnId, usize>,
+    /// The parts of decisions that wait for an intent, by the id of that intent. See [`Driver::settle`].
+    unprepared: HashMap<TxnId, (ShardId, Settle)>,
+    /// The decision that each such intent is for.
+    late_intents: HashMap<TxnId, TxnId>,
     /// Those that are settled everywhere, so that their decisions can be forgotten.
     to_finish: Vec<TxnId>,
     /// The shards whose checksums differ from the coordinator's, and by how much.
@@ -100,6 +104,8 @@ impl Driver {
             voting: HashMap::default(),
             to_decide: VecDeque::new(),
             settling: HashMap::default(),
+            unprepared: HashMap::default(),
+            late_intents: HashMap::default(),
             to_finish: Vec::new(),
             differences: Vec::new(),
             outboxes: Outboxes::new(shards, reign, sweeps),
@@ -296,6 +302,10 @@ impl Driver {
     }
 
     fn count_vote(&mut self, vote: Vote) {
+        if let Some((shard, settle)) = self.unprepared.remove(&vote.txn) {
+            let time = settle.time.max(vote.time.next());
+            return self.outboxes.settle(shard, Settle { time, ..settle });
+        }
         let Voting { prepared: all, missing, .. } =
             self.voting.get_mut(&vote.txn).expect("each prepare has one vote");
         all.vote.time = all.vote.time.max(vote.time);
@@ -311,21 +321,36 @@ impl Driver {
         }
     }
 
+    /// Gives each shard its part of a decision. Release 0.2.0 stores some for a shard that holds no intent, when it sets a quota.
+    /// Their clients are told yes, so such a shard is first given an intent.
     fn settle(&mut self, id: TxnId, Decision { time, offset, reach, effects }: Decision) {
-        let shard_of = |effect: &_| shard_of_effect(self.shards, effect);
-        let is_prepared = |effect| shard_of(effect).is_none_or(|shard| reach.contains(&shard));
-        assert!(effects.iter().all(is_prepared), "only a shard that holds an intent is changed");
-        match reach.len() {
+        let shards = self.shards;
+        let shard_of = |effect: &_| shard_of_effect(shards, effect);
+        let all = &reach | &effects.iter().filter_map(shard_of).collect();
+        match all.len() {
             0 => self.to_finish.push(id),
             shards => _ = self.settling.insert(id, shards),
         }
-        for shard in reach {
-            let effects = part(&effects, shard, shard_of);
-            self.outboxes.settle(shard, Settle { txn: id, time, offset, effects });
+        for shard in all {
+            let settle = Settle { txn: id, time, offset, effects: part(&effects, shard, shard_of) };
+            match reach.contains(&shard) {
+                true => self.outboxes.settle(shard, settle),
+                false => self.prepare_late(shard, settle),
+            }
         }
     }
 
+    /// The intent has an id of this reign, since a sweep would drop one of an earlier.
+    fn prepare_late(&mut self, shard: ShardId, settle: Settle) {
+        self.next_id.number += 1;
+        let txn = self.next_id;
+        self.late_intents.insert(txn, settle.txn);
+        self.unprepared.insert(txn, (shard, Settle { txn, ..settle }));
+        self.outboxes.prepare(shard, Prepare { txn, commits_after: Time::ZERO, locks: Vec::new() });
+    }
+
     fn count_settle(&mut self, id: TxnId) {
+        let id = self.late_intents.remove(&id).unwrap_or(id);
         let missing = self.settling.get_mut(&id).expect("each settle is confirmed once");
         *missing -= 1;
         if *missing == 0 {

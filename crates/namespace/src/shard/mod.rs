@@ -43,7 +43,7 @@ use tidewater_protocol::lease::{LastKnownLock, Ranges};
 use tidewater_protocol::reconcile::{Progress, Step};
 use tidewater_protocol::txn::{Steps, Vote};
 use tidewater_protocol::upkeep::Task;
-use tidewater_protocol::write::{Mutate, Outcome, Removed, RequestId};
+use tidewater_protocol::write::{Mutate, Op, Outcome, Removed, RequestId};
 use tidewater_protocol::{
     ClusterMap, DateOffset, Entry, FileId, FsError, MAX_DEPTH, RegionId, Resolved, RpcError,
     ShardCount, ShardId, SnapshotId, Time,
@@ -237,6 +237,14 @@ impl Shard {
         self.intents.len() > 0
             && (self.intents.locks().excludes(&locks::needed_by(request, self.shards))
                 || request.dirs().any(|dir| self.intents.on_path(dir).is_some()))
+    }
+
+    /// Whether the leader must hold `request` back. A change of a quota would not meet the intent of an earlier one,
+    /// which may have been answered already, and whose settle would then undo it.
+    pub fn must_wait(&self, request: &Mutate) -> bool {
+        self.meets_intent(request)
+            || matches!(&request.op, Op::SetQuota { dir, .. }
+                if self.intents.locks().on_dir(dir.id).is_some())
     }
 
     /// Whether `request` changes a directory in which some name has an intent. That transaction may

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tidewater_namespace::coordinator;
-use tidewater_namespace::shard::{Command, Output, Reading};
+use tidewater_namespace::shard::{Command, Output, Reading, usage};
+use tidewater_protocol::quota::QuotaChange;
 use tidewater_protocol::read::{List, When};
 use tidewater_protocol::txn::Steps;
 use tidewater_protocol::write::{
@@ -515,4 +516,18 @@ fn a_new_directory_never_gets_an_id_that_another_has_had_or_is_about_to_get() {
         assert!(!taken.contains(&id), "{id} is given twice");
         taken.push(id);
     }
+}
+
+#[test]
+fn a_quota_that_the_coordinator_sets_locks_its_directory_until_it_is_settled() {
+    let mut world = World::new();
+    let change = |change| Op::SetQuota { dir: Resolved::handle(B), change };
+    let set = world.request(change(QuotaChange::Set { bytes: None, files: Some(7) }));
+    world.begin(&Mutate { to_coordinator: true, ..set });
+    world.advance();
+    let next = world.request(change(QuotaChange::Remove));
+    assert!(world.shard(1).must_wait(&next));
+    world.finish();
+    assert_eq!(usage::account(&world.shards[1].state, B).unwrap().quotas, [B]);
+    assert!(!world.shard(1).must_wait(&next));
 }
