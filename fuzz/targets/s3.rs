@@ -1,5 +1,5 @@
 //! Hostile S3 requests: what the gateway parses by hand, and all that `s3s` does with a request before it has
-//! checked the signature. A panic there would let anybody stop a gateway.
+//! checked the signature. Anybody could bring on a panic there.
 #![no_main]
 
 use std::sync::LazyLock;

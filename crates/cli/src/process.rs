@@ -54,11 +54,20 @@ pub fn prepare(is_server: bool) {
 
     keep_freed_memory(PURGE_DELAY_MS);
 
-    // A broken invariant stops the whole process, in every kind of build.
+    abort_on_panic();
+}
+
+#[cfg(panic = "abort")]
+compile_error!("a panic in a request to the S3 gateway must unwind");
+
+/// A broken invariant stops the whole process, before anything unwinds. It must not merely end one task.
+fn abort_on_panic() {
     let print = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print(panic);
-        std::process::abort();
+        if !tidewater_s3::is_in_request() {
+            std::process::abort();
+        }
     }));
 }
 
@@ -125,4 +134,24 @@ pub fn notify_ready() {
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!(%error, "cannot tell systemd that this is ready");
     }
+}
+
+#[test]
+fn a_panic_ends_the_process_unless_it_is_in_a_request_to_the_gateway() {
+    use std::os::unix::process::ExitStatusExt;
+    if std::env::var_os("IS_PANICKING_CHILD").is_some() {
+        setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+        abort_on_panic();
+        _ = block_on(async {
+            tidewater_s3::contained(async { panic!("in a request") }).await;
+            _ = tokio::spawn(async { panic!("in another task") }).await;
+            Ok(())
+        });
+        return;
+    }
+    let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+    child.args(["--nocapture", "a_panic_ends_the_process"]).env("IS_PANICKING_CHILD", "1");
+    let ended = child.output().unwrap();
+    assert!(String::from_utf8_lossy(&ended.stderr).contains("in another task"));
+    assert_eq!(ended.status.signal(), Some(Signal::ABORT.as_raw()));
 }

@@ -1,4 +1,4 @@
-//! The operations that the gateway has. `s3s` answers all others with `NotImplemented`.
+//! The operations that the gateway has. `vocabulary` refuses all others.
 
 use async_trait::async_trait;
 use s3s::dto::*;
@@ -10,7 +10,7 @@ use crate::object::Object;
 use crate::session::Session;
 use crate::transfer::Transfers;
 use crate::uploads::Uploads;
-use crate::{buckets, delete, get, list, multipart, put};
+use crate::{buckets, delete, get, list, multipart, put, vocabulary};
 
 pub struct Api {
     pub root: Client,
@@ -41,7 +41,8 @@ macro_rules! operations {
     (|$session:ident, $request:ident| $($name:ident($input:ty) -> $output:ty $body:block)*) => {
         #[async_trait]
         impl S3 for Api {
-            $(async fn $name(&self, $request: S3Request<$input>) -> S3Result<S3Response<$output>> {
+            $(async fn $name(&self, mut $request: S3Request<$input>) -> S3Result<S3Response<$output>> {
+                vocabulary::hoist(&$request.uri, &mut $request.headers)?;
                 let $session = &self.session(&$request)?;
                 $body
             })*

@@ -46,7 +46,12 @@ impl Attributes {
             }
             (!value.is_empty()).then(|| (attribute.to_owned(), value))
         };
-        let metadata = metadata.into_iter().flatten();
+        // `s3s` has decoded those that came as headers, and has not seen those of the query.
+        let hoisted = headers.iter().filter_map(|(name, value)| {
+            let name = name.as_str().strip_prefix("x-amz-meta-").filter(|it| !it.is_empty())?;
+            Some((name.to_owned(), String::from_utf8_lossy(value.as_bytes()).into_owned()))
+        });
+        let metadata = hoisted.chain(metadata.into_iter().flatten());
         let metadata = metadata.map(|(name, value)| (format!("{METADATA}{name}"), value));
         let all: BTreeMap<_, _> = HEADERS.iter().filter_map(of_header).chain(metadata).collect();
         match all.iter().map(|(name, value)| name.len() + value.len()).sum() {

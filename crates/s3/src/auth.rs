@@ -12,8 +12,8 @@ use s3s::auth::{S3Auth, SecretKey};
 use s3s::{S3Result, s3_error};
 use tidewater_client::Client;
 
-use crate::error::{InS3, unsupported};
-use crate::{Key, Keys};
+use crate::error::InS3;
+use crate::{Key, Keys, vocabulary};
 
 /// A key's file is read for each request, but its two signatures are checked only this often. So a key outlives
 /// the credential that made it by this much.
@@ -21,21 +21,6 @@ const VERIFIED_FOR: Duration = Duration::from_secs(1);
 
 /// A guess at how many keys are in use at once.
 const CACHED_KEYS: usize = 4096;
-
-/// The beginnings of headers that ask for a protection or an effect which the gateway cannot give.
-const UNSUPPORTED_HEADERS: [(&str, &str); 11] = [
-    ("x-amz-bucket-object-lock-enabled", "object locks"),
-    ("x-amz-checksum-md5", "that checksum algorithm"),
-    ("x-amz-checksum-sha512", "that checksum algorithm"),
-    ("x-amz-checksum-xxhash", "that checksum algorithm"),
-    ("x-amz-copy-source-server-side-encryption", "server-side encryption"),
-    ("x-amz-grant-", "ACLs"),
-    ("x-amz-if-match-", "conditional deletes"),
-    ("x-amz-object-lock-", "object locks"),
-    ("x-amz-server-side-encryption", "server-side encryption"),
-    ("x-amz-website-", "websites"),
-    ("x-amz-write-offset-bytes", "appending"),
-];
 
 #[derive(Clone)]
 pub struct Auth(Arc<Shared>);
@@ -96,29 +81,9 @@ impl S3Access for Auth {
         if verified.key.read_only && ![Method::GET, Method::HEAD].contains(request.method()) {
             return Err(s3_error!(AccessDenied, "The access key is read-only."));
         }
-        refuse_unsupported(request)?;
+        let operation = request.s3_op().name();
+        vocabulary::check(operation, request.method(), request.uri(), request.headers())?;
         request.extensions_mut().insert(verified.key.user.clone());
         Ok(())
-    }
-}
-
-fn refuse_unsupported(request: &S3AccessContext<'_>) -> S3Result<()> {
-    for (name, value) in request.headers() {
-        let (name, value) = (name.as_str(), value.as_bytes());
-        let known = UNSUPPORTED_HEADERS.iter().find(|(start, _)| name.starts_with(start));
-        match (name, value, known) {
-            (_, b"" | b"false" | b"False", _) => {}
-            // Clients send these by default. The file's mode decides all the same.
-            ("x-amz-acl", b"private" | b"bucket-owner-full-control", _) => {}
-            ("x-amz-acl", ..) => return Err(unsupported("ACLs")),
-            ("x-amz-tagging", ..) => return Err(unsupported("tags")),
-            (.., Some((_, what))) => return Err(unsupported(what)),
-            _ => {}
-        }
-    }
-    let mut query = form_urlencoded::parse(request.uri().query().unwrap_or_default().as_bytes());
-    match query.any(|(name, value)| name == "versionId" && value != "null") {
-        true => Err(s3_error!(InvalidArgument, "Buckets have no versions.")),
-        false => Ok(()),
     }
 }

@@ -37,9 +37,12 @@ impl Algorithm {
         }
     }
 
-    /// The one whose name that is, as in `CRC32`.
-    pub fn named(name: &str) -> S3Result<Algorithm> {
-        Algorithm::of_header(&format!("x-amz-checksum-{name}"))
+    /// The one that a request asks for, by a name such as `CRC32`.
+    pub fn wanted_in(headers: &HeaderMap) -> S3Result<Option<Algorithm>> {
+        let name = headers.get("x-amz-checksum-algorithm");
+        let name = name.or(headers.get("x-amz-sdk-checksum-algorithm")).filter(|it| !it.is_empty());
+        let name = name.map(|it| String::from_utf8_lossy(it.as_bytes()));
+        name.map(|name| Algorithm::of_header(&format!("x-amz-checksum-{name}"))).transpose()
     }
 
     fn of_header(name: &str) -> S3Result<Algorithm> {

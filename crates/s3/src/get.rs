@@ -38,7 +38,7 @@ struct Selection {
 /// The two requests have types of their own, with the same fields.
 macro_rules! select {
     ($session:expr, $request:expr) => {{
-        let S3Request { input, uri, .. } = $request;
+        let S3Request { input, uri, headers, .. } = $request;
         let object = Object::open($session, &Address::new(&input.bucket, &input.key)?).await?;
         let conditions = Conditions {
             if_match: input.if_match,
@@ -47,7 +47,8 @@ macro_rules! select {
             if_unmodified_since: input.if_unmodified_since,
         };
         conditions.check(&object)?;
-        Selection::new(object, input.range, input.part_number, input.checksum_mode.is_some(), &uri)?
+        let with_checksum = headers.contains_key("x-amz-checksum-mode");
+        Selection::new(object, input.range, input.part_number, with_checksum, &uri)?
     }};
 }
 

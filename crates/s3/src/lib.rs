@@ -7,7 +7,7 @@
 //! # Reading the code
 //!
 //! A request passes `server`, `screen` and `chunks`. The `s3s` crate checks its signature, with the help of `auth`, and
-//! parses it. `api` hands it to `buckets`, `get`, `put`, `delete`, `list` or `multipart`, with a `session`.
+//! parses it, unless `vocabulary` refuses it. `api` hands it to `buckets`, `get`, `put`, `delete`, `list` or `multipart`, with a `session`.
 //!
 //! Those share the rules of the mapping: `address` turns a key into a path, `object` says what is an object and
 //! `attributes` what is kept with it, `directories` makes and removes those that keys imply, `saving` writes an
@@ -30,6 +30,7 @@ mod list;
 mod listing;
 mod multipart;
 mod object;
+mod panics;
 mod put;
 mod saving;
 mod screen;
@@ -37,8 +38,10 @@ mod server;
 mod session;
 mod transfer;
 mod uploads;
+mod vocabulary;
 
 pub use keys::{Key, Keys};
+pub use panics::{contained, is_in_request};
 pub use server::{Gateway, Settings, Tls};
 
 /// What the gateway parses by hand, for the fuzz target.

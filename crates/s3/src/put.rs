@@ -91,8 +91,7 @@ pub async fn copy(
         }
         (true, _) => return Err(conflict("A key that ends in a slash holds no bytes.")),
         (false, size) => {
-            let algorithm =
-                input.checksum_algorithm.map(|it| Algorithm::named(it.as_str())).transpose()?;
+            let algorithm = Algorithm::wanted_in(&headers)?;
             let (etag, checksum) = digests_of_copy(session, &source, 0..size, algorithm).await?;
             let mut saving =
                 Saving::begin(session, &address, expected, Some(source.access.mode)).await?;

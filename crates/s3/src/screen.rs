@@ -6,6 +6,7 @@
 //! * A header that is not UTF-8 would be left out of what is signed.
 //! * The old version 2 signature in a header never expires. In a URL it does, and boto3 makes those by default.
 //! * A date with a byte below `0` overflows a subtraction, which ends a build that checks for that.
+//! * The word `=?=` in metadata makes it panic.
 //! * A form that is posted would be read into memory, whoever sent it.
 
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
@@ -30,6 +31,12 @@ pub fn screen(method: &Method, query: &str, headers: &HeaderMap) -> S3Result<()>
     if headers.values().any(|value| str::from_utf8(value.as_bytes()).is_err()) {
         return Err(s3_error!(InvalidArgument, "A header is not UTF-8."));
     }
+    let metadata = headers.iter().filter(|(name, _)| name.as_str().starts_with("x-amz-meta-"));
+    let mut metadata = metadata.filter_map(|(_, value)| str::from_utf8(value.as_bytes()).ok());
+    let is_encoded = |text: &str| text.starts_with("=?") && text.ends_with("?=");
+    if metadata.any(|it| is_encoded(it.trim()) && it.split_whitespace().any(|word| word == "=?=")) {
+        return Err(s3_error!(InvalidArgument, "Metadata is not encoded as RFC 2047 says."));
+    }
     let query: Vec<_> = form_urlencoded::parse(query.as_bytes()).collect();
     if query.len() > MAX_PARAMETERS {
         return Err(s3_error!(InvalidURI, "The query has too many parameters."));
@@ -46,9 +53,19 @@ pub fn screen(method: &Method, query: &str, headers: &HeaderMap) -> S3Result<()>
     if values("Signature").is_empty() && dates.any(|date| date.bytes().any(|byte| byte < b'0')) {
         return Err(s3_error!(InvalidRequest, "A date is malformed."));
     }
+    let stands_for_header = |name: &str, value: &str| {
+        name.to_ascii_lowercase().starts_with("x-amz-")
+            && headers.get(name).is_none_or(|it| it != value)
+    };
     let signed = match (&in_headers[..], values("X-Amz-Signature").len(), values("Signature").len())
     {
         ([], 0, 0) => return Err(s3_error!(AccessDenied, "The request is not signed.")),
+        ([], 0, 1) if query.iter().any(|(name, value)| stands_for_header(name, value)) => {
+            return Err(s3_error!(
+                AccessDenied,
+                "Version 2 signs no x-amz- parameter. Send it as a header."
+            ));
+        }
         // Version 2 covers every such header.
         ([], 0, 1) if query.iter().all(|pair| values(&pair.0).len() == 1) => return Ok(()),
         // But it leaves out a parameter that is repeated.
@@ -99,6 +116,9 @@ fn a_request_passes_only_with_one_signature_that_covers_it() {
     assert!(passes("", &[host, copy, covering]));
     assert!(passes("Signature=1&uploads", &[host]));
     assert!(!passes("Signature=1&uploads&uploads", &[host]));
+    assert!(!passes("Signature=1&x-amz-meta-a=1", &[host]));
+    assert!(passes("Signature=1&x-amz-meta-a=1", &[host, ("x-amz-meta-a", "1")]));
+    assert!(!passes("Signature=1", &[host, ("x-amz-meta-a", "=?=")]));
     assert!(!passes("", &[host]));
     assert!(!passes(&format!("{url}&X-Amz-Credential=A/2027-101/r"), &[host]));
     assert!(!passes(&format!("{url}&X-Amz-Date=2027-101T000000Z"), &[host]));

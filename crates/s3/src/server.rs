@@ -26,6 +26,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::api::Api;
 use crate::auth::Auth;
+use crate::panics::contained;
 use crate::screen::screen;
 use crate::transfer::{PATIENCE, Transfers};
 use crate::uploads::Uploads;
@@ -115,12 +116,12 @@ impl Gateway {
             };
             _ = socket.set_nodelay(true);
             let (service, tls) = (self.service.clone(), self.settings.tls.clone());
-            tokio::spawn(async move {
+            tokio::spawn(contained(async move {
                 let Some(Tls(tls)) = tls else { return converse(socket, service).await };
                 if let Ok(Ok(stream)) = timeout(PATIENCE, tls.accept(socket)).await {
                     converse(stream, service).await;
                 }
-            });
+            }));
         }
     }
 }
@@ -128,8 +129,8 @@ impl Gateway {
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, service: S3Service) {
     // A request has a task of its own, so that a caller who hangs up leaves no write in doubt.
     let answer = service_fn(|request| {
-        let answering = tokio::spawn(answer(service.clone(), request));
-        async { Ok::<_, Infallible>(answering.await.unwrap_or_else(|_| failure())) }
+        let answering = tokio::spawn(contained(answer(service.clone(), request)));
+        async { Ok::<_, Infallible>(answering.await.ok().flatten().unwrap_or_else(failure)) }
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE);

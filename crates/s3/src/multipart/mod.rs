@@ -34,17 +34,13 @@ pub async fn create(
 ) -> S3Result<CreateMultipartUploadOutput> {
     let S3Request { input, headers, .. } = request;
     let address = Address::new(&input.bucket, &input.key)?;
-    let algorithm =
-        input.checksum_algorithm.as_ref().map(|it| Algorithm::named(it.as_str())).transpose()?;
+    let algorithm = Algorithm::wanted_in(&headers)?;
     let manifest = Manifest {
         path: address.path().into(),
         attributes: Attributes::of_request(&headers, input.metadata)?,
         algorithm,
         is_full_object: algorithm == Some(Algorithm::Crc64Nvme)
-            || input
-                .checksum_type
-                .as_ref()
-                .is_some_and(|it| it.as_str() == ChecksumType::FULL_OBJECT),
+            || headers.get("x-amz-checksum-type").is_some_and(|it| it == ChecksumType::FULL_OBJECT),
         begun: SystemTime::now(),
     };
     foresee_refusal(session, &address).await?;

@@ -30,6 +30,11 @@ fn keys_signatures_and_permissions() {
 }
 
 #[test]
+fn unknown_operations_and_parameters() {
+    check("test_vocabulary", ONE_REGION);
+}
+
+#[test]
 fn rclone_polars_duckdb_and_delta_lake() {
     check("test_tools", ONE_REGION);
 }

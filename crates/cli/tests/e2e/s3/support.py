@@ -74,9 +74,9 @@ class Gateway:
         self.process.kill()
         self.process.wait()
 
-    def client(self, key: Key, verify: str | None = None, signature: str | None = "s3v4") -> Any:
+    def client(self, key: Key, verify: str | None = None, signature: str | None = "s3v4", **more: object) -> Any:
         """It never retries, so every answer is seen."""
-        config = Config(signature_version=signature, retries={"total_max_attempts": 1}, max_pool_connections=32)
+        config = Config(signature_version=signature, retries={"total_max_attempts": 1}, max_pool_connections=32, **more)
         return boto3.client(
             "s3",
             endpoint_url=self.url,
