@@ -13,7 +13,7 @@ use tidewater_client::{AsPath, Change, Client, DirId, Error, FsError, Onto};
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Contents, Entry, File, Kind, Xattrs};
 
-use super::links::{FirstCopy, HardLinks};
+use super::links::{self, FirstCopy, HardLinks};
 use super::report::{Outcome, Report};
 use super::source::{Attributes, Source, SourceBytes};
 use super::walk::{Directory, DirectoryCopy, Place, Step};
@@ -73,6 +73,9 @@ impl Importer {
             Step::Leave(directory) => self.release(directory).await,
             Step::Enter { place, directory, reports } => {
                 let entered = self.enter(&place, &directory).await;
+                if let Some((parent, _)) = &place {
+                    note_refusal(parent, &entered);
+                }
                 let copy = match entered {
                     // Nothing can be imported without the top.
                     Err(error) if place.is_none() => Err(self.stop(&self.top, error)),
@@ -96,6 +99,7 @@ impl Importer {
             }
             Step::File { within, name, is_regular, is_top } => {
                 let imported = self.file(&within, &name, is_regular, is_top).await;
+                note_refusal(&within, &imported);
                 self.judge(&within.shown.join(&name), imported)?;
                 self.release(within).await
             }
@@ -151,9 +155,28 @@ impl Importer {
                     .change(copy.id, Change { mode: Some(filled), ..attributes.change() })
                     .await?;
             }
+            match self.remove_temporary_names(copy.id, local).await {
+                // It is another user's, and so are they.
+                Err(error) if error.downcast_ref().is_some_and(is_forbidden) => {}
+                removed => removed?,
+            }
         }
         _ = local.attributes.set(attributes);
         Ok(Some(copy))
+    }
+
+    async fn remove_temporary_names(&self, dir: DirId, local: &Directory) -> Result<()> {
+        let names = links::temporary_names(&self.client, dir).await.map_err(Error::before_write)?;
+        for name in names.iter().filter(|name| local.lacks(name.as_bytes())) {
+            let remove = || async {
+                match self.client.remove((dir, name)).await {
+                    Err(error) if error.is(FsError::NotFound) => Ok(()),
+                    removed => Ok(removed.map(drop)?),
+                }
+            };
+            self.within(dir, remove).await?;
+        }
+        Ok(())
     }
 
     async fn make_directory(
@@ -184,14 +207,16 @@ impl Importer {
 
     /// Lets go of a directory. Each write in it moves its time, so the last step to let go sets that.
     async fn release(&self, directory: Arc<Directory>) -> Result<()> {
-        let Some(Directory { copy, attributes, shown, .. }) = Arc::into_inner(directory) else {
+        let Some(Directory { copy, attributes, shown, is_unfilled, .. }) =
+            Arc::into_inner(directory)
+        else {
             return Ok(());
         };
         let (Some(Some(copy)), Some(attributes)) = (copy.into_inner(), attributes.get()) else {
             return Ok(());
         };
-        if self.has_stopped() {
-            // Some of its entries may have been passed over, so it stays closed.
+        if self.has_stopped() || is_unfilled.into_inner() {
+            // Some of its entries may be missing, so it stays closed.
             return Ok(());
         }
         match self.finish_directory(copy, attributes).await {
@@ -295,6 +320,7 @@ impl Importer {
                 false => self.update_copy(&source, copy, target).await?,
             };
             if let Some(outcome) = outcome {
+                self.links.count_off(&source.metadata);
                 return self.report.count(&local.shown.join(name), outcome, &not_kept);
             }
         }
@@ -326,9 +352,11 @@ impl Importer {
         target: Target<'_>,
         not_kept: &mut Vec<String>,
     ) -> Result<Option<Outcome>> {
-        let mut first = self.links.turn(&source.metadata).await;
-        let mut is_split = self.is_part || self.links.is_full();
-        if let Some(first) = &*first {
+        let (mut first, is_remembered) = self.links.turn(&source.metadata).await;
+        let ctime = links::ctime(&source.metadata);
+        let has_changed = first.as_ref().is_some_and(|it| it.ctime != ctime);
+        let mut is_split = self.is_part || !is_remembered || has_changed;
+        if let Some(first) = first.as_ref().filter(|_| !has_changed) {
             if copy.is_some_and(|it| it.inode().number() == first.inode) {
                 return Ok(Some(Outcome::Unchanged));
             }
@@ -347,8 +375,11 @@ impl Importer {
         if outcome.is_some()
             && let Some(Entry::File(file)) = self.find(target).await?
         {
-            *first =
-                Some(FirstCopy { at: (target.0, target.1.into()), inode: file.inode().number() });
+            *first = Some(FirstCopy {
+                at: (target.0, target.1.into()),
+                inode: file.inode().number(),
+                ctime,
+            });
         }
         Ok(outcome)
     }
@@ -372,7 +403,16 @@ impl Importer {
             copy.link.is_some() && (copy.access, &copy.xattrs) != (wanted.access, &wanted.xattrs);
         let looks_same =
             has_contents && may_amend && !is_stuck && copy.times.mtime_ns == wanted.times.mtime_ns;
-        Ok(looks_same && self.passes_verification(source, target).await?)
+        if !looks_same
+            || copy.link.is_some() && !self.links.claim(copy.inode().number(), &source.metadata)
+        {
+            return Ok(false);
+        }
+        match self.passes_verification(source, target).await {
+            // Its bytes may be lost. In a mere outage the new copy fails too.
+            Err(error) if error.is::<Error>() => Ok(false),
+            verified => verified,
+        }
     }
 
     async fn amend(&self, source: &Source, copy: &File, target: Target<'_>) -> Result<Outcome> {
@@ -398,7 +438,7 @@ impl Importer {
             Some(node) => writer.set_contents(node.clone()),
             None => {
                 writer.set_xattrs(source.attributes.xattrs.clone());
-                let bytes = SourceBytes(source.clone());
+                let bytes = SourceBytes::new(source.clone());
                 match upload(bytes, size, &mut writer, self.report.bar()).await {
                     Err(error) if error.downcast_ref().is_some_and(SourceBytes::has_changed) => {
                         return Ok(false);
@@ -437,6 +477,12 @@ impl Importer {
             offset += len;
         }
         Ok(offset == source.metadata.len())
+    }
+}
+
+fn note_refusal<T>(directory: &Directory, of_entry: &Result<T>) {
+    if of_entry.as_ref().is_err_and(|error| error.is::<Error>()) {
+        directory.is_unfilled.store(true, Relaxed);
     }
 }
 

@@ -4,20 +4,30 @@ use std::ffi::OsStr;
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::BorrowedFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt as _, MetadataExt};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use rustix::fs::{FileType, Mode, OFlags, SeekFrom, openat, readlinkat, seek};
+use rustix::fs::{FileType, Mode, OFlags, SeekFrom, fcntl_setfl, openat, readlinkat, seek};
 use tidewater_client::{Change, SetTime};
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Access, MAX_XATTR_BYTES, Special, Times, User, XattrChange, Xattrs};
 use xattr::FileExt;
+use xxhash_rust::xxh3::Xxh3;
 
 use super::acl;
 
 const SET_UID: u16 = 0o4000;
 const SET_GID: u16 = 0o2000;
+
+/// The longest that a file's times can stand still: two ticks of the slowest kernel clock, or FAT's two seconds.
+const FINE_TICK: Duration = Duration::from_millis(20);
+const COARSE_TICK: Duration = Duration::from_secs(2);
+
+/// For this long after its times last moved, a file may still be written to. NFS caches them for up to a minute, and
+/// a mapping moves them only once its pages have been written back.
+const UNSETTLED_FOR: Duration = Duration::from_mins(2);
 
 /// An open entry that is no directory. Its attributes come from the descriptor that its bytes do.
 pub struct Source {
@@ -48,6 +58,7 @@ impl Source {
     ) -> io::Result<Source> {
         let how = if is_regular { OFlags::RDONLY | OFlags::NONBLOCK } else { OFlags::PATH };
         let file = File::from(openat(dir, name, how | OFlags::NOFOLLOW, Mode::empty())?);
+        keep_time_of_access(&file);
         let metadata = file.metadata()?;
         let device = || u32::try_from(metadata.rdev()).map_err(io::Error::other);
         let special = |special| Some(NewContents::Special(special));
@@ -67,15 +78,65 @@ impl Source {
     }
 }
 
+/// Has reads leave that time as the next run must find it. Only the file's owner and root may ask for this.
+pub fn keep_time_of_access(file: &File) {
+    _ = fcntl_setfl(file, OFlags::NOATIME);
+}
+
 /// Reads a source from its start. In place of its end comes an error if it has been written to, or its
 /// attributes set, since it was opened.
-pub struct SourceBytes(pub Arc<Source>);
+///
+/// A write moves the file's times before it changes the bytes, so the times do not show one that was under way at the
+/// open. A file that has changed lately is therefore read a second time, and must have the same bytes.
+pub struct SourceBytes {
+    source: Arc<Source>,
+    has_begun: bool,
+    /// The hash of what has been read, if there is to be a second reading.
+    hash: Option<Box<Xxh3>>,
+}
 
 #[derive(Debug, thiserror::Error)]
 #[error("it changed while it was read")]
 struct Changed;
 
 impl SourceBytes {
+    pub fn new(source: Arc<Source>) -> SourceBytes {
+        SourceBytes { source, has_begun: false, hash: None }
+    }
+
+    fn begin(&mut self) -> io::Result<()> {
+        let Source { file, metadata, .. } = &*self.source;
+        let changed = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+        let age = (SystemTime::UNIX_EPOCH + changed).elapsed().ok();
+        if age.is_none_or(|age| age < UNSETTLED_FOR) {
+            // After this, a write that begins gives the file another time.
+            let tick = if metadata.ctime_nsec() == 0 { COARSE_TICK } else { FINE_TICK };
+            std::thread::sleep(tick.saturating_sub(age.unwrap_or(tick)));
+            // Most local file systems take the file's lock for this, and so wait for a write that is under way.
+            _ = seek(file, SeekFrom::Data(0));
+            seek(file, SeekFrom::Start(0))?;
+            self.hash = Some(Box::default());
+        }
+        self.has_begun = true;
+        Ok(())
+    }
+
+    fn is_unchanged(&mut self) -> io::Result<bool> {
+        let state = |it: &Metadata| (it.len(), it.mtime_nsec(), it.ctime(), it.ctime_nsec());
+        let Source { file, metadata, .. } = &*self.source;
+        if state(&file.metadata()?) != state(metadata) {
+            return Ok(false);
+        }
+        let Some(first) = self.hash.take() else { return Ok(true) };
+        let (mut second, mut buffer, mut offset) = (Xxh3::new(), vec![0; 64 << 10], 0);
+        let end = seek(file, SeekFrom::Current(0))?;
+        while let len @ 1.. = file.read_at(&mut buffer, offset)?.min((end - offset) as usize) {
+            second.update(&buffer[..len]);
+            offset += len as u64;
+        }
+        Ok(first.digest128() == second.digest128())
+    }
+
     pub fn has_changed(error: &io::Error) -> bool {
         error.get_ref().is_some_and(|cause| cause.is::<Changed>())
     }
@@ -83,12 +144,17 @@ impl SourceBytes {
 
 impl io::Read for SourceBytes {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let state = |it: &Metadata| (it.len(), it.mtime_nsec(), it.ctime(), it.ctime_nsec());
-        let Source { file, metadata, .. } = &*self.0;
-        match (&*file).read(buffer)? {
-            0 if state(&file.metadata()?) != state(metadata) => Err(io::Error::other(Changed)),
-            read_bytes => Ok(read_bytes),
+        if !self.has_begun {
+            self.begin()?;
         }
+        let read_bytes = (&self.source.file).read(buffer)?;
+        if let Some(hash) = &mut self.hash {
+            hash.update(&buffer[..read_bytes]);
+        }
+        if read_bytes == 0 && !self.is_unchanged()? {
+            return Err(io::Error::other(Changed));
+        }
+        Ok(read_bytes)
     }
 }
 
@@ -224,6 +290,24 @@ fn a_file_that_changes_while_it_is_read_has_no_end() {
     writer.write_all(b"first").unwrap();
     let source = Source::open(File::open(dir.path()).unwrap().as_fd(), "log".as_ref(), true, &user);
     writer.write_all(b"second").unwrap();
-    let read = SourceBytes(Arc::new(source.unwrap())).read_to_end(&mut Vec::new());
+    let read = SourceBytes::new(Arc::new(source.unwrap())).read_to_end(&mut Vec::new());
     assert!(SourceBytes::has_changed(&read.unwrap_err()));
+}
+
+#[test]
+fn nor_has_one_whose_bytes_change_after_its_times_have_moved() {
+    use std::io::Read;
+    let file = tempfile::tempfile().unwrap();
+    let opened = || {
+        let (file, metadata) = (file.try_clone().unwrap(), file.metadata().unwrap());
+        let attributes = Attributes::of(&file, &metadata, &User::ROOT).unwrap();
+        Arc::new(Source { file, metadata, node: None, attributes })
+    };
+    file.write_all_at(b"old old", 0).unwrap();
+    let mut bytes = SourceBytes::new(opened());
+    bytes.read_exact(&mut [0; 3]).unwrap();
+    file.write_all_at(b"new new", 0).unwrap();
+    // As if the open had seen the times of that write.
+    bytes.source = opened();
+    assert!(SourceBytes::has_changed(&bytes.read_to_end(&mut Vec::new()).unwrap_err()));
 }

@@ -5,6 +5,7 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, openat, statat};
@@ -14,7 +15,7 @@ use tokio::sync::SetOnce;
 use tokio::sync::mpsc::Sender;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::source::Attributes;
+use super::source::{Attributes, keep_time_of_access};
 
 /// A local directory, shared by the steps that write in its copy. The last of those finishes the copy.
 pub struct Directory {
@@ -26,6 +27,8 @@ pub struct Directory {
     /// The copy, once it is there, or `None` if it cannot be made.
     pub copy: SetOnce<Option<DirectoryCopy>>,
     pub attributes: OnceLock<Attributes>,
+    /// Whether the cluster has refused one of its entries.
+    pub is_unfilled: AtomicBool,
 }
 
 #[derive(Clone, Copy)]
@@ -144,7 +147,15 @@ impl Walk {
 impl Directory {
     fn new(file: File, shown: PathBuf) -> io::Result<Arc<Directory>> {
         let (metadata, copy, attributes) = (file.metadata()?, SetOnce::new(), OnceLock::new());
-        Ok(Arc::new(Directory { file, metadata, shown, copy, attributes }))
+        keep_time_of_access(&file);
+        Ok(Arc::new(Directory {
+            file,
+            metadata,
+            shown,
+            copy,
+            attributes,
+            is_unfilled: false.into(),
+        }))
     }
 
     fn child(&self, name: &OsStr) -> io::Result<Arc<Directory>> {
@@ -153,6 +164,11 @@ impl Directory {
             openat(&self.file, name, flags, Mode::empty())?.into(),
             self.shown.join(name),
         )
+    }
+
+    /// Whether it certainly has no entry of that name.
+    pub fn lacks(&self, name: &[u8]) -> bool {
+        statat(&self.file, name, AtFlags::SYMLINK_NOFOLLOW).err() == Some(rustix::io::Errno::NOENT)
     }
 
     /// Some file systems leave the type out of their listings.
