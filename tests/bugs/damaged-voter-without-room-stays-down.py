@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A limit: a voter whose store is damaged stays down while its disk has no room for a second copy.
+"""Owed (P6a): a voter whose store is damaged catches up by itself.
 
-The others serve meanwhile, and it catches up once it has room. It needs leave to mount a tmpfs.
+Instead: it stays down while its disk has no room for a second copy. The script needs leave to mount a tmpfs.
 """
 import os, re, subprocess
 from rig import *
@@ -38,8 +38,12 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 16) as c:
         return c.attempt("admin", "wait-healthy", "--timeout", "1s").returncode == 0
 
     c.attempt("dev", "start", c.dir, B)
-    promise(within(120, lambda: not c.nodes(name=B)[0]["pid"]), "the voter runs without room")
-    promise(c.attempt("admin", "wait-healthy", "--timeout", "1s").returncode != 0, "the cluster is said to be healthy")
-    promise(c.run("cat", "/19/1999") == (files / "1999").read_bytes(), "the others do not serve")
+    is_down = lambda: not c.nodes(name=B)[0]["pid"]
+    is_healthy = lambda: c.attempt("admin", "wait-healthy", "--timeout", "1s").returncode == 0
+    given(within(120, lambda: is_down() or is_healthy()), "the voter neither stops nor catches up")
+    stays_down = is_down()
+    given(not (stays_down and is_healthy()), "the cluster is said to be healthy")
+    given(c.run("cat", "/19/1999") == (files / "1999").read_bytes(), "the others do not serve")
     subprocess.run(["mount", "-o", "remount,size=1g", data], check=True)
-    promise(within(120, is_well), "the voter is still down, though it has room")
+    given(within(120, is_well), "the voter is still down, though it has room")
+    promise(not stays_down, "the voter stayed down until it was given room")

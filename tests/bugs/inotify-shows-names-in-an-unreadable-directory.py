@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A limit: a user who may enter a directory but not list it can watch it, and sees the names that are used on that mount.
+"""Owed (X9): a user who may enter a directory but not list it learns no name in it.
 
-Names that are used on other mounts stay hidden, and mode 700 keeps the user out.
+Instead: they can watch it, and see the names that are used on that mount.
 """
 import ctypes
 from rig import *
@@ -26,5 +26,7 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8) as c:
     c.root.chmod(0o755)
     a, b = c.mount(), c.mount()
     given(names_seen(c.root / "home", 0o711, c.root) == [], "it works on a local disk too")
-    promise(names_seen(a / "open", 0o711, b) == [b"near"], "the watcher saw other names than its own mount's")
-    promise(names_seen(a / "closed", 0o700, b) == [], "another user saw a name in root's directory of mode 700")
+    given(names_seen(a / "closed", 0o700, b) == [], "another user saw a name in root's directory of mode 700")
+    seen = names_seen(a / "open", 0o711, b)
+    given(b"far" not in seen, "the watcher saw a name of another mount")
+    promise(not seen, "another user saw a name in root's directory of mode 711")

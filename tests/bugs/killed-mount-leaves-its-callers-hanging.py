@@ -33,6 +33,8 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8) as c:
             file.write(b"line")
         looker = subprocess.Popen(["sh", "-c", f"while stat -L /proc/{reader.pid}/fd/{fd}; do sleep 0.2; done"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         within(10, lambda: waits_in(c.mounts[a].pid, "folio", "page"))
+        for task in Path(f"/proc/{c.mounts[a].pid}/task").iterdir() if "with-its-child" in sys.argv else ():
+            [os.kill(int(child), signal.SIGKILL) for child in (task / "children").read_text().split()]
         c.mounts[a].kill()
         promise(within(20, lambda: reader.poll() is not None), "the reader still waits, 20 s after the mount was killed")
     finally:

@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""A limit: a user who may only read a FIFO can open it again to write, by way of /proc/self/fd. Mode 660 keeps them out."""
+"""Owed (X2): a user who may only read a FIFO cannot write to it.
+
+Instead: they can open it again to write, by way of /proc/self/fd.
+"""
 import os
 from rig import *
 
@@ -20,5 +23,5 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8) as c:
     c.root.chmod(0o755)
     mount = c.mount()
     given(not is_written(c.root / "fifo", 0o644), "it works on a local disk too")
-    promise(is_written(mount / "open", 0o644), "the FIFO of mode 644 was not opened again")
-    promise(not is_written(mount / "closed", 0o660), "another user wrote to root's FIFO of mode 660")
+    given(not is_written(mount / "closed", 0o660), "another user wrote to root's FIFO of mode 660")
+    promise(not is_written(mount / "open", 0o644), "another user wrote to root's FIFO of mode 644")

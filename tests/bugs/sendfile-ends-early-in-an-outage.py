@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
-"""A limit: at the end of a file `sendfile` asks the mount nothing. So while that cannot reach the cluster, it ends at the
+"""Owed (M10): no false end of file.
+
+Instead: at the end of a file `sendfile` asks the mount nothing. So while that cannot reach the cluster, it ends at the
 last known length, where `read` would wait. It gets the rest afterwards."""
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor, wait
 
-from rig import Cluster, promise, within
+from rig import Cluster, given, promise, within
 
 with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 2) as c:
     east, west, copy = c.mount(), c.mount("west"), os.memfd_create("copy")
@@ -14,6 +17,9 @@ with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 2) as c:
     [c.signal(name, signal.SIGSTOP) for name in nodes]
     with open(east / "f", "ab") as file:
         file.write(b"2")
-    promise(os.sendfile(copy, fd, 1, 1) == 0, "sendfile did not end at the old length")
+    sending = ThreadPoolExecutor().submit(os.sendfile, copy, fd, 1, 1)
+    wait([sending], 3)
     [c.signal(name, signal.SIGCONT) for name in nodes]
-    promise(within(60, lambda: os.sendfile(copy, fd, 1, 1)) and os.pread(copy, 9, 0) == b"2", "the append never came")
+    has_come = sending.result() or within(60, lambda: os.sendfile(copy, fd, 1, 1))
+    given(has_come and os.pread(copy, 9, 0) == b"2", "the append never came")
+    promise(sending.result(), "sendfile ended at the old length")

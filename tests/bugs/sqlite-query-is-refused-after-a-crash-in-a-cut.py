@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""A limit: in a cut, a query is refused if a writer had saved the database, and was killed before it removed the journal.
+"""Owed (P5a): a query in a cut gives the last commit.
 
-After the cut it gives the last commit.
+Instead: it is refused, if a writer had saved the database, and was killed before it removed the journal.
 """
 import signal
 from contextlib import ExitStack
-from rig import Cluster, promise, within
+from rig import Cluster, given, promise, within
 from sqlite_rig import end, make, query, writer
 
 with Cluster("--regions", 2, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 1) as c, ExitStack() as stack:
@@ -15,8 +15,9 @@ with Cluster("--regions", 2, "--meta-nodes", 1, "--storage-nodes", 3, "--shards"
     c.run("sync", "--contents", region="west")
     c.dev("cut", "west")
     answer = query(west / "db", "rw")
-    promise(answer == "database is locked", f"the query gave {answer}")
+    given(answer in (0, "database is locked"), f"the query gave {answer}")
     c.dev("heal")
-    promise(within(90, lambda: query(west / "db", "rw") != "database is locked"), "it is still locked after the cut")
-    promise(query(west / "db", "rw") == 0, "the query does not give the last commit")
+    given(within(90, lambda: query(west / "db", "rw") != "database is locked"), "it is still locked after the cut")
+    given(query(west / "db", "rw") == 0, "the query does not give the last commit")
+    promise(answer == 0, f"the query in the cut gave {answer}")
     print("ok")

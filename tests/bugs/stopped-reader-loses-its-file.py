@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A limit: a mount that is stopped right after an open, for longer than the retention period, can lose a removed file.
+"""Owed (M7, H8): a reader keeps its open file, also while its mount is stopped.
 
-`read` then gives EIO, and never other bytes or an early end.
+Instead: a mount that is stopped right after an open, for longer than the retention period, loses a removed file, and `read` gives EIO.
 """
 import os, signal, subprocess
 from rig import *
@@ -20,5 +20,6 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8, "--retention",
     read, error = reader.communicate(b"\n")
     # On a slow machine the mount names the file to a node before it is stopped, and keeps it.
     has_failed = is_purged and b"Input/output error" in error and data.startswith(read)
-    promise(has_failed if reader.returncode else read == data, f"cat read {len(read)} bytes, and said {error}")
-    promise(has_failed or not is_purged, "a purged file was read")
+    given(has_failed if reader.returncode else read == data, f"cat read {len(read)} bytes, and said {error}")
+    given(has_failed or not is_purged, "a purged file was read")
+    promise(not has_failed, "the open file was purged")

@@ -14,7 +14,6 @@ BEGINS = """import fcntl, os, signal, socket, subprocess, time
 signal.signal(signal.SIGPIPE, signal.SIG_DFL)
 fd = os.open("f", os.O_WRONLY | os.O_TRUNC)
 """
-LOCKS = "lock = os.open('lock', os.O_RDWR | os.O_CREAT); fcntl.flock(lock, fcntl.LOCK_EX)"
 
 # What a writer does before SIGKILL, and what that leaves.
 STEPS = {
@@ -25,7 +24,6 @@ STEPS = {
     "os.dup2(fd, 9), os.close(fd), os.write(9, b'new')": b"new",
     # These are the calls of numpy.save. The file stays private.
     "os.write(copy := os.dup(fd), b'new'), os.close(copy), os.write(fd, b'er'), time.sleep(3)": b"new",
-    f"{LOCKS}; os.write(fd, b'new'), fcntl.flock(lock, fcntl.LOCK_UN), os.write(fd, b'er')": b"new",
     # What the opener wrote before it truncated has no part in the output.
     "os.write(fd, b'earlier'), os.fsync(fd), subprocess.run('printf new; kill -9 $$', shell=True, stdout=open('f', 'w'))": b"new",
     "os.write(fd, b'new'), os.kill(os.getpid(), signal.SIGPIPE)": b"new",

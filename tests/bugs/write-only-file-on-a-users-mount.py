@@ -1,19 +1,21 @@
 #!/usr/bin/env python3
-"""A limit: with a `user` credential, another's file that may be written but not read cannot be updated in place.
+"""Owed (D2): with a `user` credential, another's file that may be written but not read can be updated in place.
 
-The call gives EACCES and the file stays as it was. Appending and replacing work.
+Instead: the call gives EACCES and the file stays as it was. Appending and replacing work.
 """
 
 import errno
 import os
 
-from rig import Cluster, promise
+from rig import Cluster, given, promise
 
 CHANGES = {
     "write": lambda fd: os.pwrite(fd, b"X", 1),
     "truncate": lambda fd: os.ftruncate(fd, 2),
     "write after a save": lambda fd: (os.pwrite(fd, b"!", 5), os.fsync(fd), os.pwrite(fd, b"X", 1)),
 }
+DUE = {"write": b"bXtes", "truncate": b"by", "write after a save": b"bXtes!"}
+refused = []
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 2) as c:
     c.run("issue", c.dir, "user:1002:1002", c.root / "user.toml")
@@ -25,10 +27,12 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
             change(fd), os.close(fd)
         except OSError as error:
             got = errno.errorcode[error.errno]
-        promise(got == "EACCES", f"{name} gave {got}")
-        promise((owners / name).read_bytes() == b"bytes" + b"!" * ("save" in name), f"{name} changed the file")
+        end = got, (owners / name).read_bytes()
+        given(end in [("no error", DUE[name]), ("EACCES", b"bytes" + b"!" * ("save" in name))], f"{name} gave {end}")
+        refused += [name] * (got == "EACCES")
     (owners / "f").write_bytes(b"old"), (owners / "f").chmod(0o622)
     (users / "f").write_bytes(b"new")
     with open(users / "f", "ab") as file:
         file.write(b"er")
-    promise((owners / "f").read_bytes() == b"newer", "it cannot be replaced and appended to")
+    given((owners / "f").read_bytes() == b"newer", "it cannot be replaced and appended to")
+    promise(not refused, f"these gave EACCES: {refused}")

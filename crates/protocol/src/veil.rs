@@ -121,3 +121,19 @@ impl Redact for Directory {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::ShardId;
+
+    /// If the veil depends on nothing but the 64 random bits, one hash tries a guess against every file at once.
+    #[test]
+    #[should_panic = "bug 2207"]
+    fn a_guess_at_an_id_must_be_tried_for_each_file_apart() {
+        let born = |second| FileId::new(ShardId(0), Time::ZERO + Duration::from_secs(second), 7);
+        assert_ne!(born(1).veiled(), born(2).veiled(), "bug 2207");
+    }
+}

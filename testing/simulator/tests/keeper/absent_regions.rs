@@ -125,9 +125,9 @@ fn a_region_erases_nothing_that_it_lists_at_its_own_mark() {
     });
 }
 
-/// A stated limit.
 #[test]
-fn a_region_that_is_cut_off_again_while_it_catches_up_says_retry_for_what_had_changed() {
+#[should_panic = "bug 2311"]
+fn a_region_that_is_cut_off_again_while_it_catches_up_goes_on_listing() {
     check(0..1, impatient(Shape { learner_sets: 2, ..shape(2, 6) }), async |shelf| {
         shelf.add(EAST, 24).await?;
         shelf.verify().await?;
@@ -151,10 +151,11 @@ fn a_region_that_is_cut_off_again_while_it_catches_up_says_retry_for_what_had_ch
                 listing => assert!(!listing.map_err(violation)?.entries.is_empty(), "a later cut"),
             }
         }
-        assert!(refused > 0, "west lists all its directories");
         shelf.world.mend(cut);
         pass_s(30).await;
         assert_eq!(shelf.listed(WEST).await?, Vec::<String>::new());
+        shelf.verify().await?;
+        assert_eq!(refused, 0, "bug 2311");
         Ok(())
     });
 }

@@ -465,6 +465,23 @@ fn a_file_has_a_bounded_number_of_names_and_one_change_reaches_them_all() {
 }
 
 #[test]
+#[should_panic = "bug 2590"]
+fn a_link_can_be_read_after_the_home_of_its_bytes_has_gone_back() {
+    run(0..1, shape(1), async |shelf| {
+        let east = shelf.client(EAST);
+        prepare(shelf, FIRST).await;
+        east.put("/home/f", vec![7; 5000]).await.unwrap();
+        let backup = back_up_at_rest(shelf, shelf.cluster.voters(FIRST.into())).await;
+        east.link("/home/f", "/away/f").await.unwrap();
+        shelf.cluster.until_at_rest().await?;
+        restore(shelf.cluster, backup).await;
+        pass_s(20).await;
+        assert!(east.get("/away/f").await.expect("bug 2590") == vec![7; 5000]);
+        Ok(())
+    });
+}
+
+#[test]
 fn check_finds_the_half_of_a_link_that_a_backup_leaves_and_the_source_can_be_mended() {
     for goes_back in [FIRST, SECOND] {
         run(0..2, shape(1), async |shelf| {

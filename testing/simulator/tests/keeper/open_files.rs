@@ -231,19 +231,20 @@ fn open_files_are_kept_when_the_retention_is_shortened_just_after_their_node_res
     });
 }
 
-/// A stated limit.
 #[test]
-fn a_stopped_client_whose_node_restarts_loses_a_removed_file_with_an_error() {
+#[should_panic = "bug 1943"]
+fn a_stopped_client_whose_node_restarts_keeps_a_removed_file() {
     check(0..1, lasting(), async |shelf| {
         let (caller, open) = open_briefly(shelf, WEST).await?;
         caller.machine.set_paused(true);
         shelf.client(EAST).remove("/file").await.map_err(violation)?;
         restart_each_metadata_node(shelf).await;
         pass_s(60).await;
-        assert!(shelf.blocks(WEST).is_empty(), "it was kept");
         caller.machine.set_paused(false);
-        for (mut reader, _) in open {
-            assert_eq!(reader.read_to_end().await.err(), Some(Error::RetryLater(RpcError::Purged)));
+        for (mut reader, bytes) in open {
+            let read = reader.read_to_end().await;
+            assert!(read != Err(Error::RetryLater(RpcError::Purged)), "bug 1943");
+            assert!(read.map_err(violation)? == bytes);
         }
         Ok(())
     });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tidewater_client::{Client, Result};
+use tidewater_client::{Client, Error, Result};
 use tidewater_protocol::{GroupId, ShardId};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Shape};
@@ -106,6 +106,25 @@ fn four_thousand_quieter_ones_get_over_a_leaders_death() {
 #[test]
 fn they_get_over_it_under_a_fifth_more_load() {
     check(4000, 1200, true, LATER);
+}
+
+#[test]
+#[should_panic = "bug 2306"]
+fn load_alone_gets_no_write_refused_or_left_unknown() {
+    crate::check(0..1, Shape::default(), async |cluster| {
+        let mut clients = Vec::new();
+        for _ in 0..200 {
+            clients.push(cluster.caller(EAST).await?.client.with_timeout(CALL_TIMEOUT));
+        }
+        cluster.world.afflict(Route::everywhere(), Trouble::Crowded { batches_per_s: 100 });
+        let writes = (0..2000).map(|number| clients[number % 200].put(format!("/{number}"), "x"));
+        let ends = futures::future::join_all(writes).await;
+        let failed = ends
+            .iter()
+            .filter(|it| matches!(it, Err(Error::Refused(_) | Error::OutcomeUnknown(_))));
+        assert_eq!(failed.count(), 0, "bug 2306");
+        Ok(())
+    });
 }
 
 /// Each way. It makes every pong late.

@@ -98,7 +98,8 @@ fn survivors_that_have_all_rebooted_are_promoted_and_so_is_the_last_one_after_th
 }
 
 #[test]
-fn a_snapshot_that_overtook_the_other_groups_takes_the_operators_word() {
+#[should_panic = "bug 2121"]
+fn a_promotion_finds_a_cut_after_a_snapshot_has_overtaken_the_other_groups() {
     check(0..2, Shape { limits: Shape::default().limits, ..shape() }, async |cluster| {
         let east = cluster.caller(EAST).await?;
         east.mkdir_on("/a", ShardId(1)).await?;
@@ -119,7 +120,9 @@ fn a_snapshot_that_overtook_the_other_groups_takes_the_operators_word() {
         for number in 0..40 {
             west.client.remove(format!("/a/{number}")).await.map_err(Violation::of)?;
         }
-        cluster.until_regions_keep_up().await
+        cluster.until_regions_keep_up().await?;
+        assert!(refusal.is_ok(), "bug 2121: it needed the operator's word");
+        Ok(())
     });
 }
 
