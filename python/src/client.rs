@@ -153,13 +153,17 @@ impl Client {
         Ok(Writer::new(path, writer))
     }
 
-    /// Fails as the first of these saves would that cannot be made now. Each says whether it may replace a file.
-    fn check_saves(&self, py: Python<'_>, saves: Vec<(OsString, bool)>) -> PyResult<()> {
+    /// Fails as the first of these saves would that cannot be made now. Each has the mode of its file.
+    fn check_saves(&self, py: Python<'_>, saves: Vec<(OsString, String)>) -> PyResult<()> {
         let Some((first, _)) = saves.first() else { return Ok(()) };
         let client = &self.writing(py, first)?;
         call(py, first, client.catch_up())?;
-        let check = |(path, replace): (OsString, bool)| async move {
-            client.check_save(path.as_bytes(), replace).await.map_err(about(&path))
+        let check = |(path, mode): (OsString, String)| async move {
+            let checked = match &*mode {
+                "ab" => client.check_append(path.as_bytes()).await,
+                mode => client.check_save(path.as_bytes(), mode == "wb").await,
+            };
+            checked.map_err(about(&path))
         };
         wait(py, stream::iter(saves).map(check).buffered(PARALLEL_OPENS).try_collect())?
     }

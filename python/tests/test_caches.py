@@ -113,3 +113,14 @@ def test_utf_16_can_be_read_back(fs, path, tmp_path, compression):
     options["compression"] = None
     pd.DataFrame({"a": [1]}).to_csv(f"tidewater://{path}", index=False, **options)
     assert list(pd.read_csv(f"tidewater://{path}", **options)) == ["a"]
+
+
+def test_blockcache_does_not_mix_versions(fs, path, tmp_path):
+    blocks = fsspec.filesystem("blockcache", fs=fs, cache_storage=str(tmp_path))
+    fs.pipe_file(path, OLD)
+    with blocks.open(path) as file:
+        head = file.read(1)
+        fs.pipe_file(path, NEW)
+        assert head + file.read(2 * BLOCK - 1) == OLD[: 2 * BLOCK]
+    with blocks.open(path) as file:
+        assert file.read() == NEW

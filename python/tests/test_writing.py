@@ -250,14 +250,15 @@ def test_a_file_keeps_its_mode_and_a_copy_has_its_sources(fs, home, path, tmp_pa
 
 
 @pytest.mark.parametrize("options", [{}, {"compression": None, "buffer_size": 100}])
-def test_a_stream_of_pyarrow_is_saved_by_its_block_or_when_it_is_collected(fs, path, options):
+def test_a_stream_of_pyarrow_is_saved_by_its_block_and_not_when_it_is_collected(fs, path, options):
     arrow = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fs))
-    arrow.open_output_stream(path, **options).write(b"half")
-    assert arrow.open_input_stream(path, **options).read() == b"half"
+    with pytest.warns(UnsavedFileWarning):
+        arrow.open_output_stream(path, **options).write(b"half")
+    assert fs.cat(path) == b"old"
     with pytest.raises(ZeroDivisionError), arrow.open_output_stream(path, **options) as stream:
         stream.write(b"never")
         raise ZeroDivisionError
-    assert arrow.open_input_stream(path, **options).read() == b"half"
+    assert fs.cat(path) == b"old"
     with arrow.open_output_stream(path, **options) as stream:
         stream.write(b"new")
     assert arrow.open_input_stream(path, **options).read() == b"new"

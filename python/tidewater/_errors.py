@@ -31,6 +31,30 @@ def unwrap(result: T | OSError) -> T:
     return result
 
 
+class PurgedError(OSError):
+    """The version that an open file reads has been purged."""
+
+
+def as_retry(result: T) -> T | OSError:
+    """The result of reading bytes, for a caller who named a path and would find its next version there."""
+    if isinstance(result, OSError) and result.errno == errno.ESTALE:
+        return os_error(errno.EAGAIN, result.filename, "replaced and purged while it was read; retry")
+    return result
+
+
+def by_path(call: Callable[P, T]) -> Callable[P, T]:
+    """For a call that opens a file only to read it at once."""
+
+    @wraps(call)
+    def reading(*arguments: P.args, **options: P.kwargs) -> T:
+        try:
+            return call(*arguments, **options)
+        except PurgedError as error:
+            raise as_retry(error) from error
+
+    return reading
+
+
 @contextmanager
 def before_write() -> Iterator[None]:
     """For the reads that prepare a write: if one cannot be served, the write is refused."""

@@ -19,12 +19,12 @@ from fsspec.spec import AbstractFileSystem
 from . import _native
 from ._compressing import Compressing, request_being_entered
 from ._copying import copying, depth_below_target, take_target, whole_or_not
-from ._errors import before_write, in_steps, note_change, os_error, raise_unless_absent, unwrap
+from ._errors import as_retry, before_write, by_path, in_steps, note_change, os_error, raise_unless_absent, unwrap
 from ._mapping import Mapper
 from ._past import FixingInstant, When, instant, taking_at
 from ._reading import FileReader
 from ._transaction import OwnTransaction, Started
-from ._unwinding import cause_of_cached_close, is_called_by_cache, object_to_silence
+from ._unwinding import cause_of_cached_close, is_called_by_cache, is_called_with_plain_names, object_to_silence
 from ._writing import FileWriter
 
 if TYPE_CHECKING:
@@ -255,13 +255,45 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
 
     checksum = taking_at(AbstractFileSystem.checksum)
     du = taking_at(AbstractFileSystem.du)
-    expand_path = taking_at(AbstractFileSystem.expand_path)
     glob = taking_at(AbstractFileSystem.glob)
-    head = taking_at(AbstractFileSystem.head)
-    read_block = taking_at(AbstractFileSystem.read_block)
+    head = taking_at(by_path(AbstractFileSystem.head))
+    read_block = taking_at(by_path(AbstractFileSystem.read_block))
+    read_text = by_path(AbstractFileSystem.read_text)
     size = taking_at(AbstractFileSystem.size)
     sizes = taking_at(AbstractFileSystem.sizes)
-    tail = taking_at(AbstractFileSystem.tail)
+    tail = taking_at(by_path(AbstractFileSystem.tail))
+
+    @taking_at
+    def expand_path(
+        self, path: Any, recursive: bool = False, maxdepth: int | None = None, *more: Any, **options: Any
+    ) -> list[str]:
+        """Expands patterns. A path that exists letter for letter is none."""
+        names = self._strip_protocol([path] if isinstance(path, str | os.PathLike) else list(path))
+        plain = set() if options.get("assume_literal") else set(filter(self._only_looks_like_pattern, names))
+        if not plain:
+            return list(super().expand_path(names, recursive, maxdepth, *more, **options))
+        found = set() if recursive else set(plain)
+        for name in plain if recursive else ():
+            found.update(self.find(name, maxdepth, **{"withdirs": True, **options}))
+        with suppress(FileNotFoundError):
+            found.update(super().expand_path(list(set(names) - plain), recursive, maxdepth, *more, **options))
+        if not found:
+            raise os_error(errno.ENOENT, names[0])
+        return sorted(found)
+
+    def _only_looks_like_pattern(self, path: Any) -> bool:
+        if not (isinstance(path, str | os.PathLike) and has_magic(os.fspath(path))):
+            return False
+        return is_called_with_plain_names() or self.lexists(path)
+
+    def _as_plain_copy(self, source: Any, target: Any, isdir: Callable[[Any], bool]) -> tuple[Any, Any]:
+        """Spells out a copy whose source fsspec would take for a pattern, and so put in another place."""
+        if isinstance(target, list) or not self._only_looks_like_pattern(source):
+            return source, target
+        source, target = os.fspath(source), os.fspath(target)
+        if target.endswith("/") or isdir(target):
+            target = posixpath.join(target, posixpath.basename(source))
+        return (source, target) if self.info(source)["type"] == "directory" else ([source], [target])
 
     def _info_if_any(self, path: Path, follow: bool = True) -> Info | None:
         try:
@@ -308,7 +340,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
             if isinstance(reader := readers[name], _native.Reader):
                 within = range(reader.size)[start:end]
                 ranges.append((reader, within.start, len(within)))
-        read = iter(_native.read_ranges(ranges))
+        read = map(as_retry, _native.read_ranges(ranges))
         results = [it if isinstance(it := readers[name], OSError) else next(read) for name in names]
         return results if on_error == "return" else [unwrap(result) for result in results]
 
@@ -471,6 +503,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
                 raise os_error(errno.ENOTDIR, name, "a link is in the place of a directory")
 
     @taking_at
+    @by_path
     def get_file(
         self,
         rpath: Path,
@@ -548,13 +581,13 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
         """Copies files within the cluster. No link below `path2` is followed."""
         with self._up_to_date(path2), copying(self._strip_protocol(path2)):
-            super().copy(path1, path2, *arguments, **options)
+            super().copy(*self._as_plain_copy(path1, path2, self.isdir), *arguments, **options)
 
     @taking_at
     def get(self, rpath: Any, lpath: Any, *arguments: Any, **options: Any) -> None:
         """Copies files out."""
         with copying([]):
-            super().get(rpath, lpath, *arguments, **options)
+            super().get(*self._as_plain_copy(rpath, lpath, os.path.isdir), *arguments, **options)
 
     def _create(self, path: Path, mode: str, **options: Any) -> Any:
         if mode not in ("create", "overwrite"):
@@ -633,7 +666,8 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
             if recursive and maxdepth is None:
                 paths = self._tops_by_id(self._tops(paths))
         named = self._strip_protocol(path if isinstance(path, list | tuple) else [path])
-        with copying([_before_pattern(each) for each in named]):
+        plain = set(paths)
+        with copying([each if each in plain else _before_pattern(each) for each in named]):
             for each in reversed(paths):
                 try:
                     self.rm_file(each)
@@ -729,7 +763,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     def _moves(self, path1: Path | list[Path], path2: Path | list[Path]) -> list[tuple[Path, Path]]:
         if isinstance(path2, list):
             return list(zip(path1 if isinstance(path1, list) else [path1], path2, strict=True))
-        if not isinstance(path1, list) and not has_magic(os.fspath(path1)):
+        if not isinstance(path1, list) and (not has_magic(os.fspath(path1)) or self._only_looks_like_pattern(path1)):
             is_same = self._strip_protocol(path1) == self._strip_protocol(path2)
             if is_same or not (os.fspath(path2).endswith("/") or self.isdir(path2)):
                 return [(path1, path2)]

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 from fsspec.spec import AbstractBufferedFile
 
 from . import _native
-from ._errors import os_error, unwrap
+from ._errors import PurgedError, os_error, unwrap
 
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
@@ -46,15 +46,17 @@ class FileReader(AbstractBufferedFile):
         super().__init__(
             fs, path, "rb", block_size, cache_type=cache_type, cache_options=cache_options
         )
+        # fsspec's `blockcache` replaces `cache` by one whose blocks may be of any version that the path has had.
+        self._own_cache: Any = self.cache
 
     def read(self, length: int | None = -1) -> bytes:
         self._check_open()
         rest = max(self.size - self.loc, 0)
         length = rest if length is None or length < 0 else min(int(length), rest)
-        fetch = self._fetch_range if self._is_direct(length) else self.cache._fetch
+        fetch = self._fetch_range if self._is_direct(length) else self._own_cache._fetch
         data: bytes = fetch(self.loc, self.loc + length) if length else b""
         if len(data) != length:
-            raise os_error(errno.EIO, self.path, f"the {self.cache.name} cache lacks these bytes")
+            raise os_error(errno.EIO, self.path, f"the {self._own_cache.name} cache lacks these bytes")
         self.loc += length
         return data
 
@@ -84,7 +86,7 @@ class FileReader(AbstractBufferedFile):
         return line
 
     def close(self) -> None:
-        self._reader = None
+        self._reader = self._own_cache = None
         super().close()
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -96,11 +98,14 @@ class FileReader(AbstractBufferedFile):
         self._check_same(self._own_reader(), file_id)
 
     def _fetch_range(self, start: int, end: int) -> bytes:
-        return unwrap(_native.read_ranges([(self._own_reader(), start, max(end - start, 0))])[0])
+        [result] = _native.read_ranges([(self._own_reader(), start, max(end - start, 0))])
+        if isinstance(result, OSError) and result.errno == errno.ESTALE:
+            raise PurgedError(result.errno, result.strerror, result.filename)
+        return unwrap(result)
 
     def _is_direct(self, length: int) -> bool:
         """Whether to go round the cache, which would only add copies to a long read."""
-        return bool(length >= self.blocksize and self.cache and self.cache.name == "readahead")
+        return bool(length >= self.blocksize and self._own_cache.name == "readahead")
 
     def _own_reader(self) -> _native.Reader:
         reader = self._check_open()

@@ -73,13 +73,16 @@ class OwnTransaction(Transaction):
 
     def _prepare(self) -> None:
         """Meets every failure that can be foreseen before the first file is saved."""
-        may_replace: dict[str, bool] = {}
+        modes: dict[str, list[str]] = {}
         for file in self.files:
             if file.prepare():
-                if file.mode == "xb" and file.path in may_replace:
+                earlier = modes.setdefault(file.path, [])
+                if file.mode == "xb" and earlier:
                     raise os_error(errno.EEXIST, file.path)
-                may_replace.setdefault(file.path, file.mode != "xb")
-        self.fs._client.check_saves(list(may_replace.items()))
+                # Once the transaction has saved the whole file, the one that is there now has no say.
+                if set(earlier) <= {"ab"} and file.mode not in earlier:
+                    earlier.append(file.mode)
+        self.fs._client.check_saves([(path, mode) for path in modes for mode in modes[path]])
 
 
 class Started:

@@ -4,11 +4,13 @@ A file often hears nothing of the `with` block around it: `fsspec.open`, `io.Tex
 and pyarrow all call plain `close()` from their own `__exit__`, exception or not. The stack knows.
 """
 
+import ctypes
 import errno
 import signal
 import sys
 from collections.abc import Iterator, Mapping
 from dis import opname
+from functools import cache
 from traceback import walk_tb
 from types import FrameType
 from typing import Any
@@ -20,6 +22,12 @@ _AWAITING = {"CACHE", "GET_AWAITABLE", "LOAD_CONST", "PUSH_NULL", "RESUME", "SEN
 
 # Two of fsspec's, and one of pandas'.
 _MAKERS_OF_TEXT_WRAPPERS = {"AbstractFileSystem.open", "PickleableTextIOWrapper.__init__", "get_handle"}
+
+# `arrow::io::internal::CloseFromDestructor`, and many times as deep as it was seen in the stack.
+_ARROW_DESTRUCTOR = b"_ZN5arrow2io8internal19CloseFromDestructor"
+_NATIVE_FRAMES = 256
+
+_LIBC = ctypes.PyDLL(None)
 
 
 def callers() -> Iterator[FrameType]:
@@ -60,6 +68,33 @@ def _exit_stack(frame: FrameType) -> Mapping[str, Any]:
 
 def is_finalizer(frame: FrameType) -> bool:
     return frame.f_code.co_name == "__del__"
+
+
+def is_in_arrow_destructor() -> bool:
+    """pyarrow's buffered and compressed streams close their file from C++, with no frame of Python's."""
+    if "pyarrow" not in sys.modules or not hasattr(_LIBC, "backtrace"):
+        return False
+    addresses = (ctypes.c_void_p * _NATIVE_FRAMES)()
+    depth = _LIBC.backtrace(addresses, _NATIVE_FRAMES)
+    return any(_function_at(it).startswith(_ARROW_DESTRUCTOR) for it in addresses[:depth])
+
+
+@cache
+def _function_at(address: int) -> bytes:
+    """The name is the third field of a `Dl_info`."""
+    info = (ctypes.c_char_p * 4)()
+    return (_LIBC.dladdr(ctypes.c_void_p(address), info) and info[2]) or b""
+
+
+def is_called_with_plain_names() -> bool:
+    """Whether the caller is pyarrow or a mapper. They have no patterns, but use the calls that take some."""
+    for frame in callers():
+        module = frame.f_globals.get("__name__", "")
+        if module in ("pyarrow.fs", "fsspec.mapping", "tidewater._mapping"):
+            return True
+        if module.partition(".")[0] not in ("tidewater", "fsspec"):
+            break
+    return False
 
 
 def is_called_by_cache() -> bool:

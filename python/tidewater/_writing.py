@@ -17,6 +17,7 @@ from ._unwinding import (
     exception_in,
     is_asked_by_text_wrapper,
     is_finalizer,
+    is_in_arrow_destructor,
     is_own_exit,
     object_to_silence,
     unwinding_frame,
@@ -178,7 +179,7 @@ class FileWriter(AbstractBufferedFile):
             return False
         frame = unwinding_frame()
         is_by_del = frame and frame is not self._opened_in and is_finalizer(frame)
-        if is_by_del or self._dying_wrapper() is not None:
+        if is_by_del or self._dying_wrapper() is not None or is_in_arrow_destructor():
             return False
         if frame is None or frame is self._opened_in:
             return True

@@ -1,7 +1,7 @@
 //! Telling whether a save would be refused, for a caller who must make several or none.
 
 use tidewater_protocol::permissions::check_sticky;
-use tidewater_protocol::{Access, FsError};
+use tidewater_protocol::{Access, Entry, FsError, Kind};
 
 use crate::error::IsNo;
 use crate::path::Path;
@@ -26,6 +26,23 @@ impl Client {
             Some(old) if matches!(old.id, Id::Directory(_)) => Err(FsError::IsDirectory),
             Some(old) => check_sticky(dir.access, old.access, self.user()),
             None => Ok(()),
+        }?)
+    }
+
+    /// The same for an append to whichever file is at `path`, or else to a new one.
+    pub async fn check_append(&self, path: impl AsPath) -> Result<()> {
+        let found = self.lookup(&path).await;
+        if found.is_no(FsError::NotFound) {
+            return self.check_save(path, true).await;
+        }
+        let user = self.user();
+        let may_write = |it: Access| it.is_owned_by(user) || it.allows(user, Access::WRITE);
+        Ok(match found.map_err(Error::before_write)?.value.entry {
+            Entry::Directory(_) => Err(FsError::IsDirectory),
+            Entry::File(old) if old.contents.kind() != Kind::File => Err(FsError::Outdated),
+            Entry::File(old) if !may_write(old.access) => Err(FsError::AccessDenied),
+            Entry::File(old) if old.link.is_some() => Err(FsError::Linked),
+            Entry::File(_) => Ok(()),
         }?)
     }
 }
