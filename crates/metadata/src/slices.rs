@@ -98,5 +98,11 @@ async fn slices_of(
             }
         }
     }
+    // A slice may lie within a longer one, and only that with the nearest start is looked at.
+    let mut furthest = None;
+    for (end, record) in slices.values_mut() {
+        *end = furthest.filter(|(_, it)| it == record).map_or(*end, |(it, _)| (*end).max(it));
+        furthest = Some((*end, *record));
+    }
     Ok(slices)
 }

@@ -1,4 +1,4 @@
-//! The operations that the gateway has. `vocabulary` refuses all others.
+//! The operations that the gateway has. `batch` has one more, and `vocabulary` refuses all others.
 
 use async_trait::async_trait;
 use s3s::dto::*;
@@ -12,6 +12,7 @@ use crate::transfer::Transfers;
 use crate::uploads::Uploads;
 use crate::{buckets, delete, get, list, multipart, put, vocabulary};
 
+#[derive(Clone)]
 pub struct Api {
     pub root: Client,
     pub umask: u16,
@@ -20,9 +21,9 @@ pub struct Api {
 }
 
 impl Api {
-    fn session<T>(&self, request: &S3Request<T>) -> S3Result<Session> {
+    pub fn session<T>(&self, request: &S3Request<T>) -> S3Result<Session> {
         let user = request.extensions.get::<User>().ok_or_else(|| s3_error!(AccessDenied))?;
-        let (transfers, uploads) = (self.transfers.clone(), self.uploads.clone());
+        let (transfers, uploads) = (self.transfers.of_user(user.uid), self.uploads.clone());
         Ok(Session {
             client: self.root.as_user(user.clone()),
             umask: self.umask,
@@ -99,9 +100,6 @@ operations! { |session, request|
     }
     delete_object(DeleteObjectInput) -> DeleteObjectOutput {
         delete::one(session, request.input).await.map(S3Response::new)
-    }
-    delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput {
-        delete::many(session, request.input).await.map(S3Response::new)
     }
     create_multipart_upload(CreateMultipartUploadInput) -> CreateMultipartUploadOutput {
         multipart::create(session, request).await.map(S3Response::new)

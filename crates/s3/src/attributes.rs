@@ -61,7 +61,14 @@ impl Attributes {
     }
 
     /// Anything can be put there through a mount. What cannot be a header is left out.
-    pub fn of_file(xattrs: &Xattrs) -> Attributes {
+    ///
+    /// Those that came with another version describe its bytes: sync tools keep a time and a hash there.
+    pub fn of_file(version: Version, xattrs: &Xattrs) -> Attributes {
+        if Digests::kept_in(xattrs)
+            .is_some_and(|it| it.version != Digests::unknown(version).version)
+        {
+            return Attributes::default();
+        }
         let is_ours = |name: &str| match name.strip_prefix(METADATA) {
             Some(name) => HeaderName::try_from(name).is_ok(),
             None => HEADERS.iter().any(|(_, attribute)| *attribute == name),
@@ -139,13 +146,16 @@ impl Digests {
         Digests { etag, checksum, ..Digests::unknown(version) }
     }
 
+    fn kept_in(xattrs: &Xattrs) -> Option<Digests> {
+        serde_json::from_slice(&xattrs.get(DIGESTS.as_bytes())?).ok()
+    }
+
     pub fn of_file(version: Version, xattrs: &Xattrs) -> Digests {
         let unknown = Digests::unknown(version);
-        let kept = xattrs.get(DIGESTS.as_bytes()).and_then(|it| serde_json::from_slice(&it).ok());
         let is_valid = |kept: &Digests| {
             let is_plain = kept.etag.bytes().all(|it| it.is_ascii_hexdigit() || it == b'-');
             kept.version == unknown.version && is_plain
         };
-        kept.filter(is_valid).unwrap_or(unknown)
+        Digests::kept_in(xattrs).filter(is_valid).unwrap_or(unknown)
     }
 }

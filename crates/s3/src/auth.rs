@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use bytes::Bytes;
 use hyper::Method;
 use quick_cache::sync::Cache;
 use s3s::access::{S3Access, S3AccessContext};
-use s3s::auth::{S3Auth, SecretKey};
+use s3s::auth::{Credentials, S3Auth, SecretKey};
 use s3s::{S3Result, s3_error};
-use tidewater_client::Client;
+use tidewater_client::{Client, User};
 
 use crate::error::InS3;
+use crate::keys::KeyFile;
 use crate::{Key, Keys, vocabulary};
 
 /// A key's file is read for each request, but its two signatures are checked only this often. So a key outlives
@@ -32,7 +32,7 @@ struct Shared {
 }
 
 struct Verified {
-    record: Bytes,
+    record: KeyFile,
     key: Key,
     at: Instant,
 }
@@ -40,6 +40,23 @@ struct Verified {
 impl Auth {
     pub fn new(client: Client, keys: Keys) -> Auth {
         Auth(Arc::new(Shared { client, keys, verified: Cache::new(CACHED_KEYS) }))
+    }
+
+    /// Whom a request acts for, whose signature is right.
+    pub async fn user_of(&self, signer: Option<&Credentials>, method: &Method) -> S3Result<User> {
+        let signer = signer.ok_or_else(|| s3_error!(AccessDenied))?;
+        let verified = match self.0.verified.get(&signer.access_key) {
+            Some(verified) => verified,
+            None => self.load(&signer.access_key).await?,
+        };
+        // The file may have been replaced since the signature was checked.
+        if verified.key.secret_key != signer.secret_key.expose() {
+            return Err(s3_error!(InvalidAccessKeyId));
+        }
+        if verified.key.read_only && ![Method::GET, Method::HEAD].contains(method) {
+            return Err(s3_error!(AccessDenied, "The access key is read-only."));
+        }
+        Ok(verified.key.user.clone())
     }
 
     async fn load(&self, access_key: &str) -> S3Result<Arc<Verified>> {
@@ -69,21 +86,10 @@ impl S3Auth for Auth {
 #[async_trait]
 impl S3Access for Auth {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
-        let signer = request.credentials().ok_or_else(|| s3_error!(AccessDenied))?;
-        let verified = match self.0.verified.get(&signer.access_key) {
-            Some(verified) => verified,
-            None => self.load(&signer.access_key).await?,
-        };
-        // The file may have been replaced since the signature was checked.
-        if verified.key.secret_key != signer.secret_key.expose() {
-            return Err(s3_error!(InvalidAccessKeyId));
-        }
-        if verified.key.read_only && ![Method::GET, Method::HEAD].contains(request.method()) {
-            return Err(s3_error!(AccessDenied, "The access key is read-only."));
-        }
+        let user = self.user_of(request.credentials(), request.method()).await?;
         let operation = request.s3_op().name();
         vocabulary::check(operation, request.method(), request.uri(), request.headers())?;
-        request.extensions_mut().insert(verified.key.user.clone());
+        request.extensions_mut().insert(user);
         Ok(())
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
 use s3s::dto::{
-    self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
-    DeletedObject, ObjectIdentifier,
+    self, Delete, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsOutput, DeletedObject,
+    ObjectIdentifier,
 };
 use s3s::{S3Result, s3_error};
 use tidewater_client::FsError;
@@ -33,13 +33,16 @@ pub async fn one(session: &Session, input: DeleteObjectInput) -> S3Result<Delete
     Ok(DeleteObjectOutput::default())
 }
 
-pub async fn many(session: &Session, input: DeleteObjectsInput) -> S3Result<DeleteObjectsOutput> {
-    if input.delete.objects.len() > MAX_KEYS {
+pub async fn many(
+    session: &Session,
+    bucket: &str,
+    wanted: Delete,
+) -> S3Result<DeleteObjectsOutput> {
+    if wanted.objects.len() > MAX_KEYS {
         return Err(s3_error!(MalformedXML, "A request can delete at most {MAX_KEYS} keys."));
     }
-    let bucket = &input.bucket;
     session.require_bucket(&Address::of_bucket(bucket)?).await?;
-    let outcomes = stream::iter(input.delete.objects).map(|object| async move {
+    let outcomes = stream::iter(wanted.objects).map(|object| async move {
         (remove_named(session, bucket, &object).await, Some(object.key), object.version_id)
     });
     let outcomes: Vec<_> = outcomes.buffered(PARALLEL_DELETES).collect().await;
@@ -62,7 +65,7 @@ pub async fn many(session: &Session, input: DeleteObjectsInput) -> S3Result<Dele
     let prune =
         |address| async move { directories::prune_parents(&session.client, &address).await };
     stream::iter(by_parent.into_values()).for_each_concurrent(PARALLEL_DELETES, prune).await;
-    let deleted = Some(deleted).filter(|_| input.delete.quiet != Some(true));
+    let deleted = Some(deleted).filter(|_| wanted.quiet != Some(true));
     Ok(DeleteObjectsOutput { deleted, errors: Some(errors), ..Default::default() })
 }
 

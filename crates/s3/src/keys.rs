@@ -8,7 +8,9 @@ use std::time::SystemTime;
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE, Engine};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewater_client::{Change, Client, ClusterFile, Error, FsError, Kind, Result, User};
+use tidewater_client::{
+    Change, Client, ClusterFile, Entry, Error, FsError, Inode, InodeNumber, Kind, Result, User,
+};
 use tidewater_net::Signed;
 use tidewater_protocol::Role;
 
@@ -33,6 +35,17 @@ pub struct Key {
     pub read_only: bool,
     /// When it was made, in seconds since 1970.
     pub created: u64,
+    /// The inode number of its file. A copy or a restored version has another, and is no key. Release 0.2.0 left it out.
+    inode: Option<InodeNumber>,
+}
+
+/// The file of a key, as it was read.
+#[derive(PartialEq)]
+pub(crate) struct KeyFile {
+    bytes: bytes::Bytes,
+    inode: InodeNumber,
+    /// A file that has been restored is not.
+    is_first_version: bool,
 }
 
 /// A key's file, as JSON.
@@ -63,8 +76,11 @@ impl Keys {
             return Err(Error::Forbidden);
         }
         home::prepare(&self.client.as_user(role.user().cloned().unwrap_or(User::ROOT))).await?;
+        let access_key = format!("TW{:018X}", rand::random::<u128>() >> 56);
+        let mut writer = self.client.create(path_of(&access_key)?).await?;
         let key = Key {
-            access_key: format!("TW{:018X}", rand::random::<u128>() >> 56),
+            access_key,
+            inode: Some(Inode::of(writer.id()).number()),
             secret_key: BASE64_URL_SAFE.encode(rand::random::<[u8; 30]>()).replace('-', "x"),
             user,
             read_only,
@@ -78,7 +94,6 @@ impl Keys {
             certificate: BASE64_STANDARD.encode(signed.certificate),
             signature: BASE64_STANDARD.encode(signed.signature),
         };
-        let mut writer = self.client.create(path_of(&key.access_key)?).await?;
         writer.set_mode(0o600).set_change(Change { uid: Some(key.user.uid), ..Change::default() });
         writer.write(serde_json::to_vec(&record).expect("it is plain data")).await?;
         writer.close().await.map(|_| key)
@@ -108,13 +123,16 @@ impl Keys {
     }
 
     /// What the file of a key holds, unless there is none that the user may read.
-    pub(crate) async fn record(&self, access_key: &str) -> Result<Option<bytes::Bytes>> {
+    pub(crate) async fn record(&self, access_key: &str) -> Result<Option<KeyFile>> {
         let read = async {
-            let mut reader = self.client.open(path_of(access_key)?).await?;
-            match reader.stat() {
-                stat if stat.kind != Kind::File || stat.size > MAX_RECORD_BYTES => Ok(None),
-                _ => reader.read_to_end().await.map(Some),
+            let found = self.client.find_readable(path_of(access_key)?).await?;
+            let Entry::File(file) = &found.value.entry else { return Ok(None) };
+            if file.contents.kind() != Kind::File || file.size() > MAX_RECORD_BYTES {
+                return Ok(None);
             }
+            let (inode, is_first_version) = (file.inode().number(), file.inherited.is_none());
+            let bytes = self.client.open_found(found).await?.read_to_end().await?;
+            Ok(Some(KeyFile { bytes, inode, is_first_version }))
         };
         match read.await {
             Err(Error::FsError(..)) => Ok(None),
@@ -122,9 +140,9 @@ impl Keys {
         }
     }
 
-    /// The key in `record`, if a credential that may do so has signed it under that name.
-    pub(crate) fn verify(&self, access_key: &str, record: &[u8]) -> Option<Key> {
-        let record: Record = serde_json::from_slice(record).ok()?;
+    /// The key in `file`, if a credential that may do so has signed it under that name.
+    pub(crate) fn verify(&self, access_key: &str, file: &KeyFile) -> Option<Key> {
+        let record: Record = serde_json::from_slice(&file.bytes).ok()?;
         let signed = Signed {
             certificate: BASE64_STANDARD.decode(record.certificate).ok()?,
             signature: BASE64_STANDARD.decode(record.signature).ok()?,
@@ -134,7 +152,8 @@ impl Keys {
         let is_allowed = role.speaks_for(&key.user)
             && (key.read_only || !matches!(role, Role::ReadOnly(_)))
             && !self.client.map().revoked.contains(&serial);
-        (is_allowed && key.access_key == access_key).then_some(key)
+        let is_original = key.inode.map_or(file.is_first_version, |it| it == file.inode);
+        (is_allowed && is_original && key.access_key == access_key).then_some(key)
     }
 }
 

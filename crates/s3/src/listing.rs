@@ -56,6 +56,16 @@ enum Item {
     CommonPrefix,
 }
 
+/// The next names of a directory.
+struct Batch {
+    /// The entries that have keys, in the order of those.
+    entries: Vec<(String, Name, Listed)>,
+    /// If more follow, the directory's key with the last name that was read after it.
+    last: Option<Vec<u8>>,
+    /// Whether there are any, with a key or without.
+    has_names: bool,
+}
+
 struct Walk<'a> {
     client: &'a Client,
     query: &'a Query<'a>,
@@ -117,10 +127,15 @@ impl Walk<'_> {
     fn directory<'s>(&'s mut self, dir: DirId, base: &'s str) -> BoxFuture<'s, S3Result<()>> {
         async move {
             loop {
-                let floor = self.floor.strip_prefix(base.as_bytes()).unwrap_or_default().to_vec();
-                let (entries, last) = self.entries_above(dir, base, &floor).await?;
+                let floor = match self.floor.strip_prefix(base.as_bytes()) {
+                    Some(within) => within.to_vec(),
+                    None if &self.floor[..] > base.as_bytes() => return Ok(()),
+                    None => Vec::new(),
+                };
+                let Batch { entries, last, has_names } =
+                    self.entries_above(dir, base, &floor).await?;
                 if !base.is_empty() && self.wants(base) {
-                    let is_empty = async { Ok(entries.is_empty() && floor.is_empty()) };
+                    let is_empty = async { Ok(!has_names) };
                     let object =
                         directories::object_if(self.client, dir, is_empty).await.in_s3()?;
                     self.items
@@ -169,14 +184,7 @@ impl Walk<'_> {
         Ok(())
     }
 
-    /// The next entries that have keys, in the order of those. If more follow, also `base` with the last name that
-    /// was read after it.
-    async fn entries_above(
-        &self,
-        dir: DirId,
-        base: &str,
-        floor: &[u8],
-    ) -> S3Result<(Vec<(String, Name, Listed)>, Option<Vec<u8>>)> {
+    async fn entries_above(&self, dir: DirId, base: &str, floor: &[u8]) -> S3Result<Batch> {
         let (lower, after) = names_around(floor);
         let page = match self.client.list_page(dir, after).await {
             // Leaving it out would pass a part of the bucket off as the whole.
@@ -189,6 +197,7 @@ impl Walk<'_> {
             let found = self.client.lookup((dir, &name)).await.if_found()?;
             S3Result::<_>::Ok(found.map(|found| (name, Listed::from(&found.value))))
         }));
+        let has_names = !page.entries.is_empty();
         let last = page.entries.last().filter(|_| page.more);
         let last = last.map(|(name, _)| [base.as_bytes(), name.as_bytes()].concat());
         let with_key = |(name, listed): (Name, Listed)| {
@@ -203,7 +212,7 @@ impl Walk<'_> {
         let mut entries: Vec<_> = all.filter_map(with_key).collect();
         entries.sort_by(|a, b| a.0.cmp(&b.0));
         entries.dedup_by(|a, b| a.0 == b.0);
-        Ok((entries, last))
+        Ok(Batch { entries, last, has_names })
     }
 }
 

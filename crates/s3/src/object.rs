@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use hyper::header::ETAG;
 use s3s::dto::{ETag, ETagCondition, Timestamp};
 use s3s::{S3Result, s3_error};
-use tidewater_client::{Client, Excerpt, Found, Kind, Timed, Version, Xattrs};
+use tidewater_client::{Client, Excerpt, Found, Kind, Timed, Version};
 use tidewater_protocol::{Access, Entry, File};
 
 use crate::address::Address;
@@ -90,7 +90,9 @@ impl Object {
     }
 
     pub fn attributes(&self) -> Attributes {
-        Attributes::of_file(self.file().map_or(&Xattrs::default(), |file| &file.xattrs))
+        self.file()
+            .map(|file| Attributes::of_file(file.version(), &file.xattrs))
+            .unwrap_or_default()
     }
 
     /// For a part of an upload, the mode of the file that it was copied from.

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::batch::BatchDelete;
 use anyhow::Context;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONNECTION, CONTENT_LENGTH, ETAG, HeaderValue};
@@ -12,6 +13,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::net::sockopt::set_tcp_user_timeout;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::validation::NameValidation;
 use s3s::{Body, s3_error};
@@ -93,7 +95,8 @@ impl Gateway {
         let uploads = Uploads::new(root.clone());
         let api = Api { root, umask: settings.umask, transfers: Transfers::new(), uploads };
         let uploads = api.uploads.clone();
-        let mut service = S3ServiceBuilder::new(api);
+        let mut service = S3ServiceBuilder::new(api.clone());
+        service.set_route(BatchDelete { api, auth: auth.clone() });
         service.set_auth(auth.clone());
         service.set_access(auth);
         service.set_validation(BucketNames);
@@ -115,6 +118,8 @@ impl Gateway {
                 continue;
             };
             _ = socket.set_nodelay(true);
+            // The kernel ends a connection whose caller takes nothing, which frees what was to be sent.
+            _ = set_tcp_user_timeout(&socket, PATIENCE.as_millis() as u32);
             let (service, tls) = (self.service.clone(), self.settings.tls.clone());
             tokio::spawn(contained(async move {
                 let Some(Tls(tls)) = tls else { return converse(socket, service).await };
@@ -127,10 +132,18 @@ impl Gateway {
 }
 
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, service: S3Service) {
-    // A request has a task of its own, so that a caller who hangs up leaves no write in doubt.
-    let answer = service_fn(|request| {
-        let answering = tokio::spawn(contained(answer(service.clone(), request)));
-        async { Ok::<_, Infallible>(answering.await.ok().flatten().unwrap_or_else(failure)) }
+    let answer = service_fn(|request: Request<Incoming>| {
+        let is_read = request.method().is_safe();
+        let answering = contained(answer(service.clone(), request));
+        async move {
+            // A read ends with its connection. A write has a task of its own, so that it leaves no save in doubt.
+            let answered = if is_read {
+                answering.await
+            } else {
+                tokio::spawn(answering).await.ok().flatten()
+            };
+            Ok::<_, Infallible>(answered.unwrap_or_else(failure))
+        }
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(PATIENCE);

@@ -12,13 +12,15 @@ use hyper::StatusCode;
 use s3s::dto::StreamingBlob;
 use s3s::{S3Result, s3_error};
 use tidewater_client::{Client, Writer};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::checksum::Verifier;
 use crate::error::{InS3, custom, translate};
+use crate::memory::{Pool, Room};
 use crate::object::Object;
+use crate::panics::contained;
 
 /// How long a caller may send or take nothing.
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -35,28 +37,40 @@ const PARALLEL_READS: usize = 3;
 
 /// About the most that one transfer holds, and what all may hold together, besides the client's own bounded buffers.
 const TRANSFER_BYTES: u64 = 64 << 20;
-const ALL_TRANSFERS_BYTES: usize = 4 << 30;
+const ALL_TRANSFERS_BYTES: u64 = 4 << 30;
 
-/// A transfer this short does not queue behind long ones. A connection's own buffer is larger.
-const FREE_BYTES: u64 = 256 << 10;
+/// Transfers this short have memory of their own, so that they do not queue behind long ones. Guesses.
+const SHORT_BYTES: u64 = 256 << 10;
+const ALL_SHORT_BYTES: u64 = 512 << 20;
 
 pub type Source = BoxStream<'static, S3Result<Bytes>>;
 
-/// The memory that a gateway's transfers share.
+/// The memory that a gateway's transfers share, as one user draws on it.
 #[derive(Clone)]
-pub struct Transfers(Arc<Semaphore>);
+pub struct Transfers {
+    long: Arc<Pool>,
+    short: Arc<Pool>,
+    uid: u32,
+}
 
 impl Transfers {
     pub fn new() -> Transfers {
-        Transfers(Arc::new(Semaphore::new(ALL_TRANSFERS_BYTES)))
+        Transfers {
+            long: Pool::new(ALL_TRANSFERS_BYTES),
+            short: Pool::new(ALL_SHORT_BYTES),
+            uid: 0,
+        }
     }
 
-    async fn admit(&self, len: u64) -> S3Result<Option<OwnedSemaphorePermit>> {
-        if len <= FREE_BYTES {
-            return Ok(None);
-        }
-        let room = self.0.clone().acquire_many_owned(len.min(TRANSFER_BYTES) as u32);
-        timeout(PATIENCE, room).await.map(Result::ok).map_err(|_| s3_error!(SlowDown))
+    pub fn of_user(&self, uid: u32) -> Transfers {
+        Transfers { uid, ..self.clone() }
+    }
+
+    async fn admit(&self, len: u64) -> S3Result<Room> {
+        let pool = if len <= SHORT_BYTES { &self.short } else { &self.long };
+        timeout(PATIENCE, pool.take(self.uid, len.min(TRANSFER_BYTES)))
+            .await
+            .map_err(|_| s3_error!(SlowDown))
     }
 
     /// Hashes all of `source`, and gives it to the `writer` if there is one. It must have `len` bytes if that is known. Returns how many it had.
@@ -98,20 +112,19 @@ impl Transfers {
     /// The body of a response with the `len` bytes of `source`. An error before the first byte is returned, so that it
     /// gets its status. A later one cuts the connection, which leaves the response short of its length.
     pub async fn send(&self, mut source: Source, len: u64) -> S3Result<StreamingBlob> {
-        let room = self.admit(len).await?;
+        let room = Arc::new(self.admit(len).await?);
         let first = source.try_next().await?.unwrap_or_default();
         if first.len() as u64 == len {
-            return Ok(s3s::Body::from(first).into());
+            return Ok(s3s::Body::from(room.tie_to(first)).into());
         }
         let (sender, mut receiver) = mpsc::channel(1);
-        // The task ends if the caller stops reading, so such a caller cannot keep the room.
-        tokio::spawn(async move {
-            let (_room, mut all) = (room, stream::iter([Ok(first)]).chain(source));
+        tokio::spawn(contained(async move {
+            let mut all = stream::iter([Ok(first)]).chain(source).map_ok(|it| room.tie_to(it));
             while let Some(next) = all.next().await
                 && sender.send_timeout(next.map_err(io::Error::other), PATIENCE).await.is_ok()
             {
             }
-        });
+        }));
         Ok(StreamingBlob::wrap(stream::poll_fn(move |context| receiver.poll_recv(context))))
     }
 }

@@ -66,12 +66,16 @@ impl Uploads {
     }
 
     /// Returns the new upload's id. Ids sort by age, as S3's listing of uploads does.
-    pub async fn begin(&self, uid: u32, manifest: &Manifest) -> S3Result<String> {
+    pub async fn begin(&self, uid: u32, manifest: Manifest) -> S3Result<String> {
         let id = format!("{:016x}{:016x}", self.root.now().0, rand::random::<u64>());
         let path = format!("{UPLOADS}/{uid}/{id}");
         self.root.make_dir_all(&path, 0o700).await.in_s3()?;
-        let manifest = serde_json::to_vec(manifest).map_err(s3s::S3Error::internal_error)?;
-        self.root.put(format!("{path}/{MANIFEST}"), manifest).await.in_s3().map(|_| id)
+        let upload = Upload { id, manifest, root: self.root.clone(), uid, path };
+        let begun = upload.save_manifest().await;
+        if begun.is_err() {
+            _ = self.root.remove_dir(&upload.path).await;
+        }
+        begun.map(|()| upload.id)
     }
 
     /// The user's upload of that id, which must be to `address`.
@@ -147,6 +151,14 @@ impl Uploads {
 }
 
 impl Upload {
+    /// The quotas admit it like a part, since it counts like one.
+    async fn save_manifest(&self) -> S3Result<()> {
+        let text = serde_json::to_vec(&self.manifest).map_err(s3s::S3Error::internal_error)?;
+        let mut writer = self.write(format!("{}/{MANIFEST}", self.path), Onto::Nothing).await?;
+        writer.write(text).await.in_s3()?;
+        writer.close().await.map(drop).in_s3()
+    }
+
     /// Has the parts count against the quotas above the path of an `object`, or against none.
     pub async fn count_against(&self, object: Option<&str>) -> S3Result<()> {
         let quotas = Quotas::of(&self.root);

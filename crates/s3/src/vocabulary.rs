@@ -97,7 +97,7 @@ fn has(lists: &[Names], name: &str) -> bool {
     names.any(|it| if it.ends_with('-') { name.starts_with(it) } else { name == it })
 }
 
-fn query_of(uri: &Uri) -> form_urlencoded::Parse<'_> {
+pub fn query_of(uri: &Uri) -> form_urlencoded::Parse<'_> {
     form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes())
 }
 

@@ -45,7 +45,7 @@ pub async fn create(
     };
     foresee_refusal(session, &address).await?;
     Ok(CreateMultipartUploadOutput {
-        upload_id: Some(session.uploads.begin(session.client.user().uid, &manifest).await?),
+        upload_id: Some(session.uploads.begin(session.client.user().uid, manifest).await?),
         bucket: Some(input.bucket),
         key: Some(input.key),
         checksum_algorithm: input.checksum_algorithm,
@@ -86,6 +86,12 @@ async fn open(session: &Session, bucket: &str, key: &str, id: &str) -> S3Result<
     session.uploads.open(uid, id, &address).await
 }
 
+/// The same, for a request that adds to it. Parts are saved by root, and the user's rights may have changed.
+async fn open_to_write(session: &Session, bucket: &str, key: &str, id: &str) -> S3Result<Upload> {
+    let upload = open(session, bucket, key, id).await?;
+    foresee_refusal(session, &Address::new(bucket, key)?).await.map(|()| upload)
+}
+
 pub async fn abort(session: &Session, input: AbortMultipartUploadInput) -> S3Result<()> {
     open(session, &input.bucket, &input.key, &input.upload_id).await?.end().await
 }
@@ -95,7 +101,7 @@ pub async fn upload_part(
     request: S3Request<UploadPartInput>,
 ) -> S3Result<S3Response<UploadPartOutput>> {
     let S3Request { input, headers, trailing_headers, .. } = request;
-    let upload = open(session, &input.bucket, &input.key, &input.upload_id).await?;
+    let upload = open_to_write(session, &input.bucket, &input.key, &input.upload_id).await?;
     let verifier = Verifier::new(&headers, trailing_headers, upload.manifest.algorithm)?;
     let (body, len) = (request_body(input.body), input.content_length.map(|len| len as u64));
     require_part_number(input.part_number)?;
@@ -114,7 +120,7 @@ pub async fn copy_part(
     session: &Session,
     input: UploadPartCopyInput,
 ) -> S3Result<UploadPartCopyOutput> {
-    let upload = open(session, &input.bucket, &input.key, &input.upload_id).await?;
+    let upload = open_to_write(session, &input.bucket, &input.key, &input.upload_id).await?;
     let conditions = Conditions {
         if_match: input.copy_source_if_match,
         if_none_match: input.copy_source_if_none_match,
