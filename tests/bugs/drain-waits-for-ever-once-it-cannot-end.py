@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Owed (P6c): no command hangs. A drain that can no longer end says so.
 
-Instead: whether it can end is judged once. If the only other machine with room dies after that, it waits for ever.
+Instead: whether it can end is judged once. If the machines with room die after that, it waits for ever.
 """
 
 import os
@@ -17,7 +17,7 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 4, "--shards"
             within(30, lambda: drain.poll() is not None or b"draining" in c.run("status", "--json")), "no drain began"
         )
         if os.environ.get("CONTROL") != "1":
-            c.kill("east-storage-2")
+            c.kill("east-storage-2", "east-storage-3", "east-storage-4")
         promise(within(45, lambda: drain.poll() is not None), "the drain still waits, nine times its timeout later")
     finally:
         drain.kill()

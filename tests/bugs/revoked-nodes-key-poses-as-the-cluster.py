@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Owed (X1, X7): a client takes only a metadata node for one, and none whose credential is revoked.
 
-Instead: a new client sends its calls to a listener that has a metadata node's revoked credential. The control's
+Instead: a new client accepts a listener that has a metadata node's revoked credential. The control's
 listener has that of another cluster.
 """
 
@@ -31,8 +31,13 @@ with Cluster(*SHAPE) as c, contextlib.ExitStack() as stack:
     routes = "".join(f'"{it["address"]}" = "127.0.0.1:{listener.getsockname()[1]}"\n' for it in c.nodes(role="meta"))
     diverted.write_text((c.dir / "cluster.toml").read_text().replace("[routes]\n", "") + f"\n[routes]\n{routes}")
     client = subprocess.Popen([BINARY, "--cluster", diverted, "--timeout", "5s", "ls", "/"], stderr=subprocess.DEVNULL)
-    connection, heard = listener.accept()[0], b""
+    connection, is_accepted = listener.accept()[0], False
     with contextlib.suppress(OSError), context.wrap_socket(connection, server_side=True) as secured:
-        heard = secured.recv(4096)
+        # A client that has accepted the certificate waits for the node's greeting. One that has not hangs up.
+        secured.settimeout(0.5)
+        try:
+            secured.recv(1)
+        except TimeoutError:
+            is_accepted = True
     given(client.wait() != 0, "the client was not diverted")
-    promise(not heard, f"the client sent {len(heard)} bytes of calls to a revoked node")
+    promise(not is_accepted, "the client has accepted a revoked node")
