@@ -33,6 +33,13 @@ fn files_up_to_the_limit_are_copies_and_longer_ones_are_coded() {
     });
 }
 
+async fn cut_the_power(shelf: &Shelf<'_>) -> Outcome {
+    let nodes = shelf.nodes(EAST);
+    nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+    nodes.iter().for_each(|node| node.start());
+    shelf.cluster.until_storage_is_whole().await
+}
+
 /// Destroys a node while files are written, and checks that each of its blocks comes back.
 async fn rebuild_a_node(shelf: &Shelf<'_>) -> Outcome {
     let before = shelf.blocks(EAST);
@@ -47,10 +54,7 @@ async fn rebuild_a_node(shelf: &Shelf<'_>) -> Outcome {
 fn long_packed_copies_outlast_a_power_cut_and_the_loss_of_a_node() {
     check(0..2, spinning(2), async |shelf| {
         shelf.add(EAST, 18).await?;
-        let nodes = shelf.nodes(EAST);
-        nodes.iter().for_each(|node| node.machine.stop(Death::PowerCut));
-        nodes.iter().for_each(|node| node.start());
-        shelf.cluster.until_storage_is_whole().await?;
+        cut_the_power(shelf).await?;
         rebuild_a_node(shelf).await
     });
 }
@@ -59,6 +63,16 @@ fn long_packed_copies_outlast_a_power_cut_and_the_loss_of_a_node() {
 fn a_rebuild_makes_only_reads_that_wait_for_users() {
     check(0..2, spinning(1), async |shelf| {
         shelf.add(EAST, 18).await?;
+        let ban = shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ReadBlock));
+        rebuild_a_node(shelf).await.map(|()| shelf.world.mend(ban))
+    });
+}
+
+#[test]
+fn so_does_a_rebuild_after_a_power_cut() {
+    check(0..2, spinning(2), async |shelf| {
+        shelf.add(EAST, 18).await?;
+        cut_the_power(shelf).await?;
         let ban = shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ReadBlock));
         rebuild_a_node(shelf).await.map(|()| shelf.world.mend(ban))
     });

@@ -121,8 +121,8 @@ second.close()
 journal == 'wal' and database.execute('pragma locking_mode = exclusive')
 database.executescript(f'pragma journal_mode = {journal}; pragma synchronous = {synchronous}; pragma cache_size = 1')
 database.executescript('create table if not exists turns (n, filler); create index if not exists by_n on turns (n)')
-for _ in range(2):
-    database.executescript('begin;' + 'insert into turns select count(*), zeroblob(3000) from turns;' * 10 + 'commit')
+for _ in range(20):
+    database.execute('insert into turns select count(*), zeroblob(3000) from turns')
 if journal == 'wal':
     # It never unlocks, so only a sync saves.
     database.executescript(f'pragma synchronous = full; pragma wal_checkpoint; pragma synchronous = {synchronous}')
@@ -159,12 +159,12 @@ case_duckdb_is_killed() {
   for end in in-a-transaction after-a-checkpoint; do
     python3 -c "
 import duckdb, os, sys, time
-database = duckdb.connect(sys.argv[1] + '.duckdb', config={'threads': 1})
+database = duckdb.connect(sys.argv[1] + '.duckdb')
 database.execute('set enable_progress_bar = false')
 database.execute('create table if not exists turns (n bigint primary key, filler text)')
 add = lambda count: database.execute(f'insert into turns select range + (select count(*) from turns), md5(range::text) from range({count})')
 add(1000), sys.argv[1] == 'after-a-checkpoint' and database.execute('checkpoint'), add(1000)
-database.execute('begin'), add(130_000)
+database.execute('begin'), add(300_000)
 time.sleep(2.5), os.kill(os.getpid(), 9)" $end || [ $? = 137 ]
   done
 } 2> /dev/null
@@ -173,7 +173,7 @@ look_duckdb_is_killed() {
     # It checks the checksum of each block that it reads.
     python3 -c "
 import duckdb, sys
-database = duckdb.connect(sys.argv[1], read_only=True, config={'threads': 1})
+database = duckdb.connect(sys.argv[1], read_only=True)
 database.execute('set enable_progress_bar = false')
 print(database.sql('select count(*), count(distinct n), max(n), bit_xor(hash(filler)) from turns').fetchall())" "$file"
   done
