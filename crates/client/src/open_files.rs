@@ -12,13 +12,16 @@ use tidewater_protocol::{NodeKind, RpcError};
 use tokio::time::{Instant, sleep};
 
 use crate::Client;
-use crate::pins::{LONGEST_PAUSE, LOOK_PERIOD, MAP_PERIOD};
+use crate::pins::{LOOK_PERIOD, MAP_PERIOD};
 
 /// A long list is sent less often, by this much for each file. A guess, which makes it 160 kB a second at most.
 const PAUSE_PER_FILE: Duration = Duration::from_micros(100);
 
 /// How long a node may take to answer before another is tried. A guess.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+/// A node that has started takes its list to be whole a few of these pauses later.
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// The list that a node has taken.
 struct Named {

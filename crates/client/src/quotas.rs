@@ -118,7 +118,13 @@ impl<'a> Quotas<'a> {
 
     /// The quotas that `dir` is under, and about what they leave.
     pub async fn room(self, dir: DirId) -> Result<Room> {
-        let call = GetRoom { dir, wanted: Amount::default(), purges_for: None, asked: Time::ZERO };
+        let call = GetRoom {
+            dir,
+            wanted: Amount::default(),
+            purges_for: None,
+            asked: Time::ZERO,
+            name: None,
+        };
         self.0.call_replica(self.0.shared.routing.shards.of(dir).into(), &call).await
     }
 
@@ -143,6 +149,7 @@ impl<'a> Quotas<'a> {
             wanted,
             purges_for: may_purge.then(|| self.0.user().clone()),
             asked: self.0.now().max(self.0.seen()),
+            name: None,
         };
         let hasty = self.0.with_timeout(PATIENCE.min(self.0.timeout));
         let answer =

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_namespace::shard::Command;
+use tidewater_namespace::shard::{Command, usage};
 use tidewater_protocol::{GroupId, RpcError, ShardId, Time};
 use tokio::time::sleep;
 
@@ -69,10 +69,14 @@ impl Node {
 
     /// Logs what has been counted, if that is due. A shard in which nothing ages logs nothing.
     pub async fn log_uptime(&self, id: ShardId) -> Result<(), RpcError> {
-        let period = LONGEST_PERIOD.min(self.map().retention / PERIODS_IN_RETENTION);
-        let now = self.now();
+        let (map, now) = (self.map(), self.now());
         let is_due = self.read(id, |shard, state, _| {
-            Ok(now.since(shard.uptime().logged_at()) >= period && shard.has_history(state)?)
+            // What a purge has left ages by the grace alone.
+            let grace = usage::has_remains(state)?.then_some(map.care.region_grace);
+            let age = map.retention.min(grace.unwrap_or(Duration::MAX));
+            let period = LONGEST_PERIOD.min(age / PERIODS_IN_RETENTION);
+            Ok(now.since(shard.uptime().logged_at()) >= period
+                && (grace.is_some() || shard.has_history(state)?))
         })?;
         if is_due {
             let counted = self.uptime.0.lock().get_mut(&id).map_or(Duration::ZERO, |count| {

@@ -178,6 +178,11 @@ methods! {
     221 SumAccounts: Meta,
     222 ListSubdirectories: Meta,
     223 FindOpen: Meta,
+    151 ListHistory: Meta,
+    152 GetLineage: Meta,
+    153 GetWhereabouts: Meta,
+    154 LogUsage: Meta,
+    155 SettleWrite: Meta,
 
     // Snapshots: 230 to 245.
     230 FindSnapshot: Reader,

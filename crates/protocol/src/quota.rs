@@ -130,8 +130,8 @@ impl Charge {
     }
 }
 
-/// Asks a replica of its shard how much the quotas of `dir` leave. If that is less than is `wanted`, room is made
-/// as for a write of `purges_for`. Nothing is reserved.
+/// Asks a replica of its shard how much the quotas of `dir` leave. If that is less than is `wanted`, the history that
+/// would give way to a write of `purges_for` counts as room. Nothing is reserved or purged.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "described above")]
 pub struct GetRoom {
@@ -140,6 +140,9 @@ pub struct GetRoom {
     pub purges_for: Option<User>,
     /// When the client first asked.
     pub asked: Time,
+    /// The file that would be written.
+    #[serde(default, with = "crate::codec::Added::<5101>")]
+    pub name: Option<Name>,
 }
 call!(GetRoom => Room);
 

@@ -12,14 +12,18 @@ use tidewater_kv::{KvError, State};
 use tidewater_namespace::shard::usage;
 use tidewater_namespace::{Shard, charge, chargeable};
 use tidewater_net::{Context, Router};
-use tidewater_protocol::quota::{Amount, GetRoom, Room};
+use tidewater_protocol::quota::{Amount, Charge, GetRoom, Room};
 use tidewater_protocol::txn::{Fact, Lock};
 use tidewater_protocol::write::{Mutate, Onto, Op, Outcome};
-use tidewater_protocol::{DirId, FsError, Role, RpcError, Time, call};
+use tidewater_protocol::{DirId, Entry, FsError, Name, Resolved, Role, RpcError, Time, call};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::ledger::{EndReservation, LOOK_PERIOD, RefreshLedger, Reservation, ReserveRoom};
+use super::ledger::{
+    Answer, EndReservation, LOOK_PERIOD, RefreshLedger, Reservation, ReserveRoom, Target,
+};
+use super::loans::SettleWrite;
+use super::readers::Silences;
 use super::{LEDGER, ask, subtrees};
 use crate::node::{Node, authorize, permit};
 use crate::reads::PATIENCE;
@@ -45,6 +49,7 @@ pub struct QuotaNews {
     has_met_any: AtomicBool,
     /// Notified when a shard that this node leads may have a label to spread.
     pub(super) relabelled: Notify,
+    pub(super) silences: Silences,
 }
 
 impl QuotaNews {
@@ -66,9 +71,9 @@ pub enum Admission {
     SetsQuota,
     NeedsNothing,
     Reserved(u64),
+    /// The same, and its answer waits: for history to give way to it, or for the directory that it moves to be counted.
+    Unsettled(u64, Box<ReserveRoom>),
     Refused(FsError),
-    /// It does not fit. If that proves to be its only fault, its user's history gives way by this call.
-    Full(Box<ReserveRoom>),
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
@@ -94,13 +99,17 @@ pub async fn admit(node: &Node, request: &mut Mutate) -> Result<Admission, RpcEr
 async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcError> {
     let mut found = Vec::new();
     for (dir, lock) in chargeable(&request.op) {
-        let (shard, call) = (node.shards.of(dir), GetFacts(dir, lock));
-        found.extend(match node.holds(shard) {
-            true => facts(node, &call).await?,
-            false => ask(node, shard.into(), &call).await?,
-        });
+        found.extend(facts_from_anywhere(node, GetFacts(dir, lock)).await?);
     }
-    let (Some(mut charge), Some(to)) = (charge(&request.op, &found), request.op.places().last())
+    let restores = found.iter().find_map(|fact| match fact {
+        Fact::Restorable(file) => Some(file.id),
+        _ => None,
+    });
+    // A restore that needs no room may still take back a version whose room has been lent.
+    let is_under_quota = found.iter().any(|it| matches!(it, Fact::Quotas(..)));
+    let nothing = (restores.is_some() && is_under_quota).then(Charge::default);
+    let (Some(mut charge), Some(to)) =
+        (charge(&request.op, &found).or(nothing), request.op.places().last())
     else {
         return Ok(Admission::NeedsNothing);
     };
@@ -115,8 +124,13 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
     let is_subtree = charge.subtree.is_some();
     let purges_for = match &request.op {
         Op::Save { onto: Onto::Unfinished, .. } | Op::Restore { .. } => None,
-        // Root saves it for its owner, as the S3 gateway does a part.
-        Op::Save { file, .. } if request.user.is_root() => file.change.uid.or(Some(0)),
+        Op::Save { file, .. }
+            if request.user.is_root()
+                && file.change.uid.is_some()
+                && counts_elsewhere(node, &to.dir, &charge).await? =>
+        {
+            file.change.uid
+        }
         _ => Some(request.user.uid),
     };
     let call = ReserveRoom {
@@ -124,32 +138,50 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
         purges_for,
         asked: request.id.first_sent.max(request.seen).min(node.now()),
         reservation: Some((id, Reservation { shard, until: request.not_after, is_subtree })),
+        onto: listed_at(&found, to.dir.id, &to.name),
+        copies: None,
+        restores,
     };
-    if !call_ledger(node, &call).await?.0 {
-        return Ok(match purges_for {
-            Some(_) => Admission::Full(Box::new(ReserveRoom { reservation: None, ..call })),
-            None => Admission::Refused(FsError::QuotaExceeded),
-        });
-    }
+    let (true, room) = call_ledger(node, &call).await? else {
+        return Ok(Admission::Refused(FsError::QuotaExceeded));
+    };
+    let is_lent = charge.amounts.iter().any(|it| it.1.bytes > room.bytes);
     request.grant = Some(Box::new(charge));
-    Ok(Admission::Reserved(id))
+    Ok(match is_lent || is_subtree {
+        true => Admission::Unsettled(id, Box::new(call)),
+        false => Admission::Reserved(id),
+    })
+}
+
+/// Whether `dir` counts against quotas that its parent is not under. That is where the S3 gateway saves the parts of an
+/// upload, as root but for their owner.
+async fn counts_elsewhere(node: &Node, dir: &Resolved, charge: &Charge) -> Result<bool, RpcError> {
+    let [.., parent, _] = dir.via[..] else { return Ok(false) };
+    let mut unseen = charge.amounts.iter().map(|it| it.0).filter(|it| !dir.via.contains(it));
+    let Some(quota) = unseen.next_back() else { return Ok(false) };
+    let found = facts_from_anywhere(node, GetFacts(parent, Lock::Directory(parent))).await?;
+    Ok(!found.iter().any(|it| matches!(it, Fact::Quotas(_, above) if above.contains(&quota))))
+}
+
+fn listed_at(facts: &[Fact], dir: DirId, name: &Name) -> Target {
+    let file = facts.iter().find_map(|fact| match fact {
+        Fact::Entry(of, at, Entry::File(file)) if (*of, at) == (dir, name) => Some(file.id),
+        _ => None,
+    });
+    file.map_or(Target::New, Target::File)
 }
 
 /// The failure is of the ledger. The client must not take it for one of its own request, or of that one's leader.
-async fn call_ledger(node: &Node, call: &ReserveRoom) -> Result<(bool, Amount), RpcError> {
+async fn call_ledger(node: &Node, call: &ReserveRoom) -> Result<Answer, RpcError> {
     node.call_leader_or_successor(LEDGER, call).await.or(Err(RpcError::Behind))
 }
 
-/// Returns whether there may be room now. The ledger answers only after a purge has ended, which can take several calls.
-async fn make_room(node: &Node, call: &ReserveRoom) -> bool {
+/// The write has taken effect, so it is answered in the end whatever the ledger does.
+async fn settle(node: &Node, call: SettleWrite) {
     let deadline = Instant::now() + GRANT_LIFE;
-    while Instant::now() < deadline {
-        match call_ledger(node, call).await {
-            Ok((fits, _)) => return fits,
-            Err(_) => sleep(LOOK_PERIOD).await,
-        }
+    while node.call_leader_or_successor(LEDGER, &call).await.is_err() && Instant::now() < deadline {
+        sleep(LOOK_PERIOD).await;
     }
-    true
 }
 
 impl Admission {
@@ -166,14 +198,13 @@ impl Admission {
                 return outcome;
             }
             Admission::Refused(no) => no,
-            Admission::Full(_) if outcome.value != Err(FsError::QuotaExceeded) => return outcome,
-            Admission::Full(call) => match Box::pin(make_room(node, &call)).await {
-                true => FsError::TooLate,
-                false => FsError::QuotaExceeded,
-            },
+            Admission::Unsettled(_, call) if outcome.value.is_ok() => {
+                Box::pin(settle(node, SettleWrite(*call, outcome.time))).await;
+                return outcome;
+            }
             // If the rules found more to charge, the facts had changed. The client sends a new request.
             Admission::NeedsNothing => FsError::TooLate,
-            Admission::Reserved(id) => {
+            Admission::Reserved(id) | Admission::Unsettled(id, _) => {
                 let end = EndReservation(id, outcome.value.is_ok().then_some(outcome.time));
                 _ = node.peer(node.likely_leader(LEDGER)).map(|ledger| ledger.notify(&end));
                 FsError::TooLate
@@ -184,6 +215,14 @@ impl Admission {
             outcome.value = Err(no);
         }
         outcome
+    }
+}
+
+async fn facts_from_anywhere(node: &Node, call: GetFacts) -> Result<Vec<Fact>, RpcError> {
+    let shard = node.shards.of(call.0);
+    match node.holds(shard) {
+        true => facts(node, &call).await,
+        false => ask(node, shard.into(), &call).await,
     }
 }
 
@@ -207,7 +246,7 @@ async fn read_when_made<R>(
 }
 
 async fn room(node: Arc<Node>, context: Context, call: GetRoom) -> Result<Room, RpcError> {
-    let GetRoom { dir, wanted, purges_for, asked } = call;
+    let GetRoom { dir, wanted, purges_for, asked, name } = call;
     if let Some(user) = &purges_for {
         authorize(&context, user).and(permit(!matches!(*context.role, Role::ReadOnly(_))))?;
     }
@@ -218,11 +257,17 @@ async fn room(node: Arc<Node>, context: Context, call: GetRoom) -> Result<Room, 
         return Ok(Room { quotas, left });
     }
     let amounts = quotas.iter().map(|&quota| (quota, wanted)).collect();
+    let mut onto = Target::AnyIn(dir);
+    if let Some(name) = name {
+        let found = facts(&node, &GetFacts(dir, Lock::Name(dir, name.clone()))).await?;
+        onto = listed_at(&found, dir, &name);
+    }
     let call = ReserveRoom {
         amounts,
         purges_for: purges_for.map(|it| it.uid),
         asked: asked.min(node.now()),
-        reservation: None,
+        onto,
+        ..ReserveRoom::default()
     };
     let left = match node.is_primary() || node.require_primary().is_ok() {
         true => call_ledger(&node, &call).await?.1,

@@ -55,7 +55,7 @@ pub async fn run(node: Arc<Node>) {
     tokio::join!(biased; counting, spreading);
 }
 
-fn led(node: &Node) -> Vec<ShardId> {
+pub fn led(node: &Node) -> Vec<ShardId> {
     let seats = node.host.seats();
     let seats = seats.borrow();
     let leads = |&shard: &ShardId| seats.get(&GroupId::Shard(shard)).is_some_and(|it| it.leading);

@@ -11,53 +11,62 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use tidewater_namespace::shard::usage::Total;
 use tidewater_net::{Context, Router};
+use tidewater_protocol::codec::Added;
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::quota::{Amount, PurgeKind, Usage};
-use tidewater_protocol::write::HORIZON;
-use tidewater_protocol::{DirId, NodeKind, RpcError, ShardId, Time, call};
+use tidewater_protocol::quota::{Amount, Usage};
+use tidewater_protocol::{DirId, FileId, NodeKind, RpcError, ShardId, Time, call};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::LEDGER;
 use super::admission::PostRooms;
-use super::sums::{self, Sums};
-use super::{LEDGER, purging};
+use super::loans::{Loans, SettleWrite};
+use super::sums::{self, Sum, Sums};
 use crate::node::Node;
 
 /// How often the sums are read and the rooms posted, if there are quotas.
 const REFRESH_PERIOD: Duration = Duration::from_millis(500);
 
 /// How long a write waits for others to end, for labels to spread or for a purge, and how often it looks. Guesses.
-const PATIENCE: Duration = Duration::from_secs(1);
+pub const PATIENCE: Duration = Duration::from_secs(1);
 pub const LOOK_PERIOD: Duration = Duration::from_millis(10);
 
-/// How long it takes a node to hear that a file has been closed.
-const CLOSE_IS_KNOWN: Duration = Duration::from_millis(400);
-
-/// What gives way to its owner's write, in this order, with its least age. To go strictly by age would need an
-/// index that each move of a directory rewrites.
-const PURGE_ORDER: [(PurgeKind, Duration); 7] = [
-    (PurgeKind::Unfinished, Duration::ZERO),
-    (PurgeKind::Removed, Duration::from_hours(1)),
-    (PurgeKind::Removed, Duration::from_mins(1)),
-    (PurgeKind::Removed, Duration::ZERO),
-    (PurgeKind::RemovedOrReplaced, Duration::from_hours(1)),
-    (PurgeKind::RemovedOrReplaced, Duration::from_mins(1)),
-    (PurgeKind::RemovedOrReplaced, Duration::ZERO),
-];
-
-/// Asks whether the `amounts` fit, and reserves them under an id if so. The reply also has the least room there was.
-#[derive(Serialize, Deserialize)]
+/// Asks whether the `amounts` fit, and reserves them under an id if so.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ReserveRoom {
+    /// By quota, from the outermost.
     pub amounts: Vec<(DirId, Amount)>,
-    /// The user whose history may give way. A reservation waits for such a purge but begins none, since the rules may
-    /// yet refuse its write for another reason.
+    /// The user whose history may give way.
     pub purges_for: Option<u32>,
-    /// When the client first asked. One purge that has begun since is enough, however often it asks again.
+    /// When the client first asked. What has been found out since is fresh enough, however often it asks again.
     pub asked: Time,
     pub reservation: Option<(u64, Reservation)>,
+    /// Of the files that are listed, only this one's last earlier version may give way.
+    #[serde(default, with = "Added::<5102>")]
+    pub onto: Target,
+    /// The veiled id of a version that the write is a copy of, which does not give way to it.
+    #[serde(default, with = "Added::<5103>")]
+    pub copies: Option<FileId>,
+    /// The contents that the write takes back from the history.
+    #[serde(default, with = "Added::<5104>")]
+    pub restores: Option<FileId>,
 }
-call!(ReserveRoom => (bool, Amount));
+call!(ReserveRoom => Answer);
+
+/// The file that a write replaces or adds to.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Target {
+    #[default]
+    New,
+    /// The one that has these contents.
+    File(FileId),
+    /// A client that asks beforehand has named only the directory.
+    AnyIn(DirId),
+}
+
+/// Whether it fits, and the least room there was. History counts as room only if nothing was to be reserved.
+pub type Answer = (bool, Amount);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Reservation {
@@ -81,7 +90,7 @@ call!(RefreshLedger => ());
 
 /// What the ledger knows in one term.
 #[derive(Default)]
-struct Book {
+pub struct Book {
     term: u64,
     sums: Sums,
     /// The sums before those.
@@ -91,10 +100,9 @@ struct Book {
     reading: u64,
     reservations: BTreeMap<u64, (Reservation, Vec<(DirId, Amount)>)>,
     reserved: BTreeMap<DirId, Amount>,
-    /// The quotas and users for which a purge is running, with what it must still make room for.
-    purging: BTreeMap<(DirId, u32), Amount>,
-    /// Those for which one has lately ended in vain, with when it began.
-    exhausted: BTreeMap<(DirId, u32), Time>,
+    pub loans: Loans,
+    /// Whether the write of each loan has taken effect, once its node has said.
+    pub succeeded: BTreeMap<u64, Option<bool>>,
 }
 
 /// Why an amount does not fit in a quota.
@@ -107,16 +115,52 @@ enum Obstacle {
 }
 
 impl Book {
-    /// The room in `quota`, unless that is newer than the sums.
-    fn room(&self, quota: DirId) -> Option<Amount> {
+    pub fn sum(&self, quota: DirId) -> Option<&Sum> {
+        self.sums.quotas.get(&quota)
+    }
+
+    pub fn reserved(&self, quota: DirId) -> Amount {
+        self.reserved.get(&quota).copied().unwrap_or_default()
+    }
+
+    pub fn has_reservation(&self, id: u64) -> bool {
+        self.reservations.contains_key(&id)
+    }
+
+    /// By how many bytes `quota` would be exceeded with so many more.
+    fn excess_with(&self, quota: DirId, bytes: u64) -> Option<u64> {
+        let total = &self.sum(quota)?.total;
+        let taken = total.usage.charged().bytes.saturating_add(bytes);
+        taken.checked_sub(total.limits?.bytes).filter(|&it| it > 0)
+    }
+
+    /// The quotas that `amounts` would leave exceeded, and by how many bytes.
+    pub fn excesses(&self, amounts: &[(DirId, Amount)]) -> Vec<(DirId, u64)> {
+        amounts.iter().filter_map(|it| Some((it.0, self.excess_with(it.0, it.1.bytes)?))).collect()
+    }
+
+    /// The same for those that they add bytes to, if the writes that are under way take effect too.
+    pub fn lacks(&self, amounts: &[(DirId, Amount)]) -> Vec<(DirId, u64)> {
+        let growing = amounts.iter().filter(|it| it.1.bytes > 0);
+        self.excesses(&Vec::from_iter(growing.map(|it| (it.0, it.1.plus(self.reserved(it.0))))))
+    }
+
+    /// Whether `amounts` lack that much even if all the writes that are under way fail.
+    pub fn lacks_for_good(&self, amounts: &[(DirId, Amount)], lacks: &[(DirId, u64)]) -> bool {
+        let excesses = self.excesses(amounts);
+        lacks.iter().all(|lack| excesses.iter().any(|it| it.0 == lack.0 && it.1 >= lack.1))
+    }
+
+    /// The room in `quota` once so many bytes are purged, unless it is newer than the sums.
+    fn room(&self, quota: DirId, purged_bytes: u64) -> Option<Amount> {
         let total = &self.sums.quotas.get(&quota)?.total;
-        let reserved = self.reserved.get(&quota).copied().unwrap_or_default();
-        let taken = total.usage.charged().plus(reserved);
+        let taken = total.usage.charged().plus(self.reserved(quota));
+        let taken = taken.less(Amount { bytes: purged_bytes, files: 0 });
         Some(total.limits.map_or(Amount::UNLIMITED, |limits| limits.less(taken)))
     }
 
     fn obstacle(&self, quota: DirId, amount: Amount) -> Option<Obstacle> {
-        self.room(quota).filter(|&room| !amount.fits_in(room))?;
+        self.room(quota, 0).filter(|&room| !amount.fits_in(room))?;
         let total = &self.sums.quotas[&quota].total;
         let (limits, used) = (total.limits?, total.usage.charged());
         Some(match () {
@@ -126,36 +170,36 @@ impl Book {
         })
     }
 
-    /// Whether a purge of the user's versions is worth trying. It is not if `amount` would not fit without any history.
-    fn may_make_room(&self, quota: DirId, uid: u32, amount: Amount, asked: Time) -> bool {
-        let Total { limits, usage, .. } = self.sums.quotas[&quota].total;
-        let rest = Usage { history_bytes: 0, ..usage }.charged();
-        let was_in_vain = self.exhausted.get(&(quota, uid)).is_some_and(|&began| began >= asked);
-        !was_in_vain && limits.is_some_and(|limits| amount.fits_in(limits.less(rest)))
+    /// Whether `amount` would fit without any history.
+    fn may_make_room(&self, quota: DirId, amount: Amount) -> bool {
+        let total = &self.sums.quotas[&quota].total;
+        let rest = Usage { history_bytes: 0, ..total.usage }.charged();
+        total.limits.is_some_and(|limits| amount.fits_in(limits.less(rest)))
     }
 
-    /// Grants `call` if it fits. A quota that fresh sums lack has been removed. Old ones say nothing of a quota that is
-    /// being counted, since that grows with no reservation.
-    fn try_grant(&mut self, call: &ReserveRoom, is_fresh: bool) -> (bool, Amount) {
+    /// Grants `call` if it fits with the `credit` of each quota. A quota that fresh sums lack has been removed. Old ones
+    /// say nothing of a quota that is being counted, since that grows with no reservation.
+    pub fn try_grant(
+        &mut self,
+        call: &ReserveRoom,
+        is_fresh: bool,
+        credit: impl Fn(DirId) -> u64,
+    ) -> Answer {
         let is_counted =
             |quota| !self.sums.is_counting && self.sums.is_settled(&self.earlier, quota);
-        let room = |quota| match is_fresh {
-            true => self.room(quota).unwrap_or(Amount::UNLIMITED),
-            false => self.room(quota).filter(|_| is_counted(quota)).unwrap_or_default(),
+        let room = |quota, credit| match is_fresh && self.reading > 0 {
+            true => self.room(quota, credit).unwrap_or(Amount::UNLIMITED),
+            false => self.room(quota, credit).filter(|_| is_counted(quota)).unwrap_or_default(),
         };
-        let least = call.amounts.iter().map(|it| room(it.0)).fold(Amount::UNLIMITED, Amount::least);
-        let fits = call.amounts.iter().all(|&(quota, amount)| amount.fits_in(room(quota)));
+        let shown = |quota| room(quota, if call.reservation.is_some() { 0 } else { credit(quota) });
+        let least =
+            call.amounts.iter().map(|it| shown(it.0)).fold(Amount::UNLIMITED, Amount::least);
+        let fits = call.amounts.iter().all(|&(it, amount)| amount.fits_in(room(it, credit(it))));
         if let (true, Some((id, reservation))) = (fits, call.reservation) {
             add(&mut self.reserved, &call.amounts);
             self.reservations.insert(id, (reservation, call.amounts.clone()));
-        }
-        // A purge must not take the write that it has made room for as a reason to go on.
-        for &(quota, amount) in call.amounts.iter().filter(|_| fits) {
-            if let Some(wanted) =
-                call.purges_for.and_then(|uid| self.purging.get_mut(&(quota, uid)))
-                && wanted.fits_in(amount)
-            {
-                *wanted = Amount::default();
+            if let Some(file) = call.restores {
+                self.loans.note_restore(id, file, reservation.until);
             }
         }
         (fits, least)
@@ -185,33 +229,43 @@ fn add(reserved: &mut BTreeMap<DirId, Amount>, amounts: &[(DirId, Amount)]) {
 }
 
 pub struct Ledger {
-    node: Arc<Node>,
+    pub(super) node: Arc<Node>,
     book: Mutex<Book>,
+    /// Notified when a reservation or a loan ends.
+    pub(super) news: Notify,
     /// Held while the sums are read, so that those who wait share the next reading. It says when that may begin.
     reader: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Ledger {
     pub fn new(node: &Arc<Node>, router: &mut Router) -> Arc<Ledger> {
-        let (book, reader) = Default::default();
-        let ledger = Arc::new(Ledger { node: node.clone(), book, reader });
+        let (book, news, reader) = Default::default();
+        let ledger = Arc::new(Ledger { node: node.clone(), book, news, reader });
         router.on(&ledger, Ledger::reserve);
         router.on(&ledger, async |ledger: Arc<Ledger>, _, RefreshLedger| ledger.post().await);
+        router.on(&ledger, async |it: Arc<Ledger>, _, call: SettleWrite| it.settle(call).await);
         let own = ledger.clone();
-        router.on_notice(move |_, EndReservation(id, time)| {
-            if let Some((reservation, _)) = own.book.lock().reservations.get_mut(&id) {
-                reservation.until = time.unwrap_or(Time::ZERO);
-                reservation.is_subtree &= time.is_some();
-            }
-        });
+        router.on_notice(move |_, EndReservation(id, time)| own.end_reservation(id, time));
         ledger
+    }
+
+    pub(super) fn end_reservation(&self, id: u64, time: Option<Time>) {
+        let mut book = self.book.lock();
+        if let Some((reservation, _)) = book.reservations.get_mut(&id) {
+            reservation.until = time.unwrap_or(Time::ZERO);
+            reservation.is_subtree &= time.is_some();
+        }
+        book.loans.end_restore(id, time.unwrap_or(Time::ZERO));
+        book.succeeded.entry(id).and_modify(|it| *it = Some(time.is_some()));
+        self.news.notify_waiters();
     }
 
     /// A cluster without quotas reads the sums once in each term.
     pub async fn run(self: Arc<Self>) {
         loop {
             sleep(REFRESH_PERIOD).await;
-            let is_due = self.book().is_ok_and(|it| {
+            let is_due = self.book().is_ok_and(|mut it| {
+                it.loans.tidy(self.node.now());
                 it.reading == 0 || !it.sums.quotas.is_empty() || self.node.quotas.has_quotas()
             });
             if is_due && let Err(failure) = self.post().await {
@@ -221,7 +275,7 @@ impl Ledger {
     }
 
     /// The book of this term, if this node leads.
-    fn book(&self) -> Result<MutexGuard<'_, Book>, RpcError> {
+    pub(super) fn book(&self) -> Result<MutexGuard<'_, Book>, RpcError> {
         self.node.require_leader(LEDGER)?;
         let term = self.node.host.seats().borrow().get(&LEDGER).map_or(0, |seat| seat.term);
         let mut book = self.book.lock();
@@ -232,7 +286,7 @@ impl Ledger {
     }
 
     /// Returns once the book has sums whose reading began after this call.
-    async fn refresh(&self) -> Result<(), RpcError> {
+    pub(super) async fn refresh(&self) -> Result<(), RpcError> {
         let (term, begun) = self.book().map(|it| (it.term, it.readings))?;
         let mut turn = self.reader.lock().await;
         if self.book()?.reading > begun {
@@ -257,7 +311,9 @@ impl Ledger {
         self.refresh().await?;
         let rooms = self.book().map(|book| {
             let limited = book.sums.quotas.iter().filter(|(_, sum)| sum.total.limits.is_some());
-            PostRooms(limited.filter_map(|(&quota, _)| Some((quota, book.room(quota)?))).collect())
+            PostRooms(
+                limited.filter_map(|(&quota, _)| Some((quota, book.room(quota, 0)?))).collect(),
+            )
         })?;
         let (node, map) = (&self.node, self.node.map());
         let others = map.members().filter(|(id, it)| it.kind == NodeKind::Meta && **id != node.id);
@@ -266,12 +322,11 @@ impl Ledger {
         Ok(())
     }
 
-    async fn reserve(
-        self: Arc<Self>,
-        _: Context,
-        call: ReserveRoom,
-    ) -> Result<(bool, Amount), RpcError> {
-        if let granted @ (true, _) = self.book()?.try_grant(&call, false) {
+    async fn reserve(self: Arc<Self>, _: Context, call: ReserveRoom) -> Result<Answer, RpcError> {
+        let at_once = |mut book: MutexGuard<Book>| {
+            (!book.loans.hold_up(&call)).then(|| book.try_grant(&call, false, |_| 0))
+        };
+        if let Some(granted @ (true, _)) = at_once(self.book()?) {
             return Ok(granted);
         }
         self.node.wait_for_clock(call.asked).await?;
@@ -279,90 +334,55 @@ impl Ledger {
         loop {
             self.refresh().await?;
             let is_late = began.elapsed() >= PATIENCE;
-            match self.decide(&call, is_late)? {
+            let verdict = self.book()?.decide(&call, is_late);
+            let (answer, pause) = match verdict {
+                Verdict::Answer(answer) => return Ok(answer),
+                _ if is_late => return Err(RpcError::Behind),
+                Verdict::NeedsHistory(uid) => (self.lend(&call, uid).await?, 5 * LOOK_PERIOD),
+                Verdict::Wait => (None, LOOK_PERIOD),
+            };
+            match answer {
                 Some(answer) => return Ok(answer),
-                None if is_late => return Err(RpcError::Behind),
-                None => sleep(LOOK_PERIOD).await,
+                None => sleep(pause).await,
             }
         }
     }
+}
 
-    /// Answers `call` by fresh sums, unless room may be on its way.
-    fn decide(
-        self: &Arc<Self>,
-        call: &ReserveRoom,
-        is_late: bool,
-    ) -> Result<Option<(bool, Amount)>, RpcError> {
-        let mut book = self.book()?;
-        // In the middle of a purge, a file that a snapshot keeps may be counted neither as that nor as history.
-        let is_purging =
-            |uid| call.amounts.iter().any(|it| book.purging.contains_key(&(it.0, uid)));
-        if book.reading == 0 || (!is_late && call.purges_for.is_some_and(is_purging)) {
-            return Ok(None);
+enum Verdict {
+    Answer(Answer),
+    /// Room may be on its way.
+    Wait,
+    /// It fits only if history of this user gives way.
+    NeedsHistory(u32),
+}
+
+impl Book {
+    /// Judges `call` by fresh sums.
+    fn decide(&mut self, call: &ReserveRoom, is_late: bool) -> Verdict {
+        if self.reading == 0 {
+            return Verdict::Wait;
+        } else if self.loans.hold_up(call) {
+            // A user's writes wait for their turn in the order in which they came.
+            return call.purges_for.map_or(Verdict::Wait, Verdict::NeedsHistory);
         }
-        let answer = book.try_grant(call, true);
-        if answer.0 {
-            return Ok(Some(answer));
-        }
-        let (mut purges, purges_for) =
-            (Vec::new(), call.purges_for.filter(|_| call.reservation.is_none()));
-        for &(quota, amount) in &call.amounts {
-            match (book.obstacle(quota, amount), purges_for) {
+        let answer = self.try_grant(call, true, |_| 0);
+        let (mut verdict, mut is_spreading) = (Verdict::Wait, false);
+        for &(quota, amount) in call.amounts.iter().filter(|_| !answer.0) {
+            match (self.obstacle(quota, amount), call.purges_for) {
                 (None | Some(Obstacle::Reservations), _) => {}
-                (Some(Obstacle::Labels), _) if !is_late => {}
-                (Some(obstacle), Some(uid))
-                    if book.may_make_room(quota, uid, amount, call.asked) =>
-                {
-                    // While labels spread, a purge would reach directories that have left.
-                    purges
-                        .extend(matches!(obstacle, Obstacle::Usage).then_some((quota, uid, amount)))
+                (Some(Obstacle::Labels), _) if !is_late => is_spreading = true,
+                (Some(_), Some(uid)) if self.may_make_room(quota, amount) => {
+                    verdict = Verdict::NeedsHistory(uid)
                 }
-                _ => return Ok(Some(answer)),
+                _ => return Verdict::Answer(answer),
             }
         }
-        // Room in the innermost quota is room in the others too.
-        if let Some((quota, uid, amount)) = purges.pop()
-            && !book.purging.contains_key(&(quota, uid))
-        {
-            book.purging.insert((quota, uid), amount);
-            self.node.env.spawn(self.clone().make_room(quota, uid));
+        match verdict {
+            _ if answer.0 => Verdict::Answer(answer),
+            // While labels spread, a plan would reach directories that have left.
+            _ if is_spreading => Verdict::Wait,
+            verdict => verdict,
         }
-        Ok(None)
-    }
-
-    /// Purges the user's history until what is wanted fits. It may outlast the call that began it.
-    async fn make_room(self: Arc<Self>, quota: DirId, uid: u32) {
-        let began = self.node.now();
-        let is_exhausted = self.purge_in_order(quota, uid).await == Ok(false);
-        let mut book = self.book.lock();
-        book.purging.remove(&(quota, uid));
-        book.exhausted.retain(|_, earlier| began.since(*earlier) < HORIZON);
-        if is_exhausted {
-            book.exhausted.insert((quota, uid), began);
-        }
-    }
-
-    /// Returns whether there may be room now.
-    async fn purge_in_order(&self, quota: DirId, uid: u32) -> Result<bool, RpcError> {
-        for pause in [Duration::ZERO, CLOSE_IS_KNOWN] {
-            sleep(pause).await;
-            let mut has_kept = false;
-            for (kind, age) in PURGE_ORDER {
-                let shards = self.book()?.sums.quotas.get(&quota).map(|it| it.history_on.clone());
-                let (node, shards) = (&self.node, shards.unwrap_or_default());
-                has_kept |=
-                    purging::purge_on(node, shards, (quota, uid), kind, node.now() - age).await?;
-                self.refresh().await?;
-                let book = self.book()?;
-                let wanted = book.purging.get(&(quota, uid)).copied().unwrap_or_default();
-                if !matches!(book.obstacle(quota, wanted), Some(Obstacle::Usage)) {
-                    return Ok(true);
-                }
-            }
-            if !has_kept {
-                break;
-            }
-        }
-        Ok(false)
     }
 }

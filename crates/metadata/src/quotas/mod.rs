@@ -1,16 +1,23 @@
 //! Quotas. `namespace::shard::usage` says how each shard counts, and `namespace::rules::quotas` what a write is charged.
 //!
 //! One node keeps the `ledger`: the `sums` of all shards, and the room that is reserved for writes under way. A write's
-//! `admission` asks it. Each shard's leader does the `labelling` of directories, and the `purging` that gives room back.
-//! `subtrees` walks directories, and `listing` answers users. See journal/quotas.md.
+//! `admission` asks it. For a write that does not fit, the ledger does the `planning` of what history may give way, and
+//! its `loans` have that purged once the write has taken effect. `vetting` says what may be purged, and asks about
+//! `readers`. Each shard's leader does the `labelling` of directories and the `purging`, and is the `collector` of what
+//! purges leave. `subtrees` walks directories, and `listing` answers users. See journal/quotas.md.
 
 mod admission;
+mod collector;
 mod labelling;
 mod ledger;
 mod listing;
+mod loans;
+mod planning;
 mod purging;
+mod readers;
 mod subtrees;
 mod sums;
+mod vetting;
 
 use std::sync::Arc;
 
@@ -26,22 +33,38 @@ const LEDGER: GroupId = GroupId::Shard(ShardId(0));
 
 /// Serves quotas for as long as the tasks are kept.
 pub fn start(node: &Arc<Node>, router: &mut Router) -> Vec<Task> {
-    for routes in
-        [admission::routes, listing::routes, purging::routes, subtrees::routes, sums::routes]
-    {
+    for routes in [
+        admission::routes,
+        listing::routes,
+        purging::routes,
+        readers::routes,
+        subtrees::routes,
+        sums::routes,
+    ] {
         routes(node, router);
     }
     if !node.is_primary() {
         return Vec::new();
     }
     labelling::routes(node, router);
+    vetting::routes(node, router);
     let ledger = ledger::Ledger::new(node, router);
-    vec![node.env.spawn_owned(ledger.run()), node.env.spawn_owned(labelling::run(node.clone()))]
+    vec![
+        node.env.spawn_owned(ledger.run()),
+        node.env.spawn_owned(labelling::run(node.clone())),
+        node.env.spawn_owned(collector::run(node.clone())),
+    ]
 }
 
 /// Asks a replica of `group` in this region.
 async fn ask<C: Call>(node: &Node, group: GroupId, call: &C) -> Result<C::Reply, RpcError> {
     node.call_any(node.map().replicas(group, node.region), call).await
+}
+
+/// Waits until this replica in the primary has all that `shard` had done at the call.
+async fn catch_up(node: &Node, shard: ShardId) -> Result<(), RpcError> {
+    node.host.confirm(shard.into()).await?;
+    outwait_intents(node, shard).await
 }
 
 /// Waits until the intents that `shard` has now are settled.

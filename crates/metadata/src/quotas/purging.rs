@@ -1,67 +1,74 @@
-//! Purging one user's history before its retention has ended, and nobody else's.
-//!
-//! A replaced version goes on the same terms as one that is held: its replacement is in two regions, or is purged too.
-//! A file that some client has open stays, and goes on counting, as on a local disk.
+//! Listing a shard's history, and purging it before its retention has ended.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
-use tidewater_namespace::shard::usage::{self, Candidate, PURGE_BATCH, UsageStep};
-use tidewater_namespace::shard::{Awaited, HeldVersion};
+use tidewater_namespace::shard::usage::{self, Candidate, Candidates, PURGE_BATCH, UsageStep};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::quota::{PurgeCursor, PurgeHistory, PurgeKind, PurgeProgress, PurgeScope};
-use tidewater_protocol::{DirId, FileId, FsError, NodeKind, RpcError, ShardId, Time, User, call};
+use tidewater_protocol::{FsError, RpcError, ShardId, call};
 use tokio::time::{Instant, sleep};
 
 use super::labelling::log;
-use super::outwait_intents;
+use super::{catch_up, vetting};
 use crate::node::{Node, authorize};
 
 /// One call reads so many batches, or until it has about so many versions. Guesses that keep it under a second.
 const BATCHES_PER_CALL: usize = 256;
-const VERSIONS_PER_CALL: usize = 4096;
+const VERSIONS_PER_CALL: usize = 1024;
 
 /// How long a call waits for replacements to be in two regions. A healthy region lags by less.
 const COPY_PATIENCE: Duration = Duration::from_secs(1);
 
-/// By this long after a version's end, the nodes know who has it open: another region lags by a quarter of a second, and a
-/// client names its files within half a second. The rest is slack.
-const OPEN_IS_KNOWN: Duration = Duration::from_millis(1300);
-
-/// Asks a metadata node which of these files, in order, its clients have open.
+/// Asks a replica in the primary for a page of the versions that a purge would look at, and for where to go on.
 #[derive(Serialize, Deserialize)]
-struct FindOpen(Vec<FileId>);
-call!(FindOpen => BTreeSet<FileId>);
+pub struct ListHistory(pub PurgeHistory);
+call!(ListHistory => Page);
+
+type Page = (Vec<Candidate>, Option<PurgeCursor>);
+
+/// Has the leader of a shard log a step. The reply is whether it was heeded.
+#[derive(Serialize, Deserialize)]
+struct LogUsage(ShardId, UsageStep);
+call!(LogUsage => bool);
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, purge);
-    router.on(node, async |node: Arc<Node>, _, FindOpen(files)| Ok(node.open_files.among(&files)));
+    router.on(node, async |node: Arc<Node>, _, ListHistory(call)| list(&node, &call).await);
+    router
+        .on(node, async |node: Arc<Node>, _, LogUsage(shard, step)| log(&node, shard, step).await);
 }
 
-/// Purges what a user has of one kind under a quota, and returns whether any had to stay.
-pub async fn purge_on(
-    node: &Node,
-    shards: Vec<ShardId>,
-    (quota, owner): (DirId, u32),
-    kind: PurgeKind,
-    ended_by: Time,
-) -> Result<bool, RpcError> {
-    let on = async |shard: ShardId| {
-        let (mut next, mut has_kept) = (Some(PurgeCursor::default()), false);
-        while let Some(from) = next {
-            let (user, owner, scope) = (User::ROOT, Some(owner), PurgeScope::Quota(quota));
-            let call = PurgeHistory { shard, user, owner, scope, kind, ended_by, from };
-            let progress = node.call_leader(shard.into(), &call).await?.unwrap_or_default();
-            has_kept |= progress.kept > 0;
-            next = progress.next;
+/// Returns whether the step was heeded.
+pub async fn log_on(node: &Node, shard: ShardId, step: UsageStep) -> Result<bool, RpcError> {
+    node.call_leader_or_successor(shard.into(), &LogUsage(shard, step)).await
+}
+
+/// Purges versions that have been vetted, and returns how many of them have surely gone.
+pub async fn purge_all(node: &Node, mut versions: Vec<Candidate>) -> Result<usize, RpcError> {
+    versions.sort_by_key(|it| Reverse(it.version.until));
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for Candidate { version, is_unfinished, uid, .. } in versions {
+        groups.entry((node.shards.of(version.dir), uid, is_unfinished)).or_default().push(version);
+    }
+    let purge = async |((shard, owner, is_unfinished), versions): ((ShardId, u32, _), Vec<_>)| {
+        let step = if is_unfinished { UsageStep::PurgeUnfinished } else { UsageStep::Purge };
+        let mut purged = 0;
+        for batch in versions.chunks(PURGE_BATCH) {
+            if !log_on(node, shard, step(batch.to_vec())).await? {
+                break;
+            }
+            purged += batch.len();
         }
-        Ok::<_, RpcError>(has_kept)
+        tracing::info!(shard = shard.0, owner, is_unfinished, purged, "history is purged early");
+        Ok::<_, RpcError>(purged)
     };
-    Ok(try_join_all(shards.into_iter().map(on)).await?.contains(&true))
+    Ok(try_join_all(groups.into_iter().map(purge)).await?.into_iter().sum())
 }
 
 async fn purge(
@@ -79,65 +86,61 @@ async fn purge(
         return node.forward(shard.into(), &call).await;
     }
     node.require_leader(shard.into())?;
-    node.host.confirm(shard.into()).await?;
-    outwait_intents(&node, shard).await?;
+    let (mut chosen, next) = list(&node, &call).await?;
+    // No program opens the parts in an upload's directory.
+    if let Some(known) = chosen.iter().map(vetting::readers_known_at).max()
+        && !matches!(call.scope, PurgeScope::Directory(_))
+    {
+        sleep(known.since(node.now())).await;
+    }
+    // A replaced version waits for all that has been appended to its replacement by then.
+    let since = node.read(shard, |_, _, now| Ok(now))?.min(call.ended_by);
+    let (deadline, mut gone, mut kept) = (Instant::now() + COPY_PATIENCE, BTreeSet::new(), 0);
+    chosen.sort_by_key(|it| Reverse(it.version.until));
+    for batch in chosen.chunks(PURGE_BATCH) {
+        let (read, mut left) = (vetting::being_read(&node, batch).await?, batch.to_vec());
+        loop {
+            let findings = vetting::vet(&node, (call.owner, call.scope), since, &left).await?;
+            let mut going = Vec::new();
+            for (it, finding) in std::mem::take(&mut left).into_iter().zip(findings) {
+                let Some(finding) = finding else { continue };
+                if finding.is_needed || read.contains(&it.file) {
+                    kept += 1;
+                } else if finding.waits_for.is_none_or(|file| gone.contains(&file)) {
+                    gone.insert(it.file);
+                    going.push(it);
+                } else {
+                    left.push(it);
+                }
+            }
+            if going.len() > purge_all(&node, going).await? {
+                // A restore or a snapshot has come between, so what is `gone` is not known.
+                return Err(RpcError::Behind);
+            } else if left.is_empty() || Instant::now() >= deadline {
+                break;
+            }
+            sleep(COPY_PATIENCE / 20).await;
+        }
+        kept += left.len() as u64;
+    }
+    Ok(Ok(PurgeProgress { kept, next }))
+}
+
+async fn list(node: &Node, call: &PurgeHistory) -> Result<Page, RpcError> {
+    catch_up(node, call.shard).await?;
     let (mut chosen, mut next) = (Vec::new(), Some(call.from.clone()));
     for _ in 0..BATCHES_PER_CALL {
         let Some(from) = next.take_if(|_| chosen.len() < VERSIONS_PER_CALL) else { break };
         let batch;
-        (batch, next) = node.read(shard, |_, state, _| choose(state, &call, from))?;
+        (batch, next) = node.read(call.shard, |_, state, _| choose(state, call, from))?;
         chosen.extend(batch);
         tokio::task::yield_now().await;
     }
-    let (found, mut purged, mut gone) = (chosen.len(), 0, BTreeSet::new());
-    if let Some(newest) = chosen.iter().map(|it| it.version.until).max() {
-        // No program opens an unfinished version, or the parts in an upload's directory.
-        if call.kind != PurgeKind::Unfinished && !matches!(call.scope, PurgeScope::Directory(_)) {
-            sleep(OPEN_IS_KNOWN.saturating_sub(node.now().since(newest))).await;
-        }
-        let open = open_among(&node, &chosen).await;
-        chosen.retain(|it| it.owns.is_some_and(|(file, _)| !open.contains(&file)));
-    }
-    // A replaced version waits for all that has been appended to its replacement by then.
-    let since = node.read(shard, |_, _, now| Ok(now))?.min(call.ended_by);
-    let patience =
-        if call.kind == PurgeKind::RemovedOrReplaced { COPY_PATIENCE } else { Duration::ZERO };
-    let deadline = Instant::now() + patience;
-    while !chosen.is_empty() {
-        let newest = chosen.split_off(chosen.len().saturating_sub(PURGE_BATCH));
-        purged += purge_batch(&node, shard, call.kind, since, deadline, newest, &mut gone).await?;
-    }
-    if purged > 0 {
-        let PurgeHistory { owner, kind, user, .. } = call;
-        tracing::info!(
-            shard = shard.0,
-            ?owner,
-            by = user.uid,
-            ?kind,
-            purged,
-            "history is purged early"
-        );
-    }
-    Ok(Ok(PurgeProgress { kept: (found - purged) as u64, next }))
-}
-
-/// A node that does not answer is taken to have none open, since no region may keep another from making room.
-async fn open_among(node: &Node, chosen: &[Candidate]) -> BTreeSet<FileId> {
-    let mut call = FindOpen(chosen.iter().filter_map(|it| Some(it.owns?.0)).collect());
-    call.0.sort_unstable();
-    let map = node.map();
-    let nodes: Vec<_> =
-        map.members().filter(|it| it.1.kind == NodeKind::Meta).map(|it| *it.0).collect();
-    let answers = join_all(nodes.into_iter().map(|id| node.call_node(id, &call))).await;
-    answers.into_iter().flatten().flatten().collect()
+    Ok((chosen, next))
 }
 
 /// Reads a batch, and gives the versions to purge and where to go on.
-fn choose(
-    state: &dyn State,
-    call: &PurgeHistory,
-    mut from: PurgeCursor,
-) -> Result<(Vec<Candidate>, Option<PurgeCursor>), KvError> {
+fn choose(state: &dyn State, call: &PurgeHistory, mut from: PurgeCursor) -> Result<Page, KvError> {
     let start_of = |at| PurgeCursor { at: Some(at), ..PurgeCursor::default() };
     let mut histories = usage::histories(state, call.owner, from.at);
     for skipped in 0.. {
@@ -169,15 +172,14 @@ fn choose(
 
 /// The same within one directory.
 fn choose_among(
-    mut batch: Vec<Candidate>,
+    (mut batch, last): Candidates,
     call: &PurgeHistory,
     uid: u32,
     from: PurgeCursor,
-) -> (Vec<Candidate>, Option<PurgeCursor>) {
-    let last = batch.get(PURGE_BATCH - 1).map(|it| (it.version.name.clone(), it.version.until));
-    batch.retain(|it| it.owns.is_some_and(|it| it.1 == uid) && it.version.until <= call.ended_by);
+) -> Page {
+    batch.retain(|it| it.uid == uid && it.version.until <= call.ended_by);
     let mut removals = BTreeMap::from_iter(from.after.clone().map(|it| (it.0, from.removed)));
-    for Candidate { version, .. } in batch.iter().filter(|it| it.replaced_by.is_none()) {
+    for Candidate { version, .. } in batch.iter().filter(|it| !it.is_replaced) {
         let removed = removals.entry(version.name.clone()).or_default();
         *removed = version.until.max(*removed);
     }
@@ -195,46 +197,4 @@ fn choose_among(
     let go_on =
         |it: (_, _)| PurgeCursor { at: from.at, removed: removal_of(&it.0), after: Some(it) };
     (batch, last.map(go_on))
-}
-
-/// Returns how many have surely been purged, and adds their files to those that are `gone`.
-async fn purge_batch(
-    node: &Node,
-    shard: ShardId,
-    kind: PurgeKind,
-    since: Time,
-    deadline: Instant,
-    chosen: Vec<Candidate>,
-    gone: &mut BTreeSet<FileId>,
-) -> Result<usize, RpcError> {
-    let held = chosen.into_iter().rev().map(|it| HeldVersion {
-        version: it.version,
-        since,
-        owns: it.owns.map(|(file, _)| file),
-        waits_for: it.replaced_by.filter(|file| !gone.contains(file)).map(Awaited::Replacement),
-    });
-    let held: Vec<_> = held.collect();
-    let versions = loop {
-        let versions = node.releasable(held.clone()).await;
-        if versions.len() == held.len() || Instant::now() >= deadline {
-            break versions;
-        }
-        sleep(COPY_PATIENCE / 20).await;
-    };
-    let files: Vec<_> =
-        held.iter().filter(|it| versions.contains(&it.version)).filter_map(|it| it.owns).collect();
-    let step = match kind {
-        PurgeKind::Unfinished => UsageStep::PurgeUnfinished(versions),
-        _ => UsageStep::Purge(versions),
-    };
-    if files.is_empty() || !log(node, shard, step).await? {
-        return Ok(0);
-    }
-    gone.extend(&files);
-    // Only a file's home knows that a snapshot keeps it, and so that it still counts.
-    let unrelayed = node.read(shard, |it, state, _| it.files().unrelayed(state))?;
-    if !unrelayed.is_empty() {
-        node.relay(shard, unrelayed).await?;
-    }
-    Ok(files.len())
 }

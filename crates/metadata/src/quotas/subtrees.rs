@@ -11,7 +11,7 @@ use tidewater_net::Router;
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::{DirId, GroupId, Name, RpcError, ShardId, call};
 
-use super::{ask, outwait_intents};
+use super::{ask, catch_up};
 use crate::machine::TheCoordinator;
 use crate::node::Node;
 
@@ -57,8 +57,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         Ok(page)
     });
     router.on(node, async |node: Arc<Node>, _, SumAccounts(shard, dirs)| {
-        node.host.confirm(shard.into()).await?;
-        outwait_intents(&node, shard).await?;
+        catch_up(&node, shard).await?;
         if !node.read(shard, |_, state, _| usage::is_counted(state))? {
             return Ok(None);
         }

@@ -11,7 +11,6 @@ use tidewater_protocol::quota::{OwnerPage, Usage};
 use tidewater_protocol::{Call, DirId, RpcError, ShardId, Time, call};
 use tokio::task::yield_now;
 
-use super::outwait_intents;
 use crate::node::Node;
 use crate::reads::PATIENCE;
 
@@ -38,7 +37,7 @@ pub struct Sums {
     pub is_counting: bool,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Sum {
     pub total: Total,
     /// The shards on which it has history.
@@ -145,8 +144,7 @@ async fn ask_each_set<C: Call>(
 async fn catch_up(node: &Node, shards: &[ShardId], seen: Time) -> Result<(), RpcError> {
     let one = async |shard: ShardId| {
         if node.is_primary() {
-            node.host.confirm(shard.into()).await?;
-            return outwait_intents(node, shard).await;
+            return super::catch_up(node, shard).await;
         }
         node.read_until(shard, PATIENCE, |it, _, now| Ok((it.safe_time(now) >= seen).then_some(())))
             .await

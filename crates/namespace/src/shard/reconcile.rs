@@ -25,7 +25,7 @@ use tidewater_protocol::reconcile::{
 use tidewater_protocol::{DateOffset, Entry, File, FileId, Time};
 
 use super::files::{self, owners};
-use super::{Shard, dirs, history, tails};
+use super::{Shard, dirs, history, tails, usage};
 use crate::Inspection;
 use crate::table::{Cell, Table};
 
@@ -150,6 +150,7 @@ impl Shard {
         history::inspect_entries(state, &mut page, |until, ending| {
             until > call.at || ending.was_restorable_at(call.at)
         })?;
+        usage::remains::inspect_owners(state, &mut page)?;
         files::inspect_unrelayed(state, &mut page)?;
         let page = page.finish(now, None);
         let mut owners: Vec<_> =

@@ -17,6 +17,8 @@ const REGION_NAMES: [&str; 3] = ["east", "west", "north"];
 pub struct Shape {
     /// How many regions, up to three.
     pub regions: usize,
+    /// Its format level.
+    pub level: Level,
     /// How many replica sets the primary has.
     pub sets: usize,
     /// How many nodes each of the primary's sets has.
@@ -52,6 +54,7 @@ impl Default for Shape {
     fn default() -> Shape {
         Shape {
             regions: 1,
+            level: Level::NEWEST,
             sets: 1,
             voters: 3,
             learner_sets: 1,
@@ -127,7 +130,7 @@ impl Shape {
             revoked: Default::default(),
             primary: Default::default(),
             epoch: Default::default(),
-            level: Level::NEWEST,
+            level: self.level,
         };
         for region in map.region_ids() {
             let is_primary = region == RegionId::FIRST;

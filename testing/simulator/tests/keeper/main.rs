@@ -22,6 +22,7 @@ mod narrow_links;
 mod open_files;
 mod passes;
 mod patches;
+mod purging;
 mod quotas;
 mod racks;
 mod reaping;

@@ -19,11 +19,11 @@ use crate::shelf::violation;
 use crate::snapshots::{fails_with, forgetful, until_no_block_is_left};
 use crate::{EAST, Outcome, Shelf, WEST, pass_s, run, shape};
 
-type Result<T = ()> = tidewater_client::Result<T>;
+pub type Result<T = ()> = tidewater_client::Result<T>;
 
-const KB: u64 = 1000;
+pub const KB: u64 = 1000;
 
-async fn user(shelf: &Shelf<'_>, region: RegionId, uid: u32) -> Client {
+pub async fn user(shelf: &Shelf<'_>, region: RegionId, uid: u32) -> Client {
     let user = User { uid, gid: uid, groups: Vec::new() };
     let caller = shelf.cluster.caller_as(region, Role::User(user.clone())).await.unwrap();
     let client = caller.client.as_user(user);
@@ -31,7 +31,7 @@ async fn user(shelf: &Shelf<'_>, region: RegionId, uid: u32) -> Client {
     client
 }
 
-async fn limit(root: &Client, path: &str, bytes: u64, files: u64) {
+pub async fn limit(root: &Client, path: &str, bytes: u64, files: u64) {
     root.make_dir_all(path, 0o777).await.unwrap();
     let change = QuotaChange::Set { bytes: Some(bytes), files: Some(files) };
     Quotas::of(root).change(path, change).await.unwrap();
@@ -53,7 +53,7 @@ fn path_of(quota: &Quota) -> String {
     quota.path.iter().map(|name| format!("/{name}")).collect()
 }
 
-async fn usage(client: &Client, path: &str) -> Usage {
+pub async fn usage(client: &Client, path: &str) -> Usage {
     counted(client).await.into_iter().find(|it| path_of(it) == path).unwrap().usage
 }
 
@@ -63,22 +63,22 @@ async fn save(client: &Client, path: &str, onto: Onto, len: u64) -> Result {
     writer.close().await.map(drop)
 }
 
-async fn put(client: &Client, path: &str, len: u64) -> Result {
+pub async fn put(client: &Client, path: &str, len: u64) -> Result {
     save(client, path, Onto::Replace, len).await
 }
 
 #[track_caller]
-fn says<T>(no: FsError, result: Result<T>) {
+pub fn says<T>(no: FsError, result: Result<T>) {
     assert_eq!(result.err().map(|error| error.to_string()), Some(no.to_string()));
 }
 
 #[track_caller]
-fn refused<T>(result: Result<T>) {
+pub fn refused<T>(result: Result<T>) {
     says(FsError::QuotaExceeded, result);
 }
 
 /// Runs a scenario whose files are not the shelf's. After it, `check` must find nothing wrong.
-fn check(seeds: Range<u64>, shape: Shape, scenario: impl AsyncFn(&Shelf) -> Outcome + Sync) {
+pub fn check(seeds: Range<u64>, shape: Shape, scenario: impl AsyncFn(&Shelf) -> Outcome + Sync) {
     run(seeds, shape, async |shelf| {
         scenario(shelf).await?;
         for region in shelf.cluster.map().region_ids() {
@@ -88,7 +88,7 @@ fn check(seeds: Range<u64>, shape: Shape, scenario: impl AsyncFn(&Shelf) -> Outc
     });
 }
 
-fn two_sets() -> Shape {
+pub fn two_sets() -> Shape {
     Shape { sets: 2, ..shape(2, 3) }
 }
 

@@ -27,6 +27,7 @@ use tidewater_protocol::{
 
 use self::chores::Queue;
 use super::tails;
+use super::usage::remains;
 use super::youngest::RecentFileIds;
 use crate::Inspection;
 use crate::locks::{Locks, SharedRecords};
@@ -306,12 +307,20 @@ impl Files {
         now: Time,
         file: &File,
     ) -> Result<(), KvError> {
-        for id in file.records() {
-            match id.home() == self.shard {
-                true => self.purge(state, now, id)?,
-                false => UNRELAYED.put(state, &(ONE_RUN, id), &()),
-            }
+        file.records().try_for_each(|id| self.let_go_of(state, now, id))
+    }
+
+    /// The same for one record or tail.
+    pub(super) fn let_go_of(
+        &mut self,
+        state: &mut dyn State,
+        now: Time,
+        id: FileId,
+    ) -> Result<(), KvError> {
+        if id.home() == self.shard {
+            return self.purge(state, now, id);
         }
+        UNRELAYED.put(state, &(ONE_RUN, id), &());
         Ok(())
     }
 
@@ -479,6 +488,7 @@ pub fn inspect(
 ) -> Result<(), KvError> {
     inspect_unrelayed(state, page)?;
     DEFERRED.inspect(state, page, |(_, file), ()| Ok(Some(Row::Unrelayed(file))))?;
+    remains::inspect(state, page)?;
     pins::inspect(state, page)?;
     holds::inspect(state, page)?;
     owners::inspect(state, page)?;

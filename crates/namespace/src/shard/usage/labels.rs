@@ -16,7 +16,7 @@ use tidewater_protocol::txn::Fact;
 use tidewater_protocol::{DirId, Time};
 
 use super::{Account, ONE_RUN, account, change_total, store};
-use crate::shard::{Shard, dirs};
+use crate::shard::{Shard, dirs, history};
 use crate::table::Table;
 
 /// The directories whose labels have yet to be spread, each with the quotas that it has gained or lost.
@@ -51,6 +51,26 @@ pub fn unspread(state: &dyn State) -> Result<Vec<Unspread>, KvError> {
         account(state, dir).map(|it| Unspread { dir, generation: it.generation, quotas: it.quotas })
     };
     UNSPREAD.scan(state, &ONE_RUN, &()).take(SPREAD_BATCH).map(describe).collect()
+}
+
+/// Where a directory is, as far as quotas go.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Whereabouts {
+    /// It is listed, and has this label.
+    Under(Vec<DirId>),
+    /// It was removed from this parent, and its history is wherever that is.
+    RemovedFrom(DirId),
+    /// It was removed longer ago than the retention period.
+    Pruned,
+}
+
+/// Those of `dir`.
+pub fn whereabouts(state: &dyn State, dir: DirId) -> Result<Whereabouts, KvError> {
+    if dirs::get(state, dir)?.is_some() {
+        return Ok(Whereabouts::Under(account(state, dir)?.quotas));
+    }
+    let removed = history::removed_dir(state, dir)?;
+    Ok(removed.map_or(Whereabouts::Pruned, |it| Whereabouts::RemovedFrom(it.value.parent.value)))
 }
 
 pub(super) fn note_spread(state: &mut dyn State, dirs: Vec<(DirId, u64)>) -> Result<(), KvError> {
@@ -134,6 +154,20 @@ impl Shard {
             }
         }
         Ok(is_heeded)
+    }
+
+    pub(super) fn leave_quota(
+        &self,
+        state: &mut dyn State,
+        (dir, quota): (DirId, DirId),
+    ) -> Result<(), KvError> {
+        let mut account = account(state, dir)?;
+        if dirs::get(state, dir)?.is_some() || !account.quotas.contains(&quota) {
+            return Ok(());
+        }
+        account.quotas.retain(|&it| it != quota);
+        change_total(state, quota, |total| total.usage += -account.usage)?;
+        store(state, dir, &account)
     }
 
     fn relabel(

@@ -4,23 +4,29 @@
 //! rows, on every replica and after a restore. `counting` catches up with the rows of an earlier release.
 //!
 //! A directory is counted towards the quotas in its *label*: those at or above it. `labels` keeps that true.
-//! A quota's usage is the sum of its [`Total`]s on all shards. `purging` gives room back before the retention ends.
+//! A quota's usage is the sum of its [`Total`]s on all shards. `purging` gives room back before the retention ends, by
+//! what `lineage` says of each version, and leaves its `remains` to be collected.
 
 mod counting;
 mod labels;
+mod lineage;
 mod purging;
+pub(super) mod remains;
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::quota::{Amount, Usage};
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{DirId, Entry, File, Time};
 
 pub(super) use self::counting::{Counted, note};
 pub use self::counting::{is_counted, recount};
-pub use self::labels::{Label, Unspread, unspread};
-pub use self::purging::{Candidate, HistoryCount, PURGE_BATCH, histories};
+pub use self::labels::{Label, Unspread, Whereabouts, unspread, whereabouts};
+pub use self::lineage::{Fate, Lineage, Stage, lineage};
+pub use self::purging::{Candidate, Candidates, HistoryCount, PURGE_BATCH, histories};
 pub use self::purging::{past_candidates, unfinished_candidates};
+pub use self::remains::{RemainsKey, has_remains, remains};
 use super::history::{Ending, Past};
 use super::{Shard, dirs};
 use crate::table::Table;
@@ -75,6 +81,10 @@ pub enum UsageStep {
     Purge(Vec<Removed>),
     /// The same for unfinished versions.
     PurgeUnfinished(Vec<Removed>),
+    /// Nobody reads these remains of purged versions any more.
+    Collect(Since<1, Vec<RemainsKey>>),
+    /// This directory, if it has been removed, is no longer below that quota.
+    Leave(Since<1, (DirId, DirId)>),
 }
 
 /// What one row adds to the sums, and for which owner.
@@ -228,6 +238,8 @@ impl Shard {
             UsageStep::Label(labels) => return self.take_labels(state, labels),
             UsageStep::Spread(dirs) => labels::note_spread(state, dirs)?,
             UsageStep::Purge(versions) => return self.purge_early(state, now, versions),
+            UsageStep::Collect(keys) => self.collect(state, now, keys.into_inner())?,
+            UsageStep::Leave(leaving) => self.leave_quota(state, leaving.into_inner())?,
             UsageStep::PurgeUnfinished(versions) => {
                 for version in versions {
                     super::unfinished::purge(state, &mut self.files, now, version)?;
@@ -239,3 +251,6 @@ impl Shard {
 }
 
 pin_tables!(ACCOUNTS, TOTALS, OWNERS);
+
+#[cfg(test)]
+tidewater_formats::pin!(Wire: |samples| _ = samples.of::<Candidate>().of::<Lineage>().of::<Whereabouts>());

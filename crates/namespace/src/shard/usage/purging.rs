@@ -1,13 +1,14 @@
 //! Purging one user's versions before their retention has ended.
 //!
-//! The version's row stays until it is pruned, so a listing of the past is as it was. It only ceases to own its file.
+//! The version's row stays until it is pruned, so a listing of the past is as it was. It ceases to count and cannot be
+//! restored, and its file goes to the `remains`.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{DirId, Entry, FileId, Name, Time};
+use tidewater_protocol::{DirId, Entry, File, FileId, Name, Time};
 
 use super::Item;
 use crate::key::InnerName;
@@ -29,15 +30,40 @@ pub struct HistoryCount {
     pub expendable: u64,
 }
 
-/// A version, as a purge sees it.
-#[derive(Debug)]
+/// A version that counts as history, as a purge sees it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Candidate {
     /// Which it is.
     pub version: Removed,
-    /// Its file and that file's owner, unless it owns none.
-    pub owns: Option<(FileId, u32)>,
-    /// The file that replaced it, if one did.
-    pub replaced_by: Option<FileId>,
+    /// Whether it is an unfinished one.
+    pub is_unfinished: bool,
+    /// Its contents.
+    pub file: FileId,
+    /// The ids of its record and its tail, as far as it has them.
+    pub records: Vec<FileId>,
+    /// Its owner when it ended.
+    pub uid: u32,
+    /// What it counts for.
+    pub bytes: u64,
+    /// Whether another file replaced it.
+    pub is_replaced: bool,
+}
+
+/// The candidates among a batch of a directory's versions, and the last version read unless there are no more.
+pub type Candidates = (Vec<Candidate>, Option<(Name, Time)>);
+
+impl Candidate {
+    fn of(version: Removed, file: &File, item: Item) -> Candidate {
+        Candidate {
+            version,
+            is_unfinished: false,
+            file: file.id,
+            records: file.records().collect(),
+            uid: file.access.uid,
+            bytes: item.usage.history_bytes,
+            is_replaced: item.usage.expendable_versions == 0,
+        }
+    }
 }
 
 pub(super) fn index(
@@ -70,19 +96,16 @@ pub fn past_candidates(
     state: &dyn State,
     dir: DirId,
     after: Option<(Name, Time)>,
-) -> Result<Vec<Candidate>, KvError> {
-    let describe = |(name, until, past): (Name, Time, history::Past)| Candidate {
-        version: Removed { dir, name, until },
-        owns: match past.found.entry {
-            Entry::File(file) if past.ending == Ending::Removed => Some((file.id, file.access.uid)),
-            _ => None,
-        },
-        replaced_by: past.replaced_by,
-    };
-    history::versions(state, dir, None, after)
-        .take(PURGE_BATCH)
-        .map(|it| it.map(describe))
-        .collect()
+) -> Result<Candidates, KvError> {
+    let (mut found, mut last) = Candidates::default();
+    for (count, row) in (1..=PURGE_BATCH).zip(history::versions(state, dir, None, after)) {
+        let (name, until, past) = row?;
+        last = (count == PURGE_BATCH).then(|| (name.clone(), until));
+        if let (Entry::File(file), Ending::Removed) = (&past.found.entry, &past.ending) {
+            found.push(Candidate::of(Removed { dir, name, until }, file, Item::of_past(&past)));
+        }
+    }
+    Ok((found, last))
 }
 
 /// The same for the unfinished ones.
@@ -90,18 +113,24 @@ pub fn unfinished_candidates(
     state: &dyn State,
     dir: DirId,
     after: Option<(Name, Time)>,
-) -> Result<Vec<Candidate>, KvError> {
+) -> Result<Candidates, KvError> {
     let from = after.map(|(name, time)| (InnerName(name), Time(time.0.saturating_add(1))));
-    let rows = unfinished::VERSIONS.scan(state, &dir, &from).take(PURGE_BATCH);
-    rows.map(|row| {
+    let (mut found, mut last) = Candidates::default();
+    for (count, row) in (1..=PURGE_BATCH).zip(unfinished::VERSIONS.scan(state, &dir, &from)) {
         let ((dir, InnerName(name), until), (_, file)) = row?;
-        let owns = Some((file.id, file.access.uid));
-        Ok(Candidate { version: Removed { dir, name, until }, owns, replaced_by: None })
-    })
-    .collect()
+        last = (count == PURGE_BATCH).then(|| (name.clone(), until));
+        let it = Candidate::of(Removed { dir, name, until }, &file, Item::of_unfinished(&file));
+        found.push(Candidate { is_unfinished: true, ..it });
+    }
+    Ok((found, last))
 }
 
 impl Shard {
+    /// No version that ended later than this may be purged at log time `now`.
+    pub fn purgeable_until(&self, now: Time) -> Time {
+        self.prunable(now, Time::MAX)
+    }
+
     /// Purges `versions`, newest first, and says whether none is left. What keeps a version from being pruned keeps it
     /// here too. As in [`Shard::release`], one that stays or was restored keeps those that it replaced.
     pub(super) fn purge_early(
@@ -110,7 +139,7 @@ impl Shard {
         now: Time,
         versions: Vec<Removed>,
     ) -> Result<bool, KvError> {
-        let (prunable, mut kept) = (self.prunable(now, Time::MAX), BTreeSet::new());
+        let (prunable, mut kept) = (self.purgeable_until(now), BTreeSet::new());
         for version in versions {
             let Some(past) = history::get(state, &version)? else { continue };
             let Entry::File(file) = &past.found.entry else { continue };
@@ -119,7 +148,7 @@ impl Shard {
             match past.ending {
                 Ending::Purged => {}
                 Ending::Removed if may_go => {
-                    self.files.let_go(state, now, file)?;
+                    self.keep_remains(state, now, &version, &past.found)?;
                     history::note_purged(state, &version, past)?;
                 }
                 _ => _ = kept.insert(file.id),

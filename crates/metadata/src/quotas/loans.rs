@@ -1,0 +1,327 @@
+//! Lending a write the room of its user's history, and purging that history once the write has taken effect.
+//!
+//! A write that does not fit gets a *plan*: the versions that may give way to it. If they are enough, its room is
+//! reserved beyond the limit, and the plan becomes a *loan*. Only when the sums show that the quota is exceeded is any of
+//! the loan purged, and no more than that excess. So a write that is refused, abandoned or a repeat costs no history.
+//!
+//! A quota has one loan at a time, and so has a user. A restore needs no room for the bytes of its version, so the ledger
+//! keeps a version from being lent and restored at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_namespace::shard::usage::Candidate;
+use tidewater_protocol::quota::Amount;
+use tidewater_protocol::{DirId, FileId, RpcError, Time, call};
+use tokio::sync::{OwnedMutexGuard, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::ledger::{Answer, Book, LOOK_PERIOD, Ledger, PATIENCE, ReserveRoom};
+use super::planning::{Plan, SURVEY_LIFE, Survey};
+use super::purging;
+
+/// How long a purge that fails is tried again, and how often. Meanwhile its quota takes no more bytes. Guesses.
+const PURGE_PATIENCE: Duration = Duration::from_mins(1);
+const PURGE_PAUSE: Duration = Duration::from_millis(100);
+
+/// The write that got this reservation took effect at that time. The reply comes once the quotas show it, and the history
+/// that gave way to it is purged.
+#[derive(Serialize, Deserialize)]
+pub struct SettleWrite(pub ReserveRoom, pub Time);
+call!(SettleWrite => ());
+
+/// One user's surveys, by quota. Whoever holds them has that user's turn.
+type Surveys = BTreeMap<DirId, Survey>;
+
+/// The part of the ledger's book that is about history.
+#[derive(Default)]
+pub struct Loans {
+    /// By the ids of their reservations: the quotas that they exceed, and the files that they may purge.
+    open: BTreeMap<u64, (Vec<DirId>, BTreeSet<FileId>)>,
+    /// The files that restores have been given room for, by reservation, with when. They outlast every finding from before.
+    restores: BTreeMap<u64, (FileId, Time)>,
+    turns: BTreeMap<u32, Arc<tokio::sync::Mutex<Surveys>>>,
+}
+
+/// What may be purged to bring one quota back to its limit.
+struct Debt {
+    quota: DirId,
+    limit_bytes: u64,
+    /// Whether it was exceeded before the write, so that an excess does not show that the write took effect.
+    was_exceeded: bool,
+    /// The history that it had before the plan was made.
+    history_bytes: u64,
+    versions: Vec<Candidate>,
+}
+
+impl Loans {
+    /// Whether `call` must wait for a loan to be repaid.
+    pub fn hold_up(&self, call: &ReserveRoom) -> bool {
+        self.open.values().any(|(quotas, files)| {
+            call.amounts.iter().any(|(quota, amount)| amount.bytes > 0 && quotas.contains(quota))
+                || call.restores.is_some_and(|file| files.contains(&file))
+        })
+    }
+
+    /// Notes that `file` may be restored `until` that time.
+    pub fn note_restore(&mut self, id: u64, file: FileId, until: Time) {
+        self.restores.insert(id, (file, until));
+    }
+
+    pub fn end_restore(&mut self, id: u64, time: Time) {
+        self.restores.entry(id).and_modify(|it| it.1 = time);
+    }
+
+    /// The files that may have been restored after `time`.
+    fn restored_since(&self, time: Time) -> BTreeSet<FileId> {
+        self.restores.values().filter(|it| it.1 >= time).map(|it| it.0).collect()
+    }
+
+    /// Drops what no plan can use any more.
+    pub fn tidy(&mut self, now: Time) {
+        let mut is_idle = true;
+        self.turns.retain(|_, turn| {
+            let Ok(mut surveys) = turn.try_lock() else {
+                is_idle = false;
+                return true;
+            };
+            surveys.retain(|_, it| now.since(it.began) < SURVEY_LIFE);
+            !surveys.is_empty() || Arc::strong_count(turn) > 1
+        });
+        let kept_for = if is_idle { SURVEY_LIFE } else { 10 * SURVEY_LIFE };
+        self.restores.retain(|_, it| now.since(it.1) < kept_for);
+    }
+}
+
+impl Ledger {
+    /// Answers a call that only the history of `uid` can make room for, unless it must be asked again.
+    pub(super) async fn lend(
+        self: &Arc<Self>,
+        call: &ReserveRoom,
+        uid: u32,
+    ) -> Result<Option<Answer>, RpcError> {
+        let (ledger, call, mut surveys) = (self.clone(), call.clone(), self.turn_of(uid).await?);
+        let (reply, answer) = oneshot::channel();
+        // A long search outlasts its call, and the client's next try finds it done.
+        self.node.env.spawn(async move {
+            let judged = ledger.judge(&call, uid, &mut surveys, || !reply.is_closed()).await;
+            let (answer, debts) = judged.map_or_else(|it| (Err(it), None), |it| (Ok(it.0), it.1));
+            _ = reply.send(answer);
+            if let Some(((id, _), debts)) = call.reservation.zip(debts) {
+                ledger.repay(id, debts, &mut surveys).await;
+            }
+        });
+        timeout(2 * PATIENCE, answer).await.ok().and_then(Result::ok).ok_or(RpcError::Behind)?
+    }
+
+    async fn turn_of(&self, uid: u32) -> Result<OwnedMutexGuard<Surveys>, RpcError> {
+        let turn = self.book()?.loans.turns.entry(uid).or_default().clone();
+        timeout(PATIENCE, turn.lock_owned()).await.or(Err(RpcError::Behind))
+    }
+
+    /// Gives the answer, and the debts if it has opened a loan.
+    async fn judge(
+        &self,
+        call: &ReserveRoom,
+        uid: u32,
+        surveys: &mut Surveys,
+        is_awaited: impl Fn() -> bool,
+    ) -> Result<(Option<Answer>, Option<Vec<Debt>>), RpcError> {
+        self.refresh().await?;
+        let lacks = self.book()?.lacks(&call.amounts);
+        let planned = self.plan(call, uid, &lacks, surveys).await?;
+        if matches!(planned, Err(Plan::NoRoom)) {
+            self.refresh().await?;
+        }
+        let mut book = self.book()?;
+        let debts = match planned {
+            _ if book.loans.hold_up(call) || !is_awaited() => return Ok((None, None)),
+            Ok(debts) => debts,
+            Err(Plan::NoRoom) if book.lacks_for_good(&call.amounts, &lacks) => {
+                return Ok((Some(book.try_grant(call, true, |_| 0)), None));
+            }
+            Err(_) => return Ok((None, None)),
+        };
+        let credits = book.credits(&debts);
+        let credit = |quota| credits.get(&quota).copied().unwrap_or(0);
+        if !book.loans.restored_since(call.asked).is_disjoint(&files_of(&debts)) {
+            return Ok((None, None));
+        }
+        let answer = Some(book.try_grant(call, true, credit)).filter(|it| it.0);
+        let Some((id, _)) = answer.and(call.reservation) else { return Ok((answer, None)) };
+        book.open_loan(id, &debts);
+        Ok((answer, Some(debts)))
+    }
+
+    /// Finds the bytes that each quota `lacks`. The error is never [`Plan::Purge`].
+    async fn plan(
+        &self,
+        call: &ReserveRoom,
+        uid: u32,
+        lacks: &[(DirId, u64)],
+        surveys: &mut Surveys,
+    ) -> Result<Result<Vec<Debt>, Plan>, RpcError> {
+        let (node, mut debts, mut found_bytes) = (&self.node, Vec::new(), 0);
+        let mut spared = self.book()?.loans.restored_since(call.asked);
+        surveys.retain(|_, it| {
+            node.now().since(it.began) < SURVEY_LIFE && (it.began >= call.asked || it.is_long())
+        });
+        for &(quota, bytes) in lacks.iter().rev() {
+            let sum = self.book()?.sum(quota).cloned().ok_or(RpcError::Behind)?;
+            let anew = || Survey::new(quota, uid, node.now(), sum.history_on.clone());
+            let (survey, bytes) =
+                (surveys.entry(quota).or_insert_with(anew), bytes.saturating_sub(found_bytes));
+            let mut plan = survey.plan(node, call, &spared, bytes).await?;
+            if !matches!(plan, Plan::Purge(_)) && survey.began < call.asked {
+                *survey = anew();
+                plan = survey.plan(node, call, &spared, bytes).await?;
+            }
+            let Plan::Purge(versions) = plan else { return Ok(Err(plan)) };
+            spared.extend(versions.iter().map(|it| it.file));
+            found_bytes += versions.iter().map(|it| it.bytes).sum::<u64>();
+            let limit_bytes = sum.total.limits.map_or(u64::MAX, |it| it.bytes);
+            let was_exceeded = sum.total.usage.charged().bytes > limit_bytes;
+            let history_bytes = sum.total.usage.history_bytes;
+            debts.push(Debt { quota, limit_bytes, was_exceeded, history_bytes, versions });
+        }
+        Ok(Ok(debts))
+    }
+
+    /// Purges what the loan `id` proves to owe, and closes it.
+    async fn repay(&self, id: u64, mut debts: Vec<Debt>, surveys: &mut Surveys) {
+        let (lent, deadline) = (files_of(&debts), Instant::now() + PURGE_PATIENCE);
+        while Instant::now() < deadline {
+            match self.purge_excess(id, &mut debts).await {
+                Ok(true) => break,
+                Ok(false) => {}
+                Err(_) => sleep(PURGE_PAUSE).await,
+            }
+        }
+        let purged = &lent - &files_of(&debts);
+        surveys.values_mut().for_each(|it| it.forget(&purged));
+        if let Ok(mut book) = self.book() {
+            book.loans.open.remove(&id);
+            book.succeeded.remove(&id);
+        }
+        self.news.notify_waiters();
+    }
+
+    /// Purges what is owed so far, and returns whether that is all.
+    async fn purge_excess(&self, id: u64, debts: &mut [Debt]) -> Result<bool, RpcError> {
+        if !self.book().is_ok_and(|it| it.loans.open.contains_key(&id)) {
+            return Ok(true);
+        }
+        let news = self.news.notified();
+        self.refresh().await?;
+        let (mut owed, mut freed_bytes) = (Vec::new(), 0);
+        let is_final = {
+            let book = self.book()?;
+            for debt in debts.iter() {
+                let mut excess = book.excess(id, debt).saturating_sub(freed_bytes);
+                for version in &debt.versions {
+                    if excess > 0 {
+                        excess = excess.saturating_sub(version.bytes);
+                        freed_bytes += version.bytes;
+                        owed.push(version.clone());
+                    }
+                }
+            }
+            debts.iter().all(|it| book.reserved(it.quota).bytes == 0)
+        };
+        if owed.is_empty() {
+            if !is_final {
+                _ = timeout(PURGE_PAUSE, news).await;
+            }
+            return Ok(is_final);
+        }
+        let files: BTreeSet<_> = owed.iter().map(|it| it.file).collect();
+        if purging::purge_all(&self.node, owed).await? < files.len() {
+            return Err(RpcError::Behind);
+        }
+        debts.iter_mut().for_each(|it| it.versions.retain(|it| !files.contains(&it.file)));
+        Ok(false)
+    }
+
+    pub(super) async fn settle(
+        &self,
+        SettleWrite(call, time): SettleWrite,
+    ) -> Result<(), RpcError> {
+        let Some((id, reservation)) = call.reservation else { return Ok(()) };
+        let is_known = self.book()?.loans.open.contains_key(&id);
+        self.end_reservation(id, Some(time));
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let news = self.news.notified();
+            if reservation.is_subtree {
+                self.refresh().await?;
+            }
+            let is_spreading = reservation.is_subtree && self.book()?.has_reservation(id);
+            if !is_spreading && !self.book()?.loans.open.contains_key(&id) {
+                break;
+            } else if Instant::now() >= deadline {
+                return Err(RpcError::Behind);
+            }
+            _ = timeout(LOOK_PERIOD, news).await;
+        }
+        match call.purges_for {
+            Some(uid) if !is_known => self.repay_forgotten(call, uid).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes up for a loan that an earlier leader gave, and had no time to have repaid.
+    async fn repay_forgotten(&self, call: ReserveRoom, uid: u32) -> Result<(), RpcError> {
+        let mut surveys = self.turn_of(uid).await?;
+        self.refresh().await?;
+        let nothing = Vec::from_iter(call.amounts.iter().map(|it| (it.0, Amount::default())));
+        let lacks = self.book()?.excesses(&nothing);
+        match self.plan(&call, uid, &lacks, &mut surveys).await? {
+            _ if lacks.is_empty() => Ok(()),
+            _ if self.book()?.loans.hold_up(&call) => Err(RpcError::Behind),
+            Ok(debts) => {
+                let versions = debts.into_iter().flat_map(|it| it.versions).collect();
+                purging::purge_all(&self.node, versions).await.map(drop)
+            }
+            Err(Plan::NoRoom) => Ok(()),
+            Err(_) => Err(RpcError::Behind),
+        }
+    }
+}
+
+impl Book {
+    /// How many bytes `debts` would free in each quota. The innermost comes first, and room there is room in those around it.
+    fn credits(&self, debts: &[Debt]) -> BTreeMap<DirId, u64> {
+        let mut bytes = 0;
+        let credit = |debt: &Debt| {
+            bytes += debt.versions.iter().map(|it| it.bytes).sum::<u64>();
+            // History that has gone since may be these very versions.
+            let left = self.sum(debt.quota).map_or(0, |it| it.total.usage.history_bytes);
+            (debt.quota, bytes.saturating_sub(debt.history_bytes.saturating_sub(left)))
+        };
+        debts.iter().map(credit).collect()
+    }
+
+    fn open_loan(&mut self, id: u64, debts: &[Debt]) {
+        self.loans.open.insert(id, (debts.iter().map(|it| it.quota).collect(), files_of(debts)));
+        self.succeeded.insert(id, None);
+    }
+
+    /// By how many bytes the write `id` has left the quota of `debt` exceeded. A limit that has been lowered since is not
+    /// its doing.
+    fn excess(&self, id: u64, debt: &Debt) -> u64 {
+        let may_have_succeeded = match self.succeeded.get(&id).copied().flatten() {
+            Some(has_succeeded) => has_succeeded,
+            // Its node may have died.
+            None => !debt.was_exceeded && !self.has_reservation(id),
+        };
+        let total = self.sum(debt.quota).map(|it| &it.total).filter(|_| may_have_succeeded);
+        let Some((total, limits)) = total.and_then(|it| Some((it, it.limits?))) else { return 0 };
+        total.usage.charged().bytes.saturating_sub(limits.bytes.max(debt.limit_bytes))
+    }
+}
+
+fn files_of(debts: &[Debt]) -> BTreeSet<FileId> {
+    debts.iter().flat_map(|it| &it.versions).map(|it| it.file).collect()
+}

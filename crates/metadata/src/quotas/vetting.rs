@@ -1,0 +1,221 @@
+//! Whether a version may be purged early. A write's plan and `quota purge` go by the same findings.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tidewater_namespace::shard::usage::{
+    self, Candidate, Fate, Lineage, Stage, UsageStep, Whereabouts,
+};
+use tidewater_namespace::shard::{Awaited, HeldVersion};
+use tidewater_net::Router;
+use tidewater_protocol::codec::Since;
+use tidewater_protocol::format::Level;
+use tidewater_protocol::inspect::FindUnheld;
+use tidewater_protocol::quota::PurgeScope;
+use tidewater_protocol::write::Removed;
+use tidewater_protocol::{DirId, FileId, MAX_DEPTH, RpcError, Time, call};
+
+use super::readers::{self, Doubt, OPEN_IS_KNOWN};
+use super::{ask, catch_up, purging};
+use crate::node::Node;
+
+/// Asks a replica of its shard for a [`Lineage`], and for the time after which no version that has ended may be purged now.
+#[derive(Serialize, Deserialize)]
+struct GetLineage(Removed);
+call!(GetLineage => (Lineage, Time));
+
+/// Asks a replica of its shard where a directory is.
+#[derive(Serialize, Deserialize)]
+struct GetWhereabouts(DirId);
+call!(GetWhereabouts => Whereabouts);
+
+/// What is known of a version that is its user's to purge, is in the purge's scope, and that no snapshot keeps.
+#[derive(Clone, Copy, Default)]
+pub struct Finding {
+    /// If it is the last earlier version of a file that is still listed, the contents that are listed.
+    pub last_before: Option<FileId>,
+    /// Its replacement, if that is not in two regions. It may then be purged only together with that.
+    pub waits_for: Option<FileId>,
+    /// Whether it must stay for now, because a snapshot is being built, or a restore or a pass is under way.
+    pub is_needed: bool,
+}
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, async |node: Arc<Node>, _, GetLineage(from)| {
+        let shard = node.shards.of(from.dir);
+        catch_up(&node, shard).await?;
+        node.read_or_fetch(shard, |it, state, now| {
+            Ok((usage::lineage(state, &from)?, it.purgeable_until(now)))
+        })
+        .await
+    });
+    router.on(node, async |node: Arc<Node>, _, GetWhereabouts(dir)| {
+        let shard = node.shards.of(dir);
+        catch_up(&node, shard).await?;
+        node.read_or_fetch(shard, |_, state, _| usage::whereabouts(state, dir)).await
+    });
+}
+
+/// The finding for each of a batch that `owner`, or else root, may purge at all. A replacement is in two regions if all
+/// that it had at the time `since` is.
+pub async fn vet(
+    node: &Node,
+    (owner, scope): (Option<u32>, PurgeScope),
+    since: Time,
+    batch: &[Candidate],
+) -> Result<Vec<Option<Finding>>, RpcError> {
+    let left = match scope {
+        PurgeScope::Quota(quota) => having_left(node, quota, batch).await?,
+        PurgeScope::Everywhere | PurgeScope::Directory(_) => BTreeSet::new(),
+    };
+    let mut by_name = BTreeMap::<_, BTreeSet<_>>::new();
+    for Candidate { version, .. } in batch.iter().filter(|it| !it.is_unfinished) {
+        by_name.entry((version.dir, &version.name)).or_default().insert(version.until);
+    }
+    let mut tracing = Vec::new();
+    for ((dir, name), ends) in by_name {
+        tracing.push(trace(node, Removed { dir, name: name.clone(), until: Time::ZERO }, ends));
+    }
+    let traced: BTreeMap<_, _> = try_join_all(tracing).await?.into_iter().flatten().collect();
+    // This comes second, so that a snapshot is found either while it is being built or by its holds.
+    let held = held_by_snapshots(node, batch).await?;
+    let find = |it: &Candidate| {
+        let (uid, finding) = match it.is_unfinished {
+            true => (it.uid, Finding::default()),
+            false => *traced.get(&(it.version.until, it.file))?,
+        };
+        let is_spared = left.contains(&it.version.dir)
+            || owner.is_some_and(|owner| owner != uid)
+            || it.records.iter().any(|id| held.contains(id));
+        (!is_spared).then_some(finding)
+    };
+    let mut findings: Vec<_> = batch.iter().map(find).collect();
+    let waiting = batch.iter().zip(&findings).filter_map(|(it, finding)| {
+        let waits_for = Some(Awaited::Replacement(finding.as_ref()?.waits_for?));
+        Some(HeldVersion { version: it.version.clone(), since, owns: None, waits_for })
+    });
+    let waiting = waiting.collect();
+    let copied = node.releasable(waiting).await;
+    for (it, finding) in batch.iter().zip(&mut findings) {
+        if let Some(finding) = finding.as_mut().filter(|_| copied.contains(&it.version)) {
+            finding.waits_for = None;
+        }
+    }
+    Ok(findings)
+}
+
+/// From when on it can be known who has `candidate` open. No program opens an unfinished version as it is stored.
+pub fn readers_known_at(candidate: &Candidate) -> Time {
+    if candidate.is_unfinished { Time::ZERO } else { candidate.version.until + OPEN_IS_KNOWN }
+}
+
+/// The files of `batch` that must stay for their readers. One that is open goes on counting, as on a local disk. The
+/// collector waits for the readers that nobody can tell of now. Before format level 1 there is none, so the purge must.
+pub async fn being_read(node: &Node, batch: &[Candidate]) -> Result<BTreeSet<FileId>, RpcError> {
+    let passed = node.lowest_mark();
+    let mut readers = readers::of(node, batch.iter().map(|it| it.file).collect()).await;
+    let unread = match readers.doubt {
+        _ if node.map().level > Level::FIRST => Time::MAX,
+        Some(Doubt::Node) => return Err(RpcError::Behind),
+        Some(Doubt::Region) => Time::ZERO,
+        None => passed,
+    };
+    let doubtful = batch.iter().filter(|it| !it.is_unfinished && it.version.until > unread);
+    readers.open.extend(doubtful.map(|it| it.file));
+    Ok(readers.open)
+}
+
+/// Follows the versions of one name that had those `ends` up to the present. Gives the present owner and the finding of
+/// each that can be restored, by its end and its contents.
+async fn trace(
+    node: &Node,
+    name: Removed,
+    mut ends: BTreeSet<Time>,
+) -> Result<Vec<((Time, FileId), (u32, Finding))>, RpcError> {
+    let mut traced = Vec::new();
+    while let Some(&oldest) = ends.first() {
+        let (stages, purgeable) =
+            follow(node, Removed { until: oldest.previous(), ..name.clone() }).await?;
+        let mut last_before = stages.last().filter(|it| it.fate == Fate::Listed).map(|it| it.file);
+        let (mut owner, mut later, mut is_later_purged) = (0, None::<&Stage>, false);
+        for stage in stages.iter().rev() {
+            // `chown` hands a file over with its history. Another user's file that takes its name does not.
+            if later.is_none_or(|it| it.file != stage.file && it.uid != stage.uid) {
+                owner = stage.uid;
+            }
+            if stage.fate == Fate::Restorable {
+                let finding = Finding {
+                    last_before: last_before.take(),
+                    waits_for: later.filter(|_| !is_later_purged).map(|it| it.file),
+                    is_needed: stage.until > purgeable,
+                };
+                let is_wanted = ends.remove(&stage.until);
+                traced.extend(is_wanted.then_some(((stage.until, stage.file), (owner, finding))));
+            }
+            if stage.fate != Fate::HandedOn || later.is_none_or(|it| it.file != stage.file) {
+                is_later_purged = stage.fate == Fate::Purged;
+            }
+            later = Some(stage);
+        }
+        ends.remove(&oldest);
+    }
+    Ok(traced)
+}
+
+/// Joins the lineages of a file across its moves. The time is that of the first reply.
+async fn follow(node: &Node, from: Removed) -> Result<(Vec<Stage>, Time), RpcError> {
+    let get =
+        async |from: Removed| ask(node, node.shards.of(from.dir).into(), &GetLineage(from)).await;
+    let (Lineage { mut stages, mut next }, purgeable) = get(from).await?;
+    while let Some(from) = next {
+        let (more, _) = get(from).await?;
+        stages.extend(more.stages);
+        next = more.next;
+    }
+    Ok((stages, purgeable))
+}
+
+/// The records and tails of `batch` that snapshots hold.
+async fn held_by_snapshots(node: &Node, batch: &[Candidate]) -> Result<BTreeSet<FileId>, RpcError> {
+    let mut held: BTreeSet<_> = batch.iter().flat_map(|it| it.records.iter().copied()).collect();
+    let mut by_home = BTreeMap::<_, Vec<_>>::new();
+    held.iter().for_each(|&id| by_home.entry(id.home()).or_default().push(id));
+    let find = async |(shard, ids)| {
+        let call = FindUnheld { shard, seen: node.now(), ids };
+        ask(node, shard.into(), &call).await
+    };
+    for id in try_join_all(by_home.into_iter().map(find)).await?.iter().flatten() {
+        held.remove(id);
+    }
+    Ok(held)
+}
+
+/// The directories of `batch` that are no longer below `quota`. No label reaches a directory that has been removed, so
+/// it goes on counting when its parent is moved out, until it is found here.
+async fn having_left(
+    node: &Node,
+    quota: DirId,
+    batch: &[Candidate],
+) -> Result<BTreeSet<DirId>, RpcError> {
+    let if_left = async |dir: DirId| {
+        let mut above = dir;
+        for _ in 0..=MAX_DEPTH {
+            match ask(node, node.shards.of(above).into(), &GetWhereabouts(above)).await? {
+                Whereabouts::RemovedFrom(parent) => above = parent,
+                Whereabouts::Under(quotas) if !quotas.contains(&quota) => {
+                    if let Ok(leaving) = Since::new(node.map().level, (dir, quota)) {
+                        purging::log_on(node, node.shards.of(dir), UsageStep::Leave(leaving))
+                            .await?;
+                    }
+                    return Ok(Some(dir));
+                }
+                Whereabouts::Under(_) | Whereabouts::Pruned => break,
+            }
+        }
+        Ok::<_, RpcError>(None)
+    };
+    let dirs: BTreeSet<_> = batch.iter().map(|it| it.version.dir).collect();
+    Ok(try_join_all(dirs.into_iter().map(if_left)).await?.into_iter().flatten().collect())
+}

@@ -1,0 +1,251 @@
+//! A purge follows a write that has succeeded, takes only what it must, and erases nothing that may still be read.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tidewater_client::{Client, Onto, Quotas, Snapshots, Time};
+use tidewater_protocol::NodeKind;
+use tidewater_protocol::format::Level;
+use tidewater_protocol::quota::PurgeScope;
+use tidewater_protocol::registry::StoragePolicy;
+use tidewater_protocol::write::Change;
+use tidewater_simulator::cluster::Shape;
+use tidewater_simulator::sim::Death;
+
+use crate::quotas::{KB, check, limit, put, refused, two_sets, usage, user};
+use crate::shelf::violation;
+use crate::snapshots::until_no_block_is_left;
+use crate::{EAST, Shelf, WEST, pass_s, shape};
+
+async fn put_and_remove(client: &Client, path: &str, len: u64) {
+    put(client, path, len).await.unwrap();
+    client.remove(path).await.unwrap();
+}
+
+async fn purge(client: &Client) -> u64 {
+    let owner = Some(client.user().uid);
+    Quotas::of(client).purge(PurgeScope::Everywhere, owner, Time::MAX).await.unwrap()
+}
+
+/// Gives `/q` a quota of 100 kB, and returns root's client.
+async fn rationed<'a>(shelf: &'a Shelf<'_>) -> &'a Client {
+    limit(shelf.client(EAST), "/q", 100 * KB, 10_000).await;
+    shelf.client(EAST)
+}
+
+fn at_both_levels(shape: Shape) -> [Shape; 2] {
+    [Level::FIRST, Level::NEWEST].map(|level| Shape { level, ..shape.clone() })
+}
+
+#[test]
+fn the_last_earlier_version_of_a_listed_file_gives_way_only_to_that_file() {
+    for shape in at_both_levels(two_sets()) {
+        check(0..2, shape, async |shelf| {
+            let root = rationed(shelf).await;
+            for _ in 0..6 {
+                put(root, "/q/checkpoint", 40 * KB).await.unwrap();
+            }
+            refused(put(root, "/q/dump", 40 * KB).await);
+            root.make_dir("/q/d", 0o755).await.unwrap();
+            root.rename("/q/checkpoint", "/q/d/moved").await.unwrap();
+            refused(put(root, "/q/checkpoint", 40 * KB).await);
+            assert_eq!(purge(root).await, 0);
+            put(root, "/q/dump", 40 * KB).await.map_err(violation)
+        });
+    }
+}
+
+#[test]
+fn a_write_that_is_refused_or_abandoned_purges_nothing() {
+    check(0..2, two_sets(), async |shelf| {
+        let (root, alice) = (rationed(shelf).await, &user(shelf, EAST, 1).await);
+        put_and_remove(root, "/q/roots", 50 * KB).await;
+        put_and_remove(alice, "/q/hers", 40 * KB).await;
+        refused(put(alice, "/q/long", 60 * KB).await);
+        let mut writer = alice.create("/q/abandoned").await.unwrap();
+        writer.write(vec![7; 45_000]).await.unwrap();
+        drop(writer);
+        pass_s(15).await;
+        alice.restore("/q/hers").await.map(drop).map_err(violation)
+    });
+}
+
+#[test]
+fn writes_take_the_oldest_versions_and_no_more_than_they_need() {
+    check(0..2, two_sets(), async |shelf| {
+        let root = rationed(shelf).await;
+        for number in 0..400 {
+            put_and_remove(root, &format!("/q/{number}"), 250).await;
+        }
+        let write = async |number| put(root, &format!("/q/new-{number}"), 100).await.unwrap();
+        join_all((0..50).map(write)).await;
+        assert_eq!(usage(root, "/q").await.history_bytes, 95 * KB);
+        root.restore("/q/20").await.map(drop).map_err(violation)
+    });
+}
+
+#[test]
+fn room_in_an_inner_quota_is_room_in_the_outer_one() {
+    check(0..2, two_sets(), async |shelf| {
+        let root = rationed(shelf).await;
+        limit(root, "/q/in", 50 * KB, 100).await;
+        for (path, len) in [("/q/1", 35), ("/q/2", 35), ("/q/in/3", 30)] {
+            put_and_remove(root, path, len * KB).await;
+        }
+        put(root, "/q/in/new", 50 * KB).await.unwrap();
+        assert_eq!(usage(root, "/q").await.history_bytes, 35 * KB);
+        root.restore("/q/2").await.map(drop).map_err(violation)
+    });
+}
+
+#[test]
+fn a_version_is_either_restored_or_gives_way() {
+    check(0..4, two_sets(), async |shelf| {
+        let root = shelf.client(EAST);
+        for round in 0..25 {
+            let [top, old, new] = ["", "/old", "/new"].map(|it| format!("/q{round}{it}"));
+            limit(root, &top, 1000, 100).await;
+            put_and_remove(root, &old, 1000).await;
+            pass_s(2).await;
+            let restore = async {
+                tokio::time::sleep(shelf.world.draw_ms(0..200)).await;
+                root.restore(&old).await
+            };
+            let (written, restored) = join(put(root, &new, 1000), restore).await;
+            assert!(written.is_ok() != restored.is_ok(), "{written:?}, {restored:?}");
+            assert_eq!(usage(root, &top).await.charged().bytes, 1000);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn roots_save_for_another_owner_purges_nothing_of_theirs() {
+    check(0..1, shape(1, 3), async |shelf| {
+        let (root, alice) = (rationed(shelf).await, &user(shelf, EAST, 1).await);
+        put_and_remove(alice, "/q/hers", 100 * KB).await;
+        let mut writer = root.writer("/q/imported", Onto::Nothing).await.unwrap();
+        writer.set_change(Change { uid: Some(1), ..Change::default() });
+        writer.write(vec![7; 100]).await.unwrap();
+        refused(writer.close().await);
+        alice.restore("/q/hers").await.map(drop).map_err(violation)
+    });
+}
+
+#[test]
+fn a_former_owner_purges_nothing_of_a_file() {
+    check(0..2, two_sets(), async |shelf| {
+        let (root, bob) = (rationed(shelf).await, &user(shelf, EAST, 2).await);
+        for _ in 0..3 {
+            put(bob, "/q/f", 30 * KB).await.unwrap();
+        }
+        bob.make_dir("/q/d", 0o755).await.and(bob.rename("/q/f", "/q/d/f").await).unwrap();
+        root.change("/q/d/f", Change { uid: Some(1), ..Change::default() }).await.unwrap();
+        refused(put(bob, "/q/g", 20 * KB).await);
+        assert_eq!(purge(bob).await, 0);
+        assert_eq!(usage(root, "/q").await.history_bytes, 60 * KB);
+        Ok(())
+    });
+}
+
+#[test]
+fn two_users_can_replace_one_file_in_turn_for_ever() {
+    check(0..1, shape(2, 3), async |shelf| {
+        rationed(shelf).await;
+        let users = [user(shelf, EAST, 1).await, user(shelf, WEST, 2).await];
+        for client in users.iter().cycle().take(12) {
+            put(client, "/q/shared", 30 * KB).await.unwrap();
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn what_a_snapshot_keeps_stays_restorable() {
+    check(0..2, two_sets(), async |shelf| {
+        let root = rationed(shelf).await;
+        put(root, "/0/f", 80 * KB).await.and(root.rename("/0/f", "/q/f").await).unwrap();
+        Snapshots::of(root).create("/q", "s").await.unwrap();
+        root.remove("/q/f").await.unwrap();
+        refused(put(root, "/q/g", 80 * KB).await);
+        assert_eq!(purge(root).await, 0);
+        root.restore("/q/f").await.map(drop).map_err(violation)
+    });
+}
+
+#[test]
+fn a_removed_directory_leaves_a_quota_with_its_parent() {
+    check(0..2, two_sets(), async |shelf| {
+        let root = rationed(shelf).await;
+        root.make_dir_all("/q/p/d/e", 0o755).await.unwrap();
+        put(root, "/q/p/d/e/f", 80 * KB).await.unwrap();
+        root.remove_all("/q/p/d").await.and(root.rename("/q/p", "/p").await).unwrap();
+        put(root, "/q/g", 80 * KB).await.unwrap();
+        root.restore("/p/d").await.and(root.get("/p/d/e/f").await).map(drop).map_err(violation)
+    });
+}
+
+#[test]
+fn a_reader_in_a_region_that_is_away_keeps_its_file() {
+    for shape in at_both_levels(shape(2, 3)) {
+        check(0..2, shape, async |shelf| {
+            let root = rationed(shelf).await;
+            put(root, "/q/input", 100 * KB).await.unwrap();
+            shelf.until_copied(WEST).await?;
+            shelf.client(WEST).sync().await.unwrap();
+            let mut reader = shelf.client(WEST).open("/q/input").await.unwrap();
+            pass_s(5).await;
+            set_west_paused(shelf, true);
+            root.remove("/q/input").await.unwrap();
+            let written = put(root, "/q/output", 100).await;
+            assert_eq!(written.is_ok(), shelf.cluster.map().level > Level::FIRST, "{written:?}");
+            pass_s(20).await;
+            set_west_paused(shelf, false);
+            pass_s(30).await;
+            assert_eq!(reader.read_to_end().await.map(|it| it.len()), Ok(100_000));
+            drop(reader);
+            put(root, "/q/output", 100).await.unwrap();
+            until_no_block_is_left(shelf).await
+        });
+    }
+}
+
+fn set_west_paused(shelf: &Shelf, is_paused: bool) {
+    for (id, _) in shelf.cluster.map().nodes_in(WEST, NodeKind::Meta) {
+        shelf.cluster.node(id).machine.set_paused(is_paused);
+    }
+}
+
+#[test]
+fn a_region_that_stays_away_keeps_purged_blocks_only_for_the_grace() {
+    let care = StoragePolicy { region_grace: Duration::from_secs(40), ..StoragePolicy::DEV };
+    check(0..1, Shape { care, ..shape(2, 3) }, async |shelf| {
+        set_west_paused(shelf, true);
+        put_and_remove(shelf.client(EAST), "/f", 10 * KB).await;
+        assert_eq!(purge(shelf.client(EAST)).await, 0);
+        pass_s(25).await;
+        assert!(!shelf.blocks(EAST).is_empty());
+        shelf.until("east has erased it", || shelf.blocks(EAST).is_empty()).await?;
+        set_west_paused(shelf, false);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_job_that_rewrites_a_file_while_a_node_is_down_takes_no_more_room() {
+    for region in [EAST, WEST] {
+        check(0..2, Shape { learners: 3, ..shape(2, 3) }, async |shelf| {
+            let root = rationed(shelf).await;
+            put(root, "/q/f", 40 * KB).await.unwrap();
+            let blocks = shelf.blocks(EAST).len();
+            let id = shelf.cluster.map().nodes_in(region, NodeKind::Meta).next().unwrap().0;
+            shelf.cluster.node(id).machine.stop(Death::Kill);
+            for _ in 0..20 {
+                put(root, "/q/f", 40 * KB).await.unwrap();
+            }
+            shelf.until("two versions are left", || shelf.blocks(EAST).len() == 2 * blocks).await?;
+            shelf.cluster.node(id).start();
+            Ok(())
+        });
+    }
+}
