@@ -356,12 +356,6 @@ impl Writer {
         self
     }
 
-    /// Has it saved only if `hops` still lead to its directory. See [`Client::after_hops`].
-    pub fn set_hops(&mut self, hops: std::sync::Arc<[crate::Hop]>) -> &mut Writer {
-        self.client = self.client.after_hops(hops);
-        self
-    }
-
     /// Sets attributes that are changed in the same step as the save.
     pub fn set_change(&mut self, change: Change) -> &mut Writer {
         self.change = change;

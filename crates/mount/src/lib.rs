@@ -34,7 +34,6 @@ mod pages_ahead;
 mod procfs;
 mod reading;
 mod reply;
-mod route;
 mod scout;
 mod sightings;
 mod snapshot;

@@ -139,11 +139,6 @@ impl Writers {
         self.rules.flushed((closer.process, closer.life), handle, is_dirty, has_another)
     }
 
-    /// Whether the thread's process has made the open `handle`, and nothing has been done with that since.
-    pub fn has_only_opened(&self, thread: Pid, handle: Handle) -> bool {
-        self.process_of(thread).is_some_and(|it| self.rules.has_only_opened(it, handle))
-    }
-
     /// Follows each flush. The kernel lets go of a draft only some time after its last close, and until then
     /// a process that has left it unsaved must not find it by name, nor must its children.
     pub fn closed_by(&mut self, thread: Pid, has_failed: bool) {

@@ -191,11 +191,6 @@ impl Rules {
         })
     }
 
-    pub fn has_only_opened(&self, process: Pid, handle: Handle) -> bool {
-        self.opens.get(&handle).is_some_and(|it| it.opener == process && !it.was_flushed)
-            && self.writers.values().all(|it| !it.has_written)
-    }
-
     /// The process has written through `handle`.
     pub fn written(&mut self, process: Pid, handle: Handle, now: Instant) {
         let is_streamed = self.would_stream(process, handle);

@@ -17,9 +17,6 @@ use crate::inodes::Place;
 
 impl Draft {
     pub async fn change(&self, caller: &Caller, change: &Change) -> Result<()> {
-        if change.touches_access() {
-            self.until_file_is_known().await;
-        }
         let mut work = self.work.lock().await;
         self.settle_first(&mut work).await?;
         if !self.is_opened_by(caller) && !self.is_listed() && change.uid.or(change.gid).is_some() {
@@ -144,7 +141,6 @@ impl Draft {
     }
 
     pub async fn change_xattr(&self, caller: &Caller, change: XattrChange) -> Result<()> {
-        self.until_file_is_known().await;
         let mut work = self.work.lock().await;
         self.settle_first(&mut work).await?;
         caller.require(self.attributes().stat.access, Access::WRITE)?;

@@ -18,7 +18,6 @@ impl Draft {
     /// unless another comes, and that other then takes the file that the claim has become.
     pub async fn identify(&self) -> Result<Option<Inode>> {
         let mut work = self.work.lock().await;
-        self.confirm(&mut work).await?;
         work.require_sound()?;
         loop {
             let (version, client, mode, key) = {

@@ -6,12 +6,11 @@
 //! `outline` is what is known of it and `body` its bytes, of which `spool` and `held` keep those that are local, and `backing` finds the others.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
 //! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `prefixes` keeps a part of one from being published.
-//! `mapping` takes the pages of its shared mappings. `foresight` fails the writes that could not be saved. `occupancy` keeps the directory of a new file, and `creation` confirms its path. `unfinished` and `waiting` take the bytes that end up unsaved.
+//! `mapping` takes the pages of its shared mappings. `foresight` fails the writes that could not be saved. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved.
 
 mod attributes;
 mod backing;
 mod body;
-mod creation;
 mod following;
 mod foresight;
 mod held;
@@ -26,6 +25,7 @@ mod pending;
 mod prefixes;
 mod reading;
 mod resize;
+mod route;
 mod save;
 mod sharing;
 mod spool;
@@ -43,7 +43,6 @@ use std::time::Instant;
 pub use body::Base;
 use body::Body;
 use bytes::Bytes;
-pub use creation::Creation;
 use foresight::RefusedWrite;
 use long_write::LongWrites;
 pub use names::{Frozen, Taken};
@@ -51,6 +50,7 @@ pub use outline::{Origin, Outline};
 use parking_lot::Mutex;
 use reading::Readers;
 use resize::Undo;
+use route::Route;
 use save::Unsettled;
 pub use spool::Room;
 pub use table::Desk;
@@ -73,8 +73,6 @@ pub struct Draft {
     outline: Mutex<Outline>,
     /// Held through each write, flush, rename and save, so that they happen one after another.
     work: tokio::sync::Mutex<Work>,
-    /// Its open, until the primary has confirmed that. It is taken only while `work` is held.
-    creation: Mutex<Option<Arc<Creation>>>,
     writers: Mutex<Writers>,
     readers: Mutex<Readers>,
     long_writes: LongWrites,
@@ -97,8 +95,8 @@ struct Work {
     undo: Option<Undo>,
     guards: Guards,
     refused_write: Option<RefusedWrite>,
-    /// The file that its truncating open has met in the primary after it had returned, until the first save.
-    met_by_open: Option<Box<Timed<tidewater_protocol::File>>>,
+    /// The path of its open, if an earlier mount has left that unconfirmed.
+    route: Option<Route>,
     /// Why the last save failed, if it did.
     last_failure: Option<Error>,
     /// When that save ended.
@@ -189,7 +187,7 @@ impl Draft {
             last_failure,
             tried_at: None,
             refused_write: None,
-            met_by_open: None,
+            route: None,
             failure,
             is_outdated,
             is_marked: false,
@@ -202,7 +200,6 @@ impl Draft {
             desk: desk.clone(),
             outline: Mutex::new(outline),
             work: work.into(),
-            creation: Mutex::default(),
             writers: Mutex::new(writers),
             readers: Mutex::default(),
             long_writes: LongWrites::default(),

@@ -86,21 +86,6 @@ impl Desk {
         Ok(())
     }
 
-    /// Like [`Desk::until_occupied`], for an open that has returned. False if the directory has gone first.
-    pub fn is_occupied(
-        self: &Arc<Desk>,
-        dir: DirId,
-        occupancy: Option<Arc<Occupancy>>,
-    ) -> impl Future<Output = bool> + use<> {
-        let desk = self.clone();
-        async move {
-            match occupancy {
-                Some(occupancy) => desk.until_occupied(dir, &occupancy).await.is_ok(),
-                None => true,
-            }
-        }
-    }
-
     async fn keep_occupied(&self, client: &Client, dir: DirId, occupancy: &Arc<Occupancy>) {
         let (mut held, mut sent_at) = (None::<Claim>, Instant::now());
         let key = (dir, client.user().uid);

@@ -298,28 +298,6 @@ impl Outline {
         (self.own_end, self.is_overtaken) = (Some(0), false);
     }
 
-    /// Makes the draft of a new file one of `file`, which has turned out at `time` to have its name.
-    pub fn take_over(&mut self, file: &File, time: Time) {
-        self.follow(Origin::Saved(file.version()));
-        (self.saved_len, self.stat.as_of) = (file.size(), time);
-        if !self.has_pending_xattrs {
-            self.xattrs = file.xattrs.clone();
-        }
-        self.see(Some(file));
-        self.learn_access(file, time);
-    }
-
-    /// The same for a truncation. Unless `file` `is_earlier` than that, nothing shows whether its appends and updates
-    /// came before the open or after it, so the truncation neither undoes nor carries them.
-    pub fn truncate_found(&mut self, file: &File, time: Time, is_earlier: bool) {
-        if is_earlier || (file.is_overwrite && file.appended == 0 && !self.truncates_exactly) {
-            self.take_over(file, time);
-            self.truncate_what_is_seen();
-        } else {
-            self.truncates_exactly |= file.appended > 0 && self.overwrites();
-        }
-    }
-
     fn truncate_what_is_seen(&mut self) {
         (self.truncated, self.is_overwrite, self.truncates_exactly) = (self.seen, true, false);
         self.counted_at_truncation = self.counted;

@@ -17,13 +17,13 @@ use tidewater_protocol::{Access, ClusterId, codec};
 
 use super::backing::Lacking;
 use super::outline::Unsaved;
+use super::route::Route;
 use super::save::{Attempt, Unsettled};
 use super::spool::{Outlives, Spool};
-use super::{Base, Creation, Desk, Draft, Origin, Outline, Work};
+use super::{Base, Desk, Draft, Origin, Outline, Work};
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::inodes::Place;
-use crate::route::Route;
 
 /// Rises with each change to [`Note`], or to what it holds.
 const FORMAT: u32 = 3;
@@ -53,7 +53,7 @@ struct Note {
     /// Whether it is a stream that is no log.
     #[serde(default, with = "Added::<1302>")]
     is_output: bool,
-    /// The path of its open, if the primary has yet to confirm that.
+    /// The path of its open, if the primary has yet to confirm that. Only release 0.2.0 makes such opens.
     #[serde(default, with = "Added::<2400>")]
     route: Option<Route>,
     #[serde(default, with = "Required::<2500>")]
@@ -218,7 +218,7 @@ impl Draft {
             doubt: (outline.doubt.clone())
                 .map(|others| others.into_iter().map(|it| (it.dir, it.name)).collect()),
             is_output: !is_log,
-            route: self.creation().map(|it| it.route.clone()),
+            route: work.route.clone(),
             lacking: work.body.lacking(),
         }
     }
@@ -276,13 +276,10 @@ impl Desk {
         let draft = Draft::begin_with(self, 0, outline, base, None, |outline, work| {
             outline.stat.size = note.spooled.end;
             work.body.take_up(spool, note.spooled.end, &note.lacking);
-            work.unsettled = unsettled;
+            (work.unsettled, work.route) = (unsettled, note.route);
             work.body.spool.adopt();
             work.last_failure = Some(Error(libc::EROFS));
         });
-        if let Some(route) = note.route {
-            draft.confirm_later(Creation::taken_up(route));
-        }
         draft.writers.lock().take_up(!note.is_output);
         tracing::info!(path = draft.path(), "took up a log that an earlier mount could not save");
         draft.release().await;

@@ -11,12 +11,11 @@ use std::time::Instant;
 
 use futures::{TryFutureExt, future};
 use tidewater_client::{
-    Error as ClientError, FileId, Found, FsError, Onto, Opened, Pause, Timed, Version, Writer,
+    Error as ClientError, FileId, Found, FsError, Onto, Pause, Timed, Version, Writer,
 };
 use tidewater_protocol::{Entry, RpcError};
 
 use super::body::Base;
-use super::creation::without_replacing;
 use super::merge::Carrying;
 use super::table::Loss;
 use super::upload::Sending;
@@ -48,13 +47,8 @@ impl Draft {
     /// One descriptor has been closed. This is the answer to that close.
     pub async fn flush(&self, thread: Pid, handle: Handle) -> Result<()> {
         let mut work = self.between_writes(thread).await;
-        let is_first_use =
-            self.creation().is_some() && self.writers.lock().has_only_opened(thread, handle);
         let decision = self.writers.lock().flushed_by(thread, handle, self.is_dirty());
         tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
-        if is_first_use && decision == Decision::Wait {
-            self.finish_redirection(&mut work).await;
-        }
         let mut outcome = self.act_on(decision, &mut work).await;
         if decision == Decision::Save && work.failure.is_none() {
             outcome = outcome.map_err(|error| self.fail_close(&mut work, (thread, handle), error));
@@ -230,19 +224,15 @@ impl Draft {
         self.settle(work).await?;
         work.require_sound()?;
         work.refused_write.map_or(Ok(()), |write| Err(write.error))?;
-        let (mut carrying, mut unconfirmed) = (Carrying::default(), self.unconfirmed_hops());
+        Box::pin(self.follow_route(work)).await?;
+        let mut carrying = Carrying::default();
         loop {
-            let hops = unconfirmed.take();
-            if hops.is_none() {
-                self.confirm(work).await.and_then(|()| work.require_sound())?;
-            }
             let Some((onto, from)) = self.outline.lock().plan() else { return Ok(()) };
             self.confirm_name(work).await?;
             let Some(place) = self.place() else { return Ok(()) };
             let mut sending = work.upload.send(self, &mut work.body, (onto, from)).await?;
             let was_shortcut = sending.is_shortcut;
             let onto = match self.carry((&place, onto), &mut sending.writer, &mut carrying).await {
-                Ok(Some(onto)) if hops.is_some() => without_replacing(onto),
                 Ok(Some(onto)) => onto,
                 Ok(None) => continue,
                 Err(Error::CONFLICT) => return Err(self.fail(work, Error::CONFLICT)),
@@ -251,14 +241,9 @@ impl Draft {
             let pause = carrying.pause.take();
             let ready = self.get_ready(work, &mut sending.writer, &place).await;
             sending.writer.set_guards(self.guards(work, onto));
-            sending.writer.set_hops(hops.clone().unwrap_or_default());
             let (attempt, fence) = {
                 let mut outline = self.outline.lock();
                 let is_dated = outline.describe(sending.writer.set_path(&place)?, onto);
-                if hops.is_some() {
-                    // The open has been checked against no other permissions than these.
-                    sending.writer.set_opened(Opened { is_shared: true, ..outline.opened });
-                }
                 let fence = self.desk.locks.fence(outline.stat.inode(), &mut sending.writer);
                 outline.being_saved = outline.unsaved.take();
                 (Attempt { place, onto, from, size: outline.stat.size, is_dated }, fence)
@@ -278,9 +263,6 @@ impl Draft {
             };
             drop(pause);
             self.note_not_saved();
-            if hops.is_some() && matches!(error, ClientError::FsError(..)) {
-                continue;
-            }
             if error.is(FsError::Outdated) && self.find_home(onto, sending.writer.id()).await? {
                 continue;
             }
@@ -419,7 +401,6 @@ impl Draft {
         self.desk.stats.count_save(size - from);
         self.desk.note_saved(&place, matches!(onto, Onto::Append(_)));
         self.desk.locks.note_saved(Timed { time, value: version });
-        (*self.creation.lock(), work.met_by_open) = (None, None);
         if let Some(claim) = work.claim.take() {
             claim.saved();
         }
@@ -513,7 +494,6 @@ impl Draft {
         }
         // Only the end of the mount leaves anyone to be told.
         work.failure = Some(Error(libc::ENOTCONN));
-        *self.creation.lock() = None;
         self.leave_table();
         work.body.reset(None);
         work.upload.restart(0);

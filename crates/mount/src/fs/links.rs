@@ -33,8 +33,6 @@ impl Linking<'_> {
             return Err(Error(libc::EXDEV));
         }
         let from = name_of(&fs.inode(ino)?).ok_or(FsError::NotFound)?;
-        fs.come_after_creates(&from).await?;
-        fs.come_after_creates(&to).await?;
         fs.mappings().collect_pages_at(&from, caller.thread).await;
         fs.desk.require_none_failed(&from, caller.thread).await?;
         let _naming = fs.naming.change(vec![&from, &to]).await;
@@ -124,7 +122,7 @@ impl Linking<'_> {
         handle: Handle,
         range: Range<u64>,
     ) -> Result<u32> {
-        let draft = self.0.written(handle, Some(range.start)).await?;
+        let draft = self.0.written(handle).await?;
         let copied = draft.share(caller, handle, original, range).await?;
         if self.0.files.get(handle)?.is_synchronous {
             draft.sync_change(caller.thread).await?;

@@ -1,4 +1,4 @@
-//! A mount outside the primary: what each call waits for, and the creates that return before the primary has answered.
+//! A mount outside the primary: what each call waits for, and creates that its region is behind for.
 
 use super::Machine;
 
@@ -23,22 +23,22 @@ fn each_call_takes_its_number_of_round_trips() {
         r#"
         check_trips({
             "os.stat(f'{d}/f'), exists(f'{d}/new'), read(f'{d}/f'), os.listdir(d)": 0,
-            "write(f'{d}/new', bytes(4096))": 1,
-            "saved(f'{d}/new', O_WRONLY | O_CREAT)": 1,
-            "saved(f'{d}/new', O_WRONLY | O_CREAT | O_APPEND)": 1,
-            "saved(f'{d}/new', O_RDWR | O_CREAT | O_TRUNC)": 1,
-            "write(os.path.relpath(f'{d}/new'), b'x')": 1,
-            "write(f'{d}/link/new', b'x')": 2,
+            "write(f'{d}/new', bytes(4096))": 2,
+            "saved(f'{d}/new', O_WRONLY | O_CREAT)": 2,
+            "saved(f'{d}/new', O_WRONLY | O_CREAT | O_APPEND)": 2,
+            "saved(f'{d}/new', O_RDWR | O_CREAT | O_TRUNC)": 2,
+            "write(os.path.relpath(f'{d}/new'), b'x')": 2,
+            "write(f'{d}/link/new', b'x')": 3,
             "shell(f'echo a >> {d}/new')": 2,
             "shell(f'echo a > {d}/new')": 2,
-            "shell(f'touch {d}/new')": 1,
+            "shell(f'touch {d}/new')": 2,
             "saved(f'{d}/new', O_WRONLY | O_CREAT | O_EXCL | O_TRUNC)": 2,
             "saved(f'{d}/new', O_RDWR | O_CREAT)": 2,
             "write(f'{d}/f', bytes(4096))": 2,
             "saved(f'{d}/f', O_WRONLY | O_APPEND)": 2,
             "saved(f'{d}/f', O_RDWR)": 2,
             "os.truncate(f'{d}/f', 0)": 2,
-            "write(f'{d}/new', bytes(4096)), os.rename(f'{d}/new', f'{d}/e/new')": 2,
+            "write(f'{d}/new', bytes(4096)), os.rename(f'{d}/new', f'{d}/e/new')": 3,
             "os.rename(f'{d}/f', f'{d}/new')": 1,
             "os.unlink(f'{d}/f')": 1,
             "os.mkdir(f'{d}/new')": 1,
@@ -66,32 +66,14 @@ fn a_mount_that_cannot_see_calls_saves_in_as_few_trips() {
     run(
         &far_machine("--no-prefetch"),
         r#"
-        check_trips({"write(f'{d}/new', b'x')": 1, "write(f'{d}/f', b'x')": 2}, TRIP)
-        "#,
-    );
-}
-
-#[test]
-fn creates_in_one_directory_wait_neither_for_each_other_nor_hold_up_a_listing() {
-    run(
-        &far_machine(""),
-        r#"
-        def create_all(d):
-            opens = [lambda n=n: create(f"{d}/{n}") for n in range(16)]
-            together(*opens, *[lambda: os.listdir(d)] * 4)
-
-        def save_all(d):
-            together(*[lambda n=n: write(f"{d}/{n}", b"x") for n in range(16)])
-            assert len(os.listdir(d.replace("/west/", "/east/"))) == 19
-
-        check_trips({"create_all(d)": 0, "save_all(d)": 1}, TRIP)
+        check_trips({"write(f'{d}/new', b'x')": 2, "write(f'{d}/f', b'x')": 2}, TRIP)
         "#,
     );
 }
 
 /// Each case begins with the directory `d`, which the east changes just before the west creates `d/f`.
 #[test]
-fn a_create_by_a_stale_path_goes_where_that_leads_or_fails_late() {
+fn a_create_by_a_stale_path_goes_where_that_leads_or_fails_at_its_open() {
     let script = r#"
         def check(number, change, flags, pause, error, files):
             east, west = (f"{mount}/{number}" for mount in ("east", "west"))
@@ -104,12 +86,10 @@ fn a_create_by_a_stale_path_goes_where_that_leads_or_fails_late() {
                     may_miss = is_unseen and "mv d old;" in change and time.monotonic() < deadline
                     with contextlib.suppress(*[FileNotFoundError] * may_miss):
                         fd = os.open(f"{west}/d/f", O_WRONLY | O_CREAT | flags, 0o644)
+            if not error:
                 os.write(fd, b"new"), time.sleep(pause), os.close(fd)
             found = {f"{top[len(east) + 1:]}/{it}": read(f"{top}/{it}") for top, _, names in os.walk(east) for it in names}
             assert found == files, (change, flags, pause, found)
-            if error and fd:
-                kept = [os.environ["TIDEWATER"], "cat", "--unfinished", f"/{number}/{'old' if 'old' in change else 'd'}/f"]
-                eventually(lambda: subprocess.run(kept, capture_output=True).stdout == b"new")
 
         SWAP = "mv d old; mv next d"
         cases = [
@@ -123,7 +103,6 @@ fn a_create_by_a_stale_path_goes_where_that_leads_or_fails_late() {
             ("mv d old", O_TRUNC, errno.ENOENT, {}),
             ("mkdir d/f", O_TRUNC, errno.EISDIR, {}),
         ]
-        # The close comes before the primary's answer, or long after.
         runs = [(change, flags, pause, *end) for change, flags, *end in cases for pause in (0, 6 * TRIP)]
         for child in [fork(lambda it=(number, *run): check(*it)) for number, run in enumerate(runs)]:
             join(child)
@@ -163,11 +142,7 @@ fn a_new_file_stays_with_its_directory_unless_its_own_path_was_stale() {
         def emptying_lines_that_the_region_lacks():
             for name, contents in ("empty", b""), ("full", b"new"):
                 shell(f"printf line >> east/c/{name}")
-                try:
-                    write(f"west/c/{name}", contents)
-                except OSError as error:
-                    assert error.errno == errno.ESTALE
-                    contents = b"line"
+                write(f"west/c/{name}", contents)
                 assert read(f"east/c/{name}") == contents
 
         os.mkdir("east/a"), os.mkdir("east/b"), os.mkdir("east/c"), tidewater("--region", "west", "sync")
@@ -241,31 +216,18 @@ fn a_truncating_redirection_that_a_cut_catches_fails_its_command() {
     );
 }
 
-/// The relay is stopped, so that the open comes before the west can know of a cut.
 #[test]
-fn a_stream_whose_path_was_never_confirmed_is_not_saved_by_it_after_a_restart() {
-    let mut machine = far_machine("");
+fn a_new_file_keeps_its_directory_as_soon_as_its_open_has_returned() {
     run(
-        &machine,
+        &far_machine(""),
         r#"
-        os.mkdir("west/d")
-        relay = int(read("tw/run/relay.pid").split()[0])
-        os.kill(relay, signal.SIGSTOP)
-        fd = os.open("west/d/log", O_WRONLY | O_CREAT | O_APPEND, 0o644)
-        os.write(fd, b"line")
-        with raises(errno.ETIMEDOUT):
-            os.close(fd)
-        os.rename("east/d", "east/old"), os.mkdir("east/d")
-        "#,
-    );
-    machine.mounts.clear();
-    machine.mount("west --region west");
-    run(
-        &machine,
-        r#"
-        os.kill(int(read("tw/run/relay.pid").split()[0]), signal.SIGCONT)
-        eventually(lambda: holds("west/d/log", b"line"))
-        assert not os.listdir("west/old")
+        for number, flags in enumerate([0, O_TRUNC, O_APPEND]):
+            os.mkdir(f"west/{number}"), os.mkdir(f"west/other{number}")
+            fd = os.open(f"west/{number}/f", O_WRONLY | O_CREAT | flags, 0o644)
+            with raises(errno.ENOTEMPTY): os.rmdir(f"east/{number}")
+            with raises(errno.ENOTEMPTY): os.rename(f"east/other{number}", f"east/{number}")
+            os.write(fd, b"new"), os.close(fd)
+            assert read(f"east/{number}/f") == b"new"
         "#,
     );
 }

@@ -1,4 +1,7 @@
-//! The path of a create, for the mount to walk by itself once the call has returned.
+//! The path of a create that the primary has not confirmed, as the spool of release 0.2.0 can hold it.
+//!
+//! That release returned from an open before the primary had answered. A stream that it has left so is saved where its
+//! path leads in the primary.
 
 use std::collections::VecDeque;
 
@@ -6,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_client::{DirId, Found, FsError, Kind, Name, Timed};
 use tidewater_protocol::{Contents, Entry};
 
+use super::{Draft, Work};
 use crate::error::{Error, Result};
 use crate::inodes::Place;
 
@@ -19,6 +23,20 @@ pub struct Route {
     pub names: Vec<Name>,
     /// Those of the open.
     pub flags: i32,
+}
+
+impl Draft {
+    /// Takes the name that its route leads to, if it has one.
+    pub(super) async fn follow_route(&self, work: &mut Work) -> Result<()> {
+        if let Some(route) = work.route.as_ref().filter(|_| !self.is_listed()) {
+            let client = &self.client();
+            client.catch_up().await?;
+            let (place, _) = route.follow(client.user().uid, |place| client.lookup(place)).await?;
+            self.move_to(&place);
+        }
+        work.route = None;
+        Ok(())
+    }
 }
 
 impl Route {
