@@ -15,6 +15,7 @@ mod cache;
 mod caller;
 mod changes;
 mod close;
+mod ctimes;
 mod dispatchers;
 mod draft;
 mod error;

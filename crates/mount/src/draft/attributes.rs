@@ -136,6 +136,10 @@ impl Draft {
         outline.opened = Opened { is_shared, has_unprivileged_write, ..opened(&outline.stat) };
     }
 
+    pub fn note_stat(&self) {
+        self.outline.lock().is_date_shown = true;
+    }
+
     pub fn xattrs(&self) -> Xattrs {
         self.outline.lock().xattrs.clone()
     }

@@ -17,8 +17,7 @@ use crate::caller::Caller;
 use crate::error::Result;
 use crate::inodes::Place;
 
-/// A new file that is saved this soon after its last write keeps that date. Programs such as git remember what
-/// `fstat` showed just before the close. A guess, far above the time between those calls.
+/// A new file that is saved this soon after its last write keeps that date. A guess, far above the time that a close takes.
 const KEEP_DATE_FOR: Duration = Duration::from_secs(1);
 
 /// What the cluster has of a draft's file.
@@ -102,6 +101,8 @@ pub struct Outline {
     pub unsaved: Option<Unsaved>,
     /// The changes that a save has taken, until its outcome is known.
     pub being_saved: Option<Unsaved>,
+    /// Whether `stat` has shown the date of its last write. Programs such as git remember that.
+    pub is_date_shown: bool,
     /// Whether it has been opened to write since its last save.
     pub is_reopened: bool,
     /// Whether it is a stream that nothing holds, and that waits for the end of an outage.
@@ -169,6 +170,7 @@ impl Outline {
             saved_len: 0,
             unsaved: None,
             being_saved: None,
+            is_date_shown: false,
             is_reopened: false,
             is_left: false,
             appends: false,
@@ -380,7 +382,7 @@ impl Outline {
         let had_one = self.is_dirty() && self.opened.has_unprivileged_write;
         self.opened.has_unprivileged_write = had_one || !caller.is_trusted();
         self.stat.access = self.after_save(self.stat.access);
-        self.pending.mtime = None;
+        (self.pending.mtime, self.is_date_shown) = (None, false);
         self.pending.mode = self.pending.mode.and(Some(self.stat.access.mode));
         let change = Unsaved::new(from, is_append);
         self.unsaved = Some(change.and(self.unsaved));
@@ -521,7 +523,9 @@ impl Outline {
     fn keeps_date(&self, onto: Onto) -> bool {
         let age = self.client.date().since(Date(self.stat.times.mtime_ns));
         let is_first = !self.is_listed() && !matches!(onto, Onto::Append(_));
-        is_first && age < KEEP_DATE_FOR && self.stat.access.is_owned_by(self.client.user())
+        is_first
+            && (age < KEEP_DATE_FOR || self.is_date_shown)
+            && self.stat.access.is_owned_by(self.client.user())
     }
 
     /// Has `writer` save the file with the attributes that `fstat` has been showing. Returns whether the time of

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use futures::{TryFutureExt, future};
 use tidewater_client::{
-    Error as ClientError, FileId, Found, FsError, Onto, Pause, Timed, Version, Writer,
+    Error as ClientError, FileId, Found, FsError, Onto, Pause, SetTime, Timed, Version, Writer,
 };
 use tidewater_protocol::{Entry, RpcError};
 
@@ -419,7 +419,15 @@ impl Draft {
             outline.follow(Origin::Saved(version));
             outline.overtaken(version.size);
             self.readers.lock().settle(version.size == size + onto.carried());
-            (outline.saved_len, outline.stat.ctime) = (version.size, outline.client.date_of(time));
+            let date = outline.client.date_of(time);
+            if is_dated && outline.pending.mtime != Some(SetTime::Now) {
+                self.desk.ctimes.note_save(
+                    version.inode.number().0,
+                    outline.stat.ctime,
+                    (time, date),
+                );
+            }
+            (outline.saved_len, outline.stat.ctime) = (version.size, date);
             if !is_dated && (size > from || !onto.appends()) {
                 outline.stat.times.mtime_ns = outline.stat.ctime.0;
             }

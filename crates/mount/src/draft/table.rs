@@ -18,6 +18,7 @@ use super::upload::Turns;
 use super::{Draft, Room};
 use crate::changes::Changes;
 use crate::close::Decision;
+use crate::ctimes::Ctimes;
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Inodes, Place};
 use crate::locks::Locks;
@@ -46,6 +47,7 @@ pub struct Desk {
     pub prefixes: Prefixes,
     pub inodes: Mutex<Inodes>,
     pub changes: Arc<Changes>,
+    pub ctimes: Ctimes,
     pub locks: Arc<Locks>,
     pub occupancies: Occupancies,
     pub outages: Outages,
@@ -100,6 +102,7 @@ impl Desk {
             outdated: Mutex::default(),
             inodes: Mutex::new(Inodes::new(changes.clone())),
             changes,
+            ctimes: Ctimes::default(),
             locks: locks.into(),
             occupancies: Occupancies::default(),
             outages: Outages::new(processes.clone(), stats.clone()),

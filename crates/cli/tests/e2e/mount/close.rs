@@ -810,3 +810,22 @@ fn a_mount_that_may_not_trace_a_writer_tells_its_exit_from_its_death_or_refuses_
         "#,
     );
 }
+
+#[test]
+fn a_close_keeps_the_times_that_fstat_has_shown_of_a_new_file() {
+    Machine::up(super::ONE_REGION, &["a", "b --cache 1h"]).python(
+        r#"
+        times = lambda it: (it.st_mtime_ns, it.st_ctime_ns)
+        for path, size, pause in ("a/f", 10, 0.05), ("a/g", 100_000, 1.5), ("a/h", 0, 1.5), ("b/i", 10, 0.05):
+            fd = create(path, os.O_EXCL)
+            os.write(fd, bytes(size))
+            shown = times(os.fstat(fd))
+            time.sleep(pause), os.close(fd)
+            assert times(os.stat(path)) == shown, path
+            os.listdir(os.path.dirname(path))
+            assert times(os.stat(path)) == shown, path
+            os.chmod(path, 0o600)
+            assert os.stat(path).st_ctime_ns != shown[1], path
+        "#,
+    );
+}
