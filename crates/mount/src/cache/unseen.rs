@@ -91,7 +91,7 @@ impl Unseen {
         ends.iter().for_each(|&end| steps.extend(self.path_to(end, &mut added, inodes)));
         if !added.is_empty() {
             walked.hops = steps.iter().map(|it| it.hop.clone()).collect();
-            (walked.steps, walked.own_since) = (steps.into(), Some(self.at + LONGEST_WALK));
+            walked.steps = steps.into();
             (walked.is_cached, walked.has_caught_up) = (true, false);
         }
     }

@@ -173,11 +173,6 @@ impl Window {
         self.0.call.get_or_init(|| call).clone()
     }
 
-    /// The call, if it has been read.
-    pub fn known_call(&self) -> Option<Arc<SystemCall>> {
-        self.0.call.get()?.clone()
-    }
-
     /// Nothing if the mount may not trace the thread, if that is not asleep yet, or if its memory takes longer than `patience`.
     pub async fn call_within(&self, patience: Duration) -> Option<Arc<SystemCall>> {
         if let Some(call) = self.0.call.get() {
