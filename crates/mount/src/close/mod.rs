@@ -139,6 +139,23 @@ impl Writers {
         self.rules.flushed((closer.process, closer.life), handle, is_dirty, has_another)
     }
 
+    /// Fails, once, if bytes have been set aside that came from the thread's process or through `handle`.
+    pub fn take_loss(&mut self, thread: Pid, handle: Option<Handle>) -> Result<()> {
+        let process = self.rules.has_losses().then(|| self.process_of(thread).unwrap_or(0));
+        process.and_then(|it| self.rules.take_loss(it, handle)).map_or(Ok(()), Err)
+    }
+
+    /// The same for a close. A process that has only inherited the file must not use the error up.
+    pub fn take_loss_at_close(&mut self, thread: Pid, handle: Handle) -> Result<()> {
+        let is_due = self.rules.has_losses() && self.generations_to(thread) == Some(0);
+        if is_due { self.take_loss(thread, Some(handle)) } else { Ok(()) }
+    }
+
+    pub fn has_loss_for(&self, thread: Pid) -> bool {
+        self.rules.has_losses()
+            && self.process_of(thread).is_some_and(|it| self.rules.has_loss_for(it))
+    }
+
     /// Follows each flush. The kernel lets go of a draft only some time after its last close, and until then
     /// a process that has left it unsaved must not find it by name, nor must its children.
     pub fn closed_by(&mut self, thread: Pid, has_failed: bool) {

@@ -12,6 +12,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::Instant;
 
+use crate::error::Error;
 use crate::fs::Handle;
 use crate::procfs::{Life, Mode, Pid};
 
@@ -55,6 +56,8 @@ struct Open {
     is_mapped: bool,
     /// Whether any of the unsaved changes may have come through a mapping of it.
     has_mapped_changes: bool,
+    /// Why changes through it were set aside, until a call through it has been told.
+    loss: Option<Error>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -84,6 +87,8 @@ struct Writer {
     changed_at: Option<Instant>,
     /// Whether it has had two opens with one mode. Nothing shows which of them a descriptor is from.
     has_twin_opens: bool,
+    /// Why writes of its own were set aside, until it has been told.
+    loss: Option<Error>,
 }
 
 impl Writer {
@@ -165,6 +170,7 @@ impl Rules {
             was_flushed,
             is_mapped: false,
             has_mapped_changes: false,
+            loss: None,
         };
         self.opens.insert(handle, open);
     }
@@ -244,6 +250,28 @@ impl Rules {
     /// All that is unsaved is an earlier mount's stream.
     pub fn taken_up(&mut self) {
         self.has_streamed = true;
+    }
+
+    /// The unsaved changes are being set aside. Each open file and each process that has a part in them is to hear `why`.
+    pub fn lost(&mut self, why: Error) {
+        let opens = self.opens.values_mut().filter(|it| it.has_unsaved_changes);
+        opens.for_each(|it| it.loss = Some(why));
+        let writers = self.writers.values_mut().filter(|it| it.has_unsaved_writes);
+        writers.for_each(|it| it.loss = Some(why));
+    }
+
+    pub fn has_losses(&self) -> bool {
+        self.opens.values().any(|it| it.loss.is_some())
+            || self.writers.values().any(|it| it.loss.is_some())
+    }
+
+    pub fn has_loss_for(&self, process: Pid) -> bool {
+        self.writers.get(&process).is_some_and(|it| it.loss.is_some())
+    }
+
+    pub fn take_loss(&mut self, process: Pid, handle: Option<Handle>) -> Option<Error> {
+        let of_open = handle.and_then(|it| self.opens.get_mut(&it)?.loss.take());
+        self.writers.get_mut(&process).and_then(|it| it.loss.take()).or(of_open)
     }
 
     /// The draft has been saved, or its changes have been dropped.

@@ -38,7 +38,7 @@ pub struct Base {
     found: OnceCell<Timed<Found>>,
     reader: OnceCell<Reader>,
     /// Keeps its bytes until they are opened. That takes the id in its entry, since the version's is veiled.
-    pin: OnceLock<Pin>,
+    pin: OnceLock<(FileId, Pin)>,
 }
 
 pub struct Body {
@@ -254,6 +254,10 @@ impl Body {
         within.filter(|(range, _)| !range.is_empty()).collect()
     }
 
+    pub fn pinned_id(&self) -> Option<FileId> {
+        Some(self.base.as_ref()?.pin.get()?.0)
+    }
+
     /// Its base, and where and when that was seen.
     pub fn base_seen(&self) -> Option<(Version, Place, Time)> {
         self.base.as_ref().map(|it| (it.version, it.place.clone(), it.time))
@@ -446,7 +450,7 @@ impl Base {
 
     pub fn pin(&self, client: &Client, id: FileId) {
         if self.version.size > 0 {
-            self.pin.get_or_init(|| client.pin(id, self.time));
+            self.pin.get_or_init(|| (id, client.pin(id, self.time)));
         }
     }
 

@@ -162,7 +162,7 @@ impl Draft {
         };
         let Some(version) = version_of(found).filter(is_news) else { return };
         let mut work = self.work.lock().await;
-        if work.failure.is_some() || !is_news(&version) {
+        if work.fate.has_ended() || !is_news(&version) {
             return;
         }
         let (old_size, may_take_in) = (self.shown_size(), self.may_take_in());

@@ -9,6 +9,7 @@ use tidewater_client::{DirId, Quotas};
 use tidewater_protocol::quota::Amount;
 use tokio::time::{sleep, timeout};
 
+use super::fate::RefusedWrite;
 use super::{Draft, Work};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
@@ -17,15 +18,6 @@ use crate::procfs::Pid;
 
 /// How often a write that waits looks for the primary, and for a signal to its caller. A guess.
 const LOOK_PERIOD: Duration = Duration::from_millis(250);
-
-/// The last write to a private file, if it was refused. The file lacks that piece, and is not saved until a write has succeeded.
-#[derive(Clone, Copy)]
-pub struct RefusedWrite {
-    pub error: Error,
-    /// The room that it needed. Later writes need as much, or a short one would pass for the trouble's end.
-    room_bytes: u64,
-    quota_bytes: u64,
-}
 
 /// Has [`Draft::write`] wait for the primary. No caller is told this.
 const CUT_OFF: Error = Error(libc::ENETDOWN);
@@ -71,7 +63,8 @@ impl Draft {
     ) -> Result<()> {
         // A file without a name is never saved.
         let Some(place) = self.place() else { return Ok(()) };
-        let (is_stream, earlier) = (self.writers.lock().rules.has_streamed(), work.refused_write);
+        let (is_stream, earlier) =
+            (self.writers.lock().rules.has_streamed(), work.fate.refused_write());
         let room_bytes =
             self.bytes_to_store(work, offset, len).max(earlier.map_or(0, |it| it.room_bytes));
         let mut charge = self.charge(work, offset, len);
@@ -102,16 +95,10 @@ impl Draft {
         room_bytes: u64,
         charge: Amount,
     ) -> Result<()> {
-        let is_stream = self.writers.lock().rules.has_streamed();
-        work.refused_write = outcome.err().filter(|_| !is_stream).map(|error| RefusedWrite {
-            error,
-            room_bytes,
-            quota_bytes: charge.bytes,
-        });
-        // A log may lack lines, as on a full local disk. Other output must not pass for whole, whatever comes later.
-        outcome.map_err(
-            |error| if is_stream && !self.is_log() { self.fail(work, error) } else { error },
-        )
+        let refused = |error| RefusedWrite { error, room_bytes, quota_bytes: charge.bytes };
+        outcome.map_err(|error| self.note_refused(work, refused(error)))?;
+        work.fate.note_whole();
+        Ok(())
     }
 
     async fn require_room(&self, dir: DirId, room_bytes: u64, charge: Amount) -> Result<()> {

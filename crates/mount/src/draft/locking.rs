@@ -158,18 +158,24 @@ impl Draft {
     /// Moves it to the newest version of its file, unless that would undo a write. If that version cannot be found,
     /// its reads fail from now on. Returns whether the kernel's pages and length may be out of date.
     pub async fn catch_up(&self) -> Result<bool> {
-        self.move_to_newest(&mut *self.work.lock().await, false).await
+        self.move_to_newest(&mut *self.work.lock().await, None).await
     }
 
     /// The same for a lock's grant, which also sets aside what a killed writer has left. That may be half a transaction,
     /// whose journal was never saved or has been rolled back on another mount.
     pub async fn catch_up_for_lock(&self) -> Result<bool> {
         let mut work = self.work.lock().await;
-        let is_abandoned = work.failure.is_none() && self.writers.lock().have_abandoned_it();
-        self.move_to_newest(&mut work, is_abandoned).await
+        let is_abandoned = !work.fate.has_ended() && self.writers.lock().have_abandoned_it();
+        self.move_to_newest(&mut work, is_abandoned.then_some(Error::WRITER_KILLED)).await
     }
 
-    pub(super) async fn move_to_newest(&self, work: &mut Work, is_abandoned: bool) -> Result<bool> {
+    /// Unsaved bytes keep it where it is, unless they are `abandoned` for some reason.
+    pub(super) async fn move_to_newest(
+        &self,
+        work: &mut Work,
+        abandoned: Option<Error>,
+    ) -> Result<bool> {
+        let is_abandoned = abandoned.is_some();
         let Some(place) = self.place() else { return Ok(false) };
         let mut newest = self.newest().await?;
         let own = self.outline.lock().version();
@@ -179,8 +185,11 @@ impl Draft {
             newest = self.newest().await?;
         }
         let can_move = work.unsettled.is_none() && (newest.is_some() || !self.is_listed());
-        if is_abandoned && can_move && self.outline.lock().has_unsaved_bytes() {
-            self.keep_unsaved(&mut work.body, self.size(), Error::WRITER_KILLED).await;
+        if let Some(why) = abandoned
+            && can_move
+            && self.outline.lock().has_unsaved_bytes()
+        {
+            self.set_aside(work, why).await;
         }
         let mut outline = self.outline.lock();
         let now_at = newest.as_ref().and_then(|it| it.place.clone());
@@ -192,8 +201,8 @@ impl Draft {
         let has_unsaved_bytes = outline.has_unsaved_bytes();
         if has_unsaved_bytes && !is_abandoned {
             // A save has failed and can never succeed now. The next holder must not take these bytes for the file's.
-            work.is_outdated |= work.last_failure.is_some()
-                && work.failure.is_none()
+            work.is_outdated |= work.fate.last_failure().is_some()
+                && !work.fate.has_ended()
                 && !outline.only_grows()
                 && !outline.overwrites()
                 && is_other_than(outline.version(), newest.as_ref());

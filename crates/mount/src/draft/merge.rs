@@ -73,6 +73,9 @@ impl Draft {
                 Ok(true)
             }
             Onto::Extend(_) if self.is_stream() => self.follow_move(&place).await,
+            Onto::Follow(_) if self.is_stream() && self.is_listed() => {
+                self.follow_move(&place).await
+            }
             Onto::Append(Some(_)) if self.is_listed() => self.follow_move(&place).await,
             _ => Ok(false),
         }

@@ -6,11 +6,12 @@
 //! `outline` is what is known of it and `body` its bytes, of which `spool` and `held` keep those that are local, and `backing` finds the others.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
 //! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `prefixes` keeps a part of one from being published.
-//! `mapping` takes the pages of its shared mappings. `foresight` fails the writes that could not be saved. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved.
+//! `mapping` takes the pages of its shared mappings. `fate` is what errors do to it, and `foresight` fails the writes that could not be saved. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved.
 
 mod attributes;
 mod backing;
 mod body;
+mod fate;
 mod following;
 mod foresight;
 mod held;
@@ -43,7 +44,7 @@ use std::time::Instant;
 pub use body::Base;
 use body::Body;
 use bytes::Bytes;
-use foresight::RefusedWrite;
+use fate::Fate;
 use long_write::LongWrites;
 pub use names::{Frozen, Taken};
 pub use outline::{Origin, Outline};
@@ -94,15 +95,9 @@ struct Work {
     unsettled: Option<Unsettled>,
     undo: Option<Undo>,
     guards: Guards,
-    refused_write: Option<RefusedWrite>,
+    fate: Fate,
     /// The path of its open, if an earlier mount has left that unconfirmed.
     route: Option<Route>,
-    /// Why the last save failed, if it did.
-    last_failure: Option<Error>,
-    /// When that save ended.
-    tried_at: Option<Instant>,
-    /// Why the draft can never be saved.
-    failure: Option<Error>,
     /// Whether a lock has been granted on it, and its file may have a later version that cannot be found.
     is_outdated: bool,
     /// Whether its file is marked as a prefix whose rest is pending.
@@ -111,7 +106,7 @@ struct Work {
 
 impl Work {
     fn require_sound(&self) -> Result<()> {
-        self.failure.map_or(Ok(()), Err)
+        self.fate.end().map_or(Ok(()), Err)
     }
 }
 
@@ -175,7 +170,7 @@ impl Draft {
             (Body::new(outline.client.clone(), desk.room.clone()), Upload::default());
         body.reset(base);
         upload.restart(body.kept);
-        let (unsettled, last_failure, failure, is_outdated) = Default::default();
+        let (unsettled, fate, is_outdated) = Default::default();
         let mut work = Work {
             holds: 1,
             body,
@@ -184,11 +179,8 @@ impl Draft {
             unsettled,
             undo: None,
             guards: Guards::default(),
-            last_failure,
-            tried_at: None,
-            refused_write: None,
+            fate,
             route: None,
-            failure,
             is_outdated,
             is_marked: false,
         };
@@ -215,7 +207,7 @@ impl Draft {
     /// Nothing if it has failed or ended. If it ended with nothing unsaved, its inode stands for the saved version.
     pub async fn hold(self: &Arc<Draft>) -> Option<Hold> {
         let mut work = self.work.lock().await;
-        work.failure.is_none().then(|| {
+        (!work.fate.has_ended()).then(|| {
             let was_left = std::mem::take(&mut self.outline.lock().is_left);
             assert!(work.holds > 0 || was_left, "a draft that nothing holds has ended");
             work.holds += 1;
@@ -263,7 +255,7 @@ impl Draft {
     /// Opens it for writing, with the flags of `open`.
     pub async fn open(&self, caller: &Caller, flags: i32) -> Result<()> {
         let (thread, mut work) = (caller.thread, self.work.lock().await);
-        if flags & libc::O_TRUNC != 0 && work.failure.is_none() {
+        if flags & libc::O_TRUNC != 0 && !work.fate.has_ended() {
             // A truncation must know which version it comes after.
             self.settle_first(&mut work).await?;
         }
@@ -277,16 +269,17 @@ impl Draft {
         let is_abandoned = truncates && self.writers.lock().have_abandoned_it();
         self.writers.lock().opened_by(thread, flags)?;
         if truncates
-            && let Some(why) = work.last_failure.or(is_abandoned.then_some(Error::WRITER_KILLED))
+            && let Some(why) =
+                work.fate.last_failure().or(is_abandoned.then_some(Error::WRITER_KILLED))
         {
-            self.keep_unsaved(&mut work.body, self.size(), why).await;
+            self.set_aside(&mut work, why).await;
         }
         self.guard_open(&mut work, thread, flags);
         let (mut outline, appends) = (self.outline.lock(), flags & libc::O_APPEND != 0);
         (outline.is_reopened, outline.appends) = (true, outline.appends || appends);
         if flags & libc::O_TRUNC != 0 {
             outline.emptied(caller);
-            work.refused_write = None;
+            work.fate.note_whole();
             work.is_outdated = false;
             work.body.reset(None);
             work.upload.restart(0);
@@ -337,17 +330,22 @@ impl Draft {
         };
         let mut work = self.work.lock().await;
         work.require_sound()?;
-        self.require_unlinked_for_write(&mut work).await?;
         let (size, appends) = (self.size(), offset.is_none());
-        self.guard_write(&mut work, thread).await?;
-        let admitted = self.writers.lock().written_by(thread, handle);
-        let is_log = || self.writers.lock().is_log();
-        let offset = offset.map_or(size, |it| self.outline.lock().locate(it, len, is_log));
+        self.admit_write(&mut work, thread, handle).await?;
+        let is_log = self.is_log();
+        let (asked, offset) =
+            (offset, offset.map_or(size, |it| self.outline.lock().locate(it, is_log)));
         self.foresee(&mut work, offset, len, may_wait).await?;
-        let written = match require_seen(thread).and(admitted) {
-            Ok(()) => self.put(&mut work, thread, offset, bytes).await,
-            refused => refused,
-        };
+        let written = self.put(&mut work, thread, offset, bytes).await;
+        // Others' lines may be waiting in a log, so it loses only this write.
+        if let Err(error) = written
+            && is_log
+            && offset >= size
+            && work.body.resize(size).await.is_ok()
+        {
+            return Err(self.refuse_write(&mut work, error));
+        }
+        asked.inspect(|&it| self.outline.lock().note_position(it, len, is_log));
         self.outline.lock().modified(
             caller,
             offset,
@@ -360,6 +358,20 @@ impl Draft {
         upload.follow(self, body, offset..offset + len).await;
         self.long_writes.pause(long, len);
         Ok(())
+    }
+
+    /// Comes before each write by `thread` through `handle`.
+    async fn admit_write(&self, work: &mut Work, thread: Pid, handle: Handle) -> Result<()> {
+        let admit = async {
+            self.require_unlinked().await?;
+            self.guard_write(work, thread).await?;
+            require_seen(thread).and(self.writers.lock().written_by(thread, handle))
+        };
+        let admitted = admit.await;
+        admitted.map_err(|error| match error {
+            Error::WRITER_UNSEEN if !self.is_log() => self.fail(work, error),
+            _ => self.refuse_write(work, error),
+        })
     }
 
     /// Puts bytes in its body, for a `thread` that waits for that.

@@ -22,6 +22,8 @@ pub struct Frozen<'a> {
 #[derive(Clone, Copy)]
 pub enum Taken {
     Known(Option<InodeNumber>),
+    /// It had other names too.
+    Linked(InodeNumber),
     /// The time before the change has been pruned, or is out of reach.
     Unknown,
 }
@@ -150,7 +152,7 @@ impl Draft {
             draft.note_ahead(&mut work).await;
             frozen.push(Frozen { draft, work });
         }
-        frozen.retain(|it| it.work.failure.is_none());
+        frozen.retain(|it| !it.work.fate.has_ended());
         frozen
     }
 }
@@ -172,9 +174,14 @@ impl Frozen<'_> {
     /// Saves a stream whose last save failed in an outage. Its writers may have gone without hearing of that.
     pub async fn save_if_pending(&mut self) -> Result<()> {
         match self.draft.is_pending(&self.work) {
-            true => self.draft.save(&mut self.work).await,
+            true => self.draft.save(&mut self.work).await.or_else(|it| self.unless_linked(it)),
             false => Ok(()),
         }
+    }
+
+    /// Lines that wait for the end of a link keep nobody from changing the log's names.
+    fn unless_linked(&self, error: Error) -> Result<()> {
+        if self.draft.waits_for_unlink(&self.work) { Ok(()) } else { Err(error) }
     }
 
     pub async fn settle(&mut self) -> Result<()> {
@@ -182,7 +189,7 @@ impl Frozen<'_> {
     }
 
     pub async fn sync(&mut self, thread: Pid) -> Result<()> {
-        self.draft.sync_with(thread, &mut self.work).await
+        self.draft.sync_with(thread, &mut self.work).await.or_else(|it| self.unless_linked(it))
     }
 
     /// Makes a rename or a removal, by `change`. Meanwhile the names of the drafts are in doubt, in their notes too, and
@@ -221,6 +228,7 @@ impl Frozen<'_> {
     pub fn move_if_taken(&mut self, moved: Taken, to: &Place) {
         match moved {
             Taken::Known(file) if self.is_of(file) => self.draft.move_to(to),
+            Taken::Linked(file) if self.is_of(Some(file)) => self.draft.move_to(to),
             Taken::Unknown if self.has_file() => self.draft.move_in_doubt(to),
             _ => {}
         }
@@ -229,10 +237,17 @@ impl Frozen<'_> {
     /// Loses its name with its file. In doubt it keeps the name: another mount may have moved the file first, and then
     /// its writer must hear that it is not saved.
     pub async fn unlink_if_taken(&mut self, removed: Taken) {
-        if let Taken::Known(file) = removed
-            && Box::pin(self.outlives_name(file)).await
-        {
-            return;
+        match removed {
+            Taken::Linked(file) if self.is_of(Some(file)) => {
+                if !Box::pin(self.outlives_name()).await {
+                    self.unlink();
+                }
+                return;
+            }
+            Taken::Known(file) if self.is_of(file) => {
+                self.draft.outline.lock().stat.is_linked = false
+            }
+            _ => {}
         }
         let is_left_output = self.draft.outline.lock().is_left_output();
         match removed {
@@ -240,7 +255,7 @@ impl Frozen<'_> {
             _ if is_left_output && !self.draft.is_listed() => self.unlink(),
             _ if !self.draft.is_listed() => {}
             Taken::Known(file) if self.is_of(file) => self.unlink(),
-            Taken::Known(_) => {}
+            Taken::Known(_) | Taken::Linked(_) => {}
             Taken::Unknown => self.draft.outline.lock().add_doubt(None),
         }
     }
@@ -259,6 +274,7 @@ impl Frozen<'_> {
     pub fn unlink(&mut self) {
         self.draft.leave_table();
         self.draft.outline.lock().place = None;
+        self.draft.desk.nameless.lock().push(Arc::downgrade(self.draft));
         self.work.upload.stop();
         self.work.body.spool.unname();
         self.work.claim = None;

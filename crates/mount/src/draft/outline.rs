@@ -71,8 +71,8 @@ pub struct Outline {
     /// Set if this mount has asked to move or remove its name since its last save, and has not learnt what that did to
     /// its file. These are the other names of those renames.
     pub doubt: Option<Vec<Place>>,
-    /// The last name that this mount has linked its file to.
-    pub linked_to: Option<Place>,
+    /// The names that this mount has linked its file to.
+    pub linked_to: Vec<Place>,
     /// Whether its name has been seen to hold another file, or none.
     pub is_displaced: bool,
     /// Whether this mount has removed its file after its save had failed for good.
@@ -155,7 +155,7 @@ impl Outline {
             xattrs: Xattrs::default(),
             place: Some(place),
             doubt: None,
-            linked_to: None,
+            linked_to: Vec::new(),
             is_displaced: false,
             origin: Origin::Free,
             seen: None,
@@ -311,12 +311,19 @@ impl Outline {
         self.stat.size = size;
     }
 
-    /// Notes a write of `len` bytes at `offset`, and returns where they go. A log's writer that goes on where it
-    /// had stopped means the end.
-    pub fn locate(&mut self, offset: u64, len: u64, is_log: impl FnOnce() -> bool) -> u64 {
-        self.is_overtaken = self.is_overtaken && self.own_end == Some(offset) && is_log();
-        self.own_end = Some(offset + len);
-        if self.is_overtaken { self.stat.size } else { offset }
+    /// Where a write at `offset` goes. A log's writer that goes on where it had stopped means the end.
+    pub fn locate(&self, offset: u64, is_log: bool) -> u64 {
+        if is_log && self.resumes_behind(offset) { self.stat.size } else { offset }
+    }
+
+    /// Notes that a write of `len` bytes has been made, for which its writer gave that `offset`.
+    pub fn note_position(&mut self, offset: u64, len: u64, is_log: bool) {
+        (self.is_overtaken, self.own_end) =
+            (is_log && self.resumes_behind(offset), Some(offset + len));
+    }
+
+    fn resumes_behind(&self, offset: u64) -> bool {
+        self.is_overtaken && self.own_end == Some(offset)
     }
 
     pub fn overwrites(&self) -> bool {

@@ -82,17 +82,7 @@ impl Note {
 }
 
 impl Draft {
-    /// Whether it is a stream that can be saved once an outage is over. It then stays although nothing holds it.
-    pub(super) fn is_pending(&self, work: &Work) -> bool {
-        let may_pass = match work.last_failure {
-            Some(Error(libc::EROFS | libc::ETIMEDOUT)) => true,
-            Some(Error(libc::ENOSPC | libc::EDQUOT)) => self.is_log(),
-            _ => false,
-        };
-        may_pass && work.failure.is_none() && self.is_stream()
-    }
-
-    /// Has its bytes outlive the mount if it is such a stream.
+    /// Has its bytes outlive the mount if it is a stream that waits.
     pub(super) async fn keep_pending(&self, work: &mut Work) {
         let kept = match self.place().filter(|_| self.is_pending(work)) {
             Some(place) => {
@@ -124,7 +114,7 @@ impl Draft {
     /// Where a stream belongs, if the death of the mount would now cost it bytes.
     fn place_to_note(&self, work: &Work) -> Option<Place> {
         let is_wanted = work.body.spool.note_outlives().is_some() || self.is_stream();
-        self.place().filter(|_| is_wanted && work.failure.is_none() && self.is_dirty())
+        self.place().filter(|_| is_wanted && !work.fate.has_ended() && self.is_dirty())
     }
 
     /// Comes before a wait for the cluster. Without room for a note a log is saved all the same.
@@ -270,7 +260,8 @@ impl Desk {
         };
         let unsettled = note.in_doubt.and_then(|(request, _, Range { start: from, end: size })| {
             let writer = client.resume(request)?;
-            let attempt = Attempt { place, onto: writer.onto(), from, size, is_dated: false };
+            let (onto, id) = (writer.onto(), writer.id());
+            let attempt = Attempt { place, onto, id, from, size, is_dated: false };
             Some(Unsettled { writer, attempt })
         });
         let draft = Draft::begin_with(self, 0, outline, base, None, |outline, work| {
@@ -278,7 +269,7 @@ impl Desk {
             work.body.take_up(spool, note.spooled.end, &note.lacking);
             (work.unsettled, work.route) = (unsettled, note.route);
             work.body.spool.adopt();
-            work.last_failure = Some(Error(libc::EROFS));
+            work.fate.note_save(Err(Error(libc::EROFS)));
         });
         draft.writers.lock().take_up(!note.is_output);
         tracing::info!(path = draft.path(), "took up a log that an earlier mount could not save");

@@ -69,11 +69,11 @@ impl Draft {
         }
         // The kernel lets a read run beside a truncation.
         let mut work = self.between_writes(thread).await;
-        if self.reaches_lines(&work, end) && work.last_failure.is_none() {
+        if self.reaches_lines(&work, end) && work.fate.last_failure().is_none() {
             let _ = self.save(&mut work).await;
         }
         // After a conflict it still has all of its bytes.
-        work.failure.filter(|&it| it != Error::CONFLICT).map_or(Ok(()), Err)?;
+        work.fate.end().filter(|&it| it != Error::CONFLICT).map_or(Ok(()), Err)?;
         if self.reaches_lines(&work, end) {
             self.readers.lock().early.insert(handle);
         }
@@ -132,6 +132,6 @@ impl Draft {
         let outline = self.outline.lock();
         let reaches = outline.stat.size.min(end) > outline.saved_len && outline.only_grows();
         drop(outline);
-        reaches && work.failure.is_none() && self.is_dirty() && self.writers.lock().is_log()
+        reaches && !work.fate.has_ended() && self.is_dirty() && self.writers.lock().is_log()
     }
 }

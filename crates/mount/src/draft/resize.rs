@@ -40,9 +40,11 @@ impl Draft {
             return self.set_size(caller, &mut work, size).await;
         }
         let saved = self.save_size(caller, &mut work, size).await;
-        let is_refused = saved.is_err() && work.unsettled.is_none() && work.failure.is_none();
+        let is_refused = saved.is_err() && work.unsettled.is_none() && !work.fate.has_ended();
         if is_refused && self.undo_truncation(&mut work).await? {
-            work.last_failure.take_if(|_| !self.is_dirty());
+            if !self.is_dirty() {
+                work.fate.note_save(Ok(()));
+            }
             return saved;
         }
         work.undo.take().map_or(Err(Error::CONFLICT), |_| saved)

@@ -1,10 +1,4 @@
-//! Saving a draft as the next version of its file, and what becomes of one that cannot be saved.
-//!
-//! A private file whose save fails stays as it was, for the next close or `fsync` to try again. Two things end it instead:
-//! a conflict with another machine, which no retry can cure, and the refusal of its one writer's last close.
-//!
-//! A stream's writers mostly hear of no close. So it waits for the end of an outage, and any other failure ends it: its
-//! writes fail from then on, and this mount does not rename the part that was saved.
+//! Saving a draft as the next version of its file. `fate` has what becomes of one that cannot be saved.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -16,6 +10,7 @@ use tidewater_client::{
 use tidewater_protocol::{Entry, RpcError};
 
 use super::body::Base;
+use super::fate::LINKED;
 use super::merge::Carrying;
 use super::table::Loss;
 use super::upload::Sending;
@@ -37,6 +32,8 @@ pub struct Unsettled {
 pub struct Attempt {
     pub place: Place,
     pub onto: Onto,
+    /// Of the version or the append that it stores.
+    pub id: FileId,
     pub from: u64,
     pub size: u64,
     /// Whether it sets the time of modification.
@@ -47,14 +44,17 @@ impl Draft {
     /// One descriptor has been closed. This is the answer to that close.
     pub async fn flush(&self, thread: Pid, handle: Handle) -> Result<()> {
         let mut work = self.between_writes(thread).await;
+        let mut told = self.writers.lock().take_loss_at_close(thread, handle);
         let decision = self.writers.lock().flushed_by(thread, handle, self.is_dirty());
         tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
         let mut outcome = self.act_on(decision, &mut work).await;
-        if decision == Decision::Save && work.failure.is_none() {
+        if decision == Decision::Save && !work.fate.has_ended() {
+            self.give_up_waiting(&mut work).await;
+            told = told.and(self.writers.lock().take_loss(thread, Some(handle)));
             outcome = outcome.map_err(|error| self.fail_close(&mut work, (thread, handle), error));
         }
         self.writers.lock().closed_by(thread, outcome.is_err());
-        outcome
+        told.and(outcome)
     }
 
     /// The answer to a close whose save has failed. It is a refusal only if the caller's bytes will never be saved.
@@ -78,9 +78,22 @@ impl Draft {
         }
     }
 
-    /// Saves it now, for an `fsync` or an unlock.
+    /// Saves it now, for a call that passes an error on.
     pub async fn sync(&self, thread: Pid) -> Result<()> {
-        self.sync_and_tell(thread, &mut *self.between_writes(thread).await).await
+        self.sync_through(thread, None).await
+    }
+
+    pub async fn sync_through(&self, thread: Pid, handle: Option<Handle>) -> Result<()> {
+        let work = &mut *self.between_writes(thread).await;
+        let outcome = self.sync_with(thread, work).await;
+        self.give_up_waiting(work).await;
+        self.writers.lock().take_loss(thread, handle)?;
+        outcome.map_err(|error| self.as_told(work, error))
+    }
+
+    /// Whether the thread's process has written bytes that were set aside, and has yet to hear of that.
+    pub fn has_loss_for(&self, thread: Pid) -> bool {
+        self.writers.lock().has_loss_for(thread)
     }
 
     /// Saves the holder's changes for the unlock of another file. That may have waited behind another thread's
@@ -91,7 +104,7 @@ impl Draft {
             return Ok(());
         }
         // `/proc` does not always show whether that close was the last.
-        if let Some(failure) = work.last_failure
+        if let Some(failure) = work.fate.last_failure()
             && !self.writers.lock().can_surely_write(holder.id)
         {
             return Err(self.as_told(&work, failure));
@@ -120,8 +133,9 @@ impl Draft {
     /// Like [`Draft::sync`], unless a save has failed since a lock was taken, or at the thread's last close.
     pub async fn sync_unless_failed(&self, thread: Pid, locked_at: Instant) -> Result<()> {
         let mut work = self.work.lock().await;
-        if let Some(failure) = work.last_failure
-            && (work.tried_at >= Some(locked_at) || !self.writers.lock().can_surely_write(thread))
+        if let Some(failure) = work.fate.last_failure()
+            && (work.fate.has_failed_since(locked_at)
+                || !self.writers.lock().can_surely_write(thread))
         {
             return Err(self.as_told(&work, failure));
         }
@@ -138,7 +152,7 @@ impl Draft {
         let decision = self.writers.lock().rules.released(handle);
         if decision == Decision::Save {
             let mut work = self.work.lock().await;
-            if work.last_failure.is_none() {
+            if work.fate.last_failure().is_none() {
                 let _ = self.act_on(decision, &mut work).await;
             }
         }
@@ -198,24 +212,7 @@ impl Draft {
             Error::OUT_OF_REACH => Error(libc::EROFS),
             error => error,
         });
-        if let Err(error) = outcome {
-            self.outlast_guards(work);
-            self.desk.stats.count_failed_save(error);
-            // A stream is tried again every few seconds.
-            if work.last_failure != Some(error) {
-                tracing::warn!(path = self.path(), %error, "a save failed");
-            }
-        }
-        (work.last_failure, work.tried_at) = (outcome.err(), Some(Instant::now()));
-        if let Err(error) = outcome
-            && work.failure.is_none()
-            && self.is_stream()
-            && !self.is_pending(work)
-        {
-            self.fail(work, error);
-        }
-        self.keep_pending(work).await;
-        self.finish_if_left(work).await;
+        self.after_save(work, outcome).await;
         outcome
     }
 
@@ -223,7 +220,11 @@ impl Draft {
         self.note_ahead(work).await;
         self.settle(work).await?;
         work.require_sound()?;
-        work.refused_write.map_or(Ok(()), |write| Err(write.error))?;
+        work.fate.refused_write().map_or(Ok(()), |write| Err(write.error))?;
+        if work.fate.last_failure() == Some(LINKED) {
+            // Its bytes are not sent again in vain.
+            self.require_unlinked().await?;
+        }
         Box::pin(self.follow_route(work)).await?;
         let mut carrying = Carrying::default();
         loop {
@@ -246,7 +247,8 @@ impl Draft {
                 let is_dated = outline.describe(sending.writer.set_path(&place)?, onto);
                 let fence = self.desk.locks.fence(outline.stat.inode(), &mut sending.writer);
                 outline.being_saved = outline.unsaved.take();
-                (Attempt { place, onto, from, size: outline.stat.size, is_dated }, fence)
+                let (id, size) = (sending.writer.id(), outline.stat.size);
+                (Attempt { place, onto, id, from, size, is_dated }, fence)
             };
             let saving = self.send_noted(work, &mut sending.writer, &attempt);
             let error = match future::ready(ready).and_then(|()| saving).await {
@@ -286,8 +288,8 @@ impl Draft {
                     if fence.is_some_and(|it| it.is_lifted()) => {}
                 ClientError::FsError(FsError::LeaseLost, _)
                     if onto.appends() && self.spare_for_bystander(work) => {}
-                ClientError::FsError(FsError::Linked, _) if onto.appends() && self.is_log() => {
-                    Box::pin(self.set_lines_aside(work)).await;
+                ClientError::FsError(FsError::Linked, _) => {
+                    self.outline.lock().stat.is_linked = true;
                     return Err(error.into());
                 }
                 ClientError::FsError(FsError::Outdated, _) if may_overwrite_claim => {
@@ -332,7 +334,7 @@ impl Draft {
         if work.unsettled.is_some() {
             self.note_ahead(work).await;
         }
-        if self.settle(work).await.is_err() && work.failure.is_none() {
+        if self.settle(work).await.is_err() && !work.fate.has_ended() {
             return Err(Error(libc::EROFS));
         }
         self.finish_if_left(work).await;
@@ -396,7 +398,7 @@ impl Draft {
     }
 
     fn note_saved(&self, work: &mut Work, attempt: Attempt, saved: Timed<Version>) {
-        let (Attempt { place, onto, from, size, is_dated }, Timed { time, value: version }) =
+        let (Attempt { place, onto, id, from, size, is_dated }, Timed { time, value: version }) =
             (attempt, saved);
         self.desk.stats.count_save(size - from);
         self.desk.note_saved(&place, matches!(onto, Onto::Append(_)));
@@ -434,7 +436,11 @@ impl Draft {
             (outline.pending, outline.has_pending_xattrs, outline.is_reopened) = Default::default();
             outline.opened.access_changes = None;
             if !work.body.stays_local(size) || from != 0 || version.size != size {
-                work.body.reset(Some(Base::saved(version, place, time)));
+                let base = Base::saved(version, place, time);
+                let mut ids = std::iter::once(id).chain(work.body.pinned_id());
+                ids.find(|it| it.veiled() == version.id)
+                    .inspect(|&it| base.pin(&self.desk.client, it));
+                work.body.reset(Some(base));
             }
             work.upload.restart(version.size);
             self.writers.lock().start_afresh();
@@ -445,20 +451,8 @@ impl Draft {
         self.writers.lock().file[1] = version.inode.number().0;
     }
 
-    /// Ends the draft with an error, which every later call gets.
-    pub(super) fn fail(&self, work: &mut Work, error: Error) -> Error {
-        work.failure = Some(error);
-        self.note_if_cut_short();
-        if let Some(place) = self.place()
-            && let Some(draft) = self.desk.drafts.lock().remove(&place, self)
-        {
-            self.desk.failed.lock().insert(place, draft);
-        }
-        error
-    }
-
     /// Keeps this mount from renaming what has been saved of a stream that has failed for good.
-    fn note_if_cut_short(&self) {
+    pub(super) fn note_if_cut_short(&self) {
         let Some(place) = self.place().filter(|_| self.writers.lock().rules.has_stream()) else {
             return;
         };
@@ -473,8 +467,8 @@ impl Draft {
     /// close has reported an error, since the caller of that close may have written the file anew. A stream
     /// is left to wait for the end of an outage.
     pub(super) async fn end(&self, work: &mut Work, decision: Decision) {
-        let is_in_use = decision != Decision::Wait || work.last_failure.is_some();
-        if work.last_failure.is_none() {
+        let is_in_use = decision != Decision::Wait || work.fate.last_failure().is_some();
+        if work.fate.last_failure().is_none() {
             let _ = self.act_on(decision, work).await;
         }
         if !self.is_pending(work) {
@@ -492,16 +486,15 @@ impl Draft {
 
     pub(super) async fn finish(&self, work: &mut Work, is_in_use: bool) {
         self.outline.lock().is_left = false;
-        let why = work.failure.or(work.last_failure).unwrap_or(Error::WRITER_KILLED);
+        let why = work.fate.end().or(work.fate.last_failure()).unwrap_or(Error::WRITER_KILLED);
         if self.is_dirty() && is_in_use {
             work.upload.drain_if_short(self, &mut work.body).await;
-            self.keep_unsaved(&mut work.body, self.size(), why).await;
+            self.set_aside(work, why).await;
         } else if let Some(place) = self.place().filter(|_| !self.is_dirty()) {
             let stat = self.outline.lock().stat;
             self.desk.inodes.lock().retire(self.ino, place, stat);
         }
-        // Only the end of the mount leaves anyone to be told.
-        work.failure = Some(Error(libc::ENOTCONN));
+        work.fate.note_finished();
         self.leave_table();
         work.body.reset(None);
         work.upload.restart(0);

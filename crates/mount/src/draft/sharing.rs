@@ -35,21 +35,10 @@ impl Draft {
         Ok(())
     }
 
-    /// A log may lack lines. Other output must not pass for whole, so its draft ends.
-    pub(super) async fn require_unlinked_for_write(&self, work: &mut Work) -> Result<()> {
-        self.require_unlinked().await.map_err(|error| {
-            let is_stream = self.writers.lock().rules.has_stream();
-            if is_stream && !self.is_log() { self.fail(work, error) } else { error }
-        })
-    }
-
-    /// A link has overtaken a log's unsaved lines. They become an unfinished version, and the log goes on without them
-    /// once it has one name again.
-    pub(super) async fn set_lines_aside(&self, work: &mut Work) {
-        if self.move_to_newest(work, true).await.is_ok() && !self.is_dirty() {
-            self.readers.lock().settle(false);
-            self.outline.lock().is_overtaken = true;
-        }
+    /// This mount has moved a linked file's name `from` one place `to` another.
+    pub fn note_moved_link(&self, from: &Place, to: &Place) {
+        let names = &mut self.outline.lock().linked_to;
+        names.iter_mut().filter(|it| *it == from).for_each(|it| it.clone_from(to));
     }
 
     /// Like a write at its end of that `range` of an original, but the bytes stay in the cluster and the save shares them.
@@ -67,22 +56,20 @@ impl Draft {
             ..range.end.min(version.size).min(range.start.saturating_add(i32::MAX as u64));
         let mut work = self.work.lock().await;
         work.require_sound()?;
-        self.require_unlinked_for_write(&mut work).await?;
         let is_shareable = file.records().next().is_some()
             && !is_veiled(file)
             && may_read(self.outline.lock().client.user(), file.access);
         let goes_on = range.start == self.size()
             && (range.start == 0 || work.body.original() == Some(version));
-        let is_untroubled =
-            work.unsettled.is_none() && work.last_failure.is_none() && work.refused_write.is_none();
+        let is_untroubled = work.unsettled.is_none()
+            && work.fate.last_failure().is_none()
+            && work.fate.refused_write().is_none();
         let may_share =
             is_shareable && goes_on && is_untroubled && !range.is_empty() && !self.is_log();
         let target = self.place().filter(|_| may_share).ok_or(Error::COPY_BY_HAND)?;
         // A write knows what to do in an outage.
         self.desk.forecast.require_primary(target.dir).await.map_err(|_| Error::COPY_BY_HAND)?;
-        self.guard_write(&mut work, thread).await?;
-        let admitted = self.writers.lock().written_by(thread, handle);
-        require_seen(thread).and(admitted).map_err(|error| self.fail(&mut work, error))?;
+        self.admit_write(&mut work, thread, handle).await?;
         self.foresee_copy(&mut work, target.dir, range.end).await?;
         if range.start == 0 {
             work.body.begin_copy(Base::found(version, place, found));
@@ -102,36 +89,39 @@ impl Frozen<'_> {
         if self.is_of(file) {
             self.draft.note_changed_at(time);
             let mut outline = self.draft.outline.lock();
-            (outline.stat.is_linked, outline.linked_to) = (true, Some(to.clone()));
+            outline.stat.is_linked = true;
+            outline.linked_to.retain(|it| it != to);
+            outline.linked_to.push(to.clone());
         }
     }
 
-    /// Its name has been taken from the `file`. A link and an unlink are a rename, so it goes on under the name that this
-    /// mount has linked it to. If it is linked to others, which are not known here, its writes go on failing.
-    pub(super) async fn outlives_name(&mut self, file: Option<InodeNumber>) -> bool {
-        let (draft, is_its_own) = (self.draft, self.is_of(file));
-        let other = {
-            let mut outline = draft.outline.lock();
-            if !is_its_own || !outline.stat.is_linked {
-                return false;
+    /// Its name has been taken from its file, which has others. A link and an unlink are a rename, so it goes on under the
+    /// last name that this mount has linked it to. If it has only others, which are not known here, its writes go on failing.
+    pub(super) async fn outlives_name(&mut self) -> bool {
+        let draft = self.draft;
+        draft.outline.lock().stat.is_linked = true;
+        let names = draft.outline.lock().linked_to.clone();
+        for place in names.into_iter().rev() {
+            if let Ok(Some(found)) = draft.look_up(&place).await
+                && let Entry::File(entry) = &found.value.entry
+                && self.is_of(Some(entry.inode().number()))
+            {
+                draft.move_to(&place);
+                if !draft.is_dirty() {
+                    draft.outline.lock().move_to(stat_of_found(&found), entry);
+                    self.work.upload.restart(entry.size());
+                    self.work.body.reset(Some(Base::found(entry.version(), place, found.clone())));
+                }
+                return true;
             }
-            outline.linked_to.take()
-        };
-        if draft.is_dirty() {
-            // Without this its changes would vanish in silence, though the file lives on.
-            draft.fail(&mut self.work, FsError::Linked.into());
-        } else if let Some(place) = other
-            && let Ok(Some(found)) = draft.look_up(&place).await
-            && let Entry::File(entry) = &found.value.entry
-            && Some(entry.inode().number()) == file
-        {
-            draft.move_to(&place);
-            draft.outline.lock().move_to(stat_of_found(&found), entry);
-            self.work.upload.restart(entry.size());
-            self.work.body.reset(Some(Base::found(entry.version(), place, found.clone())));
-        } else {
+        }
+        if !draft.is_dirty() {
             return false;
         }
+        // Without this its changes would vanish in silence, though the file lives on.
+        draft.fail(&mut self.work, FsError::Linked.into());
+        draft.keep_pending(&mut self.work).await;
+        draft.finish_if_left(&mut self.work).await;
         true
     }
 }

@@ -43,6 +43,8 @@ pub struct Desk {
     pub(super) failed: Mutex<Drafts>,
     /// Those that have been mapped, so that an unlock or a rename need not go through all.
     pub(super) mapped: Mutex<HashMap<Ino, Weak<Draft>>>,
+    /// Those that are still open, and whose name this mount has taken.
+    pub(super) nameless: Mutex<Vec<Weak<Draft>>>,
     outdated: Mutex<HashMap<Place, Outdated>>,
     pub prefixes: Prefixes,
     pub inodes: Mutex<Inodes>,
@@ -99,6 +101,7 @@ impl Desk {
             drafts: Mutex::default(),
             failed: Mutex::default(),
             mapped: Mutex::default(),
+            nameless: Mutex::default(),
             outdated: Mutex::default(),
             inodes: Mutex::new(Inodes::new(changes.clone())),
             changes,
@@ -258,6 +261,12 @@ impl Desk {
             .retain(|_, it| it.since.elapsed() < KEEP_FOR || (it.loss == Loss::Output && has_room));
         drop(outdated);
         self.mapped.lock().retain(|_, it| it.strong_count() > 0);
+        self.nameless.lock().retain(|it| it.strong_count() > 0);
+        let mut only_read = self.failed.lock().all();
+        only_read.extend(self.nameless.lock().iter().filter_map(Weak::upgrade));
+        for draft in only_read {
+            self.runtime.spawn(draft.find_base());
+        }
         let (drafts, client) = (self.drafts.lock().all(), self.client.clone());
         if !drafts.is_empty() {
             self.runtime.spawn(async move { client.refresh_date().await });
@@ -284,7 +293,11 @@ impl Desk {
     pub async fn shut_down(&self) {
         let end = async |draft: Arc<Draft>| {
             let mut work = draft.work.lock().await;
-            work.last_failure = (!draft.is_stream()).then_some(Error(libc::ENOTCONN));
+            work.fate.note_save(if draft.is_stream() {
+                Ok(())
+            } else {
+                Err(Error(libc::ENOTCONN))
+            });
             draft.end(&mut work, Decision::Save).await;
             if draft.outline.lock().is_left {
                 if let Some(left) = work.body.spool.leave() {

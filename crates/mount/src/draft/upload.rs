@@ -323,7 +323,10 @@ impl Draft {
     /// those of which the spool has no copy are stored anew in good time.
     pub async fn tend_upload(self: Arc<Draft>) {
         let Ok(_alone) = self.tending.try_lock() else { return };
-        let Work { upload, body, failure: None, .. } = &mut *self.work.lock().await else { return };
+        let Work { upload, body, fate, .. } = &mut *self.work.lock().await;
+        if fate.has_ended() {
+            return;
+        }
         body.spool.settle_copies(0).await;
         let client = &self.desk.client;
         let is_old = |born: Time| client.now().since(born) >= client.map().care.abandon_after / 2;

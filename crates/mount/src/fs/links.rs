@@ -65,11 +65,10 @@ impl Linking<'_> {
         fs.find_made(caller, to, Timed { time, value: () }).await
     }
 
-    /// Whether the rename at `time` has left the name `from`, as one between two names of a file does.
-    pub(super) async fn has_stayed(self, from: &Place, time: Time) -> bool {
+    /// Whether the rename at `time` has left the name `from`, as one between two names of a file does. If drafts depend
+    /// on that, it does not go by the lookups before the rename, which may not have shown a link.
+    pub(super) async fn has_stayed(self, from: &Place, time: Time, has_drafts: bool) -> bool {
         let is_linked = self.0.desk.inodes.lock().at(from).is_some_and(|it| it.stat.is_linked);
-        let has_drafts =
-            self.0.desk.drafts.lock().at(from).iter().any(|it| it.attributes().stat.is_linked);
         (is_linked || has_drafts) && self.0.client.at(time).lookup(from).await.is_ok()
     }
 

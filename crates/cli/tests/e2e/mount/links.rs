@@ -128,3 +128,30 @@ fn copies_store_no_bytes_and_can_be_changed_apart() {
         tidewater("check", "--contents")
         "#);
 }
+
+#[test]
+fn each_writer_hears_of_the_lines_that_a_link_has_cost_it() {
+    Machine::new().python(
+        r#"
+        write("a/log", b"0")
+        first, second = Process(), Process()
+        for writer in first, second:
+            writer("fd = os.open('a/log', os.O_WRONLY | os.O_APPEND)")
+        # A periodic save may come before the link.
+        while True:
+            saved = read("b/log")
+            first("os.write(fd, b'1')"), second("os.write(fd, b'2')"), os.link("b/log", "b/backup")
+            if read("b/log") == saved:
+                break
+            os.unlink("b/backup"), first("os.fsync(fd)")
+        os.link("a/log", "a/third"), os.unlink("a/third")
+        with raises(errno.EPERM): first("os.fsync(fd)")
+        os.unlink("b/backup")
+        with raises(errno.EPERM): second("os.close(fd)")
+        first("os.write(fd, b'3'), os.close(fd)")
+        assert read("b/log") == saved + b"3"
+        kept = [os.environ["TIDEWATER"], "cat", "--unfinished", "/log"]
+        eventually(lambda: subprocess.run(kept, capture_output=True).stdout == saved + b"12")
+        "#,
+    );
+}
