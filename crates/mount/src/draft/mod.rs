@@ -3,7 +3,7 @@
 //! A draft has a kernel inode of its own, whose reads and writes bypass the page cache, so no reader of a saved version ever
 //! sees it. Only its writers and their descendants find it by name.
 //!
-//! `outline` is what is known of it and `body` its bytes, of which `spool` and `held` keep those that are local, and `backing` finds the others.
+//! `outline` is what is known of it and `body` its bytes, of which `spool` and `held` keep those that are local, `sums` checks them, and `backing` finds the others.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
 //! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `prefixes` keeps a part of one from being published.
 //! `mapping` takes the pages of its shared mappings. `fate` is what errors do to it, and `foresight` fails the writes that could not be saved. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved.
@@ -30,6 +30,7 @@ mod route;
 mod save;
 mod sharing;
 mod spool;
+mod sums;
 mod table;
 mod unfinished;
 mod upload;

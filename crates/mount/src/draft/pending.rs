@@ -13,13 +13,14 @@ use serde::{Deserialize, Serialize};
 use tidewater_client::{Change, DirId, Name, Opened, Timed, User, Version, Writer, Xattrs};
 use tidewater_protocol::codec::{Added, Required};
 use tidewater_protocol::write::Mutate;
-use tidewater_protocol::{Access, ClusterId, codec};
+use tidewater_protocol::{Access, ClusterId};
 
 use super::backing::Lacking;
 use super::outline::Unsaved;
 use super::route::Route;
 use super::save::{Attempt, Unsettled};
 use super::spool::{Outlives, Spool};
+use super::sums::{Sums, unseal};
 use super::{Base, Desk, Draft, Origin, Outline, Work};
 use crate::caller::Caller;
 use crate::error::Error;
@@ -62,17 +63,17 @@ struct Note {
 
 impl Note {
     /// Fails with the reason, unless this release can read it and a spool of `len` bytes has all that it names.
-    fn read(bytes: &[u8], len: u64) -> Result<Note, String> {
+    fn read(bytes: &[u8], len: u64) -> Result<(Note, Option<Sums>), String> {
         // A note begins with its format, which is one byte so far.
         if let Some(format) = bytes.first().filter(|&&it| u32::from(it) != FORMAT) {
             return Err(format!("its note has format {format}"));
         }
-        let is_whole = |Note { spooled, lacking, .. }: &Note| {
+        let is_whole = |(Note { spooled, lacking, .. }, _): &(Note, _)| {
             lacking.fits(spooled)
                 && spooled.end.checked_sub(spooled.start).is_some_and(|it| it <= len)
         };
-        match codec::decode(bytes).ok().filter(is_whole) {
-            Some(note) if note.refused.is_empty() => Ok(note),
+        match unseal(bytes).filter(is_whole) {
+            Some(note) if note.0.refused.is_empty() => Ok(note),
             Some(_) => {
                 Err("it has refused lines, which the release that left it must take out".into())
             }
@@ -86,8 +87,8 @@ impl Draft {
     pub(super) async fn keep_pending(&self, work: &mut Work) {
         let kept = match self.place().filter(|_| self.is_pending(work)) {
             Some(place) => {
-                let note = codec::encode(&self.note(work, place));
-                work.body.spool.keep_note(note, Outlives::APowerCut).await
+                let note = self.note(work, place);
+                work.body.spool.keep_note(&note, Outlives::APowerCut).await
             }
             None => work.body.spool.drop_note().await,
         };
@@ -142,7 +143,7 @@ impl Draft {
     }
 
     async fn try_to_note(&self, work: &mut Work, note: Note) -> bool {
-        let kept = work.body.spool.keep_note(codec::encode(&note), Outlives::TheMount).await;
+        let kept = work.body.spool.keep_note(&note, Outlives::TheMount).await;
         if let Err(error) = &kept {
             tracing::debug!(path = self.path(), %error, "a log would not outlive the mount");
         }
@@ -223,7 +224,7 @@ impl Desk {
     pub async fn take_up_logs(self: &Arc<Desk>) {
         let identity = self.identity();
         let read = move |note: &[u8], len: u64| {
-            Note::read(note, len).map(|note| (note.left_by == identity).then_some(note))
+            Note::read(note, len).map(|note| (note.0.left_by == identity).then_some(note))
         };
         for (note, spool) in self.room.take_left(read).await {
             self.take_up(note, spool).await;

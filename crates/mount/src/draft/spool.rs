@@ -28,6 +28,7 @@ use tidewater_net::Task;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::held::{Held, common, range_of, within};
+use super::sums::{Sums, seal};
 use super::waiting::{Waiting, note_of};
 
 /// Copying fewer bytes than this takes less time than handing the work to another thread.
@@ -129,7 +130,7 @@ impl Room {
     /// length. A living mount has its own locked. One that cannot be read is reported once, and stays for a mount that can.
     pub async fn take_left<T: Send + 'static>(
         self: &Arc<Room>,
-        read: impl Fn(&[u8], u64) -> Result<Option<T>, String> + Send + 'static,
+        read: impl Fn(&[u8], u64) -> Result<Option<(T, Option<Sums>)>, String> + Send + 'static,
     ) -> Vec<(T, Spool)> {
         let room = self.clone();
         let take = move |path: PathBuf| {
@@ -153,10 +154,13 @@ impl Room {
                     tracing::warn!(%kept, why, "a mount has left a log that this one cannot save");
                 }
             };
-            let value = read(&note, len).inspect_err(report).ok()??;
+            let (value, sums) = read(&note, len).inspect_err(report).ok()??;
             let name =
                 Name { path, outlives: Some(Outlives::APowerCut), note: Vec::new(), is_left: true };
-            Some((value, Spool { name: Some(name), ..Spool::of_file(room.clone(), file, len) }))
+            Some((
+                value,
+                Spool { name: Some(name), ..Spool::of_file(room.clone(), file, len, sums) },
+            ))
         };
         let directory = self.directory.clone();
         let entries = move || directory.read_dir().into_iter().flatten().flatten();
@@ -178,9 +182,11 @@ pub struct Spool {
     held: Held,
     /// What the file has. Nothing is both here and held.
     filed: RangeSet<u64>,
+    /// They cover all of that.
+    sums: Sums,
     spare: RangeSet<u64>,
     /// Spare bytes on their way from memory to the file, oldest first. Until then the spool lacks them.
-    copies: VecDeque<(RangeSet<u64>, Task<io::Result<()>>)>,
+    copies: VecDeque<(RangeSet<u64>, Task<io::Result<Sums>>)>,
     is_idle: bool,
     /// Whether it has given up spare bytes that its note still counts on.
     awaits_note: bool,
@@ -271,6 +277,15 @@ pub fn write_note(path: &Path, bytes: &File, note: &[u8], outlives: Outlives) ->
     File::open(directory)?.sync_all()
 }
 
+fn write_all<'a>(file: &File, parts: impl Iterator<Item = (u64, &'a Bytes)>) -> io::Result<Sums> {
+    let mut sums = Sums::default();
+    for (offset, bytes) in parts {
+        sums.add(offset, bytes);
+        file.write_all_at(bytes, offset)?;
+    }
+    Ok(sums)
+}
+
 /// Gives a name to a file that was made without one.
 fn link(file: &File, path: &Path) -> io::Result<()> {
     let open = format!("/proc/self/fd/{}", file.as_raw_fd());
@@ -280,12 +295,25 @@ fn link(file: &File, path: &Path) -> io::Result<()> {
 impl Spool {
     pub fn new(room: Arc<Room>) -> Spool {
         let (len, held, filed, spare, copies, is_idle, name, file) = Default::default();
-        Spool { room, len, held, filed, spare, copies, is_idle, awaits_note: false, name, file }
+        Spool {
+            room,
+            len,
+            held,
+            filed,
+            sums: Sums::default(),
+            spare,
+            copies,
+            is_idle,
+            awaits_note: false,
+            name,
+            file,
+        }
     }
 
-    pub fn of_file(room: Arc<Room>, file: File, len: u64) -> Spool {
-        let filed = (len > 0).then_some(0..len).into_iter().collect();
-        Spool { file: Some(file.into()), len, filed, ..Spool::new(room) }
+    pub fn of_file(room: Arc<Room>, file: File, len: u64, sums: Option<Sums>) -> Spool {
+        let sums = sums.unwrap_or_else(|| Sums::unknown(len));
+        let filed = sums.pieces(0..u64::MAX).map(|it| it.range).collect();
+        Spool { file: Some(file.into()), len, filed, sums, ..Spool::new(room) }
     }
 
     /// Bytes that a user is writing come before those of the same user's unsaved files.
@@ -327,17 +355,32 @@ impl Spool {
         self.held.patch(offset, &bytes);
         for gap in rest {
             let (at, part) = (gap.start, bytes.slice(within(offset, &gap)));
+            self.split_sums(&gap).await;
             if let Some(memory) = self.memory_for(&gap, patience).await {
                 self.held.push(at, part, memory);
+                self.sums.remove(gap.clone());
                 self.filed.remove(gap);
             } else {
-                let file = self.file()?;
-                self.room.run(part.len(), move || file.write_all_at(&part, at)).await?;
+                let (file, bytes) = (self.file()?, part.clone());
+                self.room.run(part.len(), move || file.write_all_at(&bytes, at)).await?;
+                self.sums.remove(gap.clone());
+                self.sums.add(at, &part);
                 self.filed.insert(gap);
             }
         }
         (self.len, self.is_idle) = (self.len.max(range.end), false);
         Ok(())
+    }
+
+    /// Comes before `range` changes in the file, so that no checksum covers bytes both in it and beside it.
+    async fn split_sums(&mut self, range: &Range<u64>) {
+        for offset in [range.start, range.end] {
+            let across = self.sums.pieces(offset..offset).next();
+            if let Some((piece, file)) = across.zip(self.file.clone()) {
+                let halves = self.room.run(piece.len(), move || piece.split(&file, offset)).await;
+                halves.into_iter().for_each(|it| self.sums.insert(it));
+            }
+        }
     }
 
     async fn memory_for(
@@ -361,6 +404,10 @@ impl Spool {
         tokio::time::timeout(patience, streaming.acquire_many_owned(cost)).await.ok()?.ok()
     }
 
+    pub fn sums(&self) -> &Sums {
+        &self.sums
+    }
+
     /// The ranges that it has.
     pub fn ranges(&self) -> RangeSet<u64> {
         let held = self.held.parts(0..self.len).map(|(at, part)| range_of(at, &part));
@@ -370,13 +417,24 @@ impl Spool {
     /// What it has of `range`, in order, each part with its offset.
     pub async fn read(&self, range: Range<u64>) -> io::Result<Vec<(u64, Bytes)>> {
         let mut parts: Vec<_> = self.held.parts(range.clone()).collect();
-        for Range { start, end } in self.filed.overlapping(&range).map(|it| common(it, &range)) {
-            let (file, len) = (self.file.clone().expect("it has bytes"), (end - start) as usize);
-            let read = move || {
-                let mut bytes = vec![0; len];
-                file.read_exact_at(&mut bytes, start).map(|()| (start, bytes.into()))
-            };
-            parts.push(self.room.run(len, read).await?);
+        for filed in self.filed.overlapping(&range).map(|it| common(it, &range)) {
+            let pieces: Vec<_> = self.sums.pieces(filed.clone()).collect();
+            let (file, len) =
+                (self.file.clone().expect("it has bytes"), (filed.end - filed.start) as usize);
+            let read =
+                move || Vec::from_iter(pieces.into_iter().map(|it| (it.read(&file), it.range)));
+            for (bytes, piece) in self.room.run(len, read).await {
+                let part = common(&piece, &filed);
+                match bytes {
+                    Ok(bytes) => parts.push((part.start, bytes.slice(within(piece.start, &part)))),
+                    // The cluster has those too.
+                    Err(_) if self.spare.gaps(&part).next().is_none() => {}
+                    Err(error) => {
+                        tracing::warn!(%error, "the spool has lost bytes that were written to it");
+                        return Err(error);
+                    }
+                }
+            }
         }
         parts.sort_by_key(|(at, _)| *at);
         Ok(parts)
@@ -384,12 +442,14 @@ impl Spool {
 
     pub async fn resize(&mut self, size: u64) -> io::Result<()> {
         self.settle_copies(0).await;
+        self.split_sums(&(size..size)).await;
         if size > self.len || self.file.is_some() {
             let file = self.file()?;
             self.room.env.blocking(move || file.set_len(size)).await?;
         }
         self.len = size;
         self.held.truncate(size);
+        self.sums.remove(size..u64::MAX);
         self.forget(size..u64::MAX);
         Ok(())
     }
@@ -416,9 +476,7 @@ impl Spool {
         self.settle_copies(MAX_COPIES - 1).await;
         if let Ok(file) = self.file() {
             let ranges = pieces.iter().map(|(at, it)| range_of(*at, &it.bytes)).collect();
-            let copy = move || {
-                pieces.into_iter().try_for_each(|(at, it)| file.write_all_at(&it.bytes, at))
-            };
+            let copy = move || write_all(&file, pieces.iter().map(|(at, it)| (*at, &it.bytes)));
             self.copies.push_back((ranges, self.room.env.blocking(copy)));
         }
     }
@@ -428,7 +486,10 @@ impl Spool {
         while self.copies.len() > left {
             let copied = (&mut self.copies[0].1).await;
             let ranges = self.copies.pop_front().map(|(ranges, _)| ranges);
-            self.filed.extend(ranges.filter(|_| copied.is_ok()).into_iter().flatten());
+            if let Ok(sums) = copied {
+                self.sums.merge(sums);
+                self.filed.extend(ranges.into_iter().flatten());
+            }
         }
     }
 
@@ -438,7 +499,11 @@ impl Spool {
         self.settle_copies(0).await;
         let ranges: Vec<_> = self.spare.intersection(&self.filed).collect();
         self.awaits_note |= !ranges.is_empty();
-        ranges.into_iter().for_each(|range| self.filed.remove(range));
+        for range in ranges {
+            self.split_sums(&range).await;
+            self.sums.remove(range.clone());
+            self.filed.remove(range);
+        }
         if self.note_outlives().is_none() {
             self.punch_holes().await;
         }
@@ -482,10 +547,10 @@ impl Spool {
         let is_short = self.ranges().last().map_or(0, |it| it.end) < len;
         let bytes = parts.iter().map(|(_, part)| part.len()).sum();
         let write = move || {
-            parts.iter().try_for_each(|(at, part)| file.write_all_at(part, *at))?;
-            if is_short { file.set_len(len) } else { Ok(()) }
+            let sums = write_all(&file, parts.iter().map(|(at, part)| (*at, part)))?;
+            if is_short { file.set_len(len).map(|()| sums) } else { Ok(sums) }
         };
-        self.room.run(bytes, write).await?;
+        self.sums.merge(self.room.run(bytes, write).await?);
         (self.filed, self.held) = (self.ranges(), Held::default());
         Ok(())
     }
@@ -510,9 +575,14 @@ impl Spool {
 
     /// Has the bytes outlive this process at least, along with `note`. It replaces the last note atomically, and
     /// outlives all that that would have.
-    pub async fn keep_note(&mut self, note: Vec<u8>, outlives: Outlives) -> io::Result<()> {
+    pub async fn keep_note(
+        &mut self,
+        note: &(impl serde::Serialize + Sync),
+        outlives: Outlives,
+    ) -> io::Result<()> {
         let file = self.file()?;
         self.spill(file.clone()).await?;
+        let note = seal(note, &self.sums);
         if self.name.is_none() {
             file.try_lock()?;
             let path = self.link(&file, PENDING_PREFIX)?;

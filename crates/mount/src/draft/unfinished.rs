@@ -18,11 +18,12 @@ use tidewater_protocol::codec::Required;
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::unfinished::has_room_for;
 use tidewater_protocol::volume::Health;
-use tidewater_protocol::{Access, ClusterId, Entry, GroupId, MAX_INLINE_BYTES, codec};
+use tidewater_protocol::{Access, ClusterId, Entry, GroupId, MAX_INLINE_BYTES};
 
 use super::backing::Lacking;
 use super::body::{Base, Body, PIECE_BYTES, may_read};
 use super::spool::Spool;
+use super::sums::{Sums, unseal};
 use super::waiting::{Setback, Ticket};
 use super::{Desk, Draft};
 use crate::error::{Error, Result};
@@ -145,9 +146,10 @@ impl Desk {
     pub async fn take_up_unfinished(self: &Arc<Desk>) {
         let identity = self.identity();
         let read = move |bytes: &[u8]| match bytes.first() {
-            Some(&FORMAT) => match codec::decode::<Note>(bytes) {
-                Ok(note) if note.lacking.fits(&note.spooled()) => {
-                    Ok((note.left_by == identity).then_some(note))
+            Some(&FORMAT) => match unseal::<Note>(bytes) {
+                Some((note, sums)) if note.lacking.fits(&note.spooled()) => {
+                    let sums = sums.unwrap_or_else(|| Sums::unknown(note.len));
+                    Ok((note.left_by == identity).then_some((note, sums)))
                 }
                 _ => Err("its note is damaged"),
             },
@@ -172,9 +174,12 @@ impl Desk {
             // If it is gone, another mount has sent it, or it was evicted.
             let file = waiting.begin_upload(&ticket).map_err(Setback::before_upload)?;
             let Some(file) = file else { return Ok(()) };
-            self.store(note, Spool::of_file(self.room.clone(), file, note.len))
-                .await
-                .map_err(Setback::in_upload)
+            self.store(
+                note,
+                Spool::of_file(self.room.clone(), file, note.len, Some(Sums::clone(&ticket.sums))),
+            )
+            .await
+            .map_err(Setback::in_upload)
         };
         let outcome = attempt.await;
         waiting.finish(ticket, outcome).await;
@@ -239,6 +244,7 @@ impl Desk {
 
 /// Stores the bytes `from` that offset on. It returns false if the saved ones at the start are gone, or closed to the
 /// writer. Any others that the cluster no longer gives are stored as zeros, so that the rest keep their offsets.
+/// If the spool has lost any, the version ends before those.
 async fn upload(client: &Client, note: &Note, body: &Body, from: u64) -> Result<bool> {
     let (dir, name) = &note.place;
     let mut writer =
@@ -246,7 +252,20 @@ async fn upload(client: &Client, note: &Note, body: &Body, from: u64) -> Result<
     writer.set_mode(note.mode).set_opened(note.opened);
     let (size, mut lost) = (note.spooled().end, RangeSet::new());
     for offset in (from..size).step_by(PIECE_BYTES as usize) {
-        let fetch = body.begin_read(offset, PIECE_BYTES.min(size - offset)).await?;
+        let fetch = match body.begin_read(offset, PIECE_BYTES.min(size - offset)).await {
+            Err(Error(libc::EIO)) => {
+                tracing::warn!(
+                    path = note.path,
+                    offset,
+                    "an unfinished version is damaged in the spool from an offset on"
+                );
+                if offset == from {
+                    return Ok(true);
+                }
+                break;
+            }
+            fetch => fetch?,
+        };
         let stretches = fetch.salvage(|range| lost.insert(range)).await?;
         if lost.first().is_some_and(|it| it.start < body.kept) {
             return Ok(false);

@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_client::{DirId, Env, Name};
-use tidewater_protocol::codec;
 use tidewater_protocol::unfinished::MAX_PER_NAME;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::spool::{KEPT_PREFIX, Outlives, Spool, open_own, read_note, write_note};
+use super::sums::{Sums, seal};
 use super::unfinished::Note;
 use crate::error::Error;
 
@@ -69,6 +69,7 @@ enum Stage {
 pub struct Ticket {
     bytes: PathBuf,
     pub note: Arc<Note>,
+    pub sums: Arc<Sums>,
 }
 
 /// Why an attempt to send one has failed.
@@ -104,7 +105,7 @@ impl Ticket {
 
     fn write_note(&self, outlives: Outlives) -> io::Result<()> {
         let bytes = File::open(&self.bytes)?;
-        write_note(&self.note_path(), &bytes, &codec::encode(&*self.note), outlives)
+        write_note(&self.note_path(), &bytes, &seal(&*self.note, &self.sums), outlives)
     }
 
     /// The bytes go first, since without a note they would stay for an hour.
@@ -134,7 +135,7 @@ impl Waiting {
 
     /// Has the bytes of `spool` wait, and outlive this process.
     pub async fn add(&self, spool: &mut Spool, note: Arc<Note>) -> io::Result<()> {
-        let ticket = Ticket { bytes: spool.keep().await?, note };
+        let ticket = Ticket { bytes: spool.keep().await?, note, sums: spool.sums().clone().into() };
         let noted = move || match ticket.write_note(Outlives::TheMount) {
             Ok(()) => Ok(ticket),
             Err(error) => {
@@ -166,7 +167,7 @@ impl Waiting {
     /// Adds those that other mounts have left, if `read` makes something of their notes.
     pub async fn take_up(
         &self,
-        read: impl Fn(&[u8]) -> Result<Option<Note>, &'static str> + Send + 'static,
+        read: impl Fn(&[u8]) -> Result<Option<(Note, Sums)>, &'static str> + Send + 'static,
     ) {
         let mut known = self.passed_over.lock().clone();
         known.extend(self.entries.lock().iter().map(|it| it.ticket.bytes.clone()));
@@ -191,7 +192,9 @@ impl Waiting {
         };
         for (bytes, note) in self.env.blocking(scan).await {
             match note {
-                Some(note) => self.insert(Ticket { bytes, note: note.into() }),
+                Some((note, sums)) => {
+                    self.insert(Ticket { bytes, note: note.into(), sums: sums.into() })
+                }
                 None => _ = self.passed_over.lock().insert(bytes),
             }
         }
