@@ -418,9 +418,22 @@ impl Rules {
             && !self.writers.values().any(Writer::has_changes)
     }
 
-    /// Whether the kernel may have changes that the mount has not been given.
+    /// Whether any open file could have a shared mapping that can write.
+    pub fn is_mappable(&self) -> bool {
+        self.opens.values().any(|it| it.mode == libc::O_RDWR)
+    }
+
+    /// Whether one is known to have had such a mapping.
     pub fn is_mapped(&self) -> bool {
         self.opens.values().any(|it| it.is_mapped)
+    }
+
+    pub fn mappable_handles(&self) -> Vec<Handle> {
+        self.opens
+            .iter()
+            .filter(|(_, it)| it.mode == libc::O_RDWR)
+            .map(|(&handle, _)| handle)
+            .collect()
     }
 
     /// The processes that answer for what is written through mappings.

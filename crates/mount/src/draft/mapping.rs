@@ -15,6 +15,7 @@ use crate::error::Result;
 use crate::fs::Handle;
 use crate::locks::Guards;
 use crate::procfs::Pid;
+use crate::steps::{Steps, are_current};
 
 impl Draft {
     /// See [`Rules::is_mapped`](crate::close::Rules::is_mapped).
@@ -22,8 +23,21 @@ impl Draft {
         self.writers.lock().rules.is_mapped()
     }
 
-    pub fn note_mapped(self: &Arc<Draft>, handle: Handle) {
+    /// Whether the kernel may have changes that the mount has not been given. A page that is cached, through whichever
+    /// open file, can be changed with no request.
+    pub fn may_have_changed_pages(&self) -> bool {
+        let is_cached = self.is_cached();
+        let rules = &self.writers.lock().rules;
+        rules.is_mapped() || (is_cached && rules.is_mappable())
+    }
+
+    /// Comes before the kernel caches one of its pages.
+    pub fn note_paging(self: &Arc<Draft>) {
         self.desk.mapped.lock().insert(self.ino, Arc::downgrade(self));
+    }
+
+    pub fn note_mapped(self: &Arc<Draft>, handle: Handle) {
+        self.note_paging();
         self.writers.lock().rules.mapped(handle);
     }
 
@@ -31,6 +45,10 @@ impl Draft {
     pub async fn is_mapped_by(&self, thread: Pid) -> Option<bool> {
         let file = self.writers.lock().file;
         self.desk.processes.maps_to_write(thread, file).await
+    }
+
+    pub fn mappable_handles(&self) -> Vec<Handle> {
+        self.writers.lock().rules.mappable_handles()
     }
 
     pub fn listed_file(&self) -> Option<Inode> {
@@ -57,11 +75,11 @@ impl Draft {
     }
 
     /// Takes pages that the `kernel` writes back. It does so in a cut too, so that a later `msync` can save them.
-    /// If the open file is not `admitted` to write, they end the draft.
+    /// So all that can refuse them is left to the save, such as the lookups of the open that are `unchecked`.
     pub async fn write_back(
         self: &Arc<Draft>,
         kernel: &Caller,
-        (handle, admitted): (Handle, Result<()>),
+        (handle, unchecked): (Handle, &Steps),
         offset: u64,
         bytes: Bytes,
     ) -> Result<()> {
@@ -71,7 +89,11 @@ impl Draft {
         let killed: Vec<_> = mappers.iter().filter(|&&it| processes.is_being_killed(it)).collect();
         let work = &mut *self.work.lock().await;
         work.require_sound()?;
-        let admitted = admitted.and(self.require_unlinked().await);
+        if !are_current(unchecked) {
+            work.unchecked.insert(handle, unchecked.clone());
+        }
+        // Without a name it has no save that could fail.
+        let admitted = if self.place().is_none() { self.require_unlinked().await } else { Ok(()) };
         if !self.is_dirty() {
             work.guards = Guards::default();
         }

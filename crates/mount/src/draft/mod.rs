@@ -36,6 +36,7 @@ mod unfinished;
 mod upload;
 mod waiting;
 
+use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -67,6 +68,7 @@ use crate::fs::Handle;
 use crate::inodes::{Ino, Place, number_of};
 use crate::locks::Guards;
 use crate::procfs::{Pid, Thread};
+use crate::steps::Steps;
 
 pub struct Draft {
     pub ino: Ino,
@@ -96,6 +98,8 @@ struct Work {
     unsettled: Option<Unsettled>,
     undo: Option<Undo>,
     guards: Guards,
+    /// The lookups that the next save has to check, of opens in an outage whose mappings have changed it.
+    unchecked: BTreeMap<Handle, Steps>,
     fate: Fate,
     /// The path of its open, if an earlier mount has left that unconfirmed.
     route: Option<Route>,
@@ -179,6 +183,7 @@ impl Draft {
             claim,
             unsettled,
             undo: None,
+            unchecked: BTreeMap::new(),
             guards: Guards::default(),
             fate,
             route: None,

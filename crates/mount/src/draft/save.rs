@@ -20,6 +20,7 @@ use crate::error::{Error, Result};
 use crate::fs::Handle;
 use crate::inodes::Place;
 use crate::procfs::{Pid, Thread};
+use crate::steps::require_current;
 
 /// A save whose outcome is unknown. It is sent again before any other, so that an append is neither lost
 /// nor made twice.
@@ -224,6 +225,11 @@ impl Draft {
         if work.fate.last_failure() == Some(LINKED) {
             // Its bytes are not sent again in vain.
             self.require_unlinked().await?;
+        }
+        let unchecked: Vec<_> = work.unchecked.values().flatten().cloned().collect();
+        match require_current(&self.desk.client, &unchecked).await {
+            Err(Error::CONFLICT) => return Err(self.fail(work, Error::CONFLICT)),
+            checked => checked.map(|()| work.unchecked.clear())?,
         }
         Box::pin(self.follow_route(work)).await?;
         let mut carrying = Carrying::default();

@@ -41,7 +41,7 @@ pub struct Desk {
     pub drafts: Mutex<Drafts>,
     /// Those that are still open but can never be saved. No name leads to them.
     pub(super) failed: Mutex<Drafts>,
-    /// Those that have been mapped, so that an unlock or a rename need not go through all.
+    /// Those of which the kernel has cached pages, so that an unlock or a rename need not go through all.
     pub(super) mapped: Mutex<HashMap<Ino, Weak<Draft>>>,
     /// Those that are still open, and whose name this mount has taken.
     pub(super) nameless: Mutex<Vec<Weak<Draft>>>,
@@ -155,8 +155,16 @@ impl Desk {
 
     pub fn mapped_drafts(&self) -> Vec<Arc<Draft>> {
         let mut drafts: Vec<_> = self.mapped.lock().values().filter_map(Weak::upgrade).collect();
-        drafts.retain(|it| it.is_mapped());
+        drafts.retain(|it| it.may_have_changed_pages());
         drafts
+    }
+
+    /// Waits for the saves that are under way for mappings which have ended.
+    pub async fn until_unmapped(&self) {
+        let drafts: Vec<_> = self.mapped.lock().values().filter_map(Weak::upgrade).collect();
+        for draft in drafts {
+            draft.unmappings.closed().await;
+        }
     }
 
     pub fn has_drafts_at(&self, place: &Place) -> bool {
@@ -254,7 +262,7 @@ impl Desk {
     }
 
     /// Begins to save each stream that has grown, and keeps the date and the saved bytes at hand for files that stay open.
-    pub fn tend_drafts(&self) {
+    pub fn tend_drafts(self: &Arc<Desk>) {
         let mut outdated = self.outdated.lock();
         let has_room = outdated.len() <= MAX_OUTDATED;
         outdated
@@ -275,7 +283,12 @@ impl Desk {
             draft.writers.lock().forget_ended();
             let tending = draft.clone().tend_upload();
             self.runtime.spawn(draft.clone().find_base().then(|()| tending));
-            self.runtime.spawn(draft.save_if_growing());
+            let desk = self.clone();
+            self.runtime.spawn(async move {
+                // A line may say that the mapped file is ready.
+                desk.until_unmapped().await;
+                draft.save_if_growing().await;
+            });
         }
     }
 

@@ -360,6 +360,11 @@ impl FileSystem {
         let _ = self.give_up(0, open, |held| held.handle == handle, (0, END)).await;
     }
 
+    pub(super) async fn end_claim(&self, handle: Handle, open: &Open) {
+        let _ =
+            self.give_up(0, open, |held| held.handle == handle && held.is_claim(), (0, END)).await;
+    }
+
     async fn give_up(
         &self,
         holder: Pid,

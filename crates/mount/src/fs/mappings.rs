@@ -113,6 +113,44 @@ impl Mappings<'_> {
         thread: Pid,
         (handle, open): (Handle, &Open),
     ) -> Result<()> {
+        self.claim_if_mapped(thread, (handle, open), CLAIM_GRACE).await?;
+        if open.draft().is_some_and(|it| !it.is_mapped()) {
+            self.claim_for_others(handle, open).await;
+        }
+        Ok(())
+    }
+
+    /// The mappings of a draft's other open files get the pages that `handle` has fetched, and no fault shows that.
+    async fn claim_for_others(self, handle: Handle, open: &Open) {
+        let handles = open.draft().map(|it| it.mappable_handles()).unwrap_or_default();
+        for other in handles.into_iter().filter(|&it| it != handle) {
+            let Ok(open) = self.fs.files.get(other) else { continue };
+            _ = self.claim_if_mapped(open.process, (other, &open), Duration::ZERO).await;
+            // No request has kept that file open.
+            if self.fs.files.get(other).is_err() && claim_of(&open, other).is_some() {
+                self.fs.end_claim(other, &open).await;
+            }
+        }
+    }
+
+    /// Comes before the claim of `handle` ends. A mapping that stays gets its own, at once or at its next touch.
+    pub(super) async fn hand_on_claim(self, handle: Handle, open: &Open) {
+        let Some(draft) = open.draft().filter(|it| it.may_have_changed_pages()) else { return };
+        if claim_of(open, handle).is_some_and(|it| matches!(it.owner, Owner::Mapping(_))) {
+            self.claim_for_others(handle, open).await;
+            if !draft.is_mapped() {
+                _ = self.fs.drop_pages(draft.ino, 0).await;
+            }
+        }
+    }
+
+    /// Waits for a stranger's claim to end for that `grace`.
+    async fn claim_if_mapped(
+        self,
+        thread: Pid,
+        (handle, open): (Handle, &Open),
+        grace: Duration,
+    ) -> Result<()> {
         let Some(draft) = open.mappable().filter(|_| claim_of(open, handle).is_none()) else {
             return Ok(());
         };
@@ -135,7 +173,7 @@ impl Mappings<'_> {
                 false => self.claim(open, claim_by(Owner::Mapping(handle), handle, open)).await,
             };
             match claimed {
-                Err(Error::LOCKED) if began.elapsed() < CLAIM_GRACE => sleep(CLAIM_POLL).await,
+                Err(Error::LOCKED) if began.elapsed() < grace => sleep(CLAIM_POLL).await,
                 Err(error) if error == Error::LOCKED || is_locked || is_linked => {
                     let path = self.fs.desk.inodes.lock().path(&place);
                     tracing::warn!(path, thread, %error, "refused a mapping that could not claim its file");
@@ -236,9 +274,9 @@ impl Mappings<'_> {
         Ok(())
     }
 
-    /// Has the kernel write back the changed pages of the chosen drafts, which it does for no rename and no unlock.
+    /// Has the kernel write back the changed pages of the chosen drafts, which it does for no rename, no unlock and no shutdown.
     /// SQLite's WAL index need never be saved.
-    pub(super) async fn collect_pages(self, is_chosen: impl Fn(&Draft) -> bool) {
+    pub async fn collect_pages(self, is_chosen: impl Fn(&Draft) -> bool) {
         let drafts = self.fs.desk.mapped_drafts();
         for draft in drafts.into_iter().filter(|it| is_chosen(it)) {
             let is_index = |it: &Lock| matches!(it.owner, Owner::WalIndex(_));
@@ -267,6 +305,28 @@ impl Mappings<'_> {
         Some(paging.read_owned().await)
     }
 
+    /// Keeps a call that others can see behind the saves of all mappings that have ended. It may tell them that such a
+    /// file is ready, as the rename of its directory does, or a marker file.
+    pub async fn before_publishing(self, dispatchers: &Dispatchers) {
+        let drafts = self.fs.desk.mapped_drafts();
+        for draft in &drafts {
+            drop(timeout(CLAIM_GRACE, draft.paging.write()).await);
+        }
+        if !drafts.is_empty() {
+            dispatchers.until_dispatched().await;
+        }
+        self.fs.desk.until_unmapped().await;
+    }
+
+    /// The same for a close, unless that can neither save nor unlock.
+    pub async fn before_close(self, handle: Handle, dispatchers: &Dispatchers) {
+        let may_publish =
+            |it: Arc<Open>| it.draft().is_some_and(|it| it.is_dirty()) || it.locks.get().is_some();
+        if self.fs.files.get(handle).is_ok_and(may_publish) {
+            Box::pin(self.before_publishing(dispatchers)).await;
+        }
+    }
+
     /// Keeps a stranger's lookup behind the save at the end of a mapping, for which `munmap` and `exit` do not wait.
     pub async fn until_ended_are_saved(
         self,
@@ -276,7 +336,7 @@ impl Mappings<'_> {
     ) {
         let drafts = self.fs.desk.drafts.lock().at(place);
         for draft in drafts {
-            if draft.is_mapped() && !draft.is_kin(thread) {
+            if draft.may_have_changed_pages() && !draft.is_kin(thread) {
                 drop(timeout(CLAIM_GRACE, draft.paging.write()).await);
                 dispatchers.until_dispatched().await;
             }
