@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""P2, E3, P5a: a mount in the west does not wait for the primary because it cannot see a call, or sees only its number.
+"""P2, E3, P5a: a write in the west ends as it would in the east, though the mount cannot see it, or sees only its number.
 
-Such a write either ends as it would in the east, or gets the answer of the west's past and changes nothing.
+A call that is seen to read does not wait for the primary.
 In a cut such callers go on reading, and change nothing. Run as root.
 """
 
@@ -70,20 +70,10 @@ def tree(top: Path) -> dict[str, object]:
     return {str(it.relative_to(top)): (it.lstat().st_mode, it.is_file() and it.read_bytes()) for it in top.rglob("*")}
 
 
-def allowed(local: Path, user: int, heard: str, unheard: str, call: str) -> list[tuple[str, object]]:
-    """The answers and the trees that may follow, as a local disk shows them."""
-    local.mkdir()
-    present, changes = local / "present", unheard.split("; ")
-    shell(present, heard, unheard)
-    unchanged = tree(present)
-    ends = [(outcome(present, user, call), tree(present))]
-    # The west may have heard of the first of two changes.
-    for count in range(len(changes)):
-        shell(past := local / f"past-{count}", heard, *changes[:count])
-        old, old_answer = tree(past), outcome(past, user, call)
-        # A write that would have gone through in the past reaches the mount, which may refuse its path.
-        ends.append((old_answer if tree(past) == old else "ESTALE", unchanged))
-    return ends
+def owed(local: Path, user: int, heard: str, unheard: str, call: str) -> tuple[str, object]:
+    """The answer and the tree that must follow, as a local disk shows them."""
+    shell(local, heard, unheard)
+    return outcome(local, user, call), tree(local)
 
 
 READS = "assert Path('d/f').read_text() == 'bytes\\n' and os.listdir('d') == ['f'] and not os.path.exists('d/g')"
@@ -97,15 +87,14 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8, "--rtt", ROUND
         shell(east / top, heard)
     shell(east / "cut", STAGED)
     c.run("sync", region="west")
-    for kind, (west, user) in callers.items():
-        is_quick = within(20, lambda west=west, user=user: outcome(west / "cut", user, QUICK_READS) == "done")
-        promise(is_quick, f"{kind}: a read waits for the primary")
+    is_quick = within(20, lambda: outcome(callers["no-prefetch"][0] / "cut", 0, QUICK_READS) == "done")
+    promise(is_quick, "a read that is seen waits for the primary")
 
     wrong = []
     for top, west, user, heard, unheard, call in runs:
         got = outcome(west / top, user, call, partial(shell, east / top, unheard)), tree(east / top)
-        due = allowed(c.root / top, user, heard, unheard, call)
-        wrong += [f"{top}: {call} gave {got}, not one of {due}"] * (got not in due)
+        due = owed(c.root / top, user, heard, unheard, call)
+        wrong += [f"{top}: {call} gave {got}, not {due}"] * (got != due)
     promise(not wrong, "\n".join(wrong))
 
     c.dev("cut", "west")

@@ -5,8 +5,7 @@
 //! looks at its thread. If that is in a write which the answer may end, the region catches up with the primary, and
 //! the name is looked up again. Reads, and writes that go through, wait for nothing.
 //!
-//! A call that cannot be seen is taken for a read, so its no may lag. Nothing is changed by that: a write that does
-//! reach the mount carries its path to the primary.
+//! If the call or its paths cannot be seen, any answer may end a write. The region then catches up before its walk.
 
 use tidewater_client::{DirId, FsError, Kind, Name, Passed};
 use tidewater_protocol::Access;
@@ -33,13 +32,40 @@ impl FileSystem {
         trail: Option<Trail>,
         (parent, place): (Ino, &Place),
     ) -> Result<Attributes> {
+        let call = match self.lookups_may_lag() {
+            true => self.scout.writing_call_of(caller).await,
+            false => None,
+        };
+        let is_recalled = trail.as_ref().is_some_and(Trail::is_recalled);
+        if call.is_none() && self.writes_from_afar() && !is_recalled && may_write(caller).await {
+            return Box::pin(self.find_for_unseen(caller, (parent, place))).await;
+        }
         let found = self.find(caller, trail, parent, place.clone()).await;
-        if self.lookups_may_lag()
-            && let Some(call) = self.scout.writing_call_of(caller).await
+        if let Some(call) = call
             && (self.writes_from_afar() || self.walk_so_far(caller, parent).is_cached)
         {
             let call = self.half_of_link(caller, &call, (parent, place)).unwrap_or(call);
             return Box::pin(self.confirm_refusal(caller, &call, (parent, place), found)).await;
+        }
+        found
+    }
+
+    /// The call may as well be a read, so in an outage it goes on with what the region has.
+    async fn find_for_unseen(
+        &self,
+        caller: &Caller,
+        (parent, place): (Ino, &Place),
+    ) -> Result<Attributes> {
+        let is_second_walk = self.detours.of(caller.thread).is_some();
+        let has_caught_up = self.walks.goes_on_caught_up(caller.thread, parent)
+            || (!is_second_walk
+                && matches!(
+                    self.desk.unless_out_of_reach(place.dir, self.client.catch_up()).await,
+                    Some(Ok(()))
+                ));
+        let found = self.find(caller, None, parent, place.clone()).await;
+        if has_caught_up {
+            self.walks.note_caught_up(caller.thread);
         }
         found
     }
@@ -204,6 +230,13 @@ impl FileSystem {
             }
         }
         Ok(true)
+    }
+}
+
+async fn may_write(caller: &Caller) -> bool {
+    match caller.window() {
+        Some(window) => !window.is_only_reading().await,
+        None => true,
     }
 }
 

@@ -187,6 +187,17 @@ impl Window {
         self.once_asleep().await.is_some_and(|registers| writing_action(&registers).is_some())
     }
 
+    /// Whether the thread is seen to be in a call that changes nothing by its paths.
+    pub async fn is_only_reading(&self) -> bool {
+        let Some(registers) = self.once_asleep().await else { return false };
+        let is_known = registers
+            .number
+            .is_some_and(|it| ![libc::SYS_bind, libc::SYS_io_uring_enter].contains(&it));
+        // The flags of `openat2` are in memory.
+        let reads = matches!(self.0.call.get(), Some(Some(call)) if call.action.is_none());
+        is_known && (reads || writing_action(&registers).is_none())
+    }
+
     /// False only if the thread is seen to wait in some other system call.
     pub fn may_be_renaming(&self) -> bool {
         self.may_be_in(RENAMING_CALLS)

@@ -62,11 +62,11 @@ fn each_call_takes_its_number_of_round_trips() {
 }
 
 #[test]
-fn a_mount_that_cannot_see_calls_saves_in_as_few_trips() {
+fn a_write_whose_path_cannot_be_seen_takes_one_more_trip() {
     run(
         &far_machine("--no-prefetch"),
         r#"
-        check_trips({"write(f'{d}/new', b'x')": 2, "write(f'{d}/f', b'x')": 2}, TRIP)
+        check_trips({"read(f'{d}/f')": 0, "write(f'{d}/new', b'x')": 3, "write(f'{d}/f', b'x')": 3}, TRIP)
         "#,
     );
 }
@@ -79,13 +79,8 @@ fn a_create_by_a_stale_path_goes_where_that_leads_or_fails_at_its_open() {
             east, west = (f"{mount}/{number}" for mount in ("east", "west"))
             os.makedirs(f"{east}/d"), os.mkdir(f"{east}/next"), tidewater("--region", "west", "sync")
             shell(f"cd {east}; {change}")
-            fd, deadline = None, time.monotonic() + 60
             with raises(error) if error else contextlib.nullcontext():
-                while fd is None:
-                    # An unseen call may be told no by the moment between two changes, when there was no `d`.
-                    may_miss = is_unseen and "mv d old;" in change and time.monotonic() < deadline
-                    with contextlib.suppress(*[FileNotFoundError] * may_miss):
-                        fd = os.open(f"{west}/d/f", O_WRONLY | O_CREAT | flags, 0o644)
+                fd = os.open(f"{west}/d/f", O_WRONLY | O_CREAT | flags, 0o644)
             if not error:
                 os.write(fd, b"new"), time.sleep(pause), os.close(fd)
             found = {f"{top[len(east) + 1:]}/{it}": read(f"{top}/{it}") for top, _, names in os.walk(east) for it in names}
@@ -108,7 +103,7 @@ fn a_create_by_a_stale_path_goes_where_that_leads_or_fails_at_its_open() {
             join(child)
         "#;
     for options in ["", "--no-prefetch"] {
-        run(&far_machine(options), &format!("\n        is_unseen = bool('{options}'){script}"));
+        run(&far_machine(options), script);
     }
 }
 
