@@ -176,8 +176,13 @@ impl Draft {
         abandoned: Option<Error>,
     ) -> Result<bool> {
         let is_abandoned = abandoned.is_some();
-        let Some(place) = self.place() else { return Ok(false) };
-        let mut newest = self.newest().await?;
+        // Lock files are often empty, and no reader can tell such versions apart.
+        let must_be_newest = !is_abandoned && self.size() > 0;
+        let Some(place) = self.place() else {
+            work.is_outdated |= must_be_newest && self.outline.lock().stat.is_linked;
+            return Ok(work.is_outdated);
+        };
+        let mut newest = self.newest().await?.filter(|it| !(must_be_newest && lives_elsewhere(it)));
         let own = self.outline.lock().version();
         if work.unsettled.is_some() && is_other_than(own, newest.as_ref()) {
             // That version may be its own, or may have come after it.
@@ -231,6 +236,11 @@ impl Draft {
         }
         Ok(true)
     }
+}
+
+/// Whether the trail of a file has ended at the removal of one of its names. It may have changed since, under another.
+pub fn lives_elsewhere(last: &Located) -> bool {
+    last.place.is_none() && stat_of_found(&last.found).is_linked
 }
 
 fn is_other_than(own: Option<Version>, newest: Option<&Located>) -> bool {

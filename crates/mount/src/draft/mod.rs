@@ -47,6 +47,7 @@ pub use body::Base;
 use body::Body;
 use bytes::Bytes;
 use fate::Fate;
+pub use locking::lives_elsewhere;
 use long_write::LongWrites;
 pub use names::{Frozen, Taken};
 pub use outline::{Origin, Outline};

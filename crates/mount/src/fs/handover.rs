@@ -14,7 +14,7 @@ use tidewater_protocol::{Access, Entry};
 
 use super::FileSystem;
 use super::files::{Open, OpenFile};
-use crate::draft::Draft;
+use crate::draft::{Draft, lives_elsewhere};
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, stat_of_found};
 use crate::locks::{FileLocks, Lock, Owner};
@@ -115,12 +115,25 @@ impl FileSystem {
         }
         let inode = self.inode(open.ino)?;
         let (Some(place), Some(file)) = (inode.place, inode.file) else { return Ok(None) };
-        if let Some(trail) = inode.trail
-            && let Some(found) = self.desk.locate(&trail.place, trail.since, file.inode()).await?
-        {
-            return Ok(Some(found));
+        let mut last = match inode.trail {
+            Some(trail) => self.desk.locate(&trail.place, trail.since, file.inode()).await?,
+            None => None,
+        };
+        if last.is_none() {
+            last = self.desk.locate(&place, inode.stat.as_of, file.inode()).await?;
         }
-        self.desk.locate(&place, inode.stat.as_of, file.inode()).await
+        if !last.as_ref().is_some_and(lives_elsewhere) {
+            return Ok(last);
+        }
+        // No trail leads to a file's other names, but this mount may have seen one.
+        let names = self.desk.inodes.lock().names_of(file.inode().number().0);
+        for (place, since) in names {
+            let found = self.desk.locate(&place, since, file.inode()).await?;
+            if let Some(found) = found.filter(|it| !lives_elsewhere(it)) {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
     }
 
     /// Brings the descriptors of `wanted`'s holder up to date. False if the one that it comes through has to stay
@@ -144,6 +157,8 @@ impl FileSystem {
         own.retain(|it| {
             Arc::ptr_eq(it, open) || (it.process == wanted.process && it.file_number() == file)
         });
+
+        let sizes: Vec<_> = own.iter().map(|it| it.size()).collect();
 
         // A `flock` through a descriptor that only reads speaks for no other such descriptor, and neither does any
         // lock for one that has a lock of its own. Those keep the version that they opened.
@@ -200,6 +215,12 @@ impl FileSystem {
             }
         }
 
+        // An append goes by the kernel's length, which only an answer to the kernel's own question can lower.
+        for (shortened, _) in own.iter().zip(sizes).filter(|(it, size)| it.size() < *size) {
+            let (processes, thread, ino) =
+                (self.desk.processes.clone(), wanted.thread, shortened.ino);
+            self.client.env().blocking(move || processes.refresh_length(thread, ino)).await;
+        }
         Ok(true)
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use tidewater_client::{FsError, Inode, Timed, Version};
+use tidewater_client::{DirId, FsError, Inode, Timed, Version};
 use tidewater_protocol::lease::Ranges;
 use tidewater_protocol::{Entry, Name};
 use tokio::sync::Notify;
@@ -128,8 +128,12 @@ impl FileSystem {
         let mut unasked = None;
         if let Some(file) = file {
             match locks.widen(caller.client(), file, &wanted).await {
+                Ok(Answer::Granted) if wanted.is_exclusive => self.note_exclusive_grant(file),
                 Ok(Answer::Granted) => {}
                 Ok(Answer::Unasked) if is_for_reading(open, &wanted) => {
+                    if Box::pin(self.is_known_to_be_held(file, &wanted)).await? {
+                        return Ok(Attempt::Taken);
+                    }
                     (wanted.is_exposed, unasked) = (true, Some(file));
                 }
                 Ok(Answer::Taken | Answer::Unasked) => return Ok(Attempt::Taken),
@@ -159,6 +163,20 @@ impl FileSystem {
         }
         locks.narrow(&self.desk.stats).await;
         prepared
+    }
+
+    pub(super) fn note_exclusive_grant(&self, file: Inode) {
+        self.exclusive_grants.insert(file.number(), self.client.seen());
+    }
+
+    /// Whether the region, which is cut off, shows another mount's exclusive lock in the way of `wanted`.
+    async fn is_known_to_be_held(&self, file: Inode, wanted: &Lock) -> Result<bool> {
+        let asked = Ranges::new([wanted.range_in_primary()]);
+        // The holder will read at the region's time, which may be later than any that this mount has seen.
+        let time = self.client.stat(DirId::ROOT).await?.as_of;
+        let known = self.client.last_known_lock(file, time).await?;
+        let own_until = self.exclusive_grants.get(&file.number());
+        Ok(known.is_some_and(|(granted, held)| held.overlaps(&asked) && Some(granted) > own_until))
     }
 
     async fn prepare_grant(

@@ -221,7 +221,7 @@ impl Mappings<'_> {
         }
         if let Some(file) = file {
             match locks.widen(&client, file, &claim).await {
-                Ok(Answer::Granted) => {}
+                Ok(Answer::Granted) => self.fs.note_exclusive_grant(file),
                 Ok(Answer::Taken | Answer::Unasked) => return Err(Error::LOCKED),
                 Err(error) if error.is(FsError::LeaseLost) => return Err(Error(libc::ENOLCK)),
                 Err(error) => return Err(error.into()),

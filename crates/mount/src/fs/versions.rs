@@ -233,7 +233,7 @@ impl FileSystem {
         self.drop_pages(ino, 0).await
     }
 
-    /// `sendfile` and mappings go by the length that the kernel has, and do not ask. A stored byte sets that.
+    /// `sendfile` and mappings go by the length that the kernel has, and do not ask. A stored byte raises that.
     pub(super) async fn show_length(&self, ino: Ino) -> Result<()> {
         let _alone = self.lock_length(ino).await?;
         let Some(last) = self.inode(ino)?.stat.size.checked_sub(1) else { return Ok(()) };

@@ -4,8 +4,9 @@
 //! `/proc/PID/fdinfo` would not do: it takes the locks of whatever is open, such as an `epoll`.
 
 use std::ffi::CString;
+use std::os::fd::AsRawFd;
 
-use rustix::fs::{AtFlags, CWD, StatxFlags, lstat, statx};
+use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags, lstat, open, statx};
 use rustix::io::Errno;
 
 use super::{Mode, Pid};
@@ -42,6 +43,20 @@ impl Descriptor {
     /// Whether it is seen to be of the inode with that node id on `device`.
     pub fn leads_to(&self, device: &str, node: u64) -> bool {
         matches!(self.number_on(device), Ok(Some(_))) && self.node_id() == Some(node)
+    }
+
+    /// Has the kernel ask its file system for its attributes, and take the length from those. Unlike the rest this waits,
+    /// so it first makes sure that the file is the inode with that node id on `device`.
+    pub fn refresh(&self, device: &str, node: u64) {
+        let Ok(held) = open(&self.0, OFlags::PATH | OFlags::CLOEXEC, rustix::fs::Mode::empty())
+        else {
+            return;
+        };
+        if Descriptor::of(std::process::id(), held.as_raw_fd().cast_unsigned())
+            .leads_to(device, node)
+        {
+            _ = statx(held, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE);
+        }
     }
 
     fn number_on(&self, device: &str) -> Result<Option<u64>, Errno> {

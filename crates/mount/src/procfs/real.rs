@@ -120,6 +120,14 @@ impl Processes for Procfs {
         unless_in_exec(self, process, look).unwrap_or_default()
     }
 
+    fn refresh_length(&self, process: Pid, node: u64) {
+        if let Some((device, &number)) =
+            self.device.get().zip(self.descriptors_of(process, node).first())
+        {
+            Descriptor::of(process, number).refresh(device, node);
+        }
+    }
+
     fn is_stderr(&self, process: Pid, file: Numbers) -> bool {
         let stderr = Descriptor::of(process, libc::STDERR_FILENO.cast_unsigned());
         let number = self.device.get().and_then(|it| stderr.writes_to(it, &WRITING).ok()?);
