@@ -162,12 +162,14 @@ impl Draft {
         if self.waits_for_unlink(work) {
             self.writers.lock().rules.lost(why);
         }
+        work.demand.clear();
         self.keep_unsaved(&mut work.body, self.size(), why).await;
     }
 
     /// Ends the draft with an error, which every later call gets.
     pub(super) fn fail(&self, work: &mut Work, error: Error) -> Error {
         work.fate.state = State::Ended(error);
+        work.demand.clear();
         self.note_if_cut_short();
         if let Some(place) = self.place()
             && let Some(draft) = self.desk.drafts.lock().remove(&place, self)

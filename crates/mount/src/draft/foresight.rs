@@ -9,6 +9,7 @@ use tidewater_client::{DirId, Quotas};
 use tidewater_protocol::quota::Amount;
 use tokio::time::{sleep, timeout};
 
+use super::demands::{Demand, Pool};
 use super::fate::RefusedWrite;
 use super::{Draft, Work};
 use crate::caller::Caller;
@@ -71,7 +72,7 @@ impl Draft {
         charge.bytes = charge.bytes.max(earlier.map_or(0, |it| it.quota_bytes));
         let forecast = &self.desk.forecast;
         let outcome = match is_stream || forecast.require_primary(place.dir).await.is_ok() {
-            true => self.require_room(place.dir, room_bytes, charge).await,
+            true => self.require_room(&mut work.demand, place.dir, room_bytes, charge).await,
             // A file that has waited in vain does not wait again.
             false if may_wait && earlier.is_none_or(|it| it.error != Error(libc::EROFS)) => {
                 return Err(CUT_OFF);
@@ -84,7 +85,7 @@ impl Draft {
     /// The same before it becomes a copy of `size` shared bytes. Those take no room, but count against quotas.
     pub(super) async fn foresee_copy(&self, work: &mut Work, dir: DirId, size: u64) -> Result<()> {
         let charge = Amount { bytes: size, files: (!self.is_listed()).into() };
-        let outcome = self.require_room(dir, 0, charge).await;
+        let outcome = self.require_room(&mut work.demand, dir, 0, charge).await;
         self.note_forecast(work, outcome, 0, charge)
     }
 
@@ -101,12 +102,30 @@ impl Draft {
         Ok(())
     }
 
-    async fn require_room(&self, dir: DirId, room_bytes: u64, charge: Amount) -> Result<()> {
+    /// Makes that its `demand`, if there is room for it beside those of the other drafts.
+    async fn require_room(
+        &self,
+        demand: &mut Demand,
+        dir: DirId,
+        room_bytes: u64,
+        charge: Amount,
+    ) -> Result<()> {
+        let mut own = vec![(Pool::Region, Amount { bytes: room_bytes, files: 0 })];
         if Quotas::of(&self.desk.client).are_in_use() {
             let client = self.outline.lock().client.clone();
             Quotas::of(&client).require_room(dir, charge, true).await?;
+            for &quota in self.desk.demands.quotas_of(&client, dir).await.iter() {
+                let others = demand.of_others(Pool::Quota(quota));
+                if others != Amount::default() {
+                    Quotas::of(&client).require_room(quota, charge.plus(others), true).await?;
+                }
+                own.push((Pool::Quota(quota), charge));
+            }
         }
-        Ok(self.desk.forecast.require_room(room_bytes).await?)
+        let others = if room_bytes > 0 { demand.of_others(Pool::Region).bytes } else { 0 };
+        self.desk.forecast.require_room(room_bytes.saturating_add(others)).await?;
+        demand.set(own);
+        Ok(())
     }
 
     /// What the next save adds to quotas at the least, once that write is made.
@@ -128,10 +147,11 @@ impl Draft {
         let outline = self.outline.lock();
         let kept = outline.plan().map_or(outline.saved_len, |(_, from)| from);
         let stored = work.upload.sent().unwrap_or(kept);
-        outline.stat.size.max(offset.saturating_add(len)).saturating_sub(if offset < stored {
-            0
-        } else {
-            stored
-        })
+        let write = offset..offset.saturating_add(len);
+        let size = outline.stat.size.max(write.end);
+        let unsent = size.saturating_sub(if offset < stored { 0 } else { stored });
+        // The rewrite of a large file stores neither its holes nor its unchanged spans.
+        let is_patch = (kept == 0 || offset < kept) && work.body.is_patched(size);
+        if is_patch { unsent.min(work.demand.written_with(&write)) } else { unsent }
     }
 }

@@ -6,11 +6,12 @@
 //! `outline` is what is known of it and `body` its bytes, of which `spool` and `held` keep those that are local, `sums` checks them, and `backing` finds the others.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
 //! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `prefixes` keeps a part of one from being published.
-//! `mapping` takes the pages of its shared mappings. `fate` is what errors do to it, and `foresight` fails the writes that could not be saved. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved.
+//! `mapping` takes the pages of its shared mappings. `fate` is what errors do to it, and `foresight` fails the writes that could not be saved beside the `demands` of other drafts. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved.
 
 mod attributes;
 mod backing;
 mod body;
+mod demands;
 mod fate;
 mod following;
 mod foresight;
@@ -46,6 +47,7 @@ use std::time::Instant;
 pub use body::Base;
 use body::Body;
 use bytes::Bytes;
+use demands::Demand;
 use fate::Fate;
 pub use locking::lives_elsewhere;
 use long_write::LongWrites;
@@ -102,6 +104,7 @@ struct Work {
     /// The lookups that the next save has to check, of opens in an outage whose mappings have changed it.
     unchecked: BTreeMap<Handle, Steps>,
     fate: Fate,
+    demand: Demand,
     /// The path of its open, if an earlier mount has left that unconfirmed.
     route: Option<Route>,
     /// Whether a lock has been granted on it, and its file may have a later version that cannot be found.
@@ -184,6 +187,7 @@ impl Draft {
             claim,
             unsettled,
             undo: None,
+            demand: Demand::new(desk.demands.clone()),
             unchecked: BTreeMap::new(),
             guards: Guards::default(),
             fate,
@@ -287,6 +291,7 @@ impl Draft {
         if flags & libc::O_TRUNC != 0 {
             outline.emptied(caller);
             work.fate.note_whole();
+            work.demand.clear();
             work.is_outdated = false;
             work.body.reset(None);
             work.upload.restart(0);
@@ -342,7 +347,17 @@ impl Draft {
         let is_log = self.is_log();
         let (asked, offset) =
             (offset, offset.map_or(size, |it| self.outline.lock().locate(it, is_log)));
-        self.foresee(&mut work, offset, len, may_wait).await?;
+        match self.foresee(&mut work, offset, len, may_wait).await {
+            // A database rolls back a commit that was refused by writing the pages that it has.
+            Err(Error(libc::EDQUOT | libc::ENOSPC))
+                if self.has_saved(&work, offset, &bytes).await =>
+            {
+                work.fate.note_whole();
+                return Ok(());
+            }
+            foreseen => foreseen?,
+        }
+        work.demand.note_written(offset..offset + len);
         let written = self.put(&mut work, thread, offset, bytes).await;
         // Others' lines may be waiting in a log, so it loses only this write.
         if let Err(error) = written
@@ -365,6 +380,15 @@ impl Draft {
         upload.follow(self, body, offset..offset + len).await;
         self.long_writes.pause(long, len);
         Ok(())
+    }
+
+    /// Whether it is unchanged, and has these `bytes` at `offset` already.
+    async fn has_saved(&self, work: &Work, offset: u64, bytes: &Bytes) -> bool {
+        let len = bytes.len() as u64;
+        !self.is_dirty()
+            && !work.fate.has_ended()
+            && offset + len <= self.size()
+            && Box::pin(work.body.read(offset, len)).await.is_ok_and(|it| it == *bytes)
     }
 
     /// Comes before each write by `thread` through `handle`.

@@ -115,6 +115,9 @@ impl Draft {
                 self.prepare_rewrite(&mut work.body);
             }
             work.body.resize(size).await?;
+            if size < old {
+                work.demand.clear();
+            }
             work.upload.resized(size);
             // Those zeros are right now. And the kernel could not drop a changed page before this call has returned.
             self.readers.lock().keep_zeros_from(old);

@@ -208,6 +208,7 @@ impl Draft {
     }
 
     pub(super) async fn save(&self, work: &mut Work) -> Result<()> {
+        work.demand.clear();
         let outcome = self.try_to_save(work).await.map_err(|error| match error {
             // The bytes that it keeps of the last version could not be read.
             Error::OUT_OF_REACH => Error(libc::EROFS),
@@ -501,6 +502,7 @@ impl Draft {
             self.desk.inodes.lock().retire(self.ino, place, stat);
         }
         work.fate.note_finished();
+        work.demand.clear();
         self.leave_table();
         work.body.reset(None);
         work.upload.restart(0);

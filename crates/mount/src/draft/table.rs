@@ -11,6 +11,7 @@ use tidewater_client::{Client, DirId, Forecast, FsError, Inode, Located, Name, T
 use tidewater_protocol::{Entry, File};
 use tokio::runtime::Handle as Runtime;
 
+use super::demands::Demands;
 use super::occupancy::Occupancies;
 use super::prefixes::Prefixes;
 use super::spool::KEEP_FOR;
@@ -59,6 +60,7 @@ pub struct Desk {
     pub(super) runtime: Runtime,
     pub(super) turns: Turns,
     pub(super) forecast: Forecast,
+    pub(super) demands: Arc<Demands>,
 }
 
 /// What a name held when a save failed to replace or complete that.
@@ -114,6 +116,7 @@ impl Desk {
             stats,
             runtime: Runtime::current(),
             turns: Turns::new(),
+            demands: Demands::new().into(),
         }
     }
 
