@@ -110,10 +110,15 @@ impl FileSystem {
 
     /// The newest version of an open file, wherever that is by now. Nothing if it cannot be found.
     pub(super) async fn newest(&self, open: &Open) -> Result<Option<Located>> {
-        if let Some(draft) = open.draft() {
-            return draft.newest().await;
+        match open.draft() {
+            Some(draft) => draft.newest().await,
+            None => self.newest_of(open.ino).await,
         }
-        let inode = self.inode(open.ino)?;
+    }
+
+    /// The same for the inode of a saved version.
+    pub(super) async fn newest_of(&self, ino: Ino) -> Result<Option<Located>> {
+        let inode = self.inode(ino)?;
         let (Some(place), Some(file)) = (inode.place, inode.file) else { return Ok(None) };
         let mut last = match inode.trail {
             Some(trail) => self.desk.locate(&trail.place, trail.since, file.inode()).await?,

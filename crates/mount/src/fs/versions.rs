@@ -83,6 +83,27 @@ impl FileSystem {
         Ok(Box::new(reading.await.map_err(tidewater_client::Error::after_lookup)?))
     }
 
+    /// An open has come to a version's inode with no lookup, as it does through a bind mount of the file. No walk can lead it
+    /// to another, so this inode moves to the newest version. If its readers keep it from that, the open fails.
+    pub(super) async fn refresh_unwalked(&self, caller: &Caller, ino: Ino) -> Result<()> {
+        if self.open_inodes().contains(&ino) {
+            // A descriptor that is opened again keeps its version.
+            let is_link =
+                |path: &Vec<u8>| path.starts_with(b"/proc/") || path.starts_with(b"/dev/");
+            let is_by_name = self
+                .scout
+                .call_of(caller)
+                .await
+                .is_some_and(|it| it.paths.first().is_some_and(|it| !is_link(it)));
+            if !is_by_name {
+                return Ok(());
+            }
+        }
+        let Some(newest) = self.newest_of(ino).await? else { return Ok(()) };
+        let is_current = self.refresh_inode(ino, Some(&newest.found), |_| false).await?;
+        if is_current { Ok(()) } else { Err(Error::WALK_AGAIN) }
+    }
+
     /// Keeps a database's inode for the caller's process. False if another has it, and the caller needs its own.
     ///
     /// A grant can move an inode to the next commit only with all who have it open, and an SQLite connection that has

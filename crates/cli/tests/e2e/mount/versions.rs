@@ -234,3 +234,23 @@ fn an_open_succeeds_whatever_another_mount_does_to_the_file_meanwhile() {
         "#,
     );
 }
+
+#[test]
+fn a_bind_mount_of_a_file_never_opens_an_old_version() {
+    if !super::is_root() {
+        return;
+    }
+    Machine::new().bash(
+        r#"
+        echo first > b/f; touch bound; mount --bind a/f bound; trap 'umount -l bound' EXIT
+        holds bound first
+        echo the second > b/f; holds bound 'the second'
+        exec 3< bound; echo last > a/f
+        fails 'Stale file handle' cat bound
+        holds /dev/fd/3 'the second'
+        exec 3<&-
+        until cat bound; do sleep 0.1; done
+        holds bound last
+        "#,
+    );
+}
