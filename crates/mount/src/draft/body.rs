@@ -105,26 +105,6 @@ impl Fetch {
         }
         Ok(())
     }
-
-    /// Like [`Fetch::finish`], with zeros in place of bytes that are gone or closed to the reader. `lost` is told of those.
-    pub async fn salvage(&self, mut lost: impl FnMut(Range<u64>)) -> Result<Vec<Bytes>> {
-        let mut all = Vec::new();
-        for part in &self.parts {
-            let before = all.len();
-            match (self.read(part, &mut all).await, part) {
-                (
-                    Err(Error::GONE | Error(libc::EACCES | libc::ENOENT)),
-                    Stretch::Remote(range, _),
-                ) => {
-                    all.truncate(before);
-                    all.extend(zeros(range.end - range.start));
-                    lost(range.clone());
-                }
-                (read, _) => read?,
-            }
-        }
-        Ok(all)
-    }
 }
 
 impl Body {

@@ -14,7 +14,7 @@ use super::{Draft, Work};
 use crate::procfs::{Pid, Processes};
 
 /// A shorter write is taken to be whole. The kernel cuts after 256 pages, or as many buffers of a `writev`.
-const MAY_BE_PIECE_BYTES: u64 = 16 << 10;
+const MAY_BE_PIECE_BYTES: u64 = 256;
 
 /// The least that 256 pages of one buffer hold.
 const FULL_PIECE_BYTES: u64 = 255 * 4096;

@@ -127,6 +127,22 @@ impl Draft {
         }
     }
 
+    /// A truncation has cut off the `old` spool. Its note is replaced before it goes, so that the next mount finds
+    /// either its lines or the truncation, and never both.
+    pub(super) async fn take_note_from(
+        &self,
+        work: &mut Work,
+        old: &mut Spool,
+    ) -> std::io::Result<()> {
+        if let Some(place) = self.place().filter(|_| old.note_outlives().is_some()) {
+            let note = self.note(work, place);
+            if old.keep_note(&note, Outlives::TheMount).await.is_ok() {
+                self.try_to_note(work, note).await;
+            }
+        }
+        old.drop_note().await
+    }
+
     /// Leaves a note of the draft as it is now, or none.
     pub(super) async fn renew_note(&self, work: &mut Work) -> std::io::Result<()> {
         let note = self.place_to_note(work).map(|place| self.note(work, place));

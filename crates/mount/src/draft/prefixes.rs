@@ -4,10 +4,12 @@
 //! has failed: that may have been restarted, or another may have taken the stream up. So each such file has a mark, at a
 //! path that follows from its place, and every mount with that spool looks there before a rename.
 
+use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Client, FileId, Version};
 use tidewater_protocol::{Entry, codec};
@@ -32,22 +34,25 @@ enum Mark {
 pub struct Prefixes {
     client: Client,
     directory: PathBuf,
+    /// The marks that the spool has not taken yet.
+    unwritten: Mutex<HashMap<Place, Mark>>,
 }
 
 impl Prefixes {
     pub fn new(client: Client, directory: PathBuf) -> Prefixes {
-        Prefixes { client, directory }
+        Prefixes { client, directory, unwritten: Mutex::default() }
     }
 
     pub fn mark_pending(&self, place: &Place, rest: Option<String>, saved: Option<Version>) {
-        self.write(place, &Mark::Pending { rest, saved: saved.map(|it| it.id) });
+        self.write(place, Mark::Pending { rest, saved: saved.map(|it| it.id) });
     }
 
     pub fn mark_cut_short(&self, place: &Place, left: Option<Version>) {
-        self.write(place, &Mark::CutShort(left.map(|it| it.id)));
+        self.write(place, Mark::CutShort(left.map(|it| it.id)));
     }
 
     pub fn unmark(&self, place: &Place) {
+        self.unwritten.lock().remove(place);
         drop(std::fs::remove_file(self.path(place)));
     }
 
@@ -98,15 +103,23 @@ impl Prefixes {
         Some(codec::decode(&bytes).unwrap_or(Mark::CutShort(None)))
     }
 
-    /// In a full spool the mark stays empty, which reads as [`Mark::CutShort`].
-    fn write(&self, place: &Place, mark: &Mark) {
-        let write = || {
-            let mut new = tempfile::NamedTempFile::with_prefix_in(MARK_PREFIX, &self.directory)?;
-            let written = new.write_all(&codec::encode(mark));
-            new.persist(self.path(place)).map_err(io::Error::from).and(written)
-        };
-        if let Err(error) = write() {
+    pub fn write_unwritten(&self) {
+        self.unwritten.lock().retain(|place, mark| self.try_to_write(place, mark).is_err());
+    }
+
+    fn write(&self, place: &Place, mark: Mark) {
+        let mut unwritten = self.unwritten.lock();
+        unwritten.remove(place);
+        if let Err(error) = self.try_to_write(place, &mark) {
             tracing::warn!(name = %place.name, %error, "the mark of an incomplete file was not written");
+            unwritten.insert(place.clone(), mark);
         }
+    }
+
+    /// In a full spool the mark stays empty, which reads as [`Mark::CutShort`].
+    fn try_to_write(&self, place: &Place, mark: &Mark) -> io::Result<()> {
+        let mut new = tempfile::NamedTempFile::with_prefix_in(MARK_PREFIX, &self.directory)?;
+        let written = new.write_all(&codec::encode(mark));
+        new.persist(self.path(place)).map_err(io::Error::from).and(written)
     }
 }

@@ -67,6 +67,14 @@ impl Draft {
         work.undo = Some(Undo { size: self.size(), unsaved, cut_off });
         self.set_size(caller, work, size).await?;
         self.outline.lock().let_yield(has_only_lines);
+        if let Some((kept, mut spool, backing)) =
+            work.undo.as_mut().and_then(|it| it.cut_off.take())
+        {
+            let moved = self.take_note_from(work, &mut spool).await;
+            work.undo.as_mut().expect("it was there a moment ago").cut_off =
+                Some((kept, spool, backing));
+            moved?;
+        }
         self.sync_with(caller.thread, work).await
     }
 
@@ -142,6 +150,7 @@ impl Draft {
             if let Some(cut_off) = cut_off {
                 work.body.spool.drop_note().await?;
                 (work.body.kept, work.body.spool, work.body.backing) = cut_off;
+                self.note_ahead(work).await;
                 return Ok(());
             }
             self.renew_note(work).await?;

@@ -272,6 +272,7 @@ impl Desk {
             .retain(|_, it| it.since.elapsed() < KEEP_FOR || (it.loss == Loss::Output && has_room));
         drop(outdated);
         self.mapped.lock().retain(|_, it| it.strong_count() > 0);
+        self.prefixes.write_unwritten();
         self.nameless.lock().retain(|it| it.strong_count() > 0);
         let mut only_read = self.failed.lock().all();
         only_read.extend(self.nameless.lock().iter().filter_map(Weak::upgrade));
@@ -328,6 +329,7 @@ impl Desk {
         let drafts = [&self.drafts, &self.failed].map(|table| table.lock().all()).concat();
         join_all(drafts.into_iter().map(end)).await;
         self.leave_unfinished().await;
+        self.prefixes.write_unwritten();
         self.occupancies.leave_all().await;
     }
 }

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::TryFutureExt;
-use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tidewater_client::{
     Client, DirId, FsError, Name, Onto, Opened, Quotas, Time, User, Version, WriteKey,
@@ -243,43 +242,37 @@ impl Desk {
 }
 
 /// Stores the bytes `from` that offset on. It returns false if the saved ones at the start are gone, or closed to the
-/// writer. Any others that the cluster no longer gives are stored as zeros, so that the rest keep their offsets.
-/// If the spool has lost any, the version ends before those.
+/// writer. If the cluster or the spool has lost any others, the version ends before those.
 async fn upload(client: &Client, note: &Note, body: &Body, from: u64) -> Result<bool> {
     let (dir, name) = &note.place;
     let mut writer =
         client.writer_with((*dir, name), Onto::Unfinished, note.key, Time::ZERO).await?;
     writer.set_mode(note.mode).set_opened(note.opened);
-    let (size, mut lost) = (note.spooled().end, RangeSet::new());
-    for offset in (from..size).step_by(PIECE_BYTES as usize) {
-        let fetch = match body.begin_read(offset, PIECE_BYTES.min(size - offset)).await {
-            Err(Error(libc::EIO)) => {
-                tracing::warn!(
-                    path = note.path,
-                    offset,
-                    "an unfinished version is damaged in the spool from an offset on"
-                );
-                if offset == from {
-                    return Ok(true);
-                }
-                break;
-            }
-            fetch => fetch?,
+    let size = note.spooled().end;
+    let mut offset = from;
+    while offset < size {
+        let end = (offset + PIECE_BYTES).min(if offset < body.kept { body.kept } else { size });
+        let stretches = match body.stretches(offset..end).await {
+            Err(Error::GONE | Error(libc::EACCES | libc::ENOENT)) => None,
+            stretches => Some(stretches?),
         };
-        let stretches = fetch.salvage(|range| lost.insert(range)).await?;
-        if lost.first().is_some_and(|it| it.start < body.kept) {
-            return Ok(false);
-        }
+        let Some(stretches) = stretches else { break };
         for stretch in stretches {
             writer.write(stretch).await?;
         }
+        offset = end;
     }
-    if !lost.is_empty() {
+    if offset < body.kept {
+        return Ok(false);
+    } else if offset < size {
         tracing::warn!(
             path = note.path,
-            ?lost,
-            "an unfinished version has zeros for bytes that are gone"
+            offset,
+            "an unfinished version has lost its bytes from an offset on"
         );
+    }
+    if offset == from {
+        return Ok(true);
     }
     writer.close().await?;
     Ok(true)

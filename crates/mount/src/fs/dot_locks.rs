@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::FileSystem;
-use super::files::{Open, OpenFile};
+use super::files::Open;
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::inodes::Place;
@@ -63,17 +63,13 @@ impl FileSystem {
             Some(draft) => draft.place(),
             None => self.inode(open.ino).ok()?.place,
         };
-        let size_of = |open: &Open| match &open.file {
-            OpenFile::Saved(reading) => reading.size(),
-            OpenFile::ReadingDraft(draft) | OpenFile::Writing(draft) => draft.size(),
-        };
         let mut files = self.files.all();
         files.retain(|it| {
-            it.may_be_database
+            it.can_read()
                 && it.process == thread.process
                 && !it.has_taken_record_locks()
                 && place_of(it).is_some_and(|it| it.dir == place.dir && it.name.as_bytes() == name)
-                && size_of(it).is_multiple_of(PAGE_BYTES)
+                && it.size().is_multiple_of(PAGE_BYTES)
         });
         files
     }
