@@ -6,9 +6,8 @@ use tidewater_client::{Found, FsError, InodeNumber, Time, Timed};
 use tidewater_protocol::Entry;
 
 use super::body::may_read;
-use super::{Base, Draft, Frozen, Work};
+use super::{Base, Draft, Frozen};
 use crate::caller::Caller;
-use crate::close::require_seen;
 use crate::error::{Error, Result};
 use crate::fs::Handle;
 use crate::inodes::{Place, is_veiled, stat_of_found};

@@ -85,6 +85,9 @@ pub trait Processes: Send + Sync {
         Vec::new()
     }
 
+    /// Has the kernel ask this mount for the length of that inode, which the process has open. This blocks until the answer.
+    fn refresh_length(&self, _process: Pid, _node: u64) {}
+
     /// Whether the file is the process's standard error. This may wait for a process that is in `exec`.
     fn is_stderr(&self, process: Pid, file: Numbers) -> bool;
 
