@@ -8,6 +8,8 @@
 
 **Fix.** A new file keeps an `mtime` that `stat` has shown, however old. The mount that saves it remembers the `ctime` that it showed, and shows that for as long as the entry is the one that it saved (`ctimes.rs`).
 
+**A failed attempt.** I first kept the `ctime` of every new file. A test that compares two mounts then failed, rightly. Now mounts differ only for a file whose writer has looked.
+
 **The option that lost.** The save could carry the `ctime`. But an entry's `ctime` is also the date of its version in the history, so it would need a second stored date in each entry, and would work only after `finalize`. Not built.
 
 **Cost, and what is left.** Up to 5 MiB of a mount's memory. Other mounts show the date of the save. A rewrite or an append is still dated by its save, on purpose: `make` must find it newer than all that was built from the version before.

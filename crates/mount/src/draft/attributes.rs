@@ -136,8 +136,10 @@ impl Draft {
         outline.opened = Opened { is_shared, has_unprivileged_write, ..opened(&outline.stat) };
     }
 
+    /// Most libraries call `fstat` after each open, so that of an empty file counts only if it is surely new.
     pub fn note_stat(&self) {
-        self.outline.lock().is_date_shown = true;
+        let mut outline = self.outline.lock();
+        outline.is_date_shown = outline.stat.size > 0 || outline.is_exclusive;
     }
 
     pub fn xattrs(&self) -> Xattrs {

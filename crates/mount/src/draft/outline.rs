@@ -529,7 +529,10 @@ impl Outline {
     /// newer than all that was made of the version before it.
     fn keeps_date(&self, onto: Onto) -> bool {
         let age = self.client.date().since(Date(self.stat.times.mtime_ns));
-        let is_first = !self.is_listed() && !matches!(onto, Onto::Append(_));
+        // An empty file's claim is listed by an append of nothing.
+        let is_whole =
+            !matches!(onto, Onto::Append(_)) || (self.stat.size == 0 && self.is_date_shown);
+        let is_first = !self.is_listed() && is_whole;
         is_first
             && (age < KEEP_DATE_FOR || self.is_date_shown)
             && self.stat.access.is_owned_by(self.client.user())

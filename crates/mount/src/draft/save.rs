@@ -429,7 +429,7 @@ impl Draft {
             outline.overtaken(version.size);
             self.readers.lock().settle(version.size == size + onto.carried());
             let date = outline.client.date_of(time);
-            if is_dated && outline.pending.mtime != Some(SetTime::Now) {
+            if is_dated && outline.is_date_shown && outline.pending.mtime != Some(SetTime::Now) {
                 self.desk.ctimes.note_save(
                     version.inode.number().0,
                     outline.stat.ctime,
