@@ -33,7 +33,9 @@ async fn count(
     let counted = node.read_until(home, node.patience(home, when), |shard, state, now| {
         let is_settled =
             now >= time && shard.intent_on_links(link).is_none_or(|since| since > time);
-        is_settled.then(|| shard.count_links(state, link)).transpose()
+        let count = is_settled.then(|| shard.count_links(state, link)).transpose()?;
+        // The intent that begins a list does not name it. But the client has seen that transaction.
+        Ok(count.filter(|count| count.is_some() || shard.safe_time(seen) == seen))
     });
     counted.await
 }

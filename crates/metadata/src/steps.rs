@@ -15,7 +15,7 @@ use tidewater_namespace::coordinator::Driver;
 use tidewater_namespace::shard::{Command, Output};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::txn::{Fact, Lock, Prepare, Question, Steps, Vote, Wave};
-use tidewater_protocol::{FsError, HashMap, NodeId, RpcError, ShardId, call};
+use tidewater_protocol::{FsError, HashMap, NodeId, RpcError, ShardId, call, codec};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
@@ -24,9 +24,12 @@ use crate::window::Window;
 /// The pause before something that must succeed is tried again.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-/// A wave takes no more batches once it has this many steps, which keeps its votes within one
-/// message.
+/// A wave takes no more batches once it has this many steps, which keeps it within one message.
 const FULL_WAVE_STEPS: usize = 1024;
+
+/// The reply to a wave takes the votes of no more batches once it is this large, which is half a message.
+/// The others become stragglers.
+const FULL_REPLY_BYTES: usize = 8 << 20;
 
 /// How long a shard that is in trouble can hold up the rest of its wave.
 const WAVE_PATIENCE: Duration = Duration::from_millis(250);
@@ -167,6 +170,11 @@ impl Node {
         let logged = logged.map(async |(steps, reply)| *reply = self.log_steps(steps).await.ok());
         let all = FuturesUnordered::from_iter(logged).collect::<()>();
         _ = timeout(WAVE_PATIENCE, all).await;
+        let mut bytes = 0;
+        for reply in &mut replies {
+            reply.take_if(|_| bytes >= FULL_REPLY_BYTES);
+            bytes += codec::size(reply);
+        }
         replies
     }
 

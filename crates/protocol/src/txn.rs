@@ -151,7 +151,7 @@ pub enum Fact {
     SharedBytes(u64),
 }
 
-/// A shard's word that it holds an intent. A prepare gets none if its locks are taken, or if a
+/// A shard's word that it holds an intent. A prepare gets none if its locks are taken, if the reply is full, or if a
 /// later batch has overtaken its own. The coordinator then sends it again.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {

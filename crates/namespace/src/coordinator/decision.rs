@@ -6,15 +6,16 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::format::Level;
 use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Vote};
 use tidewater_protocol::write::{Mutate, Op};
 use tidewater_protocol::{Date, DateOffset, Entry, FsError, ShardId, Time, Timed, TxnId};
 
 use super::reach::{self, Participants};
-use super::{Coordinator, Reply, Txn, adoption, dirs, vacated};
+use super::{Coordinator, Reply, Txn, adoption, coverage, dirs, vacated};
 use crate::rules::{OpContext, Plan, links};
 use crate::table::Table;
-use crate::tally;
+use crate::{level, tally};
 
 /// Each decision stays here until all of its shards have logged their settles.
 pub const UNSETTLED: Table<TxnId, Decision> = Table::new(b't');
@@ -104,7 +105,15 @@ impl Coordinator {
                 }
                 let complete =
                     |plan| links::complete(&txn.request.op, &vote.facts, self.shards, time, plan);
-                let (value, effects) = match ruling.and_then(complete) {
+                // At the first level replicas of 0.2.0 may apply this entry too, and they refuse nothing.
+                let is_checked = level::of(state)? > Level::FIRST;
+                let is_covered =
+                    |effects| coverage::is_locked(self.shards, (&txn, &on_dirs), &reach, effects);
+                let plan = ruling.and_then(complete);
+                let is_refused =
+                    is_checked && plan.as_ref().is_ok_and(|it| !is_covered(&it.effects));
+                let (value, effects) = match plan {
+                    Ok(_) if is_refused => (Err(FsError::Invalid), Vec::new()),
                     Ok(Plan { effects, made }) => (Ok(made), effects),
                     Err(no) => (Err(no), Vec::new()),
                 };

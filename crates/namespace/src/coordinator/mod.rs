@@ -19,6 +19,7 @@
 //! `adoption` mends the tree of directories after a replica set has been restored from a backup.
 
 mod adoption;
+mod coverage;
 mod decision;
 mod dirs;
 mod driver;

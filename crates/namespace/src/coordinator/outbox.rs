@@ -3,12 +3,18 @@
 //! A sweep drops a shard's intents from earlier reigns without carrying anything out. Had one of
 //! them been decided, half of a move would be lost. So a shard's sweep is sent only after that
 //! shard has confirmed every settle that this driver *inherited*.
+//!
+//! Batches may overtake each other, and it is a shard's locks that keep a prepare behind the settle before it. But a new list
+//! of links gets its id only at the decision, so its shard holds no lock on it. That lock is kept here instead: a prepare
+//! for a list is not sent until the shard has confirmed every settle that writes the list.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 
 use serde::Serialize;
-use tidewater_protocol::txn::{Prepare, Settle, Steps, Sweep};
-use tidewater_protocol::{CoordinatorEpoch, ShardCount, ShardId, codec};
+use tidewater_protocol::link::LinkId;
+use tidewater_protocol::txn::{Effect, Lock, Prepare, Settle, Steps, Sweep};
+use tidewater_protocol::{CoordinatorEpoch, HashMap, ShardCount, ShardId, TxnId, codec};
 
 /// A batch takes no more prepares and settles once they weigh this much.
 const MAX_BATCH: usize = 256;
@@ -36,6 +42,8 @@ struct Outbox {
     inherited: usize,
     /// Until it has been sent.
     sweep: Option<Sweep>,
+    /// The lists of links whose latest settle the shard has yet to confirm, each with the prepares that wait for that.
+    unsettled_lists: HashMap<LinkId, (TxnId, Vec<Prepare>)>,
 }
 
 impl Outboxes {
@@ -47,6 +55,14 @@ impl Outboxes {
     }
 
     pub fn prepare(&mut self, shard: ShardId, prepare: Prepare) {
+        let lists = &mut self.by_shard[usize::from(shard.0)].unsettled_lists;
+        for lock in &prepare.locks {
+            if let Lock::Links(id) = lock
+                && let Some((_, waiting)) = lists.get_mut(id)
+            {
+                return waiting.push(prepare);
+            }
+        }
         self.add_to(shard).prepares.push_back(prepare);
     }
 
@@ -54,6 +70,9 @@ impl Outboxes {
         let is_inherited = settle.txn.reign < self.reign;
         let outbox = self.add_to(shard);
         outbox.inherited += usize::from(is_inherited);
+        for id in lists_written_by(&settle) {
+            outbox.unsettled_lists.entry(id).or_insert((settle.txn, Vec::new())).0 = settle.txn;
+        }
         outbox.settles.push_back(settle);
     }
 
@@ -90,6 +109,14 @@ impl Outboxes {
 
     /// Notes that the shard has applied `settle`.
     pub fn confirm(&mut self, shard: ShardId, settle: &Settle) {
+        for id in lists_written_by(settle) {
+            let lists = &mut self.by_shard[usize::from(shard.0)].unsettled_lists;
+            if let Entry::Occupied(list) = lists.entry(id)
+                && list.get().0 == settle.txn
+            {
+                list.remove().1.into_iter().for_each(|prepare| self.prepare(shard, prepare));
+            }
+        }
         if settle.txn.reign < self.reign {
             let outbox = &mut self.by_shard[usize::from(shard.0)];
             outbox.inherited -= 1;
@@ -103,6 +130,13 @@ impl Outboxes {
         self.ready.insert(shard);
         &mut self.by_shard[usize::from(shard.0)]
     }
+}
+
+fn lists_written_by(settle: &Settle) -> impl Iterator<Item = LinkId> {
+    settle
+        .effects
+        .iter()
+        .filter_map(|it| if let Effect::Links(id, _) = it { Some(*id) } else { None })
 }
 
 pub fn weight_of(step: &impl Serialize) -> usize {

@@ -9,12 +9,16 @@ use tidewater_protocol::lease::Leased;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Steps, Sweep, Vote};
 use tidewater_protocol::write::{Mutate, Op, Removed, RequestId};
-use tidewater_protocol::{Date, DateOffset, DirId, Entry, FsError, Time, Timed, TxnId};
+use tidewater_protocol::{Date, DateOffset, DirId, Entry, FsError, Time, Timed, TxnId, codec};
 
 use super::{Output, Shard, dirs, history, links, tails, unfinished, usage};
 use crate::coordinator::shard_of_lock;
 use crate::rules::{self, OpContext, Plan};
 use crate::{locks, tally};
+
+/// A batch gets no more votes once they are this large, so that they fit one message. A short prepare can have a long vote.
+/// Its other prepares still take their locks, and get their votes when the coordinator sends them again.
+const FULL_VOTES_BYTES: usize = 1 << 20;
 
 impl Shard {
     /// Runs an operation that touches no other shard, unless it has been run before.
@@ -150,8 +154,11 @@ impl Shard {
                 votes.push(Vote { txn, time: *now, facts: vec![Fact::Tally(excess)] });
             }
         }
+        let mut vote_bytes = 0;
         for prepare in steps.prepares.iter().filter(|_| is_in_order) {
-            if let Some(time) = self.intents.prepare(state, prepare, *now) {
+            if let Some(time) = self.intents.prepare(state, prepare, *now)
+                && vote_bytes < FULL_VOTES_BYTES
+            {
                 let mut facts = self.facts(state, *now, &prepare.locks)?;
                 for lock in &prepare.locks {
                     if let Lock::Name(dir, _) | Lock::Directory(dir) = *lock
@@ -160,6 +167,7 @@ impl Shard {
                         facts.push(Fact::NoDirectory(dir));
                     }
                 }
+                vote_bytes += codec::size(&facts);
                 votes.push(Vote { txn: prepare.txn, time, facts });
             }
         }

@@ -5,6 +5,7 @@ mod branches;
 mod history;
 mod joins;
 mod leases;
+mod links;
 mod lost_writes;
 mod reaping;
 mod reconciling;

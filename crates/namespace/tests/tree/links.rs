@@ -1,0 +1,116 @@
+//! Hard links whose names are on two shards.
+
+use tidewater_protocol::link::{LinkId, LinkSource};
+use tidewater_protocol::txn::{Effect, Fact};
+use tidewater_protocol::write::{Change, Mutate, NewContents, NewFile, Onto, Op};
+use tidewater_protocol::{Entry, File, Place, codec};
+
+use crate::world::*;
+
+fn file_at(world: &World, place: Place) -> File {
+    let found = world.read(&lookup(place, LATEST)).unwrap().unwrap();
+    let Entry::File(file) = found.entry else { panic!("{found:?}") };
+    file
+}
+
+fn empty(number: u64, at: Place, link_of: Option<Box<LinkSource>>) -> Op {
+    let file = NewFile { link_of, ..NewFile::new(file(number), NewContents::EMPTY) };
+    Op::Save { at, file, onto: Onto::Nothing, lock: None }
+}
+
+fn link(world: &World, from: Place, to: Place) -> Op {
+    let version = file_at(world, from.clone()).version();
+    empty(world.coordinator.now.0, to, Some(Box::new(LinkSource { at: from, version })))
+}
+
+fn chmod(at: Place) -> Op {
+    Op::ChangeFile { at, only: None, change: Change { mode: Some(0o600), ..Change::default() } }
+}
+
+fn begin(world: &mut World, op: Op) {
+    let request = Mutate { to_coordinator: true, ..world.request(op) };
+    world.begin(&request);
+}
+
+fn count(world: &World, id: Option<LinkId>) -> u32 {
+    id.map_or(1, |id| world.shard(0).count_links(&world.shards[0].state, id).unwrap().unwrap().0)
+}
+
+/// The link of `/a/old` to `/b/new` is decided.
+fn linking() -> World {
+    let mut world = World::new();
+    world.run(empty(0, at(A, "old"), None)).unwrap();
+    let op = link(&world, at(A, "old"), at(B, "new"));
+    begin(&mut world, op);
+    world.advance();
+    world
+}
+
+#[test]
+fn a_use_of_a_new_name_waits_for_the_settle_that_begins_its_list() {
+    for (kind, names, mode) in [(0, 2, 0o600), (1, 1, 0o644), (2, 2, 0o644), (3, 3, 0o644)] {
+        let mut world = linking();
+        world.steps();
+        let late = world.leader.under_way.remove(0);
+        assert!(late.settles[0].effects.iter().any(|it| matches!(it, Effect::Links(..))));
+        world.gather_votes();
+        let op = match kind {
+            0 => chmod(at(B, "new")),
+            1 => Op::Remove { at: at(B, "new") },
+            2 => mv(at(B, "new"), at(B, "other")),
+            _ => link(&world, at(B, "new"), at(B, "other")),
+        };
+        begin(&mut world, op);
+        (0..8).for_each(|_| world.advance());
+        world.leader.under_way.push(late);
+        world.finish();
+
+        let old = file_at(&world, at(A, "old"));
+        assert_eq!((count(&world, old.link), old.access.mode), (names, mode), "{kind}");
+        for name in world.ls(B).split_whitespace() {
+            assert_eq!(file_at(&world, at(B, name)).link, old.link, "{kind}");
+        }
+    }
+}
+
+#[test]
+fn a_change_of_attributes_mends_a_list_that_missed_a_removal() {
+    let mut world = linking();
+    world.finish();
+    begin(&mut world, Op::Remove { at: at(B, "new") });
+    world.advance();
+    world.steps();
+    for steps in std::mem::take(&mut world.leader.under_way) {
+        let mut votes = world.deliver(&steps);
+        votes.iter_mut().for_each(|vote| vote.facts.retain(|it| !matches!(it, Fact::Links(..))));
+        world.leader.driver().handle_votes(steps, votes);
+    }
+    world.finish();
+    assert_eq!((count(&world, file_at(&world, at(A, "old")).link), world.ls(B)), (2, "".into()));
+    begin(&mut world, chmod(at(A, "old")));
+    world.finish();
+    assert_eq!(file_at(&world, at(A, "old")).link, None);
+}
+
+#[test]
+fn the_votes_of_a_batch_are_bounded_however_short_its_prepares_are() {
+    const FILES: u64 = 80;
+    const NAMES: u32 = 100;
+    let mut world = World::new();
+    let first = |file: u64| at(A, &file.to_string());
+    for file in 0..FILES {
+        world.run(empty(file, first(file), None)).unwrap();
+        for name in 1..NAMES {
+            world.run(link(&world, first(file), at(A, &format!("{file}.{name:0250}")))).unwrap();
+        }
+    }
+    (0..FILES).for_each(|file| begin(&mut world, mv(first(file), at(B, &file.to_string()))));
+    world.advance();
+    let batch = world.steps().remove(0);
+    assert_eq!(batch.prepares.len() as u64, FILES);
+    assert!(codec::size(&world.deliver(&batch)) < 1200 << 10);
+    world.finish();
+    for file in 0..FILES {
+        assert_eq!(count(&world, file_at(&world, at(B, &file.to_string())).link), NAMES);
+    }
+}
