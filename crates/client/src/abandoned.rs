@@ -1,10 +1,12 @@
 //! Keeping a write that was given up from taking effect after a later one.
 //!
 //! A request whose outcome is unknown may still be in a socket's buffer, or with a node that is paused.
-//! It cannot take effect after its `not_after`. Until the client has seen that time pass, each of its
-//! writes first *fences* the request in one of two ways. It is *cancelled*: sent again with no time left,
-//! so that its group stores an outcome for it if it has none. Or, if that group does not answer, the later
-//! write asks to be logged after that time.
+//! It cannot be logged after its `not_after`. Its entry may be committed much later, but from [`IN_FLIGHT`] on no read
+//! passes over it (`consensus/reads/standing.rs`), so nobody can tell that from a commit in time.
+//!
+//! Until then each write of the client first *fences* the request in one of two ways. It is *cancelled*: sent again with
+//! no time left, so that its group stores an outcome for it if it has none. Or, if that group does not answer, the later
+//! write waits that time out, and asks to be logged after `not_after`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,18 +15,22 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::write::{Mutate, Op};
 use tidewater_protocol::{RpcError, Time};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{Client, Error};
 
 /// How long a write waits for cancellations. A guess: several round trips from the furthest region.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// For how long reads may pass over an entry that is logged and not committed. A leader that commits nothing for three
+/// seconds steps down.
+const IN_FLIGHT: Duration = Duration::from_millis(3500);
+
 const PARALLEL_CANCELLATIONS: usize = 32;
 
-/// The requests that were given up, and may yet take effect.
+/// The requests that were given up and may yet take effect, each with when it will no longer be in flight.
 #[derive(Default)]
-pub(crate) struct Abandoned(Mutex<Vec<Arc<Mutate>>>);
+pub(crate) struct Abandoned(Mutex<Vec<(Arc<Mutate>, Instant)>>);
 
 /// A request that is being sent. If this is dropped, as when its future is, the request is abandoned.
 pub(crate) struct UnderWay<'a>(&'a Client, Option<&'a Mutate>);
@@ -44,31 +50,45 @@ impl<'a> UnderWay<'a> {
 impl Drop for UnderWay<'_> {
     fn drop(&mut self) {
         if let Some(request) = self.1 {
-            self.0.shared.abandoned.0.lock().push(Arc::new(request.clone()));
+            let lands = Instant::now() + (request.not_after + IN_FLIGHT).since(self.0.now());
+            self.0.shared.abandoned.0.lock().push((Arc::new(request.clone()), lands));
         }
     }
 }
 
 impl Client {
-    /// Returns the time that a write must come after, for no abandoned request to come after the write.
-    pub(crate) async fn fence_abandoned(&self, deadline: Instant) -> Time {
+    /// Returns the time that `op` must come after, for no abandoned request to come after it.
+    pub(crate) async fn fence_abandoned(&self, op: &Op, deadline: Instant) -> Result<Time, Error> {
         let abandoned = self.still_abandoned();
-        if abandoned.is_empty() {
-            return self.seen();
-        }
+        let Some(last_lands) = abandoned.iter().map(|it| it.1).max() else {
+            return Ok(self.seen());
+        };
+        // These change nothing that could be read, and a lease must not run out for the wait.
+        let must_wait = !matches!(op, Op::Renew(_) | Op::CheckPath { .. });
         let now = Instant::now();
-        let deadline = now + PATIENCE.min(deadline.saturating_duration_since(now) / 2);
+        let soon = now + PATIENCE.min(deadline.saturating_duration_since(now) / 2);
+        let until = if must_wait { soon.max(last_lands.min(deadline)) } else { soon };
         let cancellations: Vec<_> =
-            abandoned.into_iter().map(|request| self.cancel(request, deadline)).collect();
+            abandoned.into_iter().map(|(request, _)| self.cancel(request, until)).collect();
         let cancellations = stream::iter(cancellations).buffer_unordered(PARALLEL_CANCELLATIONS);
         // Those that fail are fenced by their time.
-        _ = Box::pin(cancellations.try_collect::<()>()).await;
-        self.still_abandoned().iter().map(|request| request.not_after).fold(self.seen(), Time::max)
+        let failure = Box::pin(cancellations.try_collect::<()>()).await.err();
+        let left = self.still_abandoned();
+        if let Some(lands) = left.iter().map(|it| it.1).max().filter(|_| must_wait) {
+            match failure {
+                Some(cut @ Error::Refused(RpcError::PrimaryUnreachable)) => return Err(cut),
+                _ if lands.min(last_lands) >= deadline => {
+                    return Err(Error::Refused(RpcError::Behind));
+                }
+                _ => sleep_until(lands.min(last_lands)).await,
+            }
+        }
+        Ok(left.iter().map(|(request, _)| request.not_after).fold(self.seen(), Time::max))
     }
 
-    fn still_abandoned(&self) -> Vec<Arc<Mutate>> {
+    fn still_abandoned(&self) -> Vec<(Arc<Mutate>, Instant)> {
         let (mut abandoned, seen) = (self.shared.abandoned.0.lock(), self.seen());
-        abandoned.retain(|request| request.not_after > seen);
+        abandoned.retain(|(request, lands)| request.not_after > seen || *lands > Instant::now());
         abandoned.clone()
     }
 
@@ -79,7 +99,7 @@ impl Client {
             Ok(_) | Err(Error::Refused(RpcError::Expired)) => {}
             Err(error) => return Err(error),
         }
-        self.shared.abandoned.0.lock().retain(|other| other.id != request.id);
+        self.shared.abandoned.0.lock().retain(|(other, _)| other.id != request.id);
         Ok(())
     }
 }

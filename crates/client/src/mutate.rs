@@ -172,7 +172,7 @@ impl Client {
             let rewinds = self.rewinds();
             let held_until =
                 if is_guarded { self.renew_guards(deadline).await? } else { Time::MAX };
-            request.seen = self.fence_abandoned(deadline).await;
+            request.seen = self.fence_abandoned(&request.op, deadline).await?;
             if let (Some(recorder), Op::Save { .. }) = (&self.recorder, &request.op) {
                 Box::pin(record(recorder, request)).await?;
             }

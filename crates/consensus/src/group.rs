@@ -124,7 +124,9 @@ impl<M> Shared<M> {
     /// The group's place, which is blank if it is new. A place is never taken away again.
     pub fn add_group(&self, group: GroupId) -> Arc<Group<M>> {
         let blank = || {
-            let (contents, sealed_ns, time, standing, is_read, is_withheld) = Default::default();
+            let (contents, sealed_ns, time, is_read, is_withheld) = Default::default();
+            let mut standing = Mutex::<ReadState>::default();
+            standing.get_mut().presence = self.bulletin.presence.clone();
             let bulletin = self.bulletin.clone();
             Arc::new(Group { contents, sealed_ns, time, standing, bulletin, is_read, is_withheld })
         };

@@ -45,7 +45,7 @@ pub struct Header {
     /// The nonce of the last process that could not be sure of this log. A proof lasts for one
     /// lineage, so starting a new one makes every replica unproven.
     pub lineage: u64,
-    /// The nonce of the last process that *knew* that this log had lost writes, or zero.
+    /// A nonce that changes whenever a process learns that this log has lost writes, or zero.
     pub loss: u64,
     /// The node's clock, which is past every time that it has helped to seal.
     pub clock: Time,

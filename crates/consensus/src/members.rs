@@ -65,15 +65,23 @@ impl Placement {
     }
 
     /// The next placement on the way to `wanted`. It differs in one node, and most of its voters
-    /// are `ready`. No voter goes until all the wanted ones have come, and the leader never does.
+    /// are `ready`. The leader never goes, and no other voter does until all the wanted ones have come.
+    ///
+    /// But a voter that is `absent` goes just before its replacement comes. With both among the voters, no majority could
+    /// do without the newcomer.
     pub(crate) fn step_toward(
         &self,
         wanted: &Placement,
         leader: NodeId,
         ready: impl Fn(NodeId) -> bool,
+        absent: impl Fn(NodeId) -> bool,
     ) -> Option<Placement> {
+        let has_replacement = self.voters.len() >= wanted.voters.len()
+            && self.learners.intersection(&wanted.voters).any(|&node| ready(node));
+        let replaced =
+            self.voters.difference(&wanted.voters).filter(|&&node| has_replacement && absent(node));
         let all_have_come = wanted.voters.is_subset(&self.voters);
-        let mut steps = wanted.nodes().chain(self.nodes()).filter_map(|node| {
+        let steps = wanted.nodes().chain(self.nodes()).filter_map(|node| {
             let part = match (self.part(node), wanted.part(node)) {
                 (now, goal) if now == goal => return None,
                 (MemberRole::Outsider, _) => MemberRole::Learner,
@@ -81,9 +89,12 @@ impl Placement {
                 (MemberRole::Voter, _) if node == leader || !all_have_come => return None,
                 (_, goal) => goal,
             };
-            Some(Placement { version: wanted.version, ..self.with(node, part) })
+            Some((node, part))
         });
-        steps.find(|next| next.has_majority(&ready))
+        let steps = replaced.map(|&node| (node, wanted.part(node))).chain(steps);
+        steps
+            .map(|(node, part)| Placement { version: wanted.version, ..self.with(node, part) })
+            .find(|next| next.has_majority(&ready))
     }
 
     fn with(&self, node: NodeId, part: MemberRole) -> Placement {

@@ -51,9 +51,17 @@ pub fn judge(header: Option<&Header>, high_water: &dyn HighWater) -> Verdict {
     let is_missed = |mark| !reaches(mark) && header.is_none_or(|it| it.found_mark != Some(mark));
     let is_rolled_back = volatile.is_some_and(is_missed) || found == MarkFound::AheadOfLog;
     let is_trusted = trust.is_on || planted::is(Bug::TrustMarkUnasked);
-    let is_whole = volatile.is_some_and(reaches) || (is_trusted && found == MarkFound::Sound);
+    let was_whole =
+        |mark| header.is_some_and(|it| it.found_mark == Some(mark) && has_only_begun(it));
+    let is_whole = volatile.is_some_and(|mark| reaches(mark) || was_whole(mark))
+        || (is_trusted && found == MarkFound::Sound);
     let marks = Marks { has_rebooted: volatile.is_none(), found, trust };
     Verdict { marks, is_whole: is_whole && !is_rolled_back, is_rolled_back }
+}
+
+/// Whether this is the only write of a process that found its log whole.
+fn has_only_begun(header: &Header) -> bool {
+    header.mark.writes == 0 && header.lineage != header.mark.boot
 }
 
 fn reaches(header: &Header, mark: WalWriteId) -> bool {
@@ -69,10 +77,8 @@ fn compare(mark: Mark, header: &Header) -> MarkFound {
             let unmarked = 1 + u64::from(header.overlaps);
             (mark.write.writes > last.writes, last.writes.abs_diff(mark.write.writes) <= unmarked)
         }
-        // The only write of a process that found its log whole.
         false => {
-            let was_whole = last.writes == 0 && header.lineage != last.boot;
-            (mark.serial >= serial, was_whole && serial.abs_diff(mark.serial) == 1)
+            (mark.serial >= serial, has_only_begun(header) && serial.abs_diff(mark.serial) == 1)
         }
     };
     match (is_ahead, is_near) {

@@ -8,6 +8,7 @@ mod feeding;
 mod held_flush;
 mod log_writes;
 mod marks;
+mod old_disk;
 mod recovery;
 mod resting;
 mod schedule;
@@ -144,7 +145,7 @@ impl<M: Machine> Node<M> {
             Request::KnowsOfLoss(reply) => {
                 _ = reply.send(self.replicas.values().any(|it| it.knows_of_loss(&self.cx)));
             }
-            Request::Vouch => self.wake_all(Replica::vouch),
+            Request::Vouch => self.vouch(),
             Request::SetTrust(trust) => self.hear_trust(trust),
             Request::AllowFounding => {
                 self.cx.may_found = true;
@@ -161,11 +162,9 @@ impl<M: Machine> Node<M> {
         if from == self.cx.me || self.is_fenced {
             return;
         }
-        if envelope.echo.is_some_and(|echo| self.serials.handle_echo(echo)) {
-            self.cx.is_known_old = true;
-            self.distrust_disk("another voter has heard of writes that this disk lacks");
-        }
+        envelope.echo.into_iter().chain(envelope.earlier_echo).for_each(|it| self.hear_echo(it));
         self.hear_trust(envelope.trust);
+        self.show_generations();
         self.suspicion.handle_envelope(&self.cx.links, from, envelope.from_boot);
         if self.cx.links.handle_envelope(from, &envelope, &self.cx.shared.clock) {
             self.wake_all(|replica, cx| replica.handle_restart(cx, from));
@@ -178,9 +177,16 @@ impl<M: Machine> Node<M> {
             self.serials.handle_serial(from, Serial { boot: envelope.from_boot, number });
         }
         for &(node, serial) in &envelope.hearsay {
-            if self.votes_with(node) {
-                self.serials.handle_hearsay(node, serial);
+            if self.votes_with(node)
+                && self.serials.handle_hearsay(node, serial)
+                && self.cx.links.boot_of(node).is_some_and(|boot| boot != serial.boot)
+            {
+                self.wake_all(|replica, cx| replica.handle_superseded(cx, node));
             }
+        }
+        self.show_generations();
+        if envelope.serial.is_some_and(|number| self.serials.is_superseded(from, number)) {
+            return;
         }
         for (group, message) in envelope.messages {
             if !self.cx.shared.has_place_for(group) || !message.is_well_formed() {
@@ -195,6 +201,7 @@ impl<M: Machine> Node<M> {
     pub fn handle_pulse(&mut self, wall: Date) {
         self.cx.pulse += 1;
         self.cx.wall = wall;
+        self.cx.shared.bulletin.presence.handle_pulse();
         self.cx.links.handle_pulse(&self.cx.shared.clock);
         let awake = self.resting.due(self.cx.pulse, true);
         let batch_began = awake.iter().filter_map(|it| self.replicas[it].applying_since).min();
@@ -276,7 +283,8 @@ impl<M: Machine> Node<M> {
         // the mark that speaks for that. It would raise the mark before anything came to rely on it.
         let is_told = *is_relied_on || !self.schedule.has_found_mark();
         (envelope.serial, envelope.echo) =
-            (is_told.then(|| self.serials.synced()), self.serials.heard_of(to));
+            (is_told.then(|| self.serials.told(*is_relied_on)), self.serials.heard_of(to));
+        envelope.earlier_echo = self.serials.relied_on(to);
         (envelope.has_diverged, envelope.trust) = (self.has_diverged, self.trust);
         if self.votes_with(to) {
             let others = self.voters.iter().filter(|&&node| node != to);
@@ -316,7 +324,8 @@ impl<M: Machine> Node<M> {
     fn hear_trust(&mut self, trust: Trust) {
         self.notice_voters_met();
         self.trust = self.trust.max(trust);
-        if !self.trust.is_on && self.cx.rests_on_trust && !planted::is(Bug::TrustMarkUnasked) {
+        let rests_on_trust = self.cx.rests_on_trust && !self.has_own_lineage();
+        if !self.trust.is_on && rests_on_trust && !planted::is(Bug::TrustMarkUnasked) {
             self.distrust_disk("marks are no longer trusted");
         }
     }
@@ -324,14 +333,6 @@ impl<M: Machine> Node<M> {
     fn notice_voters_met(&mut self) {
         if self.cx.rests_on_trust && !self.replicas.values().any(|it| it.has_untried_proof()) {
             (self.cx.rests_on_trust, self.schedule.is_header_stale) = (false, true);
-        }
-    }
-
-    /// Begins a new lineage, as if the machine had rebooted, unless this process has begun one.
-    fn distrust_disk(&mut self, reason: &str) {
-        if std::mem::replace(&mut self.cx.lineage, self.cx.boot) != self.cx.boot {
-            tracing::warn!("{reason}");
-            self.wake_all(Replica::lose_proof);
         }
     }
 

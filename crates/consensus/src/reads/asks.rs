@@ -93,22 +93,34 @@ impl Asks {
         node == self.me || self.peers.get(&node).is_some_and(|peer| peer.answered >= ticket)
     }
 
-    /// The stances of the peers that speak for a reader with that ticket.
+    /// The stances that speak for a reader with that ticket, without those that `presence` rules out.
     fn heard(
         &self,
         group: GroupId,
+        standing: &ReadState,
         ticket: RoundId,
-    ) -> impl Iterator<Item = (NodeId, ReadVote)> + Clone {
-        let fresh = self.peers.iter().filter(move |(_, peer)| peer.answered >= ticket);
-        fresh.map(move |(&node, peer)| (node, peer.mirror.stance(group)))
+    ) -> SmallVec<[(NodeId, ReadVote); 8]> {
+        let voters = &standing.members.placement.voters;
+        standing.presence.read(|own| {
+            let fresh = self
+                .peers
+                .iter()
+                .filter(|(node, it)| it.answered >= ticket && voters.contains(node));
+            let all = fresh.map(|(&node, it)| (node, &it.mirror.presence, it.mirror.stance(group)));
+            let all: SmallVec<[_; 8]> = all.chain([(self.me, own, standing.stance)]).collect();
+            let counted = all.iter().filter(|(node, presence, _)| {
+                !presence.is_drowsy && !all.iter().any(|other| other.1.supersedes(*node, presence))
+            });
+            counted.map(|&(node, _, stance)| (node, stance)).collect()
+        })
     }
 
     /// Applies the rules of `standing` for a reader of `group` with that ticket.
     pub fn judge(&self, group: GroupId, standing: &ReadState, ticket: RoundId) -> Verdict {
         let voters = &standing.members.placement.voters;
         let heard = voters.iter().filter(|&&voter| self.has_heard(voter, ticket)).count();
-        let stances = self.heard(group, ticket).chain([(self.me, standing.stance)]);
-        match (heard >= standing.majority()).then(|| standing.needed_entry(stances)).flatten() {
+        let needed = || standing.needed_entry(self.heard(group, standing, ticket).iter().copied());
+        match (heard >= standing.majority()).then(needed).flatten() {
             Some(entry) if standing.has_applied(entry) => Verdict::Confirmed,
             Some(entry) => Verdict::Unapplied(entry),
             None => {
@@ -187,10 +199,11 @@ impl Asks {
         Some((node, ticket, peer.mirror.ask()))
     }
 
-    /// The open asks whose age has just doubled again. A peer that is out of reach gets each ask only once.
+    /// The open asks whose age in retries is 2, 4, 6, 8, 12, 16, 24 and so on. A peer that is out of reach gets each ask only once.
     pub fn due_for_repeat(&self) -> impl Iterator<Item = (NodeId, RoundId, Ask)> {
         let is_due = |it: &&Asked| {
-            it.is_overdue(self.retries) && (self.retries - it.at_retry).is_power_of_two()
+            let age = self.retries - it.at_retry;
+            it.is_overdue(self.retries) && age.is_multiple_of(2) && age >> age.trailing_zeros() <= 3
         };
         self.peers.iter().filter(|(_, peer)| !peer.is_out_of_reach).filter_map(
             move |(&node, peer)| {

@@ -2,11 +2,15 @@
 //!
 //! So an ask names no groups, and costs the same however many readers wait for its answer.
 
+use std::sync::Arc;
+
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::codec::Added;
 use tidewater_protocol::{GroupId, HashMap, call};
 
 use super::ReadVote;
+use super::presence::{OwnPresence, Presence};
 
 /// Names the stances of one process at one moment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,11 +29,16 @@ call!(Ask => ReadIndexResponse);
 pub struct ReadIndexResponse {
     edition: TableVersion,
     stances: Vec<(GroupId, ReadVote)>,
+    #[serde(default, with = "Added::<5001>")]
+    presence: Presence,
 }
 
 /// The stances of this node's replicas.
 #[derive(Default)]
-pub struct ReadVoteTable(Mutex<Posted>);
+pub struct ReadVoteTable {
+    posted: Mutex<Posted>,
+    pub presence: Arc<OwnPresence>,
+}
 
 #[derive(Default)]
 struct Posted {
@@ -41,7 +50,7 @@ struct Posted {
 
 impl ReadVoteTable {
     pub fn post(&self, group: GroupId, stance: ReadVote) {
-        let (posted, number) = (&mut *self.0.lock(), group.number() as usize);
+        let (posted, number) = (&mut *self.posted.lock(), group.number() as usize);
         if number >= posted.stances.len() {
             posted.changed_at.resize(number + 1, 0);
             posted.stances.resize(number + 1, ReadVote::default());
@@ -53,7 +62,9 @@ impl ReadVoteTable {
     /// `boot` tells this process from all others of its node.
     pub fn answer(&self, boot: u64, Ask(known): Ask) -> ReadIndexResponse {
         let known = known.filter(|known| known.boot == boot).map_or(0, |known| known.changes);
-        let posted = self.0.lock();
+        // First, since a new generation is shown only after the stances of the old one have been taken back.
+        let presence = self.presence.read(Presence::clone);
+        let posted = self.posted.lock();
         let changed = (0..).zip(&posted.changed_at).filter(|&(_, &at)| at > known);
         let stances = changed.filter_map(|(number, _)| {
             Some((GroupId::from_number(number)?, posted.stances[number as usize]))
@@ -61,6 +72,7 @@ impl ReadVoteTable {
         ReadIndexResponse {
             edition: TableVersion { boot, changes: posted.changes },
             stances: stances.collect(),
+            presence,
         }
     }
 }
@@ -70,6 +82,7 @@ impl ReadVoteTable {
 pub struct PeerReadVotes {
     edition: Option<TableVersion>,
     stances: HashMap<GroupId, ReadVote>,
+    pub presence: Presence,
 }
 
 impl PeerReadVotes {
@@ -78,11 +91,12 @@ impl PeerReadVotes {
     }
 
     /// Takes the answer to an ask that was made since the last update.
-    pub fn update(&mut self, ReadIndexResponse { edition, stances }: ReadIndexResponse) {
+    pub fn update(&mut self, ReadIndexResponse { edition, stances, presence }: ReadIndexResponse) {
         if self.edition.replace(edition).is_some_and(|last| last.boot != edition.boot) {
             self.stances.clear();
         }
         self.stances.extend(stances);
+        self.presence = presence;
     }
 
     pub fn stance(&self, group: GroupId) -> ReadVote {

@@ -13,6 +13,7 @@ mod asks;
 mod batches;
 mod bulletin;
 mod confirmer;
+mod presence;
 mod standing;
 
 use std::pin::pin;

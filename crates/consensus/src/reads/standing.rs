@@ -4,17 +4,25 @@
 //! Either of two findings will do, if every stance was taken after the reader arrived:
 //!
 //! * None of their logs goes beyond what is applied here. A committed entry is in one of those logs,
-//!   so this replica has them all. That is the usual case, and it needs no leader.
+//!   so this replica has them all. That is the usual case, and the leader need not be asked.
 //! * A leader that has committed in its term gives its commit index, and none of them is in a later
 //!   term. Then no later leader had been elected, so that index covers every write that had been
 //!   answered. The reader waits until it is applied here, and so never waits for a write in flight.
 //!
+//! A deposed leader may hold an entry that no other log has, and commit it if it is elected again. Its client has long given
+//! that write up and gone on, so no read may have missed it by then. So the first finding also takes a voter that follows a
+//! leader, whose term rules such entries out, or else the logs of all voters.
+//!
 //! Both go by terms as well as indexes, since this replica's entries may be of a history that the
 //! others have given up (`history.rs`).
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::codec::Added;
 use tidewater_protocol::{NodeId, RpcError};
 
+use super::presence::OwnPresence;
 use crate::history::Landmarks;
 use crate::layout::Applied;
 use crate::members::Members;
@@ -28,6 +36,9 @@ pub struct ReadVote {
     /// Where its log ends, if it also holds all that it has ever acknowledged.
     pub last: Option<Position>,
     pub claim: Option<LeaderCommit>,
+    /// Whether it knows no leader, or has no entry of that leader's term.
+    #[serde(default, with = "Added::<5002>")]
+    pub is_leaderless: bool,
 }
 
 impl ReadVote {
@@ -52,6 +63,7 @@ pub struct LeaderCommit {
 #[derive(Debug, Default)]
 pub struct ReadState {
     pub stance: ReadVote,
+    pub presence: Arc<OwnPresence>,
     pub members: Members,
     /// Zero while the replica is blank.
     pub applied: Position,
@@ -94,7 +106,14 @@ impl ReadState {
 
     /// The entry that the reader has to wait for, if the stances settle that.
     pub fn needed_entry(&self, stances: impl Stances) -> Option<Position> {
-        if self.most_of(stances.clone(), |stance| self.has_applied_all_of(stance)) {
+        let voters = &self.members.placement.voters;
+        let mut covered = stances
+            .clone()
+            .filter(|(node, it)| voters.contains(node) && self.has_applied_all_of(it));
+        let count = covered.clone().count();
+        if count >= self.majority()
+            && (count == voters.len() || covered.any(|it| !it.1.is_leaderless))
+        {
             return Some(self.applied);
         }
         let claims = stances.clone().filter_map(|(_, stance)| stance.claim);

@@ -27,7 +27,7 @@ const OUTREACHED_PULSES: u64 = 40;
 
 pub struct Context<M> {
     pub me: NodeId,
-    /// The nonce that this process drew at its start.
+    /// The nonce that this process drew at its start, or when it last came to distrust its disk.
     pub boot: u64,
     /// These two are as in the [`Header`] of the log.
     pub lineage: u64,
@@ -41,8 +41,6 @@ pub struct Context<M> {
     pub rests_on_trust: bool,
     pub limits: Limits,
     pub may_found: bool,
-    /// Whether another voter has heard of writes that this log lacks.
-    pub is_known_old: bool,
     /// The term in the durable high-water mark that this process found, and the one for the next mark.
     pub marked_term: u64,
     pub highest_term: u64,
@@ -110,7 +108,6 @@ impl<M> Context<M> {
             rests_on_trust: false,
             limits: config.limits,
             may_found: config.may_found,
-            is_known_old: false,
             marked_term: 0,
             highest_term: 0,
             witnessed: (!config.has_witnesses).then(Committed::new),

@@ -188,6 +188,11 @@ impl<M: Machine> Replica<M> {
         }
     }
 
+    pub(super) fn is_vacating(&self) -> bool {
+        (self.awaits_install() || self.is_installing())
+            && self.download.as_ref().is_some_and(|it| it.checkpoint.applied.position.index == 0)
+    }
+
     pub fn awaits_install(&self) -> bool {
         matches!(self.download, Some(Download { stage: Stage::Whole, .. }))
     }

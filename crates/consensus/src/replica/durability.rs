@@ -157,6 +157,12 @@ impl<M: Machine> Replica<M> {
         self.collect(cx);
     }
 
+    /// No write that is under way makes up for this loss.
+    pub(super) fn note_loss(&mut self) {
+        self.has_lost = true;
+        self.durability.writing.iter_mut().for_each(|writing| writing.is_whole = false);
+    }
+
     /// The members, leaving out a change that a power cut could make this replica forget. Operators
     /// switch nodes off on the strength of these.
     pub(super) fn durable_members(&self) -> &Placement {
@@ -166,6 +172,10 @@ impl<M: Machine> Replica<M> {
 
     pub(super) fn is_log_synced(&self) -> bool {
         self.raft.raft_log.persisted == self.tail().last().index
+    }
+
+    pub(super) fn is_term_synced(&self) -> bool {
+        self.durability.synced_term == self.raft.term
     }
 
     fn ballot(&self) -> Ballot {

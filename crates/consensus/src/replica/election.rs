@@ -173,6 +173,11 @@ impl<M: Machine> Replica<M> {
     }
 
     fn stand(&mut self, cx: &mut Context<M>) {
+        // A pre-vote needs no sync. So a voter whose disk hangs would win one after another, and make the others wait for
+        // elections that it can never hold.
+        if !self.is_term_synced() {
+            return;
+        }
         let mut hup = raft::eraftpb::Message::default();
         hup.set_msg_type(raft::eraftpb::MessageType::MsgHup);
         self.raft.step(hup).expect("Raft takes any request to stand");

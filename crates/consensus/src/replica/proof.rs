@@ -81,9 +81,17 @@ impl<M: Machine> Replica<M> {
         self.show_standing(cx);
     }
 
+    /// The log lacks writes that were relied on. A replica that is sure has been proven since, and has them back.
+    pub fn learn_of_loss(&mut self) {
+        match self.is_unsure() {
+            true => self.note_loss(),
+            false => self.durability.is_record_stale = true,
+        }
+    }
+
     pub(super) fn notice_voters_met(&mut self, cx: &Context<M>) {
-        let is_met = |voter| voter == cx.me || cx.links.boot_of(voter).is_some();
-        self.has_met_most = self.has_met_most || self.members().has_majority(is_met);
+        self.has_met_most =
+            self.has_met_most || self.members().has_majority(|it| cx.links.has_met(it));
     }
 
     pub fn seek_proof(&mut self, cx: &mut Context<M>) {
@@ -112,13 +120,29 @@ impl<M: Machine> Replica<M> {
     }
 
     pub(super) fn handle_inquiry(&mut self, cx: &mut Context<M>, from: NodeId) {
-        if let Some(report) = self.report() {
+        if let Some(mut report) = self.report() {
+            // Or the inquirer could end its survey a moment before this replica hears of its own loss.
+            report.has_lost |= self.proof.is_none() && !self.has_met_all(cx);
             cx.links.send(from, self.group, Message::Report(Box::new(report)));
+        }
+    }
+
+    fn has_met_all(&self, cx: &Context<M>) -> bool {
+        self.newest_members().placement.voters.iter().all(|&voter| cx.links.has_met(voter))
+    }
+
+    /// Takes back the doubt in its earlier reports, once no voter has told it of a loss.
+    pub(super) fn correct_reports(&mut self, cx: &mut Context<M>) {
+        if self.proof.is_none() && !self.has_lost && self.is_voter() && self.has_met_all(cx) {
+            self.surveyed().into_iter().for_each(|voter| self.handle_inquiry(cx, voter));
         }
     }
 
     pub(super) fn handle_report(&mut self, cx: &mut Context<M>, from: NodeId, report: Report) {
         self.consider_leaving(cx, from, &report);
+        // The voters that it last knew may have been replaced while it was away.
+        self.has_met_most |= report.members.index > self.state.applied.members.index
+            && report.members.placement.has_majority(|it| cx.links.has_met(it));
         if self.is_unsure() && !self.has_diverged {
             self.reports.insert(from, report);
             self.conclude_survey(cx);
@@ -127,7 +151,7 @@ impl<M: Machine> Replica<M> {
 
     /// Whether [`Replica::vouch`] would prove it, though it is known to lack writes that it or its group has had.
     pub fn knows_of_loss(&self, cx: &Context<M>) -> bool {
-        let has_lost = self.has_lost || cx.is_known_old || self.lacks_what_was_witnessed(cx);
+        let has_lost = self.has_lost || self.lacks_what_was_witnessed(cx);
         has_lost && self.is_unsure() && !self.has_diverged && self.is_member()
     }
 
@@ -150,7 +174,8 @@ impl<M: Machine> Replica<M> {
         self.reports.values().map(|it| it.last).fold(self.tail().last(), Ord::max)
     }
 
-    pub fn vouch(&mut self, cx: &mut Context<M>) {
+    /// Returns whether it has gone on without a leader, and so has given up what it may have lost.
+    pub fn vouch(&mut self, cx: &mut Context<M>) -> bool {
         if self.leader().is_none() {
             self.forget_divergence();
         }
@@ -163,8 +188,10 @@ impl<M: Machine> Replica<M> {
             if self.proof.is_some() && self.leader().is_none() {
                 self.leap(cx);
                 self.has_lost = false;
+                return true;
             }
         }
+        false
     }
 
     /// Goes on in a far later term. Another replica may still hold entries that the voters have lost.

@@ -71,7 +71,9 @@ impl<M: Machine> Replica<M> {
             return;
         }
         let is_ready = |node| node == cx.me || self.is_ready(cx, node);
-        let toward_wanted = || self.members().step_toward(self.wanted(cx), cx.me, is_ready);
+        let is_absent = |node| !cx.links.is_in_touch(node);
+        let toward_wanted =
+            || self.members().step_toward(self.wanted(cx), cx.me, is_ready, is_absent);
         if may_change && let Some(next) = toward_wanted() {
             self.raft.pending_conf_index = self.append(&Payload::Members(next));
         } else if is_free && let Some(to) = self.successor(cx) {

@@ -96,6 +96,8 @@ pub struct Server {
     pub disks: MemoryDisks,
     pub process: Option<Process>,
     pub is_paused: bool,
+    /// As when others have lost their route to it. Its own calls are still answered.
+    pub gets_no_envelopes: bool,
     pub wall_error_s: i64,
     /// Added to each envelope to or from it, and to each job.
     pub distance_ms: u64,
@@ -206,7 +208,9 @@ impl Cluster {
 
     /// Hands an envelope to whichever process runs at its destination.
     pub fn deliver(&mut self, parcel: Parcel) {
-        if let Some(process) = &mut self.server(parcel.to).process {
+        let server = self.server(parcel.to);
+        let is_lost = server.gets_no_envelopes && matches!(parcel.content, Content::Envelope(_));
+        if let Some(process) = server.process.as_mut().filter(|_| !is_lost) {
             process.inbox.push(parcel);
         }
     }

@@ -322,3 +322,27 @@ fn a_set_grows_from_three_to_five() {
     cluster.kill(3);
     cluster.expect(2, &["precious"]);
 }
+
+#[test]
+fn a_voter_that_stops_again_and_again_between_its_first_write_and_its_marks_still_counts() {
+    for loses_power in [false, true] {
+        let mut cluster = Cluster::of(3);
+        set_trust(&mut cluster, Trust { version: 1, is_on: loses_power });
+        cluster.write("line");
+        cluster.run(1000);
+        [1, 3].into_iter().for_each(|id| cluster.kill(id));
+        let before = cluster.server(1).disks.image();
+        let volatile = cluster.server(1).disks.open().high_water.get().unwrap();
+        for _ in 0..3 {
+            cluster.start(1);
+            cluster.kill(1);
+            cluster.server(1).disks.restore_mark(&before);
+            cluster.server(1).disks.open().high_water.raise(volatile).unwrap();
+            if loses_power {
+                cluster.cut_power(1);
+            }
+        }
+        cluster.start(1);
+        cluster.expect(1, &["line"]);
+    }
+}

@@ -19,3 +19,5 @@ mod script;
 mod seals;
 mod slow_disks;
 mod snapshots;
+mod told_disks;
+mod voter_changes;

@@ -137,7 +137,7 @@ fn a_claim_counts_only_among_the_voters_that_it_goes_by() {
     let mut standing = ReadState::default();
     (standing.members, standing.applied) = (members, at(6));
     let needed = |members_index| {
-        let follower = ReadVote { term: Some(2), last: Some(at(9)), claim: None };
+        let follower = ReadVote { term: Some(2), last: Some(at(9)), ..ReadVote::default() };
         let claim = Some(LeaderCommit { term: 2, members_index, commit: 9 });
         let leader = ReadVote { claim, ..follower };
         standing.needed_entry([(NodeId(1), leader), (NodeId(2), follower)].into_iter())
@@ -178,4 +178,27 @@ fn entries_gather_at_a_follower_only_briefly_and_only_until_it_is_read() {
     assert_eq!(cluster.held(unread, FIRST).unwrap(), ["a"]);
     cluster.run(100);
     assert_eq!(cluster.held(unread, FIRST).unwrap(), ["a", "b"]);
+}
+
+#[test]
+fn an_old_entry_that_a_read_has_missed_is_never_committed() {
+    for are_paused in [false, true] {
+        let mut cluster = Cluster::of(3);
+        let [leader, reader, other] = cluster.cast();
+        cluster.write("first");
+        cluster.run(500);
+        cluster.isolate(&[leader]);
+        [reader, other].into_iter().for_each(|id| cluster.server(id).is_paused = true);
+        let _given_up = cluster.propose(leader, FIRST, "late");
+        cluster.run(5000);
+        for id in [reader, other] {
+            if are_paused { cluster.server(id).is_paused = false } else { cluster.start(id) }
+        }
+        cluster.expect(reader, &["first"]);
+
+        cluster.kill(other);
+        cluster.cuts.clear();
+        cluster.run(5000);
+        cluster.expect(reader, &["first"]);
+    }
 }

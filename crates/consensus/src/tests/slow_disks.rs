@@ -159,3 +159,15 @@ fn a_leader_that_hangs_on_a_read_hands_over_though_only_one_voter_is_willing() {
         cluster.write("c");
     }
 }
+
+#[test]
+fn a_voter_whose_log_hangs_does_not_keep_the_others_from_electing() {
+    let founders = super::cluster::placement(1, &[1, 2, 3], &[]);
+    let mut cluster = Cluster::found(founders, 64, Default::default());
+    cluster.server(1).is_log_stuck = true;
+    cluster.kill(2);
+    cluster.run(20_000);
+    cluster.start(2);
+    cluster.run(6000);
+    assert!(cluster.groups.iter().all(|&group| cluster.leader_of(group).is_some()));
+}

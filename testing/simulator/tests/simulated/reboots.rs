@@ -253,8 +253,9 @@ async fn restore_beside_a_dead_voter(cluster: &Cluster, restore: Restore) -> Res
     cluster.caller(EAST).await?.must("get /x").await.map(drop)
 }
 
+/// The third tells both of their loss, and cannot know whether it has all that they had.
 #[test]
-fn two_voters_that_are_restored_from_images_wait_for_the_third() {
+fn two_voters_that_are_restored_from_images_wait_for_the_third_and_the_operator() {
     for (shape, third_runs) in [(shape(1, 3), false), (shape(2, 0), false), (shape(1, 0), true)] {
         check(0..4, shape, async |cluster| {
             let [a, b, c] = voters(cluster);
@@ -274,6 +275,8 @@ fn two_voters_that_are_restored_from_images_wait_for_the_third() {
                 expect_no_leader(cluster, &others).await?;
                 c.start();
             }
+            expect_no_leader(cluster, &others).await?;
+            accept_loss(cluster, &others).await;
             cluster.caller(EAST).await?.must("get /x").await.map(drop)
         });
     }
