@@ -87,6 +87,8 @@ impl Nemesis<'_> {
         let writer = self.cluster.caller(region).await?;
         writer.client.sync().await.map_err(Violation::of)?;
         let old_contents = writer.insist("get /replaced").await?;
+        // The registry may only now have heard of a disk that was emptied just before. Its repair needs the primary.
+        self.cluster.until_storage_is_whole().await?;
 
         let claims = self.claim_all(self.cluster.nodes(region, NodeKind::Storage));
         let storage = Side::of(claims.iter().map(|claim| &claim.node.machine));
