@@ -141,8 +141,8 @@ impl Client {
         replace: bool,
         source_mode: Option<u16>,
     ) -> PyResult<Writer> {
-        let mut writer = call(py, &path, self.writing(py, &path)?.create(path.as_bytes()))?;
-        writer.set_like_cp(source_mode, replace);
+        let client = self.writing(py, &path)?;
+        let writer = call(py, &path, client.create_like_cp(path.as_bytes(), source_mode, replace))?;
         Ok(Writer::new(path, writer))
     }
 

@@ -443,11 +443,16 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
         except PermissionError:
             return True
 
+    @taking_at
     @in_steps
     def touch(self, path: Path, truncate: bool = True, **options: Any) -> None:
         with self._up_to_date(path), before_write():
-            super().touch(path, truncate, **options)
+            try:
+                self.open(path, "wb" if truncate else "xb", **options).close()
+            except FileExistsError:
+                raise NotImplementedError("the times of a file cannot be set") from None
 
+    @taking_at
     @in_steps
     def pipe_file(
         self, path: Path, value: "ReadableBuffer", mode: str = "overwrite", **_: Any
@@ -455,6 +460,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
         with self._create(path, mode) as file:
             file.write(value)
 
+    @taking_at
     @in_steps
     def put_file(
         self,
@@ -541,12 +547,14 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
         with whole_or_not(copy, self.info(rpath)["mode"]) as file:
             super().get_file(rpath, file.name, callback, file, **options)
 
+    @taking_at
     @in_steps
     def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
         """Writes one file, or a dictionary of them."""
         with self._up_to_date(list(path) if isinstance(path, dict) else path):
             super().pipe(path, value, **options)
 
+    @taking_at
     @in_steps
     def put(
         self,
@@ -596,6 +604,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
 
     # Changing the tree.
 
+    @taking_at
     @in_steps
     def mkdir(
         self, path: Path, create_parents: bool = True, mode: int | None = None, **_: Any
@@ -731,11 +740,13 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
                     self.rmdir(each)
                     note_change()
 
+    @taking_at
     def rename(self, path1: Path, path2: Path, replace: bool = True, **_: Any) -> None:
         """Gives a file or directory exactly the path `path2`, atomically, as `os.rename` does."""
         self._client.rename(self._strip_protocol(path1), self._strip_protocol(path2), replace)
         note_change()
 
+    @taking_at
     @in_steps
     def mv(
         self,

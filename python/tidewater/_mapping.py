@@ -1,11 +1,12 @@
 """The mapping that `get_mapper` gives."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from fsspec.mapping import FSMap
+from fsspec.mapping import FSMap, maybe_convert
 
-from ._errors import before_write, in_steps
+from ._errors import before_write, in_steps, unwrap
 
 if TYPE_CHECKING:
     from ._filesystem import TidewaterFileSystem
@@ -34,13 +35,22 @@ class Mapper(FSMap):
         except (FileNotFoundError, IsADirectoryError, NotADirectoryError) as error:
             raise KeyError(key) from error
 
-    @in_steps
     def clear(self) -> None:
-        try:
-            self.fs.rm(self.root, True)
-        except FileNotFoundError:
-            return
-        self.fs.makedirs(self.root, exist_ok=True)
+        """The directory itself stays, with its permissions and its quota."""
+        self._caught_up(self._clear)
+
+    def _clear(self) -> None:
+        if self.fs.isdir(self.root):
+            for path in self.fs.ls(self.root, detail=False):
+                with suppress(FileNotFoundError):
+                    self.fs.rm(path, recursive=True)
+
+    def getitems(self, keys: Any, on_error: str = "raise") -> Any:
+        """Omits only the keys that are missing, and none that cannot be read."""
+        if on_error != "omit":
+            return super().getitems(keys, on_error)
+        items = super().getitems(keys, "return").items()
+        return {key: unwrap(value) for key, value in items if not isinstance(value, KeyError)}
 
     def pop(self, *arguments: Any, **options: Any) -> Any:
         return self._caught_up(super().pop, *arguments, **options)
@@ -48,8 +58,17 @@ class Mapper(FSMap):
     def popitem(self) -> Any:
         return self._caught_up(super().popitem)
 
-    def setdefault(self, *arguments: Any, **options: Any) -> Any:
-        return self._caught_up(super().setdefault, *arguments, **options)
+    def setdefault(self, key: str, default: Any = None) -> Any:
+        return self._caught_up(self._setdefault, key, default)
+
+    def _setdefault(self, key: str, default: Any) -> Any:
+        with suppress(KeyError):
+            return self[key]
+        with suppress(FileExistsError):
+            self.fs.makedirs(self.fs._parent(path := self._key_to_str(key)), exist_ok=True)
+            self.fs.pipe_file(path, maybe_convert(default), mode="create")
+            return default
+        return self[key]
 
     def _caught_up(self, method: Callable[..., T], *arguments: Any, **options: Any) -> T:
         with self.fs._up_to_date(self.root), before_write():

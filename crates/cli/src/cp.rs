@@ -15,7 +15,7 @@ use tidewater_protocol::{Access, Contents, Entry};
 use crate::exit::Exit;
 use crate::options::Options;
 use crate::paths::{Refusals, destinations, sources_and_target};
-use crate::put::make_or_find_dir;
+use crate::put::{make_or_find_dir, spare_target_of_link};
 use crate::transfer::PARALLEL_FILES;
 
 /// It bounds the memory of the copies that wait for their turn.
@@ -49,7 +49,7 @@ impl Cp {
             for (from, to) in sources.iter().zip(destinations) {
                 let copied = match client.find_readable(from).await {
                     Ok(found) if matches!(found.value.entry, Entry::File(_)) => {
-                        copying.file(client, found, &to).await
+                        copying.file(client, found, from, &to).await
                     }
                     Ok(_) if self.recursive => {
                         copying.tree(from, &to, usize::from(to != target)).await
@@ -80,12 +80,20 @@ impl Copying<'_> {
         self.refusals.lock().note(both.as_ref(), copied).map(drop)
     }
 
-    async fn file(&self, client: &Client, found: Timed<Found>, to: &Path) -> Result<()> {
+    async fn file(
+        &self,
+        client: &Client,
+        found: Timed<Found>,
+        from: &Path,
+        to: &Path,
+    ) -> Result<()> {
         let Entry::File(file) = &found.value.entry else {
             bail!(Error::from(FsError::IsDirectory))
         };
-        let mut writer = client.create(to).await?;
-        writer.set_like_cp(Some(file.access.mode), self.replace);
+        if matches!(file.contents, Contents::Symlink(_)) {
+            spare_target_of_link(client, from, to).await?;
+        }
+        let mut writer = client.create_like_cp(to, Some(file.access.mode), self.replace).await?;
         let anew = if self.replace { Onto::Replace } else { Onto::Nothing };
         match &file.contents {
             Contents::Symlink(target) => writer
@@ -144,7 +152,7 @@ impl Copying<'_> {
                 let (from, to) = (from.join(below(file)), to.join(below(file)));
                 let copy = async {
                     let found = instant.lookup(&from).await.map_err(Error::before_write)?;
-                    self.file(&client_for(file), found, &to).await
+                    self.file(&client_for(file), found, &from, &to).await
                 };
                 self.note(&from, &to, Box::pin(copy).await)
             });

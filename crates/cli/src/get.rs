@@ -274,6 +274,11 @@ fn drafts(local: &Path) -> (tempfile::Builder<'static, 'static>, &Path) {
 
 async fn link(snapshot: &Client, path: &Path, local: &Path) -> Result<()> {
     let (target, (builder, dir)) = (snapshot.read_link(path).await?.value, drafts(local));
+    let real = |path: &Path| path.canonicalize().ok();
+    let leads_to = real(&local.with_file_name(OsStr::from_bytes(&target)));
+    if !local.is_symlink() && leads_to.is_some() && leads_to == real(local) {
+        anyhow::bail!(crate::put::LINK_ONTO_TARGET);
+    }
     let draft = builder.make_in(dir, |draft| symlink(OsStr::from_bytes(&target), draft))?;
     Ok(draft.persist(local).map_err(io::Error::from)?)
 }

@@ -180,6 +180,7 @@ impl Upload {
     }
 
     async fn link(&self, target: &Path, path: &Path) -> Result<()> {
+        spare_target_of_link(&self.client, &path.with_file_name(target), path).await?;
         let target = target.as_os_str().as_bytes();
         match self.replace {
             true => self.client.replace_with_symlink(target, path).await?,
@@ -195,8 +196,7 @@ impl Upload {
         source_mode: Option<u16>,
         path: &Path,
     ) -> Result<()> {
-        let mut writer = self.client.create(path).await?;
-        writer.set_like_cp(source_mode, self.replace);
+        let mut writer = self.client.create_like_cp(path, source_mode, self.replace).await?;
         // Only the close decides, but nobody wants to wait for a long upload to hear this.
         if !self.replace
             && size > CHUNK_BYTES as u64
@@ -234,3 +234,16 @@ pub async fn make_or_find_dir(
 fn is_about_one_file(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::FsError(no, _)) if *no != FsError::NoSpace)
 }
+
+/// Refuses to put a symbolic link that leads to `target` in the place of that very file.
+pub async fn spare_target_of_link(client: &Client, target: &Path, place: &Path) -> Result<()> {
+    let client = client.without_links_in_last(0);
+    let is_same = async { Ok(client.lstat(place).await?.id == client.stat(target).await?.id) };
+    match is_same.await {
+        Ok(true) => Err(Error::from(FsError::Invalid)).context(LINK_ONTO_TARGET),
+        Ok(false) | Err(Error::FsError(..)) => Ok(()),
+        Err(error) => Err(error.before_write().into()),
+    }
+}
+
+pub const LINK_ONTO_TARGET: &str = "a link would replace the file that it leads to";

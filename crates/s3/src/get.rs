@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use hyper::header::{ACCEPT_RANGES, CONTENT_RANGE, CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::header::{
+    ACCEPT_RANGES, CONTENT_RANGE, CONTENT_TYPE, HeaderName, HeaderValue, IF_RANGE,
+};
 use hyper::{HeaderMap, StatusCode, Uri};
 use s3s::dto::{
     GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectInput, GetObjectOutput,
@@ -48,8 +50,15 @@ macro_rules! select {
         };
         conditions.check(&object)?;
         let with_checksum = headers.contains_key("x-amz-checksum-mode");
-        Selection::new(object, input.range, input.part_number, with_checksum, &uri)?
+        let range = input.range.filter(|_| may_resume(&headers, &object));
+        Selection::new(object, range, input.part_number, with_checksum, &uri)?
     }};
+}
+
+/// A download that resumes gets the whole object unless it has the start of this version. A date cannot show that,
+/// since a key can have two versions in one second.
+fn may_resume(headers: &HeaderMap, object: &Object) -> bool {
+    headers.get(IF_RANGE).is_none_or(|it| *it == format!("\"{}\"", object.etag))
 }
 
 impl Selection {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::stream::BoxStream;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
 use s3s::dto::StreamingBlob;
 use s3s::{S3Result, s3_error};
@@ -178,11 +178,15 @@ fn read_range(
     let (reader, end) = (Arc::new(reader), range.end);
     let read = move |offset: u64| {
         let reader = reader.clone();
-        async move {
+        let reading = async move {
             let (len, mut stretches) = (READ_BYTES.min(end - offset) as usize, Vec::new());
             reader.read_with(offset, len, |stretch| stretches.push(Ok(stretch))).await?;
             Ok::<_, tidewater_client::Error>(stream::iter(stretches))
-        }
+        };
+        // The stream is not polled while a slow caller is waited for, but a read's timeout runs on.
+        let (task, result) = reading.remote_handle();
+        tokio::spawn(contained(task));
+        result
     };
     stream::iter(range.step_by(READ_BYTES as usize))
         .map(read)
