@@ -147,10 +147,9 @@ impl Importer {
             // If the original has been closed since, what is new in it must not show meanwhile.
             let found = self.client.stat(copy.id).await.map_err(Error::before_write)?.access;
             let filled = attributes.access.mode & found.mode | WHILE_FILLED;
-            if found != attributes.access
-                && found.mode != WHILE_FILLED
-                && found.is_owned_by(self.client.user())
-            {
+            let is_closed = found.mode == WHILE_FILLED
+                && [self.client.user().uid, attributes.access.uid].contains(&found.uid);
+            if found != attributes.access && !is_closed && found.is_owned_by(self.client.user()) {
                 self.client
                     .change(copy.id, Change { mode: Some(filled), ..attributes.change() })
                     .await?;
@@ -240,8 +239,13 @@ impl Importer {
             }
         }
         for xattr in wanted.xattr_changes(&xattrs) {
-            let set =
-                || async { Ok(self.client.change_xattr(copy.id, None, xattr.clone()).await?) };
+            let set = || async {
+                match self.client.change_xattr(copy.id, None, xattr.clone()).await {
+                    // Another part has removed it.
+                    Err(error) if error.is(FsError::NoXattr) => Ok(()),
+                    changed => Ok(changed.map(drop)?),
+                }
+            };
             self.within(copy.id, set).await?;
         }
         if let Some(change) = change {
