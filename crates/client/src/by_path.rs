@@ -68,7 +68,7 @@ impl Walk<'_> {
             // A directory on the way is worth caching only if it has moved. Otherwise the shards of
             // those below it follow from the names anyway.
             if has_moved || reached == end {
-                shared.paths.insert(&self.client.user, &self.path, reached, dir.clone());
+                shared.paths.insert(self.era, &self.client.user, &self.path, reached, dir.clone());
             }
         }
         match answer {

@@ -1,4 +1,5 @@
-//! The directories that paths led to. Nothing here needs to be right: servers check every use.
+//! The directories that paths led to. Servers check every use, against the moves of their own history.
+//! So a path is kept only within one [`Era`].
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicI8;
@@ -11,6 +12,7 @@ use quick_cache::{Equivalent, Weighter};
 use tidewater_protocol::{DirId, Resolved, User};
 
 use crate::path::Path;
+use crate::rewind::Era;
 
 /// About 90,000 directories at depth 6. Memory is taken only as it is needed.
 const CAPACITY_BYTES: u64 = 16 << 20;
@@ -21,7 +23,7 @@ const MAX_CREDIT: i8 = 16;
 const READS_PER_SAMPLE: i8 = 16;
 
 pub(crate) struct PathCache {
-    entries: Mutex<Cache<Key, Resolved, InBytes, FixedState>>,
+    entries: Mutex<Cache<Key, (Era, Resolved), InBytes, FixedState>>,
     /// Hits less misses. Below zero it counts the reads until the next sample. Threads may lose each other's counts.
     credit: AtomicI8,
 }
@@ -43,9 +45,9 @@ impl Equivalent<Key> for Wanted<'_> {
 #[derive(Clone)]
 struct InBytes;
 
-impl Weighter<Key, Resolved> for InBytes {
-    fn weight(&self, key: &Key, dir: &Resolved) -> u64 {
-        (size_of::<(Key, Resolved)>() + key.2.len() + size_of_val(&dir.via[..])) as u64
+impl Weighter<Key, (Era, Resolved)> for InBytes {
+    fn weight(&self, key: &Key, (_, dir): &(Era, Resolved)) -> u64 {
+        (size_of::<(Key, Era, Resolved)>() + key.2.len() + size_of_val(&dir.via[..])) as u64
     }
 }
 
@@ -85,21 +87,19 @@ impl PathCache {
     }
 
     /// The directory that `path` leads to as far as `end`.
-    pub fn get(&self, user: &User, path: &Path, end: usize) -> Option<Resolved> {
-        self.entries.lock().get(&Wanted(user, path.base, path.prefix(end))).cloned()
+    pub fn get(&self, era: Era, user: &User, path: &Path, end: usize) -> Option<Resolved> {
+        let cache = self.entries.lock();
+        let (learnt_in, dir) = cache.get(&Wanted(user, path.base, path.prefix(end)))?;
+        (*learnt_in == era).then(|| dir.clone())
     }
 
     /// Keeps `dir`, unless the same path is known as of a later time.
-    pub fn insert(&self, user: &Arc<User>, path: &Path, end: usize, dir: Resolved) {
+    pub fn insert(&self, era: Era, user: &Arc<User>, path: &Path, end: usize, dir: Resolved) {
         let key = Key(user.clone(), path.base, path.prefix(end).into());
         let mut cache = self.entries.lock();
-        if cache.peek(&key).is_none_or(|known| known.at <= dir.at) {
-            cache.insert(key, dir);
+        if cache.peek(&key).is_none_or(|known| (known.0, known.1.at) <= (era, dir.at)) {
+            cache.insert(key, (era, dir));
         }
-    }
-
-    pub fn clear(&self) {
-        self.entries.lock().clear();
     }
 
     pub fn remove(&self, user: &User, path: &Path, end: usize) {

@@ -62,10 +62,8 @@ pub(crate) struct Shared {
     pub id: ClientId,
     pub sequence: AtomicU64,
     pub requests: AtomicU64,
-    pub rewinds: AtomicU64,
-    pub rewound_at_sequence: AtomicU64,
-    /// The highest `leap` in any node's welcome.
-    pub leap: AtomicU64,
+    pub eras: crate::rewind::Eras,
+    pub skipped: crate::catch_up::Skipped,
     pub clock: Clock,
     pub routing: Routing,
     pub spread: Spread,
@@ -115,7 +113,13 @@ impl Client {
         if let Some(time) = self.past {
             return Ok(self.holding(time));
         }
-        let time = self.call_replica(GroupId::Coordinator, &Instant { seen: self.seen() }).await?;
+        let ask =
+            async || self.call_replica(GroupId::Coordinator, &Instant { seen: self.seen() }).await;
+        let (follows_skip, mut time) = (self.has_skipped_catch_up(), ask().await?);
+        if follows_skip && !self.is_in_primary() {
+            Box::pin(self.make_up_catch_up(crate::retry::deadline_after(self.timeout))).await?;
+            time = ask().await?;
+        }
         self.shared.clock.saw(time);
         Ok(self.holding(time))
     }

@@ -90,9 +90,8 @@ impl Client {
             id: ClientId(env.random()),
             sequence: 0.into(),
             requests: 0.into(),
-            rewinds: 0.into(),
-            rewound_at_sequence: 0.into(),
-            leap: welcome.leap.into(),
+            eras: crate::rewind::Eras::new(welcome.leap),
+            skipped: Default::default(),
             clock: Clock::new(reading),
             routing: Routing::new(welcome, &region, addresses, affinity, env.clone())?,
             spread: Spread::new(),
@@ -132,9 +131,9 @@ impl Client {
 
     /// From now on this client sees every write that has been answered in its region, to whichever client.
     pub async fn sync_with_region(&self) -> Result<()> {
-        match self.is_in_primary() {
-            true => Ok(()),
-            false => self.see_tide_mark(deadline_after(self.timeout)).await,
+        match self.must_catch_up() {
+            false => Ok(()),
+            true => self.see_tide_mark(deadline_after(self.timeout)).await,
         }
     }
 
@@ -276,7 +275,7 @@ impl Client {
         self.shared.clock.set(Reading { node: welcome.clock, asked, heard: Instant::now() });
         self.shared.clock.saw_tide_mark(welcome.mark);
         self.doubt_time(welcome.clock, asked);
-        self.doubt_paths(welcome.leap);
+        self.hear_of_leap(welcome.leap);
         self.shared.routing.learn(welcome);
     }
 

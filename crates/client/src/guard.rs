@@ -3,11 +3,14 @@
 //! A lock file stands for data on any shard, and only its own shard knows who holds it. But nobody else is given a
 //! lease until a term has passed since its last renewal, by the cluster's time. So a guarded write may take effect
 //! only before then, and the group that decides it refuses it afterwards, however long its client has slept.
+//!
+//! A renewal may be among writes that the cluster has lost. So a term counts only in the [`Era`] in which it was asked for.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_protocol::lease::{Lease, Leased, TERM};
@@ -18,6 +21,7 @@ use tokio::time::Instant;
 use crate::error::IsNo;
 use crate::mutate::MIN_LIFETIME;
 use crate::retrace::without_doubt;
+use crate::rewind::Era;
 use crate::{Client, Error, Result};
 
 /// A guarded write is logged at least this long before the term ends, so that it has been committed by the time
@@ -32,8 +36,8 @@ struct Tenure {
     lease: Lease,
     /// For a claim, the file that it may become.
     unlisted: Option<Inode>,
-    /// Nobody else has had the lease before this time. [`Time::MAX`] once it has ended without being lost.
-    until: Mutex<Time>,
+    /// Nobody else has had the lease before this time of that era. [`Time::MAX`] once it has ended without being lost.
+    until: Mutex<(Era, Time)>,
     is_given_up: AtomicBool,
     /// Whether its shard has been found not to have it after its term.
     is_missing: AtomicBool,
@@ -52,7 +56,7 @@ impl Guard {
 
     /// Whether the lease has ended without being lost, so that this refuses nothing any more.
     pub fn is_lifted(&self) -> bool {
-        *self.0.until.lock() == Time::MAX
+        self.0.until.lock().1 == Time::MAX
     }
 
     /// Whether a renewal has found the lease gone. [`Client::require_guards`] then tells whether it was lost.
@@ -70,33 +74,50 @@ impl Guard {
     }
 
     pub(crate) fn lift(&self) {
-        *self.0.until.lock() = Time::MAX;
+        self.0.until.lock().1 = Time::MAX;
     }
 
-    /// Takes in the outcome of a grant or renewal.
-    pub(crate) fn note_renewal(&self, outcome: &Result<Time>) {
+    /// Makes a request that grants or renews the lease, and takes in its outcome.
+    pub(crate) async fn note_renewal(
+        &self,
+        client: &Client,
+        request: impl Future<Output = Result<Time>>,
+    ) -> Result<Time> {
+        let (asked_in, outcome) = (client.era(), request.await);
         let mut until = self.0.until.lock();
-        match *outcome {
-            Ok(time) => *until = (time + TERM).max(*until),
+        match outcome {
+            _ if until.1 == Time::MAX => {}
+            Ok(time) => *until = (asked_in, time + TERM).max(*until),
             // It had not run out, so it was released, or it was a claim and its name has got an entry.
-            Err(Error::FsError(FsError::LeaseLost, time)) if time < *until => *until = Time::MAX,
+            Err(Error::FsError(FsError::LeaseLost, time))
+                if until.0 == client.era() && time < until.1 =>
+            {
+                until.1 = Time::MAX
+            }
             Err(Error::FsError(FsError::LeaseLost, _)) => self.0.is_missing.store(true, Relaxed),
             Err(_) => {}
         }
+        outcome
     }
 
-    pub(crate) fn note_release(&self, outcome: &Result<Time>) {
-        if outcome.is_ok() { self.lift() } else { self.note_renewal(outcome) }
+    /// The same for a request that ends the lease.
+    pub(crate) async fn note_release(
+        &self,
+        client: &Client,
+        request: impl Future<Output = Result<Time>>,
+    ) -> Result<Time> {
+        self.note_renewal(client, request).await.inspect(|_| self.lift())
     }
 
-    pub(crate) fn not_after(&self) -> Time {
-        *self.0.until.lock() - MARGIN
+    pub(crate) fn not_after(&self, client: &Client) -> Time {
+        let (era, until) = *self.0.until.lock();
+        if era == client.era() || until == Time::MAX { until - MARGIN } else { Time::ZERO }
     }
 
     async fn renew(&self, client: &Client, deadline: Instant) -> Result<()> {
-        let renewed = client.mutate(Op::Renew(self.0.lease.clone()), deadline).await;
-        let renewed = renewed.map(|outcome| outcome.time).map_err(without_doubt);
-        self.note_renewal(&renewed);
+        let renewal = client.mutate(Op::Renew(self.0.lease.clone()), deadline);
+        let renewed = self.note_renewal(client, renewal.map_ok(|it| it.time)).await;
+        let renewed = renewed.map_err(without_doubt);
         if let (Leased::Name(dir, name), Some(file)) = (&self.0.lease.on, self.0.unlisted)
             && renewed.is_no(FsError::LeaseLost)
         {
@@ -126,10 +147,10 @@ impl Client {
     pub(crate) fn renew_guards(&self, deadline: Instant) -> BoxFuture<'_, Result<Time>> {
         Box::pin(async move {
             let guards = self.guards.as_deref().unwrap_or_default();
-            for guard in guards.iter().filter(|it| it.not_after() < self.now() + MIN_LIFETIME) {
+            for guard in guards.iter().filter(|it| it.not_after(self) < self.now() + MIN_LIFETIME) {
                 guard.renew(self, deadline).await?;
             }
-            Ok(guards.iter().map(Guard::not_after).fold(Time::MAX, Time::min))
+            Ok(guards.iter().map(|it| it.not_after(self)).fold(Time::MAX, Time::min))
         })
     }
 }

@@ -232,7 +232,7 @@ impl FileLock {
 
     /// Whether it was renewed so recently that nobody else can have it.
     pub fn is_within_term(&self) -> bool {
-        self.held.client.now() < self.held.guard.not_after()
+        self.held.client.now() < self.held.guard.not_after(&self.held.client)
     }
 
     /// The bytes that it covers, unless the outcome of a change is unknown.
@@ -317,8 +317,7 @@ impl Held {
     }
 
     async fn take(&mut self, request: impl Future<Output = Result<Time>>) -> Result<()> {
-        let granted = request.await;
-        self.guard.note_renewal(&granted);
+        let granted = self.guard.note_renewal(&self.client, request).await;
         granted.inspect_err(|error| self.is_over.store(!error.may_have_applied(), Relaxed))?;
         let (client, lease, is_over, guard) =
             (self.client.clone(), self.lease.clone(), self.is_over.clone(), self.guard.clone());
@@ -329,8 +328,8 @@ impl Held {
         self.renewing = Some(self.client.env().spawn_owned(async move {
             while !is_over.load(Relaxed) {
                 sleep(period).await;
-                let renewed = client.mutate_lease(Op::Renew(lease.clone())).await;
-                guard.note_renewal(&renewed);
+                let renewal = client.mutate_lease(Op::Renew(lease.clone()));
+                let renewed = guard.note_renewal(&client, renewal).await;
                 is_over.fetch_or(renewed.is_no(FsError::LeaseLost), Relaxed);
             }
         }));
@@ -338,8 +337,8 @@ impl Held {
     }
 
     async fn release(&self) -> Result<Time> {
-        let released = self.client.mutate_lease(Op::Release(self.lease.clone())).await;
-        self.guard.note_release(&released);
+        let release = self.client.mutate_lease(Op::Release(self.lease.clone()));
+        let released = self.guard.note_release(&self.client, release).await;
         self.is_over.store(released.is_ok() || released.is_no(FsError::LeaseLost), Relaxed);
         released
     }
@@ -355,9 +354,9 @@ impl Drop for Held {
             self.client.env().spawn(async move {
                 let began = Instant::now();
                 while began.elapsed() < RELEASE_FOR {
-                    match client.mutate_lease(release.clone()).await {
+                    match guard.note_release(&client, client.mutate_lease(release.clone())).await {
                         Err(Error::Refused(_) | Error::OutcomeUnknown(_)) => {}
-                        released => return guard.note_release(&released),
+                        _ => return,
                     }
                     sleep(pause_since(client.env(), began)).await;
                 }

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use crate::abandoned::UnderWay;
 use crate::error::answered;
 use crate::retry::Purpose;
+use crate::rewind::Era;
 use crate::walk::Walk;
 use crate::{Client, Error, Result};
 
@@ -77,13 +78,16 @@ impl Walk<'_> {
         if self.client.hops.is_some() {
             Box::pin(self.retrace(&mut op)).await?;
         }
+        if self.has_outlived_an_era() {
+            Box::pin(self.rule_out_lost_appends(&mut op)).await?;
+        }
         let mut request = self.client.request(op, self.deadline).await?;
         request.detours.clone_from(&self.detours);
         request.bulk = self.client.bulk;
         self.has_written = true;
         let mut occupant = None;
         loop {
-            let sending = self.client.send_request(&mut request, self.deadline);
+            let sending = self.client.send_request(&mut request, self.era, self.deadline);
             let outcome = self.client.counted(sending).await;
             if outcome.as_ref().is_err_and(Error::may_have_applied) {
                 self.in_doubt = Some(Box::new(request));
@@ -129,7 +133,7 @@ impl Walk<'_> {
 impl Client {
     /// Applies `op` exactly once.
     pub(crate) async fn mutate(&self, op: Op, deadline: Instant) -> Result<Timed<Option<Made>>> {
-        self.send_request(&mut self.request(op, deadline).await?, deadline).await
+        self.send_request(&mut self.request(op, deadline).await?, self.era(), deadline).await
     }
 
     /// Sends a request again whose outcome was unknown. Nothing but its outcome ends that doubt.
@@ -159,17 +163,25 @@ impl Client {
     }
 
     /// Sends `request`, and a new one in its place whenever the last has certainly done nothing only
-    /// because it was late or went to the wrong group.
+    /// because it was late or went to the wrong group. Its paths and versions were learnt in the era `made_in`.
     async fn send_request(
         &self,
         request: &mut Mutate,
+        made_in: Era,
         deadline: Instant,
     ) -> Result<Timed<Option<Made>>> {
         let (began, mut retry) = (Instant::now(), self.retry(Purpose::Write, deadline));
         let is_guarded = self.guards.is_some()
             && !matches!(request.op, Op::Renew(_) | Op::Release(_) | Op::CheckPath { .. });
+        let is_walked = matches!(request.op, Op::Save { .. })
+            || !request.detours.is_empty()
+            || request.dirs().any(|dir| !dir.via.is_empty());
         loop {
-            let rewinds = self.rewinds();
+            let era = self.era();
+            if is_walked && era != made_in {
+                return Err(FsError::StalePath.into());
+            }
+            request.leap = Some(era.leap);
             let held_until =
                 if is_guarded { self.renew_guards(deadline).await? } else { Time::MAX };
             request.seen = self.fence_abandoned(&request.op, deadline).await?;
@@ -186,14 +198,9 @@ impl Client {
             let outcome = self.call_once(request, deadline).await;
             under_way.end(outcome.as_ref().is_err_and(Error::may_have_applied));
             match outcome {
-                // It was dated by a time that the cluster has lost, and so may its path be.
+                // It was dated by a time that the cluster has lost.
                 Err(Error::Refused(_))
-                    if self.rewinds() != rewinds && Instant::now() < deadline =>
-                {
-                    if request.dirs_mut().any(|dir| !dir.via.is_empty()) {
-                        return Err(FsError::StalePath.into());
-                    }
-                }
+                    if self.era().rewinds != era.rewinds && Instant::now() < deadline => {}
                 // The cluster's time has leapt away from the client's reckoning. No attempt was
                 // lost, so the request never ran and none is on its way: it can be dated anew.
                 Err(Error::Refused(RpcError::Expired)) => {

@@ -6,13 +6,11 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::node::CatchUp;
 use tidewater_protocol::write::{Detour, Op};
-use tidewater_protocol::{DirId, FsError, GroupId, Name, Place, Resolved, Time};
-use tokio::time::Instant;
+use tidewater_protocol::{DirId, FsError, Name, Place, Resolved, Time};
 
 use crate::path::{Ending, Path};
-use crate::retry::{Purpose, deadline_after};
+use crate::retry::Purpose;
 use crate::walk::{TRIES_WITH_SHORTCUTS, Target, Walk};
 use crate::{Client, Error, Result};
 
@@ -41,20 +39,6 @@ impl Client {
     /// links. Otherwise they say [`FsError::Outdated`], and this client then shows what the primary has.
     pub fn after_hops(&self, hops: Arc<[Hop]>) -> Client {
         Client { hops: (!hops.is_empty()).then_some(hops), ..self.clone() }
-    }
-
-    /// Like [`Client::sync`], for a write that goes by what it reads. Where a write would be refused, so is this.
-    /// In the primary there is nothing to do.
-    pub async fn catch_up(&self) -> Result<()> {
-        self.catch_up_by(deadline_after(self.timeout)).await
-    }
-
-    pub(crate) async fn catch_up_by(&self, deadline: Instant) -> Result<()> {
-        if !self.is_in_primary() {
-            let time = self.call(Purpose::Write, GroupId::Coordinator, &CatchUp, deadline).await;
-            self.shared.clock.saw(time.map_err(without_doubt)?);
-        }
-        Ok(())
     }
 
     /// Has the primary check the path to `dir` as it would for a write there, and changes nothing.

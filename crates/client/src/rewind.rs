@@ -1,33 +1,69 @@
-//! Going back in time with a primary that has been restored from a backup.
+//! Outliving writes that the cluster has lost, in a restore from a backup or with a region that was given up.
 //!
-//! A write must come after all that its client has seen, and a client's word never moves the cluster's
+//! Paths, the terms of leases and versions that were learnt from those writes mean nothing in the history that goes on,
+//! and their times do not show that. So each is good only in the [`Era`] in which it was learnt. Every reply tells of
+//! the node's last leap, and every write says which leap its client knew, so no answer or effect comes before the news.
+//!
+//! A write must also come after all that its client has seen, and a client's word never moves the cluster's
 //! clock. So a client that has seen a time which the cluster has lost could not write until that time
-//! came round again. It takes the primary's newest time instead. That is after all that has been answered
+//! came round again. It *rewinds* to the primary's newest time instead. That is after all that has been answered
 //! and still stands, so nothing is reordered if the client was wrong to suspect a loss.
 
-use std::sync::atomic::Ordering;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use tidewater_protocol::GroupId;
 use tidewater_protocol::node::{CatchUp, ClockReading};
-use tidewater_protocol::write::RequestId;
+use tidewater_protocol::read::Lookup;
+use tidewater_protocol::write::{Onto, Op, RequestId};
+use tidewater_protocol::{Entry, FsError, GroupId, Place, Time, Version};
 use tokio::time::Instant;
 
-use crate::Client;
+use crate::walk::Walk;
+use crate::{Client, Error, Result};
 
 /// A clock that is less far behind soon catches up. A guess, above the delays between regions.
 const FAR_BEHIND: Duration = Duration::from_secs(2);
 
+/// A stretch of a client's life in which it has heard of no loss of writes. Later ones are greater.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Era {
+    /// The highest leap that any node has told of.
+    pub leap: u64,
+    pub rewinds: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Eras {
+    first: Era,
+    leap: AtomicU64,
+    rewinds: AtomicU64,
+    rewound_at_sequence: AtomicU64,
+    on_rewind: OnceLock<Box<dyn Fn(Time) + Send + Sync>>,
+}
+
+impl Eras {
+    pub fn new(leap: u64) -> Eras {
+        Eras { first: Era { leap, rewinds: 0 }, leap: leap.into(), ..Eras::default() }
+    }
+}
+
 impl Client {
-    /// How often this client has found that the cluster's time has gone back. Times that it gave out
-    /// before then may be later than [`Client::seen`], and belong to writes that were given up.
-    pub fn rewinds(&self) -> u64 {
-        self.shared.rewinds.load(Ordering::Acquire)
+    pub(crate) fn era(&self) -> Era {
+        let Eras { leap, rewinds, .. } = &self.shared.eras;
+        Era { leap: leap.load(SeqCst), rewinds: rewinds.load(SeqCst) }
     }
 
-    /// Whether a request was made before the last of those.
+    /// Has `follow` told the cluster's time whenever that has gone back, before any answer is dated by it. Later times
+    /// that the client gave out until then belong to writes that were given up. A client keeps only the first such hook.
+    pub fn on_rewind(&self, follow: impl Fn(Time) + Send + Sync + 'static) {
+        _ = self.shared.eras.on_rewind.set(Box::new(follow));
+    }
+
+    /// Whether a request was made before the last rewind.
     pub(crate) fn is_from_lost_time(&self, request: RequestId) -> bool {
-        request.sequence < self.shared.rewound_at_sequence.load(Ordering::Acquire)
+        request.sequence < self.shared.eras.rewound_at_sequence.load(SeqCst)
     }
 
     /// Asks the primary for its time, while the caller goes on, if a node's `clock` is far behind.
@@ -37,13 +73,14 @@ impl Client {
         }
     }
 
-    /// Empties the cache of paths if writes may have been lost. The shards do break all paths then, but as of
-    /// their own time, and one from the lost writes may have a later date.
-    pub(crate) fn doubt_paths(&self, leap: u64) {
-        if self.shared.leap.fetch_max(leap, Ordering::Relaxed) < leap {
-            self.shared.paths.clear();
+    /// Takes in a node's leap, and says whether that begins an era.
+    pub(crate) fn hear_of_leap(&self, leap: u64) -> bool {
+        let known = &self.shared.eras.leap;
+        let is_news = known.load(SeqCst) < leap && known.fetch_max(leap, SeqCst) < leap;
+        if is_news {
             self.shared.snapshots.forget_names();
         }
+        is_news
     }
 
     async fn rewind_if_ahead(self) {
@@ -52,12 +89,58 @@ impl Client {
         let Ok(newest) = self.call_replica(GroupId::Coordinator, &CatchUp).await else { return };
         if seen.since(newest) > FAR_BEHIND {
             tracing::warn!(by = ?seen.since(newest), "the cluster's time has gone back");
-            shared.paths.clear();
             shared.snapshots.forget_names();
+            shared.eras.on_rewind.get().inspect(|follow| follow(newest));
             recount.finish(newest);
-            let sequence = shared.sequence.load(Ordering::Relaxed);
-            shared.rewound_at_sequence.store(sequence, Ordering::Release);
-            shared.rewinds.fetch_add(1, Ordering::Release);
+            shared.eras.rewound_at_sequence.store(shared.sequence.load(SeqCst), SeqCst);
+            shared.eras.rewinds.fetch_add(1, SeqCst);
+        }
+    }
+}
+
+impl Walk<'_> {
+    /// Keeps a save from following a version whose appends were lost. No log holds a version's fork, so the shard would
+    /// take any of the same length. A version that is found to be of this era stays so, and the request is good in no other.
+    pub(crate) async fn rule_out_lost_appends(&self, op: &mut Op) -> Result<()> {
+        let Op::Save { at, file, onto, .. } = op else { return Ok(()) };
+        let outdated = || Err(Error::FsError(FsError::Outdated, self.client.seen()));
+        if let Some(source) = &file.link_of
+            && self.has_lost(&source.at, source.version).await?
+        {
+            return outdated();
+        }
+        match *onto {
+            Onto::Truncate(Some(seen)) if self.has_lost(at, seen).await? => {
+                *onto = Onto::Truncate(None)
+            }
+            Onto::Follow(version) | Onto::Extend(version) | Onto::Carry(version, _)
+                if self.has_lost(at, version).await? =>
+            {
+                return outdated();
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Whether this client can have learnt anything from writes that were lost.
+    pub(crate) fn has_outlived_an_era(&self) -> bool {
+        self.era != self.client.shared.eras.first
+    }
+
+    /// Whether the file `at` a name lacks appends that `version` has, and could be taken for it now or once it has grown.
+    async fn has_lost(&self, at: &Place, version: Version) -> Result<bool> {
+        if version.fork.is_none() {
+            return Ok(false);
+        }
+        let call = Lookup { scope: self.scope(at.dir.clone()), name: at.name.clone() };
+        match self.ask(&call.scope, &call).await.map(|found| found.value.entry) {
+            Ok(Entry::File(file)) => {
+                let now = file.version();
+                Ok(now.id == version.id && now.size <= version.size && now != version)
+            }
+            Ok(Entry::Directory(_)) | Err(Error::FsError(FsError::NotFound, _)) => Ok(false),
+            Err(error) => Err(error),
         }
     }
 }

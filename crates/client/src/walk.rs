@@ -24,6 +24,7 @@ use tokio::time::Instant;
 use crate::error::{IsNo, answered};
 use crate::path::{Ending, Path};
 use crate::retry::{Purpose, deadline_after};
+use crate::rewind::Era;
 use crate::{Client, Error, Result};
 
 /// The most symbolic links on one path, as in Linux.
@@ -59,8 +60,12 @@ pub(crate) struct Walk<'a> {
     pub detours: Vec<Detour>,
     /// Whether a write has done so, and its outcome is therefore that of the whole path.
     pub has_written: bool,
-    /// Whether its reads may miss what the primary had done when it began.
-    may_lag: bool,
+    /// Whether it has waited for what the primary had done when it began.
+    has_caught_up: bool,
+    /// Whether the client had [skipped a catch-up](crate::catch_up) when this try began.
+    follows_skip: bool,
+    /// The era in which this try began. Its paths are good in no other.
+    pub era: Era,
     /// The directory that it stepped into last, once it has done without shortcuts.
     entered: Mutex<Option<DirId>>,
     /// One that was found not to exist, in an earlier try.
@@ -91,7 +96,9 @@ impl<'a> Walk<'a> {
             in_doubt: None,
             detours: Vec::new(),
             has_written: false,
-            may_lag: !client.is_in_primary(),
+            has_caught_up: false,
+            follows_skip: client.has_skipped_catch_up(),
+            era: client.era(),
             entered: Mutex::default(),
             missing: None,
         }
@@ -99,7 +106,11 @@ impl<'a> Walk<'a> {
 
     /// For one of several operations that all rely on the way so far. It has a timeout of its own.
     pub fn for_next_step(&self) -> Walk<'a> {
-        Walk { detours: self.detours.clone(), ..Walk::new(self.client, self.given, self.purpose) }
+        Walk {
+            detours: self.detours.clone(),
+            era: self.era,
+            ..Walk::new(self.client, self.given, self.purpose)
+        }
     }
 
     /// Walks as far as the last name, and gives that as an entry. But if the path's ending is
@@ -161,7 +172,7 @@ impl<'a> Walk<'a> {
 
     pub fn cached(&self, end: usize) -> Option<Resolved> {
         let paths = self.may_shortcut().then_some(&self.client.shared.paths)?;
-        paths.get(&self.client.user, &self.path, end)
+        paths.get(self.era, &self.client.user, &self.path, end)
     }
 
     pub fn longest_cached(&self, mut end: usize) -> (usize, Resolved) {
@@ -203,7 +214,7 @@ impl<'a> Walk<'a> {
         }
         via.push(id);
         let dir = Resolved { id, via, at };
-        self.client.shared.paths.insert(&self.client.user, &self.path, end, dir.clone());
+        self.client.shared.paths.insert(self.era, &self.client.user, &self.path, end, dir.clone());
         dir
     }
 
@@ -286,7 +297,9 @@ impl<'a> Walk<'a> {
             return Err(Error::FsError(FsError::ReadOnly, self.client.seen()));
         }
         let shard = self.client.shared.routing.shards.of(scope.dir.id);
-        self.take_in(self.send(shard.into(), call).await?)
+        let answer = self.take_in(self.send(shard.into(), call).await?);
+        let is_void = !scope.dir.via.is_empty() && self.era != self.client.era();
+        if is_void { Err(FsError::StalePath.into()) } else { answer }
     }
 
     /// Notes the time of an answer as seen, and makes an error of a no.
@@ -308,9 +321,9 @@ impl<'a> Walk<'a> {
     }
 
     pub async fn send<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply> {
-        let rewinds = self.client.rewinds();
-        let reply = self.client.call(Purpose::Read, group, call, self.deadline).await;
-        let is_outdated = self.client.rewinds() != rewinds && self.client.past.is_none();
+        let (client, rewinds) = (self.client, self.client.era().rewinds);
+        let reply = client.call(Purpose::Read, group, call, self.deadline).await;
+        let is_outdated = client.era().rewinds != rewinds && client.past.is_none();
         reply.map_err(|error| match error {
             Error::RetryLater(_) if is_outdated => FsError::StalePath.into(),
             error => self.for_purpose(error),
@@ -325,7 +338,7 @@ impl<'a> Walk<'a> {
     pub fn redate(&self, dir: &Resolved, end: usize, at: Time) {
         if !dir.via.is_empty() && at.since(dir.at) >= REDATE_AFTER {
             let dir = Resolved { at, ..dir.clone() };
-            self.client.shared.paths.insert(&self.client.user, &self.path, end, dir);
+            self.client.shared.paths.insert(self.era, &self.client.user, &self.path, end, dir);
         }
     }
 
@@ -339,10 +352,15 @@ impl<'a> Walk<'a> {
         let stands = match result {
             _ if result.is_no(FsError::StalePath) => false,
             _ if self.has_written => true,
+            Ok(_) | Err(Error::FsError(..)) if self.may_have_read_too_soon() => {
+                let caught_up = Box::pin(self.client.make_up_catch_up(self.deadline)).await;
+                caught_up.map(|()| false).map_err(|error| self.for_purpose(error))?
+            }
             // Only the primary can say no to a write. A caller that gives its hops has walked by itself.
             Err(Error::FsError(_, time))
                 if self.purpose == Purpose::Write
-                    && self.may_lag
+                    && !self.has_caught_up
+                    && !self.client.is_in_primary()
                     && self.client.hops.is_none()
                     && *time != Time::ZERO =>
             {
@@ -360,11 +378,16 @@ impl<'a> Walk<'a> {
         Ok(stands)
     }
 
+    /// Whether this try began before a skipped catch-up was made up for.
+    fn may_have_read_too_soon(&self) -> bool {
+        self.follows_skip && self.client.past.is_none() && !self.client.is_in_primary()
+    }
+
     /// Does [`Client::catch_up`], once.
     pub async fn catch_up(&mut self) -> Result<()> {
-        if self.may_lag {
+        if !self.has_caught_up {
             self.client.catch_up_by(self.deadline).await?;
-            self.may_lag = false;
+            (self.has_caught_up, self.follows_skip) = (true, self.client.has_skipped_catch_up());
         }
         Ok(())
     }
@@ -413,8 +436,9 @@ impl<'a> Walk<'a> {
             return Err(self.for_purpose(Error::RetryLater(RpcError::Behind)));
         }
         self.path = Cow::Borrowed(self.given);
-        self.links = 0;
+        (self.links, self.era) = (0, self.client.era());
         self.stale_tries += 1;
+        self.follows_skip = self.client.has_skipped_catch_up();
         self.detours.clear();
         self.has_written = false;
         Ok(())

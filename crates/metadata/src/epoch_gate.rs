@@ -5,12 +5,15 @@
 //!
 //! A promotion keeps the entries up to one log time. That is a consistent cut only if no entry is dated before one that
 //! led to it. So a voter's calls carry its clock, as their payload, and so do the replies.
+//!
+//! A client must not go by what it learnt from writes that have since been lost. So the replies to its reads and writes
+//! carry the node's [leap](tidewater_protocol::node::Welcome::leap), as datagrams do.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_consensus::Clock;
-use tidewater_net::{Context, Gate, Peer};
+use tidewater_net::{Context, Gate, Peer, Stamp};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{
     Call, Method, NodeId, NodeKind, PrimaryEpoch, RegionState, Role, RpcError, Time,
@@ -21,11 +24,22 @@ use crate::node::Node;
 pub struct EpochGate {
     node: Arc<Node>,
     epoch: PrimaryEpoch,
+    clock: Stamp,
+    leap: Stamp,
 }
 
 impl EpochGate {
     pub fn new(node: &Arc<Node>) -> EpochGate {
-        EpochGate { node: node.clone(), epoch: node.map().epoch }
+        let of_node = |payload: fn(&Node) -> Bytes| -> Stamp {
+            let node = node.clone();
+            Arc::new(move || payload(&node))
+        };
+        EpochGate {
+            node: node.clone(),
+            epoch: node.map().epoch,
+            clock: of_node(|node| stamp(node.host.clock())),
+            leap: of_node(|node| Bytes::copy_from_slice(&node.leap().to_le_bytes())),
+        }
     }
 
     /// Two regions that were each promoted without the other have epochs of the same number.
@@ -38,13 +52,13 @@ impl EpochGate {
 }
 
 impl Gate for EpochGate {
-    fn admit(&self, method: Method, context: &Context) -> Result<bool, RpcError> {
+    fn admit(&self, method: Method, context: &Context) -> Result<Option<Stamp>, RpcError> {
         use Method::*;
         match method {
-            Hello if context.epoch <= self.epoch => return Ok(false),
-            Revoke | ListRevoked => return Ok(false),
+            Hello if context.epoch <= self.epoch => return Ok(None),
+            Revoke | ListRevoked => return Ok(None),
             // These name their epoch themselves.
-            GetStanding | PauseWrites | Fence | Propose | Conclude => return Ok(false),
+            GetStanding | PauseWrites | Fence | Propose | Conclude => return Ok(None),
             _ if planted::is(Bug::AdmitOldEpoch) => {}
             _ if context.epoch > self.epoch => return Err(RpcError::Behind),
             _ if context.epoch < self.epoch || self.is_of_lost_region(&context.role) => {
@@ -55,12 +69,13 @@ impl Gate for EpochGate {
             }
             _ => {}
         }
-        Ok(matches!(*context.role, Role::Meta(_))
-            && observe(self.node.host.clock(), &context.payload))
-    }
-
-    fn stamp(&self) -> Bytes {
-        stamp(self.node.host.clock())
+        if matches!(*context.role, Role::Meta(_))
+            && observe(self.node.host.clock(), &context.payload)
+        {
+            return Ok(Some(self.clock.clone()));
+        }
+        let is_a_clients = method == Mutate || (method.may_go_by_datagram() && method != Ask);
+        Ok(is_a_clients.then(|| self.leap.clone()))
     }
 }
 

@@ -23,17 +23,21 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 impl Node {
+    /// See [`Welcome::leap`].
+    pub fn leap(&self) -> u64 {
+        self.host.seats().borrow().values().map(|it| it.leap).max().unwrap_or_default()
+    }
+
     async fn hello(self: Arc<Self>, _: Context, hello: Hello) -> Result<Welcome, RpcError> {
         let (map, seats) = (self.map(), self.host.seats());
         let leaders =
             seats.borrow().iter().filter_map(|(&group, it)| Some((group, it.leader?))).collect();
-        let leap = seats.borrow().values().map(|it| it.leap).max().unwrap_or_default();
         Ok(Welcome {
             map: (map.version > hello.map_version).then(|| (*map).clone()),
             clock: self.read_clock()?,
             mark: self.tide.borrow().mark(),
             leaders,
-            leap,
+            leap: self.leap(),
         })
     }
 

@@ -239,19 +239,20 @@ impl Peer {
     }
 
     /// Like [`Peer::call`] on lane 0, but a read goes [by datagram](crate::datagram) where it can. Its reply then brings
-    /// news. At a crowded server it takes the turn of the user `uid`. Nothing is sent until the future is polled.
+    /// news in place of a payload. At a crowded server it takes the turn of the user `uid`.
+    /// Nothing is sent until the future is polled.
     pub async fn call_cheaply<C: Call>(
         &self,
         call: &C,
         uid: u32,
-    ) -> Result<(C::Reply, Option<News>), RpcError> {
+    ) -> Result<(C::Reply, Option<News>, Bytes), RpcError> {
         let call = frame(FrameKind::Call, call, Bytes::new())?;
         let way = C::METHOD.may_go_by_datagram().then(|| self.link.way_for_read(false));
         match &way {
             Some(Way::Datagram(channel)) => {
                 if let Some((answer, news)) = self.link.call_by_datagram(channel, &call, uid).await
                 {
-                    return Ok((read_reply(answer)?.0, Some(news)));
+                    return Ok((read_reply(answer)?.0, Some(news), Bytes::new()));
                 }
                 // The server has probably restarted, and its whole crowd must not dial it at once.
                 if channel.was_refused() && !self.is_connected() {
@@ -265,7 +266,7 @@ impl Peer {
         if let (Some(Way::Datagram(channel)), true) = (way, C::METHOD.is_costly()) {
             channel.expect_long_reply(answer.message.len() > MAX_REPLY_BYTES);
         }
-        Ok((read_reply(answer)?.0, None))
+        read_reply(answer).map(|(reply, payload)| (reply, None, payload))
     }
 
     /// Gets ready for [`Peer::call_cheaply`] now, and not after the first few reads.

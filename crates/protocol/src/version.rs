@@ -77,7 +77,7 @@ fn hash_twice(random: u64) -> [u64; 2] {
 }
 
 /// Names one version of a file, so that a save can say which it follows. It opens nothing.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Eq, Serialize, Deserialize)]
 pub struct Version {
     /// The file.
     pub inode: Inode,
@@ -87,12 +87,28 @@ pub struct Version {
     pub size: u64,
     /// The home of that id, which keeps what is appended.
     pub home: ShardId,
+    /// Tells it from a version of the same length whose appends were lost.
+    #[serde(default, with = "crate::codec::Unstored::<5401>")]
+    pub fork: Option<Fork>,
+}
+
+/// A one-way hash of the tail and the [`Branch`] that a version ends on. After writes have been lost, the next append
+/// begins a new tail or branch, so the two histories of a file differ in this.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fork(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Forks count only where both are known. No log stores one, and a user who may not read the file is shown none.
+impl PartialEq for Version {
+    fn eq(&self, other: &Version) -> bool {
+        let stored = |it: &Version| (it.inode, it.id, it.size, it.home);
+        stored(self) == stored(other) && self.fork.zip(other.fork).is_none_or(|(a, b)| a == b)
+    }
 }
 
 impl Version {
     /// The first version of a new file.
     pub fn first(id: FileId, size: u64) -> Version {
-        Version { inode: Inode::of(id), id: id.veiled(), size, home: id.home() }
+        Version { inode: Inode::of(id), id: id.veiled(), size, home: id.home(), fork: None }
     }
 }
 
@@ -199,6 +215,11 @@ impl Extent {
 }
 
 impl Tail {
+    fn fork(self) -> Fork {
+        let words = [self.id.random(), self.branch.id].map(u64::to_le_bytes);
+        Fork(crate::block::hash(words.as_flattened()))
+    }
+
     /// Whether this can be `earlier` or have grown from it. Only the home knows what lies between two branches.
     pub fn may_follow(self, earlier: Tail) -> bool {
         let shared = if self.branch == earlier.branch { self.len } else { self.branch.start };
@@ -246,11 +267,13 @@ impl File {
 
     /// Which version this is. Moves and changes of attributes do not make another.
     pub fn version(&self) -> Version {
+        let id = self.id.veiled();
         Version {
             inode: self.inode(),
-            id: self.id.veiled(),
+            id,
             size: self.size(),
             home: self.id.home(),
+            fork: self.tail.filter(|_| self.id != id).map(Tail::fork),
         }
     }
 }

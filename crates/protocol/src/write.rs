@@ -48,6 +48,10 @@ pub struct Mutate {
     /// The room in quotas that the leader has reserved for it. What a client puts here is dropped.
     #[serde(default, with = "crate::codec::Added::<4000>")]
     pub grant: Option<Box<Charge>>,
+    /// The highest [leap](crate::node::Welcome::leap) that the client had heard of when it learnt what the request goes
+    /// by. If the deciding group has leapt since, the outcome is [`FsError::TooLate`].
+    #[serde(default, with = "crate::codec::Unstored::<5400>")]
+    pub leap: Option<u64>,
 }
 call!(Mutate => Outcome);
 
@@ -93,6 +97,7 @@ impl Mutate {
             to_coordinator: false,
             bulk: None,
             grant: None,
+            leap: None,
         }
     }
 

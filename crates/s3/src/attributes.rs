@@ -137,8 +137,10 @@ impl Digests {
     /// For bytes that the gateway has not hashed. The dash tells clients that this ETag is not an MD5.
     pub fn unknown(version: Version) -> Digests {
         let identity = [&version.id.0[..], &version.size.to_be_bytes()].concat();
+        let fork = version.fork.map_or(Vec::new(), |it| it.0.to_be_bytes().into());
+        let etag = format!("{}-1", hex(&Md5::checksum(&[&identity[..], &fork].concat())));
+        // Digests are stored in the save that makes their version, before its fork is known.
         let version = hex(&Md5::checksum(&identity));
-        let etag = format!("{version}-1");
         Digests { etag, version, checksum: None, upload: None, source_mode: None, copied: None }
     }
 

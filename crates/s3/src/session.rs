@@ -34,9 +34,9 @@ impl Session {
 
     /// For a write that goes by what it reads: outside the primary region, reads may lag.
     pub async fn catch_up(&self) -> S3Result<()> {
-        match self.client.is_in_primary() {
-            true => Ok(()),
-            false => self.client.sync().await.map(drop).in_s3(),
+        match self.client.must_catch_up() {
+            false => Ok(()),
+            true => self.client.sync().await.map(drop).in_s3(),
         }
     }
 }

@@ -209,7 +209,8 @@ impl Upload {
         let Some((version, whole)) = source.version().zip(source.excerpt(0..source.size)) else {
             return Ok(None);
         };
-        let name = format!("original-{}-{}", version.id, version.size);
+        let fork = version.fork.map_or(String::new(), |it| format!("-{:x}", it.0));
+        let name = format!("original-{}-{}{fork}", version.id, version.size);
         let path = format!("{}/{name}", self.path);
         if self.root.lookup(&path).await.if_found()?.is_some() {
             return Ok(Some(name));

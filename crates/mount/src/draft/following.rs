@@ -33,6 +33,10 @@ pub struct Following {
 }
 
 impl Following {
+    pub fn forget_trail(&mut self) {
+        self.trail = None;
+    }
+
     pub fn note_read(&mut self) {
         self.idle_looks = 0;
     }
@@ -95,7 +99,8 @@ impl Draft {
         let own = self.outline.lock().version()?;
         let trail = self.readers.lock().following.trail.clone().filter(|it| it.0 == own.inode);
         let Place { dir, name } = trail.map_or(place, |it| it.1);
-        Some(Watched { dir, name, version: Version { size: self.shown_size(), ..own } })
+        let version = self.outline.lock().longer_version().map_or(own, |it| it.version);
+        Some(Watched { dir, name, version })
     }
 
     async fn look(&self, has_asked: bool) -> Result<()> {
@@ -166,7 +171,13 @@ impl Draft {
             return;
         }
         let (old_size, may_take_in) = (self.shown_size(), self.may_take_in());
-        self.readers.lock().following.grown_from.get_or_insert(old_size);
+        // On another fork, the appends that the kernel has cached may have been lost.
+        let own = self.outline.lock().version().and_then(|it| it.fork);
+        let changed_from = if own.is_none() || own == version.fork { old_size } else { 0 };
+        {
+            let grown_from = &mut self.readers.lock().following.grown_from;
+            *grown_from = Some(grown_from.unwrap_or(old_size).min(changed_from));
+        }
         let base = Base::found(version, place.clone(), found.clone());
         let (mut outline, stat) = (self.outline.lock(), stat_of_found(found));
         if !may_take_in {

@@ -27,6 +27,7 @@ mod pending;
 mod prefixes;
 mod reading;
 mod resize;
+mod rewind;
 mod route;
 mod save;
 mod sharing;

@@ -191,7 +191,7 @@ impl Draft {
     async fn find_newest(&self) -> Result<Option<(Version, Place)>> {
         let (client, Some(place)) = (&self.desk.client, self.place()) else { return Ok(None) };
         let find = async {
-            if !client.is_in_primary() {
+            if client.must_catch_up() {
                 client.sync().await?;
             }
             if self.outline.lock().overwrites() {

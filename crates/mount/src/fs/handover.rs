@@ -238,13 +238,24 @@ impl FileSystem {
         may_move: impl Fn(&Arc<Open>) -> bool,
     ) -> Result<bool> {
         let old = self.inode(ino)?;
-        let Some(found @ Timed { value: Found { entry: Entry::File(file), .. }, .. }) = newest
-        else {
-            return Ok(false);
+        let Some(mut found) = newest.cloned() else { return Ok(false) };
+        let grow = async |found: &Timed<Found>| match (&old.file, &found.value.entry) {
+            (Some(own), Entry::File(file)) if own.version().id == file.version().id => {
+                let has_grown = self.grow(ino, Some(found.clone()), self.desk.changes.stamp());
+                // A veiled entry shows no tail to compare.
+                Ok::<_, Error>(has_grown.await? || own.id != file.id)
+            }
+            _ => Ok(false),
         };
-        if old.file.is_some_and(|own| own.version().id == file.version().id) {
-            self.grow(ino, Some(found.clone()), self.desk.changes.stamp()).await?;
-        } else {
+        let mut has_grown = grow(&found).await?;
+        if !has_grown && old.stat.id == stat_of_found(&found).id {
+            // Either the inode has followed a later append meanwhile, or its own appends have been lost.
+            let Some(located) = self.newest_of(ino).await? else { return Ok(false) };
+            found = located.found;
+            has_grown = grow(&found).await?;
+        }
+        let Entry::File(file) = &found.value.entry else { return Ok(false) };
+        if !has_grown {
             self.outwait_readers(ino, &may_move).await;
             let mut moving = Vec::new();
             for open in self.files.all().into_iter().filter(|open| open.ino == ino) {
@@ -255,7 +266,7 @@ impl FileSystem {
                 let reader = client.open_found(found.clone()).await;
                 moving.push((open, reader.map_err(tidewater_client::Error::after_lookup)?));
             }
-            self.move_readers(ino, found, moving).await?;
+            self.move_readers(ino, &found, moving).await?;
         }
         if file.size() > old.stat.size {
             self.show_length(ino).await?;

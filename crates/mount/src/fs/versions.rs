@@ -198,7 +198,11 @@ impl FileSystem {
             let has_grown = found.as_ref().map(stat_of_found).is_some_and(is_longer);
             // No reply will give the kernel the new length, so it must be told as if it had pages.
             self.desk.inodes.lock().get(ino)?.is_cached |= has_grown && !has_asked;
-            if has_asked || has_grown { self.grow(ino, found, stamp).await } else { Ok(()) }
+            if has_asked || has_grown {
+                self.grow(ino, found, stamp).await.map(drop)
+            } else {
+                Ok(())
+            }
         };
         let found = if_there(self.client.lookup(&trail.place).await)?;
         if let Some(found) = found.as_ref().filter(|it| stat_of_found(it).id == Id::File(own.id)) {
@@ -307,13 +311,13 @@ impl FileSystem {
         Ok(self.client.env().blocking(move || kernel.store(INodeNo(ino), offset, &bytes)).await?)
     }
 
-    /// Takes in what a lookup found that began at `stamp`, if that is the inode's version or a longer one.
+    /// Takes in what a lookup found that began at `stamp`, if that is the inode's version or a longer one. Says whether it is.
     pub(super) async fn grow(
         &self,
         ino: Ino,
         found: Option<Timed<Found>>,
         stamp: Stamp,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let alone = self.lock_length(ino).await?;
         let found = self.unless_forked(ino, found).await?;
         let (old_size, grown, is_cached) = {
@@ -347,7 +351,7 @@ impl FileSystem {
         let mut inodes = self.desk.inodes.lock();
         let inode = inodes.get(ino)?;
         (inode.found_at, inode.stamp) = (Instant::now(), stamp);
-        Ok(())
+        Ok(grown.is_some())
     }
 
     /// Nothing if a restore has left the inode's file with other appends than those that the kernel may have cached.

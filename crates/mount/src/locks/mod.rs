@@ -25,7 +25,7 @@ use leases::Leases;
 pub use leases::{Answer, cannot_ask};
 use parking_lot::Mutex;
 pub use table::{END, Lock, MAPPED_BYTE, Owner, Table};
-use tidewater_client::{Found, InodeNumber, Timed, Version, Writer};
+use tidewater_client::{Found, InodeNumber, Time, Timed, Version, Writer};
 use tidewater_protocol::Entry;
 use tokio::sync::{Notify, RwLock};
 
@@ -57,6 +57,11 @@ pub struct FileLocks {
 }
 
 impl FileLocks {
+    /// Dates nothing later than `now`, to which the cluster's time has gone back.
+    pub fn rewind(&self, now: Time) {
+        self.known.lock().iter_mut().for_each(|it| it.time = it.time.min(now));
+    }
+
     /// Takes in the newest version. If another mount has made it, the shared locks were granted on an older one.
     pub fn note_found(&self, found: &Timed<Found>) {
         let Entry::File(file) = &found.value.entry else { return };

@@ -31,7 +31,7 @@ pub use line::Line;
 use port::Port;
 pub use port::{FastPath, PeerCall, Progress, Reply};
 pub use returns::Returns;
-pub use router::{Context, Gate, Router, decode_call};
+pub use router::{Context, Gate, Router, Stamp, decode_call};
 use session::converse;
 pub use traffic::Traffic;
 pub(crate) use turns::FairScheduler;

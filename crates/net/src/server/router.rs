@@ -47,12 +47,12 @@ type Handler<T> = Box<dyn Fn(Context, &[u8]) -> Result<T, RpcError> + Send + Syn
 
 /// Sees every call and notice before its handler does.
 pub trait Gate: Send + Sync {
-    /// Turns it away, or says whether its reply is to carry [`Gate::stamp`] as its payload.
-    fn admit(&self, method: Method, context: &Context) -> Result<bool, RpcError>;
-
-    /// Is asked once the handler has ended.
-    fn stamp(&self) -> Bytes;
+    /// Turns it away, or says what its reply is to carry as its payload.
+    fn admit(&self, method: Method, context: &Context) -> Result<Option<Stamp>, RpcError>;
 }
+
+/// Makes a reply's payload, once the handler has ended.
+pub type Stamp = Arc<dyn Fn() -> Bytes + Send + Sync>;
 
 /// The handlers of one server.
 ///
@@ -157,10 +157,10 @@ impl Router {
         budget: &Arc<Budget>,
         frame: Frame,
     ) -> Result<Handling, RpcError> {
-        let (handling, is_stamped) =
+        let (handling, stamp) =
             self.calls.dispatch(self.gate.as_deref(), role, line, budget, frame)?;
-        Ok(match self.gate.as_ref().filter(|_| is_stamped).cloned() {
-            Some(gate) => Box::pin(handling.map_ok(move |(reply, _)| (reply, gate.stamp()))),
+        Ok(match stamp {
+            Some(stamp) => Box::pin(handling.map_ok(move |(reply, _)| (reply, stamp()))),
             None => handling,
         })
     }
@@ -206,7 +206,7 @@ impl<T> Table<T> {
         line: &Line,
         budget: &Arc<Budget>,
         frame: Frame,
-    ) -> Result<(T, bool), RpcError> {
+    ) -> Result<(T, Option<Stamp>), RpcError> {
         let Some((method, handler)) = &self.0[usize::from(frame.method)] else {
             return Err(RpcError::Malformed(format!(
                 "this node has no method {}; it may be of an earlier release",
@@ -223,7 +223,7 @@ impl<T> Table<T> {
         }
         let (role, line, budget) = (role.clone(), line.clone(), budget.clone());
         let context = Context { role, payload: frame.payload, epoch: frame.epoch, line, budget };
-        let is_stamped = gate.map_or(Ok(false), |gate| gate.admit(*method, &context))?;
-        Ok((handler(context, &frame.message)?, is_stamped))
+        let stamp = gate.map_or(Ok(None), |gate| gate.admit(*method, &context))?;
+        Ok((handler(context, &frame.message)?, stamp))
     }
 }

@@ -99,7 +99,7 @@ impl Port {
 
     /// Makes a read, checks its answer, and says which way that came.
     async fn is_by_datagram(&self, len: usize) -> bool {
-        let (reply, news) = self.peer.call_cheaply(&Count(len), 0).await.unwrap();
+        let (reply, news, _) = self.peer.call_cheaply(&Count(len), 0).await.unwrap();
         assert_eq!(reply, counted(len));
         news.inspect(|&news| assert_eq!(news, NEWS)).is_some()
     }
@@ -114,7 +114,10 @@ async fn only_reads_that_fit_go_by_datagram_and_not_the_first_few() {
     for len in [0, 1200, 20_000, MAX_REPLY_BYTES - 3, MAX_REPLY_BYTES, 5] {
         assert_eq!(port.is_by_datagram(len).await, len < MAX_REPLY_BYTES, "{len}");
     }
-    assert_eq!(port.peer.call_cheaply(&Write(1), 0).await, Ok((counted(1), None)));
+    assert_eq!(
+        port.peer.call_cheaply(&Write(1), 0).await,
+        Ok((counted(1), None, Default::default()))
+    );
 }
 
 #[tokio::test]

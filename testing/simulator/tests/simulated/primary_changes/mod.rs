@@ -1,6 +1,7 @@
 //! Another region becomes the primary.
 
 mod moves;
+mod old_clients;
 mod promotions;
 mod traps;
 

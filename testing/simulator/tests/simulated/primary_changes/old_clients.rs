@@ -1,0 +1,154 @@
+//! Clients that are left running while the history that they know is given up, or while the primary moves.
+
+use std::ops::ControlFlow;
+
+use tidewater_client::{Client, Onto};
+use tidewater_protocol::node::Vouch;
+use tidewater_protocol::{Entry, FsError, Version};
+use tidewater_simulator::sim::{Detail, World};
+use tidewater_simulator::sweep::{cores, sweep};
+
+use super::*;
+
+/// Runs `lost`, and then gives up what it wrote: by a rejoin or by a restore, as the seed says. Half of the seeds then
+/// wait until the cluster's time has passed the lost time.
+async fn lose<T>(cluster: &Cluster, lost: impl Future<Output = T>) -> T {
+    let (seed, nodes) = (cluster.world.seed(), cluster.nodes(EAST, NodeKind::Meta));
+    let lost = async {
+        sleep(8 * SECOND).await;
+        lost.await
+    };
+    cluster.until_regions_keep_up().await.unwrap();
+    sleep(SECOND).await;
+    let learnt;
+    if cluster.map().regions.len() > 1 {
+        let cut = cut_off(cluster, EAST);
+        learnt = lost.await;
+        promote(cluster, without_east(WEST)).await.unwrap();
+        cluster.world.mend(cut);
+        rejoin(cluster, EAST).await.unwrap();
+    } else {
+        let images = Vec::from_iter(nodes.iter().map(|it| cluster.meta_disks(it.id).image()));
+        learnt = lost.await;
+        power_off(cluster, EAST);
+        for (node, image) in nodes.iter().zip(images) {
+            cluster.meta_disks(node.id).restore_both(image);
+            node.start();
+        }
+        sleep(6 * SECOND).await;
+        for node in &nodes {
+            let address = &cluster.map().nodes[&node.id].address;
+            cluster.observer.call(address, &Vouch { accepts_loss: true }).await.unwrap().unwrap();
+        }
+    }
+    sleep(if seed % 4 < 2 { SECOND } else { 20 * SECOND }).await;
+    learnt
+}
+
+/// Gives `scenario` a client in the first primary. Writes are lost, so the usual checkers do not apply.
+fn with_old_client(scenario: impl AsyncFn(&Cluster, Client) + Sync) {
+    let run = |seed| {
+        World::run(seed, Detail::from_environment(), async |world| {
+            let shape = Shape { regions: if seed % 2 == 0 { 2 } else { 1 }, sets: 1, ..shape() };
+            let cluster = Cluster::found(world, shape).await?;
+            scenario(&cluster, cluster.caller(EAST).await?.client.clone()).await;
+            Ok::<_, Violation>(())
+        })
+    };
+    sweep(0..8, cores(), run, |_, report| {
+        report.assert_passed();
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+async fn new_client(cluster: &Cluster) -> Client {
+    cluster.caller(cluster.map().primary).await.unwrap().client.clone()
+}
+
+async fn save(
+    client: &Client,
+    onto: Onto,
+    bytes: &'static str,
+) -> tidewater_client::Result<Version> {
+    let mut writer = client.writer("/file", onto).await?;
+    writer.write(bytes).await?;
+    Ok(writer.save().await?.value)
+}
+
+#[test]
+fn a_path_from_a_lost_history_serves_no_read_and_no_write() {
+    for writes in [false, true] {
+        with_old_client(async |cluster, old| {
+            old.make_dir("/live", 0o755).await.unwrap();
+            old.put("/live/file", &b"precious"[..]).await.unwrap();
+            lose(cluster, async {
+                old.rename("/live", "/trash").await.unwrap();
+                old.stat("/trash/file").await.unwrap();
+            })
+            .await;
+            let answer = match writes {
+                true => old.remove("/trash/file").await.map(drop),
+                false => old.stat("/trash/file").await.map(drop),
+            };
+            assert!(answer.as_ref().is_err_and(|it| it.is(FsError::NotFound)), "{answer:?}");
+            old.stat("/live/file").await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_lock_from_a_lost_history_guards_no_write() {
+    with_old_client(async |cluster, old| {
+        let inode = save(&old, Onto::Nothing, "").await.unwrap().inode;
+        let lock = lose(cluster, async { old.try_lock(inode).await.unwrap() }).await;
+        let new = new_client(cluster).await;
+        let _rival = new.try_lock(inode).await.unwrap();
+        for _ in 0..2 {
+            let answer = old.guarded_by(vec![lock.guard()]).put("/data", &b"late"[..]).await;
+            assert!(answer.as_ref().is_err_and(|it| it.is(FsError::LeaseLost)), "{answer:?}");
+            sleep(10 * SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn a_version_from_a_lost_history_is_not_taken_for_another_of_its_length() {
+    for had_tail in [false, true] {
+        with_old_client(async |cluster, old| {
+            save(&old, Onto::Nothing, "head").await.unwrap();
+            if had_tail {
+                save(&old, Onto::Append(None), "both").await.unwrap();
+            }
+            let lost = lose(cluster, save(&old, Onto::Append(None), "lost")).await.unwrap();
+            let kept = save(&new_client(cluster).await, Onto::Append(None), "kept").await.unwrap();
+            for onto in [Onto::Follow(lost), Onto::Extend(lost), Onto::Truncate(Some(lost))] {
+                let answer = save(&old, onto, "late").await;
+                assert!(answer.as_ref().is_err_and(|it| it.is(FsError::Outdated)), "{answer:?}");
+            }
+            save(&old, Onto::Extend(kept), "more").await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_catch_up_counts_though_its_client_has_not_heard_that_the_primary_has_moved() {
+    with_old_client(async |cluster, old| {
+        if cluster.map().regions.len() == 1 {
+            return;
+        }
+        let idle = cluster.caller(EAST).await.unwrap();
+        save(&old, Onto::Nothing, "old").await.unwrap();
+        let asleep = cluster.world.afflict(Route::around(Side::of([&idle.machine])), Trouble::Cut);
+        move_primary(cluster, WEST).await.unwrap();
+        sleep(30 * SECOND).await;
+        cluster.world.mend(asleep);
+        let far = Route::between(Side::Region(EAST), Side::Region(WEST));
+        cluster.world.afflict(far, Trouble::Lag(SECOND / 4));
+        sleep(5 * SECOND).await;
+        let new = save(&new_client(cluster).await, Onto::Overwrite, "new").await.unwrap();
+        assert!(idle.client.is_in_primary(), "it has heard of the move");
+        idle.client.catch_up().await.unwrap();
+        let found = idle.client.lookup("/file").await.unwrap().value.entry;
+        assert!(matches!(found, Entry::File(file) if file.version() == new));
+    });
+}
