@@ -90,6 +90,7 @@ pub fn check(package: &Path, except: &[&str]) {
     let mut problems = Vec::new();
     for format in [Format::Wire, Format::Metadata, Format::Disk] {
         let mut samples = Samples::default();
+        samples.is_stored = format != Format::Wire;
         for pin in inventory::iter::<Pin>().filter(|pin| pin.formats.contains(&format)) {
             samples.module = pin.module;
             (pin.add)(&mut samples);

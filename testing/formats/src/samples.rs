@@ -17,13 +17,15 @@ const MAX_SHOWN_BYTES: usize = 1024;
 pub struct Samples {
     /// The module whose samples are being added.
     pub(crate) module: &'static str,
+    /// Whether they are of a stored format, and not of the wire.
+    pub(crate) is_stored: bool,
     lines: BTreeSet<String>,
 }
 
 impl Samples {
     /// Adds `T` and every type in it, with a sample of each variant.
     pub fn of<T: Serialize + DeserializeOwned>(&mut self) -> &mut Self {
-        for (shape, bytes) in trace::<T>() {
+        for (shape, bytes) in trace::<T>(self.is_stored) {
             self.add(&shape, &bytes);
         }
         self
@@ -35,7 +37,7 @@ impl Samples {
         name: &str,
         prefix: &[u8],
     ) -> &mut Self {
-        let mut lines = trace::<T>();
+        let mut lines = trace::<T>(self.is_stored);
         let (whole, bytes) = lines.pop().expect("the last line is of `T`");
         lines.iter().for_each(|(shape, bytes)| self.add(shape, bytes));
         self.bytes(&format!("{name} then {whole}"), [prefix, &bytes].concat())

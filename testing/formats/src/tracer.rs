@@ -24,8 +24,8 @@ pub const FROM_LEVEL: &str = " from level ";
 pub type Line = (String, Vec<u8>);
 
 /// A line for each struct and each variant in `T`. The last is for `T` as a whole.
-pub fn trace<T: Serialize + DeserializeOwned>() -> Vec<Line> {
-    let mut tracer = Tracer::default();
+pub fn trace<T: Serialize + DeserializeOwned>(is_stored: bool) -> Vec<Line> {
+    let mut tracer = Tracer { is_stored, ..Tracer::default() };
     tracer.run::<T>(Vec::new());
     let name = short_name(type_name::<T>());
     let whole = (format!("{name}{}", suffix(level_of(&name))), tracer.bytes.clone());
@@ -84,6 +84,8 @@ struct Tracer {
     /// The highest level of any `Since` around the value that is being made.
     level: u16,
     depth: usize,
+    /// Whether the value is one that is stored, and so has no [`codec::Unstored`] field.
+    is_stored: bool,
 }
 
 impl Tracer {
@@ -315,7 +317,10 @@ impl<'de> de::Deserializer<'de> for &mut Tracer {
         name: &'static str,
         visitor: V,
     ) -> Result<V::Value, Error> {
-        if name != codec::ADDED_FIELD {
+        if name == codec::UNSTORED_FIELD && self.is_stored {
+            self.was_added = true;
+            return visitor.visit_newtype_struct(self);
+        } else if name != codec::ADDED_FIELD && name != codec::UNSTORED_FIELD {
             let outer = self.level;
             self.level = outer.max(level_of(&short_name(type_name::<V::Value>())));
             let value = self.visit_struct(1, &[], visitor);
@@ -403,7 +408,7 @@ fn a_variant_within_a_later_variant_of_a_generic_type_has_its_own_line() {
         Nothing,
         Pair { flag: bool, item: T },
     }
-    let lines = trace::<Vec<Either<Either<u8>>>>();
+    let lines = trace::<Vec<Either<Either<u8>>>>(true);
     let lines: Vec<_> =
         lines.iter().map(|(shape, bytes)| (short_name(shape), &bytes[..])).collect();
     let expected: [(&str, &[u8]); _] = [
@@ -427,7 +432,20 @@ fn an_added_field_has_its_own_line_and_changes_no_other() {
         label: Option<u8>,
         flag: bool,
     }
-    let lines = trace::<Row>();
+    let lines = trace::<Row>(true);
     assert_eq!(lines[0], ("added field 1 then Option<u8>".into(), vec![1, 8]));
     assert!(lines[1].0.ends_with("Row { flag: bool }") && lines[1].1 == [1], "{lines:?}");
+}
+
+#[test]
+fn an_unstored_field_is_part_of_the_wire_alone() {
+    #[derive(Serialize, serde::Deserialize)]
+    struct Request {
+        #[serde(default, with = "codec::Unstored::<2>")]
+        label: Option<u8>,
+        flag: bool,
+    }
+    let (sent, stored) = (trace::<Request>(false), trace::<Request>(true));
+    assert_eq!(sent[0], ("added field 2 then Option<u8>".into(), vec![1, 8]));
+    assert_eq!(sent[1..], stored);
 }

@@ -38,6 +38,9 @@ pub struct Field<const N: u16, const IS_REQUIRED: bool, const IS_STORED: bool>;
 /// What an added field calls itself to a deserializer, so that the tests of the formats can tell it apart.
 pub const ADDED_FIELD: &str = "an added field";
 
+/// The same for an [`Unstored`] one.
+pub const UNSTORED_FIELD: &str = "an unstored field";
+
 /// A field's number, doubled, plus one if it is required.
 type Key = u32;
 
@@ -211,7 +214,8 @@ impl<const N: u16, const IS_REQUIRED: bool, const IS_STORED: bool>
         if from.is_human_readable() {
             return T::deserialize(from);
         }
-        from.deserialize_newtype_struct(ADDED_FIELD, FieldVisitor(Self::KEY, PhantomData))
+        let name = if IS_STORED { ADDED_FIELD } else { UNSTORED_FIELD };
+        from.deserialize_newtype_struct(name, FieldVisitor(Self::KEY, PhantomData))
     }
 }
 

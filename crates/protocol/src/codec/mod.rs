@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use added::{ADDED_FIELD, Added, Field, Required, Unstored};
+pub use added::{ADDED_FIELD, Added, Field, Required, UNSTORED_FIELD, Unstored};
 use added::{as_message, decode_with, first_pass, trailer_of};
 pub use since::{Since, level_needed_by};
 
