@@ -48,4 +48,6 @@ with Cluster("--regions", 2, "--storage-nodes", 4, "--shards", 16) as c:
             fcntl.flock(reader, fcntl.LOCK_SH)
             shown[name] = os.pread(reader, 100, 0)
         os.close(reader)
-    promise(all(it == b"head\n" + KEPT[name] for name, it in shown.items()), f"under their locks the files show {shown}")
+    promise(
+        all(it == b"head\n" + KEPT[name] for name, it in shown.items()), f"under their locks the files show {shown}"
+    )

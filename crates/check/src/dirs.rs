@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Access, DirId, HashMap, HashSet, MAX_DEPTH, Name};
+use tidewater_protocol::{Access, DirId, HashMap, HashSet, Name};
 
 use crate::piles::{Pile, Piles, Spill};
 use crate::problem::Flaw;
@@ -42,7 +42,7 @@ struct Seen {
 }
 
 /// The part of an id that does not follow from its name.
-fn random(dir: DirId) -> u64 {
+pub fn random(dir: DirId) -> u64 {
     dir.0 >> u16::BITS
 }
 
@@ -168,19 +168,20 @@ impl Seen {
 pub struct Paths(HashMap<DirId, Place>);
 
 impl Paths {
-    pub fn to(&self, (dir, name): &Place) -> String {
-        let step = |dir| match self.0.get(&dir) {
-            Some((_, name)) => name.to_string(),
-            None if dir == DirId::ROOT => String::new(),
-            None => format!("<{dir}>"),
-        };
-        let mut passed = HashSet::default();
-        let upward = std::iter::successors(Some(*dir), |dir| self.0.get(dir).map(|place| place.0));
-        let upward = upward.take_while(|&dir| passed.insert(dir)).take(MAX_DEPTH);
-        let mut steps: Vec<_> = upward.map(step).collect();
-        steps.reverse();
-        format!("{}/{name}", steps.join("/"))
+    pub fn to(&self, place: &Place) -> Vec<u8> {
+        path_to(place, |dir| self.0.get(&dir))
     }
+}
+
+/// The path of `place`, given where each directory is listed.
+pub fn path_to<'a>(place: &'a Place, place_of: impl Fn(DirId) -> Option<&'a Place>) -> Vec<u8> {
+    let mut passed = HashSet::default();
+    let above = |it: &&Place| place_of(it.0).filter(|_| passed.insert(it.0));
+    let way = Vec::from_iter(std::iter::successors(Some(place), above));
+    let top = way.last().map(|it| it.0).filter(|&it| it != DirId::ROOT);
+    let mut path = top.map_or(Vec::new(), |dir| format!("<{dir}>").into());
+    way.iter().rev().for_each(|(_, name)| path.extend([b"/", name.as_bytes()].concat()));
+    path
 }
 
 #[test]

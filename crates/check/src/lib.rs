@@ -18,8 +18,10 @@ mod sieve;
 mod snapshots;
 mod sole_copies;
 mod stages;
+mod survey;
 mod tails;
 mod tree;
+mod walk;
 mod workspace;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,12 +31,23 @@ use tidewater_client::{Client, DirId, FileId, Name, Result};
 use tidewater_protocol::RegionId;
 
 pub use problem::{Damage, Problem};
-pub use sole_copies::whole_in_none;
+pub use sole_copies::{SoleCopies, whole_in_none};
 pub use stages::{Check, Progress, Stage};
+pub use survey::{Survey, survey};
+pub use walk::{Reached, walk};
 pub use workspace::Workspace;
 
 /// A name in a directory.
-type Place = (DirId, Name);
+pub type Place = (DirId, Name);
+
+/// One name of a file.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Named {
+    /// For people. It need not be UTF-8, and starts with an id where it does not reach the root.
+    pub path: Vec<u8>,
+    /// For looking it up.
+    pub place: Place,
+}
 
 /// The most files that get a closer look, and the most problems of the tree that are kept. They take some hundred bytes each.
 const MAX_SUSPECTS: usize = 1 << 20;
@@ -79,8 +92,21 @@ pub struct Findings {
     pub blocks: u64,
     /// What is wrong.
     pub problems: BTreeSet<Problem>,
-    /// Where the files are that the problems name by their ids, unless they have been removed.
-    pub paths: BTreeMap<FileId, String>,
+    /// For the records that the problems name by their ids, every entry that has some of their bytes: links, copies
+    /// and those in snapshots too. A record that only the history keeps has none.
+    pub names: BTreeMap<FileId, BTreeSet<Named>>,
+}
+
+impl Findings {
+    /// The paths of all [`Findings::names`], as text.
+    pub fn paths(&self) -> Vec<String> {
+        self.names.values().flatten().map(|it| text_of(&it.path)).collect()
+    }
+}
+
+/// A path as text, with `\xNN` for each byte that is not UTF-8, so that two names never look the same.
+fn text_of(path: &[u8]) -> String {
+    path.utf8_chunks().map(|it| format!("{}{}", it.valid(), it.invalid().escape_ascii())).collect()
 }
 
 /// Checks the region of `client`, with no checkpoints and no word of its progress.

@@ -4,7 +4,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_client::{Client, Name, Result, Snapshots, User};
+use tidewater_client::{Client, Name, Result, Snapshots, Time, User};
 use tokio::time::{Instant, sleep};
 
 use crate::pass::{self, Pass, Reader};
@@ -53,6 +53,8 @@ pub struct Progress {
 pub struct State {
     stage: Stage,
     findings: Findings,
+    /// The instant of the last tree that was judged.
+    time: Time,
     /// Those of the first round, once that is over.
     first: Option<Findings>,
     suspects: Suspects,
@@ -89,15 +91,16 @@ impl Check<'_> {
             let now = pass::instant(self.client).await?;
             pass.take_if(|_| now < time || now.since(time) > self.client.map().retention / 2);
         }
-        self.run_from(state, pass, workspace).await
+        Ok(self.run_from(state, pass, workspace).await?.1)
     }
 
+    /// Also returns the instant of the tree that the findings are of.
     pub(crate) async fn run_from(
         &self,
         mut state: State,
         mut pass: Option<Pass>,
         workspace: &mut Workspace,
-    ) -> Result<Findings> {
+    ) -> Result<(Time, Findings)> {
         loop {
             let has_blocks_ahead = state.first.is_none() && self.scope.depth != Depth::Tree;
             state.stage = match state.stage {
@@ -113,7 +116,7 @@ impl Check<'_> {
                     self.walk_snapshots(&mut state, workspace).await?;
                     self.end_round(&mut state).await?
                 }
-                Stage::Done => return Ok(state.findings),
+                Stage::Done => return Ok((state.time, state.findings)),
             };
             workspace.save(&(&state, None::<Pass>))?;
         }
@@ -162,8 +165,9 @@ impl Check<'_> {
         let reader = Reader::new(self.client, Scope { depth, ..self.scope }, suspects);
         reader.finish(&mut pass, workspace, after_page).await?;
 
-        let State { findings, suspects, first, .. } = state;
+        let State { findings, suspects, first, time, .. } = state;
         if let Some(tree) = &pass.tree {
+            *time = pass.time;
             let judged = tree.judge(&workspace.spill, &pass.stranded, findings).await;
             suspects.extend(judged.map_err(|it| workspace.failure(it))?);
             findings

@@ -16,7 +16,7 @@ use crate::piles::{Piles, Spill};
 use crate::problem::Flaw;
 use crate::sieve::{SuspectFilter, Suspects};
 use crate::tails::{TailNote, Tails};
-use crate::{Findings, MAX_SUSPECTS, Place, Problem};
+use crate::{Findings, MAX_SUSPECTS, Named, Place, Problem, text_of};
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Tree {
@@ -151,11 +151,15 @@ impl Tree {
         if flaws.len().max(suspects.len()) >= MAX_SUSPECTS {
             findings.problems.insert(Problem::TooMany);
         }
-        let named = flaws.iter().flat_map(Flaw::places).chain(places.values());
+        let named = flaws.iter().flat_map(Flaw::places).chain(places.iter().map(|it| &it.1));
         let named = named.map(|place| place.0).collect();
         let paths = self.dirs.paths(spill, named).await?;
-        findings.problems.extend(flaws.into_iter().map(|flaw| flaw.with_paths(|at| paths.to(at))));
-        findings.paths.extend(places.iter().map(|(&file, at)| (file, paths.to(at))));
+        findings
+            .problems
+            .extend(flaws.into_iter().map(|flaw| flaw.with_paths(|at| text_of(&paths.to(at)))));
+        for (file, place) in places {
+            findings.names.entry(file).or_default().insert(Named { path: paths.to(&place), place });
+        }
         Ok(suspects)
     }
 
@@ -185,14 +189,16 @@ impl Tree {
         spill: &Spill,
         mut unrecorded: Listed,
         flaws: &mut Vec<Flaw>,
-    ) -> io::Result<HashMap<FileId, Place>> {
-        let mut places: HashMap<_, _> =
-            unrecorded.iter().map(|(&id, at)| (id, at[0].0.clone())).collect();
+    ) -> io::Result<Vec<(FileId, Place)>> {
+        let places =
+            unrecorded.iter().flat_map(|(&id, all)| all.iter().map(move |it| (id, it.0.clone())));
+        let mut places = Vec::from_iter(places);
         for pile in self.suspects.all() {
             let mut rows = SuspectRows::default();
             pile.read(spill, |row| rows.add(self.time, row)).await?;
             let mut first_places = HashMap::default();
             for (at, (id, contents)) in rows.listed {
+                places.push((id, at.clone()));
                 let earlier = first_places.insert(id, at.clone());
                 flaws.extend(earlier.map(|other| Flaw::Twice([other, at.clone()])));
                 match contents {
@@ -205,7 +211,6 @@ impl Tree {
                     _ => {}
                 }
             }
-            places.extend(first_places);
             for (file, layout) in rows.records {
                 let fits = |it: &Stored| {
                     it.size == layout.size() && it.layout.iter().all(|it| *it == layout)

@@ -54,9 +54,9 @@ struct Problem<'a> {
     region: &'a str,
     kind: &'static str,
     message: String,
-    /// Of a file whose blocks are wrong.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    path: Option<String>,
+    /// Of a file whose blocks are wrong. The problem is repeated for each name that has those bytes.
+    #[serde(flatten)]
+    path: Option<output::ExactPath>,
 }
 
 #[derive(Serialize)]
@@ -155,24 +155,28 @@ fn describe(Progress { stage, is_second_round, done, total, seen }: Progress) ->
 
 impl<'a> Report<'a> {
     fn add(&mut self, name: &'a str, findings: Findings) {
-        let Findings { directories, files, snapshots, blocks, problems, paths } = findings;
+        let Findings { directories, files, snapshots, blocks, problems, names, .. } = findings;
         self.regions.push(Region { name, directories, files, snapshots, blocks });
-        let described = problems.iter().map(|it| Problem {
-            region: name,
-            kind: it.kind(),
-            message: it.to_string(),
-            path: it.damaged_file().and_then(|file| paths.get(&file).cloned()),
-        });
-        self.problems.extend(described);
+        for problem in &problems {
+            let names = problem.damaged_file().and_then(|file| names.get(&file));
+            let paths =
+                names.into_iter().flatten().map(|it| Some(output::ExactPath::new(&it.path)));
+            for path in paths.chain(names.is_none().then_some(None)) {
+                let (kind, message) = (problem.kind(), problem.to_string());
+                self.problems.push(Problem { region: name, kind, message, path });
+            }
+        }
     }
 
     fn print(&self) -> Result<()> {
-        output::lines(self.problems.iter().map(
-            |Problem { region, message, path, .. }| match path {
-                Some(path) => format!("{region}: {path}: {message}"),
-                None => format!("{region}: {message}"),
-            },
-        ))?;
+        output::lines(self.problems.iter().map(|Problem { region, message, path, .. }| {
+            let parts = [
+                Some(region.as_bytes()),
+                path.as_ref().map(|it| it.bytes()),
+                Some(message.as_bytes()),
+            ];
+            Vec::from_iter(parts.into_iter().flatten()).join(&b": "[..])
+        }))?;
         output::lines(self.regions.iter().map(
             |Region { name, directories, files, blocks, .. }| {
                 format!(

@@ -62,12 +62,26 @@ pub fn table<const N: usize>(
     head: [&str; N],
     rows: impl Iterator<Item = [String; N]>,
 ) -> Result<()> {
-    let rows: Vec<_> = [head.map(String::from)].into_iter().chain(rows).collect();
+    table_of_bytes(head, rows.map(|row| row.map(Vec::from)))
+}
+
+/// The same for cells that need not be UTF-8.
+pub fn table_of_bytes<const N: usize>(
+    head: [&str; N],
+    rows: impl Iterator<Item = [Vec<u8>; N]>,
+) -> Result<()> {
+    let rows: Vec<_> = [head.map(Vec::from)].into_iter().chain(rows).collect();
     let widths: [usize; N] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
     lines(rows.iter().map(|row| {
-        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
-        cells.collect::<String>().trim_end().to_owned()
+        let (mut line, mut gap) = (Vec::new(), 0);
+        for (cell, width) in row.iter().zip(widths) {
+            if !cell.is_empty() {
+                line.extend([&b" ".repeat(std::mem::take(&mut gap)), &cell[..]].concat());
+            }
+            gap += width + 2 - String::from_utf8_lossy(cell).chars().count();
+        }
+        line
     }))
 }
 
@@ -79,6 +93,26 @@ pub fn or_dash(value: Option<impl ToString>) -> String {
 /// Puts a path into JSON, even if it is not UTF-8.
 pub fn lossy<S: Serializer>(path: &Path, to: S) -> Result<S::Ok, S::Error> {
     to.collect_str(&path.display())
+}
+
+/// A path in JSON, for a list that a script must be able to act on.
+#[derive(Serialize)]
+pub struct ExactPath {
+    path: String,
+    /// Only if they are not UTF-8, so that `path` has lost some.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    path_bytes: Option<Vec<u8>>,
+}
+
+impl ExactPath {
+    pub fn new(bytes: &[u8]) -> ExactPath {
+        let path_bytes = str::from_utf8(bytes).is_err().then(|| bytes.into());
+        ExactPath { path: String::from_utf8_lossy(bytes).into(), path_bytes }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        self.path_bytes.as_deref().unwrap_or(self.path.as_bytes())
+    }
 }
 
 /// `part` in hundredths of `whole`, rounded up.

@@ -34,11 +34,13 @@
 //! therefore goes on only after a call-off in which its own region took part, and so does a voter.
 
 mod cut;
+mod depose;
 mod paxos;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+pub use depose::OwnHistory;
 use tidewater_net::{Env, Peers};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::transition::{EpochRecord, GetStanding, PauseWrites, Standing};

@@ -13,7 +13,7 @@ use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{ClusterMap, DiskId, GroupId, NodeKind};
 use tokio::time::{Instant, sleep};
 
-use super::{CALL_PATIENCE, Cluster, POLL_PERIOD, node_named, wait};
+use super::{CALL_PATIENCE, Cluster, POLL_PERIOD, node_named, require_not_lost, wait};
 use crate::exit::Exit;
 use crate::output::{self, count};
 
@@ -202,6 +202,7 @@ impl Cluster<'_> {
     async fn disks_named(&self, what: &str) -> Result<Vec<DiskId>> {
         let (map, asked) = (self.client.map(), Instant::now());
         let node = map.nodes.iter().find(|(_, it)| it.name == what && it.kind == NodeKind::Storage);
+        node.map_or(Ok(()), |(&id, _)| require_not_lost(&map, id))?;
         loop {
             let mut disks = self.disks().await?;
             disks.retain(|it| {

@@ -1,19 +1,19 @@
 //! `admin lost-files`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use tidewater_check::{Depth, whole_in_none};
-use tidewater_client::{Client, Error};
-use tidewater_protocol::read::Found;
-use tidewater_protocol::{Entry, FileId, Time, Timed};
+use tidewater_check::{Depth, Named, Place, SoleCopies, Survey, survey, whole_in_none};
+use tidewater_client::{Client, Error, User};
+use tidewater_protocol::inspect::Row;
+use tidewater_protocol::{Entry, File, HashMap, HashSet, Inode, Time, Timed};
 
 use super::Cluster;
-use crate::output::{self, or_dash};
+use crate::output::{self, ExactPath, or_dash};
 use crate::times::rfc3339;
 
 /// How many files are looked into at once, and how far back in each. Both are guesses.
@@ -25,7 +25,8 @@ const READ_PATIENCE: Duration = Duration::from_secs(3);
 
 /// List the files whose bytes are in no region, or only in one that is lost
 ///
-/// Each comes with its owner, and a time at which `get --at` finds the last version that can be read.
+/// Every name is listed: links, copies and files in snapshots too. Each comes with its owner, and a time at which
+/// `get --at` finds the last version that can be read. If it had another path then, that is given too.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin lost-files --json")]
 pub struct LostFiles {
@@ -36,13 +37,15 @@ pub struct LostFiles {
 
 #[derive(Serialize)]
 struct LostFile {
-    path: String,
+    #[serde(flatten)]
+    path: ExactPath,
     uid: u32,
     size: u64,
     last_readable: Option<String>,
+    /// Where it was at that time, if elsewhere.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    then: Option<ExactPath>,
 }
-
-type Lost = BTreeMap<FileId, Option<String>>;
 
 impl LostFiles {
     pub async fn run(self, Cluster { client, options }: &Cluster<'_>) -> Result<()> {
@@ -51,63 +54,139 @@ impl LostFiles {
         let regions = try_join_all(map.region_ids().map(connect)).await?;
         // A region may have all of a file, and not have logged that yet. The wait fails if any file is lost.
         join_all(regions.iter().map(Client::sync_contents)).await;
+        let _keeps_history = regions[0].snapshot().await?;
         let lost = whole_in_none(&regions, Depth::Tree).await.context("cannot ask every region")?;
-
-        let (now, paths) = (client.snapshot().await?, BTreeSet::from_iter(lost.values().flatten()));
-        let files = stream::iter(paths).map(|path| describe(&now, path, &lost));
-        let files: Vec<_> = files.buffered(FILES_AT_ONCE).try_collect().await?;
-        let files = Vec::from_iter(files.into_iter().flatten());
+        let files = describe(&regions[0].as_user(User::ROOT), &lost).await?;
         if self.json {
             return output::json(&files);
         }
         let row = |it: LostFile| {
-            [it.uid.to_string(), it.size.to_string(), or_dash(it.last_readable), it.path]
+            let then = it.then.map(|then| [b" (then ", then.bytes(), b")"].concat());
+            let path = [it.path.bytes(), &then.unwrap_or_default()].concat();
+            [
+                it.uid.to_string().into(),
+                it.size.to_string().into(),
+                or_dash(it.last_readable).into(),
+                path,
+            ]
         };
-        output::table(["UID", "SIZE", "LAST READABLE", "PATH"], files.into_iter().map(row))
+        output::table_of_bytes(["UID", "SIZE", "LAST READABLE", "PATH"], files.into_iter().map(row))
     }
 }
 
-/// Nothing if the file has been removed meanwhile.
-async fn describe(client: &Client, path: &str, lost: &Lost) -> Result<Option<LostFile>> {
-    let Some(Found { entry: Entry::File(file), since, .. }) =
-        find(client, path).await?.map(|it| it.value)
-    else {
-        return Ok(None);
-    };
-    let last_readable = match last_readable(client, path, since, lost).await? {
-        Some(time) => Some(rfc3339(client.calendar().await?.date_of(time))),
-        None => None,
-    };
-    Ok(Some(LostFile { path: path.into(), uid: file.access.uid, size: file.size(), last_readable }))
-}
-
-/// A time in the middle of the life of the newest version before `until` that can be read through.
-async fn last_readable(
-    client: &Client,
-    path: &str,
-    mut until: Time,
-    lost: &Lost,
-) -> Result<Option<Time>> {
-    for _ in 0..MAX_VERSIONS {
-        let past = client.at(Time(until.0 - 1));
-        let Some(found) = find(&past, path).await? else { break };
-        let Found { entry: Entry::File(ref file), since, .. } = found.value else { break };
-        let read = async |found| {
-            let mut reader = past.with_timeout(READ_PATIENCE).open_found(found).await?;
-            while reader.read().await?.is_some() {}
-            Ok::<_, Error>(())
-        };
-        if !file.records().any(|it| lost.contains_key(&it)) && read(found).await.is_ok() {
-            return Ok(Some(Time(since.0.midpoint(until.0))));
+/// One row for each name. They are looked up at the instant that they were found at, so none can have gone.
+async fn describe(client: &Client, lost: &SoleCopies) -> Result<Vec<LostFile>> {
+    let then = &client.at(lost.time);
+    let look_up = |named: &'_ Named| {
+        let named = named.clone();
+        async move {
+            let found = then.lookup((named.place.0, &named.place.1)).await;
+            let shown = || String::from_utf8_lossy(&named.path).into_owned();
+            let found = found.with_context(shown)?.value;
+            let Entry::File(file) = found.entry else { bail!("{} is no file", shown()) };
+            Ok((named, found.since, file))
         }
-        until = since;
+    };
+    let files: Vec<_> =
+        stream::iter(lost.names()).map(look_up).buffered(FILES_AT_ONCE).try_collect().await?;
+    if files.is_empty() {
+        return Ok(Vec::new());
     }
-    Ok(None)
+    let past = &Past::read(client, lost, files.iter().map(|it| it.2.inode()).collect()).await?;
+    let calendar = &client.calendar().await?;
+    let describe = |(named, since, file): (Named, Time, File)| async move {
+        let last = past.last_readable(named.place, since, &file).await?;
+        let then = last.as_ref().map(|it| past.survey.path(&it.value, it.time));
+        Ok(LostFile {
+            path: ExactPath::new(&named.path),
+            uid: file.access.uid,
+            size: file.size(),
+            last_readable: last.map(|it| rfc3339(calendar.date_of(it.time))),
+            then: then.filter(|it| *it != named.path).map(|it| ExactPath::new(&it)),
+        })
+    };
+    stream::iter(files).map(describe).buffered(FILES_AT_ONCE).try_collect().await
 }
 
-async fn find(client: &Client, path: &str) -> Result<Option<Timed<Found>>> {
-    match client.lookup(path).await {
-        Err(Error::FsError(..)) => Ok(None),
-        found => Ok(Some(found?)),
+/// The way back from the lost files. A name's history says where a file went, but not where it came from.
+struct Past<'a> {
+    client: &'a Client,
+    lost: &'a SoleCopies,
+    survey: Survey,
+    /// The name that a file left at some time.
+    left: HashMap<(Inode, Time), Place>,
+}
+
+impl<'a> Past<'a> {
+    async fn read(
+        client: &'a Client,
+        lost: &'a SoleCopies,
+        files: HashSet<Inode>,
+    ) -> Result<Past<'a>> {
+        let is_wanted = |row: &Row| {
+            ended(row)
+                .is_some_and(|(file, ..)| files.contains(&file.inode()) || is_lost(lost, file))
+        };
+        let survey = survey(client, lost.time, is_wanted).await?;
+        let left = survey.rows.iter().filter_map(ended);
+        let left = left.map(|(file, place, until)| ((file.inode(), until), place)).collect();
+        Ok(Past { client, lost, survey, left })
     }
+
+    /// The newest version that can be read through, before the `file` that has been at `place` from `since` on. It gives
+    /// a time in the middle of its life, and its place then.
+    async fn last_readable(
+        &self,
+        place: Place,
+        since: Time,
+        file: &File,
+    ) -> Result<Option<Timed<Place>>> {
+        // By when they ended. A move ends two: the file under its old name, and the one that it replaces.
+        let mut earlier = BTreeSet::from_iter(self.before(place, since, file));
+        for _ in 0..MAX_VERSIONS {
+            let Some((until, place)) = earlier.pop_last() else { break };
+            let past = self.client.at(until.previous());
+            let found = match past.lookup((place.0, &place.1)).await {
+                Err(Error::FsError(..)) => continue,
+                found => found?,
+            };
+            let (Entry::File(file), since) = (&found.value.entry, found.value.since) else {
+                continue;
+            };
+            let read = async {
+                let mut reader = past.with_timeout(READ_PATIENCE).open_found(found.clone()).await?;
+                while reader.read().await?.is_some() {}
+                Ok::<_, Error>(())
+            };
+            // A snapshot shows the same version at every time.
+            if since >= until {
+                continue;
+            } else if !is_lost(self.lost, file) && read.await.is_ok() {
+                return Ok(Some(Timed { time: Time(since.0.midpoint(until.0)), value: place }));
+            }
+            earlier.extend(self.before(place, since, file));
+        }
+        Ok(None)
+    }
+
+    fn before(
+        &self,
+        place: Place,
+        since: Time,
+        file: &File,
+    ) -> impl Iterator<Item = (Time, Place)> {
+        let moved_from = self.left.get(&(file.inode(), since)).cloned();
+        moved_from.into_iter().chain([place]).map(move |it| (since, it))
+    }
+}
+
+fn is_lost(lost: &SoleCopies, file: &File) -> bool {
+    file.records().any(|it| lost.records.contains_key(&it))
+}
+
+/// The file of a row, its place, and until when it had that.
+fn ended(row: &Row) -> Option<(&File, Place, Time)> {
+    let Row::Entry { dir, name, found, until } = row else { return None };
+    let Entry::File(file) = &found.entry else { return None };
+    Some((file, (*dir, name.clone()), *until))
 }

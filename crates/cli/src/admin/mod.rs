@@ -21,7 +21,7 @@ use futures::future::join_all;
 use tidewater_client::Client;
 use tidewater_deploy::Deployment;
 use tidewater_protocol::node::{BadMap, ListRevoked, SetMap};
-use tidewater_protocol::{ClusterMap, GroupId, NodeId, RegionId, Serial};
+use tidewater_protocol::{ClusterMap, GroupId, NodeId, RegionId, RegionState, Serial};
 use tokio::time::sleep;
 
 use crate::exit::Exit;
@@ -191,6 +191,18 @@ fn region_named(map: &ClusterMap, name: &str) -> Result<RegionId, Exit> {
 fn node_named(map: &ClusterMap, name: &str) -> Result<NodeId, Exit> {
     let found = map.nodes.iter().find(|(_, node)| node.name == name);
     found.map(|(&id, _)| id).ok_or_else(|| Exit::no(format!("there is no node {name}")))
+}
+
+/// Refuses a node of a lost region. Nobody knows what that holds, and it may have the only copy of a file.
+fn require_not_lost(map: &ClusterMap, id: NodeId) -> Result<(), Exit> {
+    let (node, region) = (&map.nodes[&id].name, map.nodes[&id].region);
+    match map.region_state(region) {
+        RegionState::Lost => Err(Exit::no(format!(
+            "{node} is in {0}, which is lost, and may have what no other region has; run `tidewater admin rejoin {0}` or `retire-region {0}` first",
+            map.region_name(region)
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// Asks until nothing is left to wait for, and says what is whenever that changes.

@@ -14,7 +14,7 @@ use tidewater_deploy::{Disk, Host};
 use tidewater_protocol::{ClusterMap, GroupId, Node, NodeId, NodeKind, RegionId, RpcError, node};
 use tokio::time::{Instant, sleep};
 
-use super::{Cluster, POLL_PERIOD, deployment, disks, node_named, wait};
+use super::{Cluster, POLL_PERIOD, deployment, disks, node_named, require_not_lost, wait};
 use crate::exit::Exit;
 use crate::output;
 
@@ -318,6 +318,7 @@ impl Cluster<'_> {
     async fn remove(&self, name: &str) -> Result<()> {
         let mut map = self.next_map().await?;
         let id = node_named(&map, name)?;
+        require_not_lost(&map, id)?;
         let deadline = Instant::now() + DOUBT_PATIENCE.min(self.options.timeout);
         while let Some(found) = self.use_of(&map, id).await? {
             match found {

@@ -92,11 +92,12 @@ impl RetireRegion {
 /// Prints the files that are whole in none of these regions, and returns how many there are.
 async fn list_lacking(regions: &[Client], depth: Depth) -> Result<usize> {
     let files = whole_in_none(regions, depth).await.context("cannot check the other regions")?;
-    let named = files.iter().map(|(file, path)| match path {
-        Some(path) => path.clone(),
-        None => format!("file {file}, which has been removed or replaced"),
-    });
-    output::lines(named).map(|()| files.len())
+    let unnamed = files.records.iter().filter(|(_, names)| names.is_empty());
+    let unnamed =
+        unnamed.map(|(file, _)| format!("file {file}, which has been removed or replaced"));
+    let named = files.names().into_iter().map(|it| it.path.clone());
+    let lines = Vec::from_iter(named.chain(unnamed.map(Vec::from)));
+    output::lines(&lines).map(|()| lines.len())
 }
 
 impl Cluster<'_> {

@@ -25,7 +25,7 @@ pub async fn set(cluster: &Cluster<'_>, map: &ClusterMap, is_on: bool) -> Result
         } else if Instant::now() >= deadline {
             // Together with one node from an old image, it could be a majority that still trusts.
             bail!(Exit::retry_later(format!(
-                "marks may still be trusted by {names}. Start or replace what is down and run this again. Restore no machine until then"
+                "marks may still be trusted by {names}. Start or replace what is down, rejoin or retire a lost region, and run this again. Restore no machine until then"
             )));
         }
         sleep(POLL_PERIOD).await;
@@ -45,7 +45,8 @@ async fn tell_all(cluster: &Cluster<'_>, map: &ClusterMap, is_on: bool) -> Resul
         )));
     }
     let trust = Trust { version: status.trust().version.saturating_add(1), is_on };
-    let nodes = map.members().filter(|(_, node)| node.kind == NodeKind::Meta);
+    // A lost region cannot be told, and would come back trusting its marks.
+    let nodes = map.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Meta);
     let calls = nodes.map(async |(&id, node)| {
         let peer = client.peers().node(id, &node.address);
         let stored = peer.call_within(CALL_PATIENCE, &SetTrust(trust)).await;

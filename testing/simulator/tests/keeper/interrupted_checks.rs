@@ -21,7 +21,7 @@ fn it_goes_on_where_it_stopped_and_finds_what_an_unbroken_one_does() {
         let (client, scope) =
             (&shelf.cluster.caller_as(EAST, Role::Admin).await?.client, Depth::Presence.into());
         let expected = tidewater_check::check(client, scope).await.map_err(violation)?;
-        assert_eq!((expected.problems.len(), expected.paths.len()), (24, 24));
+        assert_eq!((expected.problems.len(), expected.paths().len()), (24, 24));
 
         let (dir, heard, page_read) =
             (tempfile::tempdir().unwrap(), Mutex::new(Vec::new()), Notify::new());

@@ -392,7 +392,7 @@ fn a_check_of_one_region_names_what_it_has_not_copied_and_cannot_reach() {
             let found = tidewater_check::check(&admin, depth).await.map_err(violation)?;
             let kinds = Vec::from_iter(found.problems.iter().map(Problem::kind));
             assert_eq!(kinds, ["unreachable-span"]);
-            assert_eq!(Vec::from_iter(found.paths.values()), ["/new"]);
+            assert_eq!(found.paths(), ["/new"]);
         }
         Ok(())
     });

@@ -451,7 +451,7 @@ fn a_check_of_one_region_names_a_file_that_it_has_found_lost_in_another() {
         east.sync_contents().await.map_err(violation)?;
         let admin = shelf.cluster.caller_as(EAST, Role::Admin).await?.client;
         let findings = tidewater_check::check(&admin, Depth::Presence).await.map_err(violation)?;
-        assert_eq!(Vec::from_iter(findings.paths.values()), ["/0/0"]);
+        assert_eq!(findings.paths(), ["/0/0"]);
         east.restore("/0/0").await.map(drop).map_err(violation)
     });
 }

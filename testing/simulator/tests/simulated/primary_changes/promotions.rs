@@ -166,8 +166,9 @@ fn the_files_that_were_never_copied_are_named_and_come_back_with_their_region() 
                 admins.push(cluster.caller_as(region, Role::Admin).await?.client);
             }
             let lost = whole_in_none(&admins, Depth::Tree).await.map_err(Violation::of)?;
-            let mut paths = Vec::from_iter(lost.into_values().flatten());
-            paths.sort();
+            let paths = Vec::from_iter(
+                lost.names().into_iter().map(|it| String::from_utf8_lossy(&it.path)),
+            );
             assert_eq!(paths, ["/replaced", "/uncopied"]);
             let north = cluster.caller(NORTH).await?;
             north.script(&["get /copied", "get /western"]).await?;

@@ -1,0 +1,159 @@
+//! `admin rejoin`.
+//!
+//! The lost region is first made to stop taking writes. `changes` then finds all that it alone has, and `export` copies
+//! that out. Only then does the map let it back in, whereupon its nodes cut their logs.
+
+mod changes;
+mod export;
+
+use std::cell::Cell;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use tidewater_client::{Client, Error, User};
+use tidewater_promotion::{Operator, OwnHistory};
+use tidewater_protocol::transition::EpochRecord;
+use tidewater_protocol::{RegionId, RegionState, Time};
+
+use self::changes::{Change, Histories};
+use self::export::Export;
+use super::{CALL_PATIENCE, Cluster, region_named, update_files, wait};
+use crate::exit::Exit;
+use crate::output::{self, count};
+use crate::times::rfc3339;
+
+/// Bring back a region that `promote` gave up, as an ordinary one
+///
+/// It keeps its blocks, so the lost files can be read again. The writes that it alone acknowledged are listed, and then
+/// given up for good. Until then its own tree can still be read with --region, and --export copies those files out.
+#[derive(Clone, clap::Args)]
+#[command(after_help = "Example:\n  tidewater admin rejoin east --export ./only-in-east --yes")]
+pub struct Rejoin {
+    /// The region
+    #[arg(value_name = "REGION")]
+    name: String,
+    /// First copy all that was made, moved or changed there after the cut into this directory: snapshots, and replaced and unfinished versions too
+    #[arg(long, value_name = "DIR")]
+    export: Option<PathBuf>,
+    /// Go on even if some of that, or the region's whole tree, cannot be read
+    #[arg(long)]
+    lose_files: bool,
+    /// Do it
+    #[arg(long)]
+    yes: bool,
+}
+
+impl Rejoin {
+    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        let (map, name, options) = (cluster.next_map().await?, &self.name, cluster.options);
+        let (region, file) = (region_named(&map, name)?, options.cluster_file()?);
+        let connect = |timeout| Client::from_file(&file, Some(name), timeout);
+        let record = operator(cluster).record().await.map_err(Exit::no)?;
+        let endings = record.iter().flat_map(|it| &it.endings);
+        let cut = endings.rev().find(|it| it.lost.contains(&region)).map(|it| it.time);
+        if region == cluster.client.region() && (cut.is_none() || region == map.primary) {
+            bail!(Exit::usage("run this with the --region of one that survived"));
+        }
+        let (record, cut) = record
+            .zip(cut)
+            .ok_or_else(|| Exit::no(format!("{name} has never been declared lost")))?;
+        if map.region_state(region) == RegionState::Lost {
+            let shown = self.show_changes(cluster, region, &record, cut).await;
+            shown.with_context(|| format!("{name} stays as it is"))?;
+            match (self.yes, &self.export) {
+                (true, _) => cluster.set_state(region, RegionState::Active).await?,
+                (false, Some(_)) => return Ok(()),
+                (false, None) => bail!(Exit::no(format!(
+                    "this gives up what was written in {name} after {}, as listed. Save that with --export, and add --yes",
+                    rfc3339(cluster.client.calendar().await?.date_of(cut))
+                ))),
+            }
+        } else if map.region_state(region) == RegionState::Retired {
+            bail!(Exit::no(format!("{name} was retired, and stays so")));
+        } else if let Some(dir) = &self.export {
+            let said = format!("{name} has rejoined already, and has nothing more to export");
+            // This same command may have been interrupted after its export.
+            if !self.yes || !dir.is_dir() {
+                bail!(Exit::no(said));
+            }
+            eprintln!("{said}");
+        }
+        wait(async || {
+            let synced = async {
+                let client = connect(CALL_PATIENCE).await?;
+                client.sync().await.map(|_| client.map())
+            };
+            // A region that has yet to hear of it is in step with its own history.
+            let is_behind =
+                !synced.await.is_ok_and(|it| (it.epoch, it.primary) == (map.epoch, map.primary));
+            Ok(is_behind.then(|| format!("waiting for {name} to catch up")))
+        })
+        .await?;
+        update_files(options, &cluster.client.map())?;
+        output::lines([format!(
+            "{name} is part of the cluster again. `tidewater status` shows what is left to copy."
+        )])
+    }
+
+    /// Lists, and exports if asked to, all that `region` alone has. It fails unless that is all, or the operator
+    /// accepts less.
+    async fn show_changes(
+        &self,
+        cluster: &Cluster<'_>,
+        region: RegionId,
+        record: &EpochRecord,
+        cut: Time,
+    ) -> Result<()> {
+        let export = self.export.as_deref().map(Export::new).transpose()?;
+        let (unread, unwritten) = (Cell::new(0), Cell::new(0));
+        let take = async |change: Change| {
+            output::lines([change.line()])?;
+            if let Some(export) = &export
+                && let Err(error) = export.copy(&change).await
+            {
+                let line = String::from_utf8_lossy(&change.line()).into_owned();
+                eprintln!("{}", output::tame(&format!("not exported: {line}: {error:#}")));
+                if error.is::<Error>() { &unread } else { &unwritten }.update(|it| it + 1);
+            }
+            Ok(())
+        };
+        let compare = async |cut| {
+            let (file, timeout) = (cluster.options.cluster_file()?, cluster.options.timeout);
+            let lost = Client::from_file(&file, Some(&self.name), timeout).await?;
+            let [lost, survivors] = [&lost, &cluster.client].map(|it| it.as_user(User::ROOT));
+            Histories::new(&lost, &survivors, cut).await?.compare(&take).await
+        };
+        let own = operator(cluster).depose(region, record).await;
+        let unseen = match own {
+            Ok(OwnHistory::Empty) => None,
+            Ok(OwnHistory::Ended) => match compare(cut).await {
+                Err(error) if error.is::<Error>() => {
+                    Some(format!("its tree cannot be read: {error:#}"))
+                }
+                compared => compared.map(|()| None)?,
+            },
+            Err(refusal) => Some(refusal.to_string()),
+        };
+        export.map_or(Ok(()), |it| it.sync())?;
+        if unwritten.get() > 0 {
+            bail!(Exit::no(format!(
+                "{} could not be written here",
+                count(unwritten.get(), "file")
+            )));
+        }
+        let unread = (unread.get() > 0)
+            .then(|| format!("{} could not be read", count(unread.get(), "file")));
+        match unseen.or(unread) {
+            Some(what) if self.lose_files => eprintln!("going on, though {what}"),
+            Some(what) => bail!(Exit::no(format!(
+                "{what}. Mend that and run this again, or give that up with --lose-files"
+            ))),
+            None => {}
+        }
+        Ok(())
+    }
+}
+
+fn operator(Cluster { client, options }: &Cluster<'_>) -> Operator {
+    Operator::new(client.env().clone(), (*client.map()).clone(), options.timeout)
+}

@@ -1,0 +1,41 @@
+//! Making sure that a lost region's own history has ended, before anybody takes stock of it.
+
+use tidewater_protocol::transition::{Ballot, Conclude, EpochRecord, GetStanding, Resolution};
+use tidewater_protocol::{NodeId, RegionId, Time};
+
+use crate::{Operator, Refusal, cut};
+
+/// What a lost region has of its own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum OwnHistory {
+    /// Nothing, since its metadata disks are empty.
+    Empty,
+    /// A tree, in which it confirms no more writes.
+    Ended,
+}
+
+impl Operator {
+    /// Tells `region` of the `record` of an epoch in which it is lost. It returns once that has been stored by every node
+    /// that answers, and by most of each replica set. Any other node hears it from those.
+    pub async fn depose(
+        &mut self,
+        region: RegionId,
+        record: &EpochRecord,
+    ) -> Result<OwnHistory, Refusal> {
+        let (nodes, name) =
+            (self.map.sets(region).concat(), self.map.region_name(region).to_owned());
+        let news = Conclude(Resolution { ballot: Ballot::default(), next: Some(record.clone()) });
+        let attempt = async |it: &mut Operator| {
+            it.ask(nodes.iter(), &news).await;
+            let standings = it.ask(nodes.iter(), &GetStanding(Time::MAX)).await;
+            let answers = |node: &NodeId| standings.contains_key(node);
+            cut::require_most(&it.map, &[region], answers).map_err(Refusal::NoQuorum)?;
+            if standings.len() == nodes.len() && standings.values().all(|it| it.logs.is_empty()) {
+                return Ok(OwnHistory::Empty);
+            }
+            let has_ended = standings.values().all(|it| it.is_deposed);
+            has_ended.then_some(OwnHistory::Ended).ok_or_else(|| Refusal::NoQuorum(name.clone()))
+        };
+        self.insist(attempt).await
+    }
+}
