@@ -38,7 +38,10 @@ impl EpochGate {
             node: node.clone(),
             epoch: node.map().epoch,
             clock: of_node(|node| stamp(node.host.clock())),
-            leap: of_node(|node| Bytes::copy_from_slice(&node.leap().to_le_bytes())),
+            leap: of_node(|node| match node.leap() {
+                0 => Bytes::new(),
+                leap => Bytes::copy_from_slice(&leap.to_le_bytes()),
+            }),
         }
     }
 
