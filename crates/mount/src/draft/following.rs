@@ -3,6 +3,7 @@
 //! A draft with nothing unsaved takes them in. But a writer that is not a log's must meet them as a conflict. While there is
 //! one the draft stays on its version, and a longer one is only read in its place.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_client::{
@@ -20,12 +21,18 @@ use crate::procfs::Pid;
 const TRUST_LENGTH_FOR: Duration = Duration::from_millis(500);
 pub const FOLLOW_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How often a trail is renewed within a retention period, and the longest pause. Guesses.
+const TRAILS_PER_RETENTION: u32 = 16;
+const LONGEST_TRAIL_PAUSE: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
 pub struct Following {
     /// When the last look for appends that was answered began.
     looked_at: Option<(Instant, Stamp)>,
     /// Where and when the file was last found.
     trail: Option<(Inode, Place, Time)>,
+    /// When [`Draft::keep_trail`] last looked.
+    kept_at: Option<Instant>,
     /// How many looks since the last read have found the file rewritten.
     idle_looks: u8,
     /// The length from which it has grown, if the kernel may not have heard of that.
@@ -91,6 +98,41 @@ impl Draft {
     /// passed, only the trail leads there.
     pub async fn follow_unasked(&self) -> Result<()> {
         self.look(false).await
+    }
+
+    /// Keeps the trail of its file younger than the retention period, since no older move can be followed.
+    pub async fn keep_trail(self: Arc<Draft>) {
+        let every = self.desk.client.map().retention / TRAILS_PER_RETENTION;
+        let is_due = {
+            let mut readers = self.readers.lock();
+            let kept_at = readers.following.kept_at.get_or_insert_with(Instant::now);
+            let is_due = kept_at.elapsed() >= every.min(LONGEST_TRAIL_PAUSE);
+            if is_due {
+                *kept_at = Instant::now();
+            }
+            is_due
+        };
+        if is_due
+            && let Some(file) = self.listed_file()
+            && let Ok(Some(Located { found, place: Some((dir, name)) })) = self.newest().await
+        {
+            self.readers.lock().following.trail = Some((file, Place { dir, name }, found.time));
+        }
+    }
+
+    /// Like [`Desk::locate`](super::Desk::locate), also if its `file` left `place` longer ago than the retention period.
+    pub(super) async fn track(
+        &self,
+        place: &Place,
+        since: Time,
+        file: Inode,
+    ) -> Result<Option<Located>> {
+        let found = self.desk.locate(place, since, file).await?;
+        let trail = self.readers.lock().following.trail.clone();
+        match trail.filter(|it| found.is_none() && it.0 == file && it.1 != *place) {
+            Some((_, place, since)) => self.desk.locate(&place, since, file).await,
+            None => Ok(found),
+        }
     }
 
     /// What its readers find, and where that was last seen, if it would follow an append.

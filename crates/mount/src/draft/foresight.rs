@@ -71,7 +71,7 @@ impl Draft {
         let mut charge = self.charge(work, offset, len);
         charge.bytes = charge.bytes.max(earlier.map_or(0, |it| it.quota_bytes));
         let forecast = &self.desk.forecast;
-        let outcome = match is_stream || forecast.require_primary(place.dir).await.is_ok() {
+        let mut outcome = match is_stream || forecast.require_primary(place.dir).await.is_ok() {
             true => self.require_room(&mut work.demand, place.dir, room_bytes, charge).await,
             // A file that has waited in vain does not wait again.
             false if may_wait && earlier.is_none_or(|it| it.error != Error(libc::EROFS)) => {
@@ -79,6 +79,13 @@ impl Draft {
             }
             false => Err(Error(libc::EROFS)),
         };
+        if let Err(error) = outcome
+            && work.unsettled.is_none()
+            && self.follows_away(error).await == Ok(true)
+        {
+            let dir = self.place().map_or(place.dir, |it| it.dir);
+            outcome = self.require_room(&mut work.demand, dir, room_bytes, charge).await;
+        }
         self.note_forecast(work, outcome, room_bytes, charge)
     }
 

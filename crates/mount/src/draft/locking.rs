@@ -148,7 +148,7 @@ impl Draft {
         };
         let Some(place) = place else { return Ok(None) };
         if let Origin::Saved(version) = origin {
-            return self.desk.locate(&place, time, version.inode).await;
+            return self.track(&place, time, version.inode).await;
         }
         let is_own = |found: &Timed<Found>| matches!(&found.value.entry, Entry::File(file) if self.outline.lock().is_of(file));
         let found = self.look_up(&place).await?.filter(is_own);

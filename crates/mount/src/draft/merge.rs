@@ -215,6 +215,17 @@ impl Draft {
         true
     }
 
+    /// A stream has got that `error` in its directory. Returns whether its file had left, and it has now followed.
+    pub(super) async fn follows_away(&self, error: Error) -> Result<bool> {
+        let is_of_directory = matches!(error.0, libc::ENOENT | libc::EACCES | libc::EDQUOT);
+        let may_follow = self.writers.lock().rules.has_stream();
+        let may_follow = may_follow && self.is_listed() && !self.outline.lock().overwrites();
+        match self.place().filter(|_| is_of_directory && may_follow) {
+            Some(place) => Box::pin(self.follow_move(&place)).await,
+            None => Ok(false),
+        }
+    }
+
     /// Takes the name that another mount has moved its file to, if it has.
     async fn follow_move(&self, from: &Place) -> Result<bool> {
         let to = self.find_file(from).await?.and_then(|located| located.place);
@@ -230,7 +241,7 @@ impl Draft {
         };
         let Some(Version { inode, .. }) = version else { return Ok(None) };
         for place in std::iter::once(place).chain(&others) {
-            if let Some(located) = self.desk.locate(place, since, inode).await? {
+            if let Some(located) = self.track(place, since, inode).await? {
                 return Ok(Some(located));
             }
         }

@@ -209,7 +209,15 @@ impl Draft {
 
     pub(super) async fn save(&self, work: &mut Work) -> Result<()> {
         work.demand.clear();
-        let outcome = self.try_to_save(work).await.map_err(|error| match error {
+        let attempts = async {
+            loop {
+                match self.try_to_save(work).await {
+                    Err(error) if !work.fate.has_ended() && self.follows_away(error).await? => {}
+                    outcome => break outcome,
+                }
+            }
+        };
+        let outcome = attempts.await.map_err(|error| match error {
             // The bytes that it keeps of the last version could not be read.
             Error::OUT_OF_REACH => Error(libc::EROFS),
             error => error,

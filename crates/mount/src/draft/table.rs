@@ -285,6 +285,7 @@ impl Desk {
         }
         for draft in drafts {
             draft.writers.lock().forget_ended();
+            self.runtime.spawn(draft.clone().keep_trail());
             let tending = draft.clone().tend_upload();
             self.runtime.spawn(draft.clone().find_base().then(|()| tending));
             let desk = self.clone();
