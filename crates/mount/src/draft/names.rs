@@ -44,14 +44,14 @@ impl Draft {
     }
 
     /// Whether its writers should find it in place of what the cluster has under its name. Once they have saved
-    /// it they get the saved version, which can be cached, unless a mapping may change it.
+    /// and closed it they get the saved version, which can be cached.
     pub fn stands_in_for(&self, found: &Timed<Found>) -> bool {
-        let is_mappable = self.writers.lock().rules.is_mappable();
+        let is_open = self.writers.lock().rules.has_opens();
         let (Entry::File(file), outline) = (&found.value.entry, self.outline.lock()) else {
             return false;
         };
         let is_in_use =
-            (outline.is_reopened || is_mappable) && outline.version() == Some(file.version());
+            (outline.is_reopened || is_open) && outline.version() == Some(file.version());
         let is_same_file = file.contents.kind() == Kind::File && outline.is_of(file);
         is_same_file && (outline.is_ahead_of(file, found.time) || is_in_use)
     }
