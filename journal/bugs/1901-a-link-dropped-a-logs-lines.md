@@ -11,6 +11,8 @@ The flags that said whether a draft can be saved are now one type in `draft/fate
 
 **Options that lost.** Only recording the error would still cost a log its lines at every `cp -al`. Waiting for ever would have a close say `ETIMEDOUT` of lines that a lasting link never lets in. Neither was built.
 
+**A failed attempt.** In 27f84a70 any writer's close took the open file's error, so a child's exit used up what its parent was to hear. And a closer whose own lines were all saved got `EPERM` for another's.
+
 **Cost.** A log that waits asks the primary every two seconds.
 
 **Tests.** `fsync-confirms-lines-that-a-link-has-dropped.py`, and `each_writer_hears_of_the_lines_that_a_link_has_cost_it`.

@@ -145,10 +145,11 @@ impl Writers {
         process.and_then(|it| self.rules.take_loss(it, handle)).map_or(Ok(()), Err)
     }
 
-    /// The same for a close. A process that has only inherited the file must not use the error up.
+    /// The same for a close. A child's exit must not use up the error that the opener is to hear.
     pub fn take_loss_at_close(&mut self, thread: Pid, handle: Handle) -> Result<()> {
-        let is_due = self.rules.has_losses() && self.generations_to(thread) == Some(0);
-        if is_due { self.take_loss(thread, Some(handle)) } else { Ok(()) }
+        let is_opener =
+            self.rules.has_losses() && self.process_of(thread) == self.rules.opener_of(handle);
+        self.take_loss(thread, is_opener.then_some(handle))
     }
 
     pub fn has_loss_for(&self, thread: Pid) -> bool {

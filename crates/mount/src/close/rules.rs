@@ -260,6 +260,10 @@ impl Rules {
         writers.for_each(|it| it.loss = Some(why));
     }
 
+    pub fn opener_of(&self, handle: Handle) -> Option<Pid> {
+        self.opens.get(&handle).map(|it| it.opener)
+    }
+
     pub fn has_losses(&self) -> bool {
         self.opens.values().any(|it| it.loss.is_some())
             || self.writers.values().any(|it| it.loss.is_some())

@@ -51,7 +51,11 @@ impl Draft {
         let mut outcome = self.act_on(decision, &mut work).await;
         if decision == Decision::Save && !work.fate.has_ended() {
             self.give_up_waiting(&mut work).await;
-            told = told.and(self.writers.lock().take_loss(thread, Some(handle)));
+            told = told.and(self.writers.lock().take_loss_at_close(thread, handle));
+            if outcome == Err(LINKED) && !self.is_dirty() {
+                // Those who have lost lines are told, and the closer's may all be saved.
+                outcome = Ok(());
+            }
             outcome = outcome.map_err(|error| self.fail_close(&mut work, (thread, handle), error));
         }
         self.writers.lock().closed_by(thread, outcome.is_err());

@@ -155,3 +155,25 @@ fn each_writer_hears_of_the_lines_that_a_link_has_cost_it() {
         "#,
     );
 }
+
+#[test]
+fn the_opener_hears_of_its_childs_lost_lines_and_a_bystander_does_not() {
+    Machine::new().python(
+        r#"
+        write("a/log", b"0")
+        bystander, fd = Process(), os.open("a/log", os.O_WRONLY | os.O_APPEND)
+        child = Process()
+        bystander("fd = os.open('a/log', os.O_WRONLY | os.O_APPEND)")
+        # A periodic save may come before the link.
+        while True:
+            saved = read("b/log")
+            child("os.write(fd, b'1')"), os.link("b/log", "b/backup")
+            if read("b/log") == saved:
+                break
+            os.unlink("b/backup"), os.fsync(fd)
+        bystander("os.close(fd)"), child.kill(), os.unlink("b/backup")
+        with raises(errno.EPERM): os.close(fd)
+        assert read("b/log") == saved
+        "#,
+    );
+}
