@@ -51,6 +51,11 @@ impl Draft {
         self.writers.lock().rules.mappable_handles()
     }
 
+    /// Whether the user's calls on other files wait for its save. Nobody but root may stall another user.
+    pub fn may_hold_up(&self, uid: u32) -> bool {
+        [0, uid].contains(&self.outline.lock().client.user().uid)
+    }
+
     pub fn listed_file(&self) -> Option<Inode> {
         let outline = self.outline.lock();
         outline.version().filter(|_| outline.is_listed()).map(|it| it.inode)

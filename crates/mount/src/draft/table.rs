@@ -162,10 +162,10 @@ impl Desk {
         drafts
     }
 
-    /// Waits for the saves that are under way for mappings which have ended.
-    pub async fn until_unmapped(&self) {
+    /// Waits for the saves that are under way for mappings which have ended, if `uid` waits for those.
+    pub async fn until_unmapped(&self, uid: u32) {
         let drafts: Vec<_> = self.mapped.lock().values().filter_map(Weak::upgrade).collect();
-        for draft in drafts {
+        for draft in drafts.iter().filter(|it| it.may_hold_up(uid)) {
             draft.unmappings.closed().await;
         }
     }
@@ -291,7 +291,7 @@ impl Desk {
             let desk = self.clone();
             self.runtime.spawn(async move {
                 // A line may say that the mapped file is ready.
-                desk.until_unmapped().await;
+                desk.until_unmapped(draft.client().user().uid).await;
                 draft.save_if_growing().await;
             });
         }

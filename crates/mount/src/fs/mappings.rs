@@ -305,25 +305,26 @@ impl Mappings<'_> {
         Some(paging.read_owned().await)
     }
 
-    /// Keeps a call that others can see behind the saves of all mappings that have ended. It may tell them that such a
+    /// Keeps a call that others can see behind the saves of its user's mappings that have ended. It may tell them that such a
     /// file is ready, as the rename of its directory does, or a marker file.
-    pub async fn before_publishing(self, dispatchers: &Dispatchers) {
-        let drafts = self.fs.desk.mapped_drafts();
+    pub async fn before_publishing(self, caller: &Caller, dispatchers: &Dispatchers) {
+        let mut drafts = self.fs.desk.mapped_drafts();
+        drafts.retain(|it| it.may_hold_up(caller.uid()));
         for draft in &drafts {
             drop(timeout(CLAIM_GRACE, draft.paging.write()).await);
         }
         if !drafts.is_empty() {
             dispatchers.until_dispatched().await;
         }
-        self.fs.desk.until_unmapped().await;
+        self.fs.desk.until_unmapped(caller.uid()).await;
     }
 
     /// The same for a close, unless that can neither save nor unlock.
-    pub async fn before_close(self, handle: Handle, dispatchers: &Dispatchers) {
+    pub async fn before_close(self, caller: &Caller, handle: Handle, dispatchers: &Dispatchers) {
         let may_publish =
             |it: Arc<Open>| it.draft().is_some_and(|it| it.is_dirty()) || it.locks.get().is_some();
         if self.fs.files.get(handle).is_ok_and(may_publish) {
-            Box::pin(self.before_publishing(dispatchers)).await;
+            Box::pin(self.before_publishing(caller, dispatchers)).await;
         }
     }
 
