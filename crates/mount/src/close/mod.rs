@@ -105,9 +105,9 @@ impl Writers {
     }
 
     /// Notes a change of length.
-    pub fn resized_by(&mut self, thread: Pid) -> Result<()> {
-        if let Some(found) = self.admit(thread, |_| self.is_log)? {
-            self.rules.resized(found.process, self.is_log, Instant::now());
+    pub fn resized_by(&mut self, thread: Pid, is_streamed: bool) -> Result<()> {
+        if let Some(found) = self.admit(thread, |_| is_streamed)? {
+            self.rules.resized(found.process, is_streamed, Instant::now());
         }
         Ok(())
     }

@@ -56,6 +56,8 @@ struct Open {
     is_mapped: bool,
     /// Whether any of the unsaved changes may have come through a mapping of it.
     has_mapped_changes: bool,
+    /// Whether it writes at offsets, and an append has taken the draft to another writer's rewrite.
+    is_behind: bool,
     /// Why changes through it were set aside, until a call through it has been told.
     loss: Option<Error>,
 }
@@ -170,6 +172,7 @@ impl Rules {
             was_flushed,
             is_mapped: false,
             has_mapped_changes: false,
+            is_behind: false,
             loss: None,
         };
         self.opens.insert(handle, open);
@@ -258,6 +261,16 @@ impl Rules {
         opens.for_each(|it| it.loss = Some(why));
         let writers = self.writers.values_mut().filter(|it| it.has_unsaved_writes);
         writers.for_each(|it| it.loss = Some(why));
+    }
+
+    pub fn set_behind(&mut self, is_behind: bool) {
+        for open in self.opens.values_mut() {
+            open.is_behind = is_behind && matches!(open.kind, Kind::Private | Kind::NeverStream);
+        }
+    }
+
+    pub fn is_behind(&self, handle: Handle) -> bool {
+        self.opens.get(&handle).is_some_and(|it| it.is_behind)
     }
 
     pub fn opener_of(&self, handle: Handle) -> Option<Pid> {

@@ -234,6 +234,10 @@ impl Body {
         within.filter(|(range, _)| !range.is_empty()).collect()
     }
 
+    pub fn base(&self) -> Option<Arc<Base>> {
+        self.base.clone()
+    }
+
     pub fn pinned_id(&self) -> Option<FileId> {
         Some(self.base.as_ref()?.pin.get()?.0)
     }

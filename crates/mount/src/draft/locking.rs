@@ -165,6 +165,7 @@ impl Draft {
     /// whose journal was never saved or has been rolled back on another mount.
     pub async fn catch_up_for_lock(&self) -> Result<bool> {
         let mut work = self.work.lock().await;
+        self.reunite();
         let is_abandoned = !work.fate.has_ended() && self.writers.lock().have_abandoned_it();
         self.move_to_newest(&mut work, is_abandoned.then_some(Error::WRITER_KILLED)).await
     }

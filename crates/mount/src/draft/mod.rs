@@ -287,6 +287,9 @@ impl Draft {
             self.set_aside(&mut work, why).await;
         }
         self.guard_open(&mut work, thread, flags);
+        if flags & libc::O_TRUNC != 0 {
+            self.reunite();
+        }
         let (mut outline, appends) = (self.outline.lock(), flags & libc::O_APPEND != 0);
         (outline.is_reopened, outline.appends) = (true, outline.appends || appends);
         if flags & libc::O_TRUNC != 0 {

@@ -82,6 +82,7 @@ impl Draft {
         flags: i32,
         found: Option<(Time, &File)>,
     ) -> bool {
+        let is_private = self.is_private_rewrite();
         let outline = self.outline.lock();
         let is_current = found.map_or(!outline.is_listed(), |(time, file)| {
             let is_newest =
@@ -90,7 +91,8 @@ impl Draft {
         });
         // It is saved with its first opener's rights, so another user's lines go by a draft of their own.
         let is_same_user = outline.client.user().uid == caller.user().uid;
-        let both_append = flags & libc::O_APPEND != 0 && outline.appends && is_same_user;
+        let both_append =
+            flags & libc::O_APPEND != 0 && outline.appends && is_same_user && !is_private;
         // What is written next comes after a redirection that waits for the end of an outage, or replaces it.
         let goes_on = flags & libc::O_APPEND != 0 && outline.is_listed();
         let follows_on =

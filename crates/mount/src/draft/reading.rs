@@ -3,17 +3,20 @@
 //! Where a log's unsaved bytes will lie is not known, since another machine's may come first. So a read that reaches
 //! them saves them. If that fails it gets them all the same, and is refused later if they have not stayed there.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::body::Fetch;
 use super::following::{FOLLOW_TIMEOUT, Following};
-use super::{Draft, Work};
+use super::{Base, Draft, Work};
 use crate::error::{Error, Result};
 use crate::fs::Handle;
 use crate::procfs::Pid;
+
+/// A reader that polls the end of a version which is gone gets an error after so many reads, so that `tail -F` opens the name again.
+const MAX_READS_AT_END: u8 = 3;
 
 /// Who reads a draft.
 #[derive(Default)]
@@ -25,6 +28,11 @@ pub struct Readers {
     early: HashSet<Handle>,
     /// Those of them whose bytes are now elsewhere.
     misled: HashSet<Handle>,
+    /// The open files that have read.
+    have_read: HashSet<Handle>,
+    /// Those that an append has left behind, by landing on another writer's rewrite. One that only reads keeps its version,
+    /// and counts how often in a row it has read at the end.
+    left_behind: HashMap<Handle, Option<(Arc<Base>, u8)>>,
     /// Whether `sendfile` or a mapping has had the kernel cache a page, and the least length at which that was the last.
     is_cached: bool,
     cached_end: Option<u64>,
@@ -32,8 +40,18 @@ pub struct Readers {
 
 impl Readers {
     pub fn forget(&mut self, handle: Handle) {
-        for handles in [&mut self.reading, &mut self.early, &mut self.misled] {
+        for handles in [&mut self.reading, &mut self.early, &mut self.misled, &mut self.have_read] {
             handles.remove(&handle);
+        }
+        self.left_behind.remove(&handle);
+    }
+
+    /// The draft has left the `old` version for another writer's.
+    pub fn leave_behind(&mut self, old: Arc<Base>) {
+        for handle in self.reading.union(&self.have_read) {
+            self.left_behind
+                .entry(*handle)
+                .or_insert_with(|| self.reading.contains(handle).then(|| (old.clone(), 0)));
         }
     }
 
@@ -80,6 +98,19 @@ impl Draft {
         if self.readers.lock().misled.contains(&handle) || work.is_outdated {
             return Err(Error::CONFLICT);
         }
+        let left_behind = self.readers.lock().left_behind.get_mut(&handle).map(|it| {
+            let (old, at_end) = it.as_mut().filter(|_| is_direct)?;
+            *at_end = if offset < old.version.size { 0 } else { at_end.saturating_add(1) };
+            (*at_end <= MAX_READS_AT_END).then(|| old.clone())
+        });
+        if let Some(old) = left_behind {
+            let old = old.ok_or(Error::CONFLICT)?;
+            let len = old.version.size.min(end).saturating_sub(offset);
+            let fetch = work.body.fetch_from(old, offset, len);
+            drop(work);
+            return self.desk.outages.ride_out(thread, || fetch.finish()).await;
+        }
+        self.readers.lock().have_read.insert(handle);
         let size = self.shown_size();
         if !is_direct {
             let Readers { is_cached, cached_end, .. } = &mut *self.readers.lock();
@@ -90,6 +121,17 @@ impl Draft {
         // The wait has no limit, and a rename that waited behind it would keep the kernel's locks on directories.
         drop(work);
         self.desk.outages.ride_out(thread, || fetch.finish()).await
+    }
+
+    /// A lock or a truncation has brought all of its open files to one version.
+    pub(super) fn reunite(&self) {
+        self.readers.lock().left_behind.clear();
+        self.writers.lock().rules.set_behind(false);
+    }
+
+    /// Whether a change through `handle` could undo a rewrite that it has not seen.
+    pub fn has_left_behind(&self, handle: Handle) -> bool {
+        self.writers.lock().rules.is_behind(handle)
     }
 
     /// Whether the kernel has ever cached one of its pages.

@@ -35,7 +35,8 @@ impl Draft {
         self.require_unlinked().await?;
         let file = self.writers.lock().file;
         let is_log = self.place().is_some()
-            && (self.is_log() || self.desk.processes.is_stderr(thread, file));
+            && ((self.is_log() && !self.is_private_rewrite())
+                || self.desk.processes.is_stderr(thread, file));
         if !is_log || !self.prepare_log(thread, &mut work, size).await? {
             return self.set_size(caller, &mut work, size).await;
         }
@@ -115,7 +116,8 @@ impl Draft {
         let (thread, old) = (caller.thread, self.size());
         // The size that it asks for may be another's unsaved change, which its close must then save.
         if size != old || self.is_dirty() {
-            self.writers.lock().resized_by(thread)?;
+            let is_streamed = self.is_log() && !self.is_private_rewrite();
+            self.writers.lock().resized_by(thread, is_streamed)?;
         }
         if size != old {
             self.guard_change(work, thread);

@@ -190,6 +190,12 @@ impl Draft {
         self.writers.lock().is_log()
     }
 
+    /// Whether it is being written anew as a private file, though it may be open to append too.
+    pub(super) fn is_private_rewrite(&self) -> bool {
+        let overwrites = self.outline.lock().overwrites();
+        overwrites && !self.is_stream()
+    }
+
     /// Whether it has unsaved changes that are a stream's.
     pub fn is_stream(&self) -> bool {
         self.is_dirty() && self.writers.lock().rules.has_streamed()
@@ -424,6 +430,16 @@ impl Draft {
         self.desk.locks.note_saved(Timed { time, value: version });
         if let Some(claim) = work.claim.take() {
             claim.saved();
+        }
+        if let Onto::Append(Some(last)) = onto
+            && last.id != version.id
+            && last.size > 0
+        {
+            let old = Base::saved(last, place.clone(), self.outline.lock().stat.as_of);
+            let old =
+                work.body.base().filter(|it| it.version == last).unwrap_or_else(|| old.into());
+            self.readers.lock().leave_behind(old);
+            self.writers.lock().rules.set_behind(true);
         }
         let mut outline = self.outline.lock();
         (outline.being_saved, outline.stat.as_of, outline.truncates_exactly) = (None, time, false);
