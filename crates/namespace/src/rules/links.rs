@@ -47,8 +47,12 @@ impl OpContext<'_> {
             // A kernel would make two pipes of two entries.
             return Err(FsError::NotPermitted);
         }
-        let file =
-            File { inherited: Some(old.inode()), link: old.link, ..with_attributes_of(old, file) };
+        let file = File {
+            inherited: Some(old.inode()),
+            link: old.link,
+            is_overwrite: new.continues_overwrite,
+            ..with_attributes_of(old, file)
+        };
         effects.push(put(at, Entry::File(file)));
         Ok(effects)
     }
