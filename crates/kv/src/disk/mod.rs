@@ -93,7 +93,9 @@ impl DiskStore {
     }
 
     fn sync(&self) -> fjall::Result<()> {
-        self.database.persist(PersistMode::SyncData)
+        self.database.persist(PersistMode::SyncData)?;
+        // A worker's sync may have failed while this one waited for the journal, and Linux reports a failure only once.
+        self.database.persist(PersistMode::Buffer)
     }
 
     /// Returns once all writes so far are in tables.
