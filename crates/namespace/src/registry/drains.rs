@@ -21,7 +21,13 @@ impl StorageView<'_> {
             self.catalog.check_machines(region, kept)?;
             let (kept, left): (Vec<&Disk>, Vec<&Disk>) =
                 self.catalog.disks_in(region).partition(|disk| kept(disk));
-            self.check_racks(region, &kept)?;
+            // The racks must suffice both if the silent disks stay away and if they return.
+            let disks = || self.catalog.disks_in(region);
+            let answering = machines(disks().filter(|it| self.is_in_service(it.at)));
+            let staying =
+                machines(disks().filter(|it| !it.draining && !call.disks.contains(&it.at.disk)));
+            self.check_racks(region, &answering, &machines(kept.iter().copied()))?;
+            self.check_racks(region, &(&answering | &staying), &staying)?;
             let moved =
                 left.iter().map(|disk| self.report(disk).used_bytes).fold(0, u64::saturating_add);
             let room =
@@ -29,15 +35,18 @@ impl StorageView<'_> {
             if moved > room {
                 return Err(format!("{moved} bytes would have to fit in {room}"));
             }
-            self.check_places(region, &kept, &left)?;
+            self.check_places(region, &kept, &left, &staying)?;
         }
         Ok(())
     }
 
-    /// A drain may not take the racks that the volumes need, if the disks in service have them now.
-    fn check_racks(&self, region: RegionId, kept: &[&Disk]) -> Result<(), String> {
-        let before = machines(self.catalog.disks_in(region).filter(|it| self.is_in_service(it.at)));
-        let after = machines(kept.iter().copied());
+    /// A drain may not take the racks that the volumes need, if the machines `before` it have them.
+    fn check_racks(
+        &self,
+        region: RegionId,
+        before: &BTreeSet<NodeId>,
+        after: &BTreeSet<NodeId>,
+    ) -> Result<(), String> {
         for geometry in Geometry::ALL.into_iter().rev() {
             if self.catalog.sites(region, geometry) > 0
                 && self.racks.suffice(geometry, before.iter().copied())
@@ -55,14 +64,19 @@ impl StorageView<'_> {
 
     /// Tries out where the places of the disks that are `left` would go. The region's room is not all theirs:
     /// a place can go only to a machine that has no other block of its volume, in a rack that has few enough of them.
-    fn check_places(&self, region: RegionId, kept: &[&Disk], left: &[&Disk]) -> Result<(), String> {
+    fn check_places(
+        &self,
+        region: RegionId,
+        kept: &[&Disk],
+        left: &[&Disk],
+        machines: &BTreeSet<NodeId>,
+    ) -> Result<(), String> {
         let mut rooms = BTreeMap::<NodeId, u64>::new();
         for disk in kept {
             let room = rooms.entry(disk.at.node).or_default();
             *room = room.saturating_add(self.report(disk).room_bytes);
         }
         let mut rooms: BTreeSet<_> = rooms.into_iter().map(|(node, room)| (room, node)).collect();
-        let machines = machines(kept.iter().copied());
         let spreads = Geometry::ALL.map(|it| self.racks.suffice(it, machines.iter().copied()));
         let kept: BTreeSet<_> = kept.iter().map(|disk| disk.at).collect();
         for ((Reverse(geometry), id), places) in self.bytes_of_places(region, left) {

@@ -337,12 +337,12 @@ impl<'a> Plan<'a> {
                     continue;
                 }
                 let vacancy = pool.vacancy(geometry, &next, index);
-                let fits = |new: &Member| {
-                    takes(new)
-                        && vacancy.fits(new)
-                        && self.outlasts_probation(geometry, &next, index, new.at)
-                };
-                if let Some(to) = pool.successor(geometry, fits) {
+                let fits = |new: &Member| takes(new) && vacancy.fits(new);
+                let is_proven =
+                    |new: &Member| self.outlasts_probation(geometry, &next, index, new.at);
+                // The site is exposed for certain, and only perhaps by its disks on probation.
+                let proven = pool.successor(geometry, |new| fits(new) && is_proven(new));
+                if let Some(to) = proven.or_else(|| pool.successor(geometry, fits)) {
                     next.successors.push(successor(site, index, to, false));
                 }
             }

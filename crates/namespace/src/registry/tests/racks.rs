@@ -148,6 +148,30 @@ fn a_drain_is_refused_if_it_leaves_too_few_racks_or_its_rack_too_little_room() {
 }
 
 #[test]
+fn a_drain_that_leaves_too_few_racks_is_refused_while_another_node_is_down() {
+    let mut world = World::in_racks(&[4, 2, 2]);
+    world.map.care.repair_grace = Duration::from_mins(15);
+    world.silence([5]);
+    world.wait(9);
+    assert!(world.survey().check_drain(&world.drain(&[8])).unwrap_err().contains("rack"));
+}
+
+#[test]
+fn a_rack_that_returns_with_new_disks_gets_its_share_beside_an_earlier_new_disk() {
+    let mut world = World::in_racks(&[3, 3, 3]);
+    for nodes in [1..=1, 7..=9] {
+        world.silence(nodes.clone());
+        world.run(20);
+        world.silence([]);
+        nodes.for_each(|node| world.fit_new_disks(NodeId(node), 1));
+        world.run(1);
+        world.apply(CatalogChange::AcceptDisks(AcceptDisks(world.unaccepted())));
+        world.run(90);
+    }
+    assert_eq!(world.exposed(), 0);
+}
+
+#[test]
 fn the_disk_that_is_reserved_for_a_repair_is_in_a_rack_that_can_take_it() {
     let mut world = World::in_racks(&[3, 3, 3]);
     world.nodes.values_mut().flatten().for_each(|disk| fill(disk, 95));
