@@ -208,7 +208,7 @@ impl Patch {
             }
         }
         let mut patch = Patch(pieces);
-        patch.store_again(|_| false);
+        patch.leave_sparse_records();
         patch.bound_extents(NewContents::MAX_EXTENTS as u64);
         Ok((patch, sources))
     }
