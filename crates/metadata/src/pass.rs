@@ -133,7 +133,7 @@ impl Pass<'_> {
         self.tell_homes(page.owners, Step::Count).await?;
         let purged = self.purged_among(at, &page.old).await?;
         let (mut gone, others): (Vec<_>, _) =
-            page.old.into_iter().partition(|it| it.ids().all(|id| purged.contains(&id)));
+            page.old.into_iter().partition(|it| it.ids().any(|id| purged.contains(&id)));
         if page.was_vouched_for {
             gone.extend(BlockSearch::new(self.node, at, self.deadline).erased_among(others).await);
         }

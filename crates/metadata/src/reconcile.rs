@@ -108,8 +108,19 @@ impl Node {
     async fn log_reconcile(
         self: Arc<Self>,
         _: Context,
-        Reconcile { shard, step }: Reconcile,
+        Reconcile { shard, mut step }: Reconcile,
     ) -> Result<Progress, RpcError> {
+        if let Step::Count(_, owners) = &mut step {
+            self.require_leader(shard.into())?;
+            // Nothing is let go during a pass, so what is read here still holds when the step is applied.
+            self.host.confirm(shard.into()).await?;
+            let listed: Vec<_> = owners.iter().filter(|it| it.1.is_some()).map(|it| it.0).collect();
+            for id in listed {
+                let read =
+                    self.read_or_fetch(shard, |it, state, _| it.files().has_been_let_go(state, id));
+                owners.extend(read.await?.then_some((id, None)));
+            }
+        }
         match self.propose(shard, &Command::Reconcile(step)).await? {
             Output::Progress(progress) => Ok(progress),
             other => unreachable!("a step is answered with the progress, not {other:?}"),

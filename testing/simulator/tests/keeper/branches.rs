@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
-use tidewater_client::{Error, FsError, Onto};
+use tidewater_client::{Error, Excerpt, FsError, Onto};
 use tidewater_protocol::{Date, Entry, MAX_EARLIER_BRANCHES, ShardId};
 use tidewater_simulator::cluster::{Node, Shape};
 use tidewater_simulator::faults::{Fault, Nemesis};
@@ -190,6 +190,46 @@ fn nor_if_its_record_came_back_with_it() {
         is_not_listed_after_its_purge(1, &[FIRST, SECOND], parts);
     }
     is_not_listed_after_its_purge(2, &[FIRST, SECOND], FILES[0]);
+}
+
+/// A file is copied and has so many bytes `appended`. It is removed and purged, and its directory's set is restored.
+async fn bring_back_an_original(shelf: &Shelf<'_>, appended: usize) {
+    let client = shelf.client(EAST);
+    prepare(shelf, FIRST).await;
+    client.put("/home/log", vec![7; 100_000]).await.unwrap();
+    let mut copy = client.writer("/home/copy", Onto::Nothing).await.unwrap();
+    copy.join(&[Excerpt::whole(client.lookup("/home/log").await.unwrap())]).await.unwrap();
+    copy.close().await.unwrap();
+    if appended > 0 {
+        append(shelf, EAST, "/home/log", &vec![7; appended]).await;
+    }
+    client.rename("/home/log", LOG).await.unwrap();
+    let backup = back_up_at_rest(shelf, shelf.cluster.voters(SECOND.into())).await;
+    client.remove(LOG).await.unwrap();
+    pass_s(60).await;
+    restore(shelf.cluster, backup).await;
+    pass_s(30).await;
+}
+
+#[test]
+fn an_original_that_comes_back_outlasts_the_copy_that_kept_its_bytes() {
+    check(0..2, forgetful(two_sets(1, 3)), async |shelf| {
+        bring_back_an_original(shelf, 0).await;
+        shelf.client(EAST).remove("/home/copy").await.unwrap();
+        pass_s(60).await;
+        let cold = shelf.cluster.caller(EAST).await?.client;
+        assert!(cold.get(LOG).await.unwrap() == vec![7; 100_000]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_purged_file_is_not_listed_though_a_copy_has_kept_its_start() {
+    check(0..1, forgetful(two_sets(1, 3)), async |shelf| {
+        bring_back_an_original(shelf, 100_000).await;
+        assert!(shelf.client(EAST).lookup(LOG).await.is_err_and(|it| it.is(FsError::NotFound)));
+        Ok(())
+    });
 }
 
 /// A disk that does not answer is no proof that its block was erased.

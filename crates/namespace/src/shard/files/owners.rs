@@ -12,7 +12,7 @@ use tidewater_protocol::inspect::Row;
 use tidewater_protocol::reconcile::Owner;
 use tidewater_protocol::{FileId, Time};
 
-use super::{DEFERRED, Files, ONE_RUN, holds, pins};
+use super::{DEFERRED, Files, ONE_RUN, holds, pins, shares};
 use crate::Inspection;
 use crate::table::{Cell, Table, due_keys};
 
@@ -43,9 +43,7 @@ pub fn count(
             (_, Some(owner)) => {
                 FIRST_OWNERS.put(state, &id, &(began, owner));
                 // The other owner may have been pruned before the pass began.
-                DEFERRED.get(state, &(ONE_RUN, id))?.is_some()
-                    || pins::is_purge_due(state, id)?
-                    || holds::is_purge_due(state, id)?
+                is_purge_put_off(state, id)?
             }
         };
         if has_another {
@@ -53,6 +51,12 @@ pub fn count(
         }
     }
     Ok(())
+}
+
+fn is_purge_put_off(state: &dyn State, id: FileId) -> Result<bool, KvError> {
+    Ok(DEFERRED.get(state, &(ONE_RUN, id))?.is_some()
+        || pins::is_purge_due(state, id)?
+        || holds::is_purge_due(state, id)?)
 }
 
 /// Whether the pass that `began` then has seen an owner of `id`.
@@ -65,6 +69,12 @@ pub fn has_had_two(state: &dyn State, id: FileId) -> Result<bool, KvError> {
 }
 
 impl Files {
+    /// Whether an owner has let go of `id`, and only something else keeps it. The leader logs that as a further owner,
+    /// since [`count`] must do what it does in releases that overlook shares.
+    pub fn has_been_let_go(&self, state: &dyn State, id: FileId) -> Result<bool, KvError> {
+        Ok(is_purge_put_off(state, id)? || shares::is_purge_due(state, id)?)
+    }
+
     pub(crate) fn any_stale_owner(&self, state: &dyn State) -> Result<bool, KvError> {
         Ok(!self.is_reconciling() && DROP_FROM.load(state)?.is_some())
     }

@@ -89,6 +89,11 @@ pub fn put_off_purge(state: &mut dyn State, id: FileId) -> Result<bool, KvError>
     Ok(!planted::is(Bug::PurgeSharedRecord))
 }
 
+/// Whether `id` will be purged with its last share.
+pub fn is_purge_due(state: &dyn State, id: FileId) -> Result<bool, KvError> {
+    Ok(SHARES.get(state, &id)?.is_some_and(|shares| shares.is_purge_due))
+}
+
 /// Ends one share of `id`, and returns whether the record is now to be purged.
 pub fn give_up(state: &mut dyn State, id: FileId) -> Result<bool, KvError> {
     let shares = SHARES.get(state, &id)?.expect("every shared extent is counted");
