@@ -1,18 +1,20 @@
 //! Waiting until files would outlast the loss of the region that they were written in.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::node::Status;
 use tidewater_protocol::read::{Found, GetExtents, Listed};
-use tidewater_protocol::slice::{IsSliceReplicated, SliceKey};
+use tidewater_protocol::slice::{GetSlice, IsSliceReplicated, SliceKey};
 use tidewater_protocol::upkeep::AreReplicated;
 use tidewater_protocol::{Entry, Extent, FileId, FsError, GroupId, Kind, RpcError, Time, Timed};
 use tokio::time::{Instant, sleep};
 
 use crate::path::Path;
 use crate::read::LastLink;
+use crate::retry::deadline_after;
 use crate::status::ALL_DISKS_HEARD;
 use crate::{AsPath, Client, Error, Result};
 
@@ -29,6 +31,8 @@ struct Records {
     whole: Vec<FileId>,
     /// Those that are known only by an alias, each with the key of one slice for every version that has some.
     sliced: BTreeMap<(FileId, FileId), SliceKey>,
+    /// One slice of each version that has any.
+    tails: Vec<SliceKey>,
 }
 
 impl Records {
@@ -39,7 +43,8 @@ impl Records {
 
 impl Extend<Records> for Records {
     fn extend<I: IntoIterator<Item = Records>>(&mut self, others: I) {
-        for Records { whole, sliced } in others {
+        for Records { whole, sliced, tails } in others {
+            self.tails.extend(tails);
             self.whole.extend(whole);
             self.sliced.extend(sliced);
         }
@@ -54,8 +59,35 @@ impl Client {
     /// It gives up once no file has been copied for the whole timeout. The user must be allowed to
     /// read the files, and the cluster must have a second region.
     pub async fn sync_replicated(&self, path: impl AsPath) -> Result<Time> {
-        let (began, time) = (Instant::now(), self.sync().await?);
-        let mut waiting = self.holding(time).stored_below(path).await?;
+        let mut deadline = None;
+        loop {
+            let (began, time) = (Instant::now(), self.sync().await?);
+            let held = self.holding(time);
+            let mut records = held.stored_below(&path).await?;
+            let tails = std::mem::take(&mut records.tails);
+            self.until_replicated(records, time, began).await?;
+            // Bytes that were known only by a tail which has been purged may live on under another name.
+            if self.are_all_kept(tails).await? {
+                return Ok(time);
+            } else if Instant::now() >= *deadline.get_or_insert(deadline_after(self.timeout)) {
+                return Err(Error::RetryLater(RpcError::NotReplicated));
+            }
+        }
+    }
+
+    async fn are_all_kept(&self, tails: Vec<SliceKey>) -> Result<bool> {
+        let is_kept = |key: SliceKey| async move {
+            Ok(self.call_replica(key.tail.id.home().into(), &GetSlice(key)).await?.is_ok())
+        };
+        stream::iter(tails).map(is_kept).buffer_unordered(PARALLEL_POLLS).try_all(ready).await
+    }
+
+    async fn until_replicated(
+        &self,
+        mut waiting: Records,
+        time: Time,
+        began: Instant,
+    ) -> Result<()> {
         if self.map().region_ids().count() < 2 {
             return Err(Error::FsError(FsError::OneRegion, time));
         }
@@ -65,7 +97,7 @@ impl Client {
             waiting = self.unreplicated(waiting, time, began).await?;
             // Names, and the bytes of tiny files, travel in the shards' logs.
             if waiting.count() == 0 && self.is_shown_abroad(time).await? {
-                return Ok(time);
+                return Ok(());
             }
             if waiting.count() < before {
                 progressed = Instant::now();
@@ -111,6 +143,7 @@ impl Client {
             }
             next = tail.goes_on_at(&page).filter(|&next| next > offset);
         }
+        records.tails.extend(records.sliced.values().next());
         Ok(records)
     }
 
@@ -133,7 +166,7 @@ impl Client {
             is_replicated.map(|yes| BTreeMap::from_iter((!yes).then_some((ids, key))))
         };
         let sliced = stream::iter(records.sliced).map(ask).buffer_unordered(PARALLEL_POLLS);
-        Ok(Records { whole, sliced: sliced.try_concat().await? })
+        Ok(Records { whole, sliced: sliced.try_concat().await?, tails: records.tails })
     }
 
     /// Whether a region other than the primary shows the tree at `time`.
