@@ -11,7 +11,7 @@ use tidewater_protocol::quota::{
     PurgeScope, Quota, QuotaChange, Room,
 };
 use tidewater_protocol::write::Op;
-use tidewater_protocol::{DirId, FsError, GroupId, HashMap, ShardId, Time};
+use tidewater_protocol::{DirId, FsError, GroupId, HashMap, Name, ShardId, Time};
 use tokio::time::Instant;
 
 use crate::error::IsNo;
@@ -128,9 +128,20 @@ impl<'a> Quotas<'a> {
         self.0.call_replica(self.0.shared.routing.shards.of(dir).into(), &call).await
     }
 
-    /// Says [`FsError::QuotaExceeded`] if `wanted` is known not to fit in `dir`. If it `may_purge`, the user's history
-    /// gives way first, as it does to a save. In a cluster without quotas it asks nobody.
+    /// Says [`FsError::QuotaExceeded`] if `wanted` is known not to fit in `dir`. If the save `may_purge`, the history
+    /// that would give way to it counts as room. Asking purges nothing. In a cluster without quotas it asks nobody.
     pub async fn require_room(self, dir: DirId, wanted: Amount, may_purge: bool) -> Result<()> {
+        self.require_room_for(dir, None, wanted, may_purge).await
+    }
+
+    /// The same for the file `name`. Without that, the last earlier version of any file in `dir` counts as room.
+    pub async fn require_room_for(
+        self,
+        dir: DirId,
+        name: Option<Name>,
+        wanted: Amount,
+        may_purge: bool,
+    ) -> Result<()> {
         let shared = &self.0.shared;
         if !self.are_in_use() {
             return Ok(());
@@ -149,7 +160,7 @@ impl<'a> Quotas<'a> {
             wanted,
             purges_for: may_purge.then(|| self.0.user().clone()),
             asked: self.0.now().max(self.0.seen()),
-            name: None,
+            name,
         };
         let hasty = self.0.with_timeout(PATIENCE.min(self.0.timeout));
         let answer =

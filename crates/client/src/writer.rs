@@ -12,8 +12,8 @@ use tidewater_protocol::read::{Found, GetExtents};
 use tidewater_protocol::slice::SliceKey;
 use tidewater_protocol::write::{Change, Made, Mutate, NewContents, NewFile, Onto, Op, Opened};
 use tidewater_protocol::{
-    DirId, Entry, Extent, FileId, FsError, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, RpcError, ShardId,
-    Special, Time, Timed, User, Version, Xattrs,
+    DirId, Entry, Extent, FileId, FsError, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, Name, RpcError,
+    ShardId, Special, Time, Timed, User, Version, Xattrs,
 };
 use tokio::time::Instant;
 
@@ -59,7 +59,7 @@ pub struct Writer {
     /// The request of a save whose outcome is unknown.
     in_doubt: Option<Box<Mutate>>,
     /// The directory whose quotas are asked as the file grows, so that one which cannot fit is not uploaded in vain.
-    asks_quotas_of: Option<DirId>,
+    asks_quotas_of: Option<(DirId, Name)>,
     is_over_quota: bool,
 }
 
@@ -139,7 +139,7 @@ impl Client {
             link_of: None,
             contents: None,
             in_doubt: None,
-            asks_quotas_of: Some(place.dir.id),
+            asks_quotas_of: Some((place.dir.id, place.name.clone())),
             is_over_quota: false,
         })
     }
@@ -368,32 +368,37 @@ impl Writer {
         let bytes = bytes.into();
         let wanted = Amount { bytes: self.upload.len() + bytes.len() as u64, files: 0 };
         let has_had_room = self.client.shared.rooms.has_had_room.load(Relaxed);
-        if let Some(dir) = self.asks_quotas_of
+        if let Some((dir, name)) = self.asks_quotas_of.clone()
             && !self.is_over_quota
             && wanted.bytes > if has_had_room { UNASKED_BYTES } else { MAX_INLINE_BYTES as u64 }
         {
             // It stays so if this future is dropped.
             self.is_over_quota = true;
-            // As at the save, it is the files of its owner that give way.
-            let owner = self.change.uid.filter(|_| self.client.user().is_root());
-            let owner =
-                owner.map(|uid| self.client.as_user(User { uid, ..self.client.user().clone() }));
-            let quotas = Quotas::of(owner.as_ref().unwrap_or(&self.client));
-            if let Err(full) = quotas.require_room(dir, wanted, false).await {
-                if self.onto == Onto::Unfinished {
-                    return Err(full);
-                }
-                // No history gives way to a file that may be refused anyway. Then the save decides.
-                let replaces = self.onto != Onto::Nothing;
-                let path = (self.path.base, self.path.prefix(self.path.end().saturating_sub(1)));
-                if Box::pin(self.client.check_save(path, replaces)).await.is_ok() {
-                    quotas.require_room(dir, wanted, true).await?;
-                }
-            }
+            Box::pin(self.require_room(dir, name, wanted)).await?;
             self.is_over_quota = false;
         }
         self.require_whole()?;
         self.upload.write(bytes).await
+    }
+
+    /// Fails if the save would not fit in the quotas of `dir`, even with the history that would give way to it.
+    async fn require_room(&mut self, dir: DirId, name: Name, wanted: Amount) -> Result<()> {
+        let (client, may_purge) = (&self.client, self.onto != Onto::Unfinished);
+        // The S3 gateway saves a part as root, and then it is the history of the part's owner that gives way.
+        let owner = self.change.uid.filter(|_| client.user().is_root());
+        let owner = owner.map(|uid| client.as_user(User { uid, ..client.user().clone() }));
+        for user in [client].into_iter().chain(&owner) {
+            let name = Some(name.clone());
+            if Quotas::of(user).require_room_for(dir, name, wanted, may_purge).await.is_ok() {
+                return Ok(());
+            }
+        }
+        // If the save has another reason to fail, it is left to say so.
+        let path = (self.path.base, self.path.prefix(self.path.end().saturating_sub(1)));
+        match may_purge && client.check_save(path, self.onto != Onto::Nothing).await.is_err() {
+            true => Ok(()),
+            false => Err(FsError::QuotaExceeded.into()),
+        }
     }
 
     fn require_whole(&self) -> Result<()> {
