@@ -141,6 +141,27 @@ pub struct Fates {
 }
 call!(Fates => Vec<Option<Layout>>);
 
+/// Asks which of these files can never be saved, as far as the answering replica has got: they are fenced, or were purged
+/// while they were young. It allows erasing nothing, but says that a [`Task::Fence`] would hurt no writer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindFenced(pub ShardId, pub Vec<FileId>);
+call!(FindFenced => Vec<FileId>);
+
+/// Asks for the shard's newest files that are held beyond their retention, with the oldest of them first.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListHeld(pub ShardId);
+call!(ListHeld => Vec<HeldFile>);
+
+/// A `file` that waits for its `replacement` to be in two regions. With each are the ids of the records that it may have.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "described above")]
+pub struct HeldFile {
+    pub file: FileId,
+    pub records: Vec<FileId>,
+    pub replacement: FileId,
+    pub replacement_records: Vec<FileId>,
+}
+
 /// Asks whether files of one home shard would outlast the loss of a region. A file would if it is
 /// whole in two regions that both show the tree at `saved_by`, or in the only region that there is.
 /// The answer is also yes for a file that has been purged, since nothing is left to lose.

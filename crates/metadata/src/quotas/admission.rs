@@ -1,12 +1,12 @@
 //! Getting a write the room that it needs, and telling a mount beforehand whether there is any.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_namespace::shard::usage;
@@ -14,11 +14,12 @@ use tidewater_namespace::{Shard, charge, chargeable};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::quota::{Amount, Charge, GetRoom, Room};
 use tidewater_protocol::txn::{Fact, Lock};
-use tidewater_protocol::write::{Mutate, Onto, Op, Outcome};
+use tidewater_protocol::write::{Mutate, Onto, Op, Outcome, RequestId};
 use tidewater_protocol::{DirId, Entry, FsError, Name, Resolved, Role, RpcError, Time, call};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use super::handover::UnderWay;
 use super::ledger::{
     Answer, EndReservation, LOOK_PERIOD, RefreshLedger, Reservation, ReserveRoom, Target,
 };
@@ -49,6 +50,9 @@ pub struct QuotaNews {
     has_met_any: AtomicBool,
     /// Notified when a shard that this node leads may have a label to spread.
     pub(super) relabelled: Notify,
+    /// The requests that are [`Admission::Unsettled`].
+    unsettled: Arc<Mutex<HashSet<RequestId>>>,
+    pub(super) under_way: UnderWay,
     pub(super) silences: Silences,
 }
 
@@ -70,10 +74,26 @@ pub enum Admission {
     Exempt,
     SetsQuota,
     NeedsNothing,
-    Reserved(u64),
+    Reserved(u64, Box<ReserveRoom>),
     /// The same, and its answer waits: for history to give way to it, or for the directory that it moves to be counted.
-    Unsettled(u64, Box<ReserveRoom>),
+    Unsettled(u64, Box<ReserveRoom>, Settling),
     Refused(FsError),
+}
+
+/// While this exists, repeats of its request wait. They would otherwise get its stored outcome too soon.
+pub struct Settling(Arc<Mutex<HashSet<RequestId>>>, RequestId);
+
+impl Settling {
+    fn new(node: &Node, id: RequestId) -> Settling {
+        node.quotas.unsettled.lock().insert(id);
+        Settling(node.quotas.unsettled.clone(), id)
+    }
+}
+
+impl Drop for Settling {
+    fn drop(&mut self) {
+        self.0.lock().remove(&self.1);
+    }
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
@@ -97,6 +117,13 @@ pub async fn admit(node: &Node, request: &mut Mutate) -> Result<Admission, RpcEr
 }
 
 async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcError> {
+    let deadline = Instant::now() + PATIENCE;
+    while node.quotas.unsettled.lock().contains(&request.id) {
+        if Instant::now() >= deadline {
+            return Err(RpcError::Lost);
+        }
+        sleep(LOOK_PERIOD).await;
+    }
     let mut found = Vec::new();
     for (dir, lock) in chargeable(&request.op) {
         found.extend(facts_from_anywhere(node, GetFacts(dir, lock)).await?);
@@ -142,14 +169,18 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
         copies: None,
         restores,
     };
-    let (true, room) = call_ledger(node, &call).await? else {
-        return Ok(Admission::Refused(FsError::QuotaExceeded));
+    node.quotas.under_way.begin(&call, node.now());
+    let answer = call_ledger(node, &call).await;
+    let Ok((true, room)) = answer else {
+        // An answer that was lost may have been a yes.
+        end_reservation(node, id, &call, None);
+        return answer.map(|_| Admission::Refused(FsError::QuotaExceeded));
     };
     let is_lent = charge.amounts.iter().any(|it| it.1.bytes > room.bytes);
     request.grant = Some(Box::new(charge));
     Ok(match is_lent || is_subtree {
-        true => Admission::Unsettled(id, Box::new(call)),
-        false => Admission::Reserved(id),
+        true => Admission::Unsettled(id, Box::new(call), Settling::new(node, request.id)),
+        false => Admission::Reserved(id, Box::new(call)),
     })
 }
 
@@ -176,6 +207,12 @@ async fn call_ledger(node: &Node, call: &ReserveRoom) -> Result<Answer, RpcError
     node.call_leader_or_successor(LEDGER, call).await.or(Err(RpcError::Behind))
 }
 
+fn end_reservation(node: &Node, id: u64, call: &ReserveRoom, took_effect: Option<Time>) {
+    node.quotas.under_way.end(call);
+    let end = EndReservation(id, took_effect);
+    _ = node.peer(node.likely_leader(LEDGER)).map(|ledger| ledger.notify(&end));
+}
+
 /// The write has taken effect, so it is answered in the end whatever the ledger does.
 async fn settle(node: &Node, call: SettleWrite) {
     let deadline = Instant::now() + GRANT_LIFE;
@@ -198,15 +235,15 @@ impl Admission {
                 return outcome;
             }
             Admission::Refused(no) => no,
-            Admission::Unsettled(_, call) if outcome.value.is_ok() => {
+            Admission::Unsettled(_, call, _settling) if outcome.value.is_ok() => {
+                node.quotas.under_way.end(&call);
                 Box::pin(settle(node, SettleWrite(*call, outcome.time))).await;
                 return outcome;
             }
             // If the rules found more to charge, the facts had changed. The client sends a new request.
             Admission::NeedsNothing => FsError::TooLate,
-            Admission::Reserved(id) | Admission::Unsettled(id, _) => {
-                let end = EndReservation(id, outcome.value.is_ok().then_some(outcome.time));
-                _ = node.peer(node.likely_leader(LEDGER)).map(|ledger| ledger.notify(&end));
+            Admission::Reserved(id, call) | Admission::Unsettled(id, call, _) => {
+                end_reservation(node, id, &call, outcome.value.is_ok().then_some(outcome.time));
                 FsError::TooLate
             }
         };

@@ -3,9 +3,9 @@
 //! The room of a quota is its limit, less the last sums of the shards, less what is reserved. A reservation ends only when
 //! sums have been read that include its write. So old sums never show too much room, and a yes needs no new ones. A no does.
 //!
-//! None of it is stored. A new leader reads the sums again, and knows nothing of the writes that are under way.
+//! None of it is stored. A new leader reads the sums again, and learns of the writes that are under way by a `handover`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::LEDGER;
 use super::admission::PostRooms;
+use super::handover::{self, Reservations};
 use super::loans::{Loans, SettleWrite};
 use super::sums::{self, Sum, Sums};
 use crate::node::Node;
@@ -98,7 +99,9 @@ pub struct Book {
     /// How many readings have begun, and which of them `sums` is.
     readings: u64,
     reading: u64,
-    reservations: BTreeMap<u64, (Reservation, Vec<(DirId, Amount)>)>,
+    reservations: Reservations,
+    /// Those that were handed over. Word of their end may have gone to the last leader, so their nodes are asked again.
+    inherited: BTreeSet<u64>,
     reserved: BTreeMap<DirId, Amount>,
     pub loans: Loans,
     /// Whether the write of each loan has taken effect, once its node has said.
@@ -205,6 +208,17 @@ impl Book {
         (fits, least)
     }
 
+    /// Takes in what the nodes had `under_way` just before the next sums were read.
+    fn inherit(&mut self, under_way: Reservations) {
+        if self.reading == 0 {
+            self.inherited = under_way.keys().copied().collect();
+            return self.reservations.extend(under_way);
+        }
+        for id in self.inherited.extract_if(.., |id| !under_way.contains_key(id)) {
+            self.reservations.entry(id).and_modify(|it| it.0.until = Time::ZERO);
+        }
+    }
+
     fn take_sums(&mut self, reading: u64, sums: Sums) {
         (self.reading, self.earlier) = (reading, std::mem::replace(&mut self.sums, sums));
         let Book { sums, earlier, reservations, reserved, .. } = self;
@@ -294,17 +308,23 @@ impl Ledger {
         } else if let Some(rested) = turn.filter(|&it| it > Instant::now()) {
             sleep_until(rested).await;
         }
-        let reading = {
+        let (reading, inherits) = {
             let mut book = self.book()?;
             book.readings += 1;
-            book.readings
+            (book.readings, book.reading == 0 || !book.inherited.is_empty())
         };
+        let under_way = if inherits { Some(handover::under_way(&self.node).await) } else { None };
         let began = Instant::now();
         let sums = sums::of_quotas(&self.node, Time::ZERO).await?;
         // Writers that are refused again and again must not keep a core busy.
         *turn = Some(Instant::now() + (2 * began.elapsed()).min(LOOK_PERIOD));
         let mut book = self.book()?;
-        (book.term == term).then(|| book.take_sums(reading, sums)).ok_or(RpcError::Behind)
+        if book.term != term {
+            return Err(RpcError::Behind);
+        }
+        under_way.into_iter().for_each(|it| book.inherit(it));
+        book.take_sums(reading, sums);
+        Ok(())
     }
 
     async fn post(&self) -> Result<(), RpcError> {
@@ -360,7 +380,11 @@ enum Verdict {
 impl Book {
     /// Judges `call` by fresh sums.
     fn decide(&mut self, call: &ReserveRoom, is_late: bool) -> Verdict {
-        if self.reading == 0 {
+        if let Some((id, _)) = call.reservation.filter(|it| self.inherited.remove(&it.0)) {
+            // It was handed over while it was on its way here, and must not stand in its own way.
+            self.reservations.remove(&id);
+            return Verdict::Wait;
+        } else if self.reading == 0 {
             return Verdict::Wait;
         } else if self.loans.hold_up(call) {
             // A user's writes wait for their turn in the order in which they came.

@@ -8,6 +8,7 @@
 
 mod admission;
 mod collector;
+mod handover;
 mod labelling;
 mod ledger;
 mod listing;
@@ -46,6 +47,7 @@ pub fn start(node: &Arc<Node>, router: &mut Router) -> Vec<Task> {
     if !node.is_primary() {
         return Vec::new();
     }
+    handover::routes(node, router);
     labelling::routes(node, router);
     vetting::routes(node, router);
     let ledger = ledger::Ledger::new(node, router);

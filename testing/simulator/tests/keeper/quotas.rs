@@ -11,9 +11,10 @@ use tidewater_client::{
 use tidewater_protocol::planted::Bug;
 use tidewater_protocol::quota::{ListQuotas, PurgeScope, Quota, QuotaChange, Usage};
 use tidewater_protocol::write::Change;
-use tidewater_protocol::{Entry, GroupId, RegionId, Role};
+use tidewater_protocol::{Entry, GroupId, RegionId, Role, ShardId};
 use tidewater_simulator::cluster::{PATIENCE, Shape};
 use tidewater_simulator::faults::{Fault, Nemesis};
+use tidewater_simulator::sim::Death;
 
 use crate::shelf::violation;
 use crate::snapshots::{fails_with, forgetful, until_no_block_is_left};
@@ -276,10 +277,7 @@ fn no_version_is_purged_while_its_replacement_is_in_one_region() {
         let root = shelf.client(EAST);
         put(root, "/f", 5 * KB).await.unwrap();
         shelf.until_copied(WEST).await?;
-        shelf
-            .nodes(WEST)
-            .iter()
-            .for_each(|it| it.machine.stop(tidewater_simulator::sim::Death::PowerCut));
+        shelf.nodes(WEST).iter().for_each(|it| it.machine.stop(Death::PowerCut));
         put(root, "/f", 6 * KB).await.unwrap();
         pass_s(5).await;
         let purge = || Quotas::of(root).purge(PurgeScope::Everywhere, None, Time::MAX);
@@ -374,6 +372,50 @@ async fn race_for_the_room(shelf: &Shelf<'_>) -> Outcome {
 fn writers_that_race_fill_a_quota_exactly() {
     check(0..4, two_sets(), race_for_the_room);
     fails_with((Bug::DropReservationsEarly, "where 10 fit"), two_sets(), race_for_the_room);
+}
+
+#[test]
+fn a_new_ledger_gives_out_no_room_that_the_last_one_has_reserved() {
+    check(0..4, Shape { sets: 2, ..shape(1, 3) }, async |shelf| {
+        let (root, tops) =
+            (shelf.client(EAST), Vec::from_iter((0..16).map(|it| format!("/q{it}"))));
+        for top in &tops {
+            limit(root, top, 1000, 100).await;
+            for dir in ["a", "b"] {
+                root.make_dir(format!("{top}/{dir}"), 0o755).await.unwrap();
+            }
+        }
+        let ledger = shelf.cluster.leader(ShardId(0).into()).await?;
+        let slow = shelf.cluster.voters(ShardId(1).into());
+        slow.iter().for_each(|it| it.machine.set_disk_latency(1500..=1500));
+        let fill =
+            |dir| {
+                join_all(tops.iter().map(move |top| async move {
+                    put(root, &format!("{top}/{dir}/f"), 1000).await
+                }))
+            };
+        let fill_again = async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            ledger.machine.stop(Death::Kill);
+            fill("b").await
+        };
+        join(fill("a"), fill_again).await;
+        slow.iter().for_each(|it| it.machine.set_disk_latency(0..=1));
+        ledger.start();
+        assert!(counted(root).await.iter().all(|it| it.usage.bytes == 1000));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_tree_counts_as_soon_as_its_move_into_a_quota_has_returned() {
+    check(0..2, Shape { sets: 2, ..shape(1, 3) }, async |shelf| {
+        let (root, deep) = (shelf.client(EAST), "/d".repeat(50));
+        limit(root, "/q", 500, 100).await;
+        root.make_dir_all(&deep, 0o755).await.and(root.rename("/d", "/q/d").await).unwrap();
+        refused(put(root, &format!("/q{deep}/f"), 501).await);
+        Ok(())
+    });
 }
 
 /// Compares what every replica says of each quota and user with a walk of the tree.
