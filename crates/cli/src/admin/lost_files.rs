@@ -1,6 +1,7 @@
 //! `admin lost-files`.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -10,7 +11,8 @@ use serde::Serialize;
 use tidewater_check::{Depth, Named, Place, SoleCopies, Survey, survey, whole_in_none};
 use tidewater_client::{Client, Error, User};
 use tidewater_protocol::inspect::Row;
-use tidewater_protocol::{Entry, File, HashMap, HashSet, Inode, Time, Timed};
+use tidewater_protocol::read::{GetExtents, GetTailAt};
+use tidewater_protocol::{Entry, Extent, File, FileId, HashMap, HashSet, Inode, Time, Timed};
 
 use super::Cluster;
 use crate::output::{self, ExactPath, or_dash};
@@ -27,6 +29,7 @@ const READ_PATIENCE: Duration = Duration::from_secs(3);
 ///
 /// Every name is listed: links, copies and files in snapshots too. Each comes with its owner, and a time at which
 /// `get --at` finds the last version that can be read. If it had another path then, that is given too.
+/// The version before a lost append is beyond `get --at` after the retention period, but `restore --at` brings it back.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin lost-files --json")]
 pub struct LostFiles {
@@ -96,16 +99,65 @@ async fn describe(client: &Client, lost: &SoleCopies) -> Result<Vec<LostFile>> {
     let calendar = &client.calendar().await?;
     let describe = |(named, since, file): (Named, Time, File)| async move {
         let last = past.last_readable(named.place, since, &file).await?;
+        let unappended = before_lost_append(client, lost, &file).await?;
+        let last = last.filter(|it| unappended.as_ref().is_none_or(|lived| it.time >= lived.start));
+        let time = last
+            .as_ref()
+            .map(|it| it.time)
+            .or(unappended.map(|it| Time(it.start.0.midpoint(it.end.0))));
         let then = last.as_ref().map(|it| past.survey.path(&it.value, it.time));
         Ok(LostFile {
             path: ExactPath::new(&named.path),
             uid: file.access.uid,
             size: file.size(),
-            last_readable: last.map(|it| rfc3339(calendar.date_of(it.time))),
+            last_readable: time.map(|it| rfc3339(calendar.date_of(it))),
             then: then.filter(|it| *it != named.path).map(|it| ExactPath::new(&it)),
         })
     };
     stream::iter(files).map(describe).buffered(FILES_AT_ONCE).try_collect().await
+}
+
+/// When `file` had all that comes before its first lost append, unless more than appends is lost. Its tail knows that
+/// however old it is.
+async fn before_lost_append(
+    client: &Client,
+    lost: &SoleCopies,
+    file: &File,
+) -> Result<Option<Range<Time>>> {
+    let is_gone = |id: FileId| lost.records.contains_key(&id);
+    let Some(tail) = file.tail.filter(|_| !file.whole_record().is_some_and(is_gone)) else {
+        return Ok(None);
+    };
+    let (home, seen) = (tail.id.home().into(), lost.time);
+    let (mut readable, mut next) = (0, Some(0));
+    while let Some(offset) = next {
+        let page = client
+            .call_replica(home, &GetExtents { tail, offset, seen })
+            .await?
+            .unwrap_or_default();
+        let is_whole = |(_, extent): &&(u64, Extent)| match extent {
+            Extent::Slice { id, .. } => lost.records.keys().all(|it| it.alias() != *id),
+            _ => extent.record().is_none_or(|(id, _)| !is_gone(id)),
+        };
+        readable = page.iter().take_while(is_whole).last().map_or(readable, |(end, _)| *end);
+        next = tail.goes_on_at(&page).filter(|&next| next == readable);
+    }
+    let first_time_with = async |len: u64| {
+        let mut times = file.id.born().0..seen.0;
+        while !times.is_empty() {
+            let time = Time(times.start.midpoint(times.end));
+            let then = client
+                .call_replica(home, &GetTailAt { tail, time, max_len: tail.len, seen })
+                .await?;
+            match then.unwrap_or_default().map_or(0, |it| it.len) >= len {
+                true => times.end = time.0,
+                false => times.start = time.0 + 1,
+            }
+        }
+        Ok::<_, Error>(Time(times.start))
+    };
+    let lived = first_time_with(readable).await?..first_time_with(readable + 1).await?;
+    Ok((readable < tail.len && !lived.is_empty()).then_some(lived))
 }
 
 /// The way back from the lost files. A name's history says where a file went, but not where it came from.
