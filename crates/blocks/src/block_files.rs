@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidewater_protocol::block::BlockId;
 use tidewater_protocol::{HashSet, VolumeId};
 
-use crate::file_system::forgive;
+use crate::file_system::{forgive, restore_directory};
 use crate::{Block, FileSystem, Wait, layout, name};
 
 /// The directory that holds it all.
@@ -69,6 +69,10 @@ impl BlockFiles {
         let mut file = self.files.create(path)?;
         file.write_at(0, &layout::stretches(block))?;
         file.sync()
+    }
+
+    pub fn restore_directory(&self) -> io::Result<()> {
+        restore_directory(&*self.files, DIR)
     }
 
     pub fn put(&self, block: &Block) -> io::Result<()> {

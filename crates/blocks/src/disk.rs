@@ -125,6 +125,7 @@ impl Disk {
             // A device may take longer to fail than the next caller does to come.
             if self.suspect.load(Relaxed) {
                 self.try_device()?;
+                self.store.restore_directories()?;
                 self.suspect.store(false, Relaxed);
             }
             self.measure()

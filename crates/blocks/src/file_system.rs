@@ -101,6 +101,13 @@ pub(crate) fn forgive<T: Default>(error: io::ErrorKind, result: io::Result<T>) -
     result.or_else(|other| if other.kind() == error { Ok(T::default()) } else { Err(other) })
 }
 
+/// Durably makes the directory `path` at the top unless it is there, and fails if it cannot be read.
+pub(crate) fn restore_directory(files: &dyn FileSystem, path: &str) -> io::Result<()> {
+    forgive(io::ErrorKind::AlreadyExists, files.make_dir(path))?;
+    files.sync_dir(".")?;
+    files.list(path).map(drop)
+}
+
 /// A real directory, which no other process can use for as long as this exists.
 ///
 /// Files are reached through the open directory, never by its path. An operator may mount the real disk

@@ -18,7 +18,7 @@ use tidewater_protocol::block::{BlockId, PAGE_BYTES, SpanId};
 use tidewater_protocol::volume::Geometry;
 use tidewater_protocol::{FileId, SpanDigest, VolumeId};
 
-use crate::file_system::forgive;
+use crate::file_system::{forgive, restore_directory};
 use crate::segment::{self, SLOT_BYTES, SLOTS, Spot, TABLE_BYTES};
 use crate::{Block, FileSystem, Wait, WrittenFile, layout};
 
@@ -119,6 +119,10 @@ impl Packs {
         packs.files.sync_dir(DIR)?;
         packs.files.sync_dir(".")?;
         Ok(packs)
+    }
+
+    pub fn restore_directory(&self) -> io::Result<()> {
+        restore_directory(&*self.files, DIR)
     }
 
     fn load(&self, segments: &mut Segments, segment: u32) -> io::Result<()> {

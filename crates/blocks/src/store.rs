@@ -88,6 +88,12 @@ impl Store {
         })
     }
 
+    /// Makes its directories again if they have gone, and fails if they cannot be read. A device that is full passes.
+    pub fn restore_directories(&self) -> io::Result<()> {
+        let restored = self.packs.restore_directory().and_then(|()| self.files.restore_directory());
+        forgive(ErrorKind::QuotaExceeded, forgive(ErrorKind::StorageFull, restored))
+    }
+
     /// A spinning disk packs all but full blocks, so that they share the seeks of a write, and need none for an inode.
     /// The second half of the index is kept for short ones.
     pub fn would_pack(&self, block: BlockId) -> bool {

@@ -73,7 +73,13 @@ impl Maintenance {
             if site.disks[place.index] == own {
                 self.drop_excused(&mut lacking).await;
             }
-            let restore = |(span, seen): (SpanId, Sighting)| self.restore(place, span, seen);
+            let restore = |(span, seen): (SpanId, Sighting)| async move {
+                let restored = self.restore(place, span, seen).await;
+                if matches!(restored, Err(TaskError::Disk(_))) && site.disks[place.index] == own {
+                    self.note_unmended(span);
+                }
+                restored
+            };
             let mut results = stream::iter(lacking).map(restore).buffer_unordered(BLOCKS_AT_ONCE);
             while let Some(result) = results.next().await {
                 match result {

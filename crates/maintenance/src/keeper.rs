@@ -1,6 +1,6 @@
 //! What all of a keeper's work shares, and the heartbeat that tells the registry of its disks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use tidewater_blocks::{Disk, Usage};
 use tidewater_client::Client;
 use tidewater_client::contents::BlockIo;
 use tidewater_net::Peers;
-use tidewater_protocol::block::BlockServiceError;
+use tidewater_protocol::block::{BlockServiceError, SpanId};
 use tidewater_protocol::registry::{DiskReport, Heartbeat};
 use tidewater_protocol::vitals::Mending;
 use tidewater_protocol::{DiskId, NodeId, RegionId, RpcError, Time, VolumeId};
@@ -114,6 +114,8 @@ pub struct Maintenance {
     /// Held while a disk's standing or generation changes.
     pub advancing: Mutex<BTreeMap<DiskId, Arc<tokio::sync::Mutex<()>>>>,
     pub mending: Mutex<Mending>,
+    /// The spans that a mend has failed for, until the registry has been told.
+    pub unmended: Mutex<BTreeSet<SpanId>>,
     volume_locks: Vec<tokio::sync::Mutex<()>>,
 }
 
@@ -138,6 +140,7 @@ impl Maintenance {
             visits: Visits::default(),
             advancing: Mutex::default(),
             mending: Mutex::default(),
+            unmended: Mutex::default(),
             volume_locks: (0..VOLUME_LOCKS).map(|_| Default::default()).collect(),
             client,
             storage,
@@ -161,6 +164,8 @@ impl Maintenance {
             keeper().sweep().boxed(),
             keeper().settle_strays().boxed(),
             keeper().follow_losses().boxed(),
+            keeper().copy_replacements().boxed(),
+            keeper().report_unmended().boxed(),
         ];
         join_all(loops.map(|work| self.client.env().spawn_owned(work))).await;
     }

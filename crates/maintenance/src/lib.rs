@@ -41,6 +41,7 @@ mod reap;
 mod records;
 mod relay;
 mod repair;
+mod replacements;
 mod restarts;
 mod rollback;
 mod scrub;

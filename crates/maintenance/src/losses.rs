@@ -53,15 +53,21 @@ impl Maintenance {
         Ok(self.client.call_leader(GroupId::Registry, report).await?)
     }
 
+    /// Whether this node does the work that one does for the whole region.
+    pub fn speaks_for_region(&self) -> bool {
+        let map = self.client.map();
+        let nodes = map.nodes_in(self.region, NodeKind::Storage).map(|(id, _)| id);
+        let live = nodes.filter(|&node| !self.mirror.is_silent(node));
+        live.max_by_key(|&node| claim(node, 0)) == Some(self.node)
+    }
+
     /// Follows up the region's losses whenever that is this node's job, for good.
     pub async fn follow_losses(self: Arc<Self>) {
         self.mirror.caught_up().await;
         loop {
             let (began, map) = (Instant::now(), self.client.map());
-            let nodes = map.nodes_in(self.region, NodeKind::Storage).map(|(id, _)| id);
-            let live = nodes.filter(|&node| !self.mirror.is_silent(node));
             let mut rest_per_work = REST_PER_WORK;
-            if live.max_by_key(|&node| claim(node, 0)) == Some(self.node) {
+            if self.speaks_for_region() {
                 match self.pass_over_losses().await {
                     // What was reported during the pass, or by it, must not wait for long.
                     Ok(true) => rest_per_work = 0,
@@ -142,7 +148,7 @@ impl Maintenance {
     }
 
     /// Whether the registry hears the nodes of all of a span's disks in this region.
-    fn are_all_heard(&self, span: SpanId) -> bool {
+    pub fn are_all_heard(&self, span: SpanId) -> bool {
         let site = self.mirror.site(span.volume, self.region);
         site.is_ok_and(|(_, site)| site.holders().all(|(_, at)| !self.mirror.is_silent(at.node)))
     }

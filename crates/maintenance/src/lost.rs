@@ -6,16 +6,19 @@
 use futures::future::join_all;
 use tidewater_protocol::block::{BlockServiceError, ConfirmBlock, SpanId};
 use tidewater_protocol::upkeep::{Task, Upkeep};
-use tidewater_protocol::volume::{DiskAt, Epoch};
-use tidewater_protocol::{FileId, RegionId};
+use tidewater_protocol::volume::{ChangedSites, DiskAt, Epoch};
+use tidewater_protocol::{FileId, GroupId, RegionId, VolumeId};
 
 use crate::keeper::{Maintenance, TaskError};
 
 impl Maintenance {
     /// Whether every region's nodes say that they have too few blocks of a span to read it.
     pub async fn is_lost(&self, span: SpanId, origin: RegionId) -> bool {
+        let mut asked = Vec::new();
         for region in [self.region].into_iter().chain(self.other_regions(origin)) {
-            let Ok((_, site)) = self.mirror.site(span.volume, region) else {
+            let site = self.mirror.site(span.volume, region).ok().map(|(_, site)| site);
+            asked.push((region, site.as_ref().map(|site| site.epoch)));
+            let Some(site) = site else {
                 // The origin has a site, whether or not this node has heard of it.
                 if region == origin {
                     return false;
@@ -34,7 +37,25 @@ impl Maintenance {
                 return false;
             }
         }
+        // The mirror may be behind, and a disk that has been drained lacks its blocks too.
+        for (region, epoch) in asked {
+            if self.is_site_current(span.volume, region, epoch).await != Ok(true) {
+                return false;
+            }
+        }
         true
+    }
+
+    /// Whether the registry confirms that a volume's site in `region` has that `epoch`, or that there is none.
+    pub async fn is_site_current(
+        &self,
+        volume: VolumeId,
+        region: RegionId,
+        epoch: Option<Epoch>,
+    ) -> Result<bool, TaskError> {
+        let call = ChangedSites { region, known: [(volume, epoch.unwrap_or(Epoch::ANY))].into() };
+        let changed = self.client.call_replica(GroupId::Registry, &call).await?;
+        Ok(changed.is_empty() == epoch.is_some())
     }
 
     /// Has the copies of `files` waited for again, if they were called lost.

@@ -1,15 +1,21 @@
 //! Writing one block of this node again: from its twin, from the rest of its span, or from another region.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_blocks::Block;
 use tidewater_protocol::block::{BlockId, BlockServiceError, SpanId};
-use tidewater_protocol::losses::ReportLosses;
+use tidewater_protocol::losses::{Losses, ReportLosses};
 use tidewater_protocol::volume::{DiskAt, Epoch};
 use tidewater_protocol::{DiskId, RegionId};
+use tokio::time::sleep;
 
 use crate::calls::Lane;
 use crate::keeper::{Maintenance, Place, TaskError};
+use crate::records::names;
+
+/// How often failed mends are reported. It is as often as losses are followed up.
+const REPORT_PERIOD: Duration = Duration::from_secs(1);
 
 impl Maintenance {
     /// Mends the blocks that readers have reported, for good.
@@ -23,8 +29,39 @@ impl Maintenance {
         }
     }
 
+    /// Has the registry list the spans whose mends have failed as incomplete, for good. Their volumes then count as
+    /// degraded, and the region's node for losses tries them again until they are whole.
+    pub async fn report_unmended(self: Arc<Self>) {
+        loop {
+            sleep(REPORT_PERIOD).await;
+            let spans = self.unmended.lock().clone();
+            let Ok(saved) = self.records(spans.iter().map(|it| it.file).collect()).await else {
+                continue;
+            };
+            let mut report = ReportLosses::new(self.region);
+            // Following up a file that is still open would fence it.
+            let is_saved =
+                |span: &&SpanId| saved.get(&span.file).is_some_and(|it| names(it, **span));
+            report.incomplete.extend(spans.iter().filter(is_saved));
+            if self.report_losses(&report).await.is_ok() {
+                self.unmended.lock().retain(|span| !spans.contains(span));
+            }
+        }
+    }
+
+    pub fn note_unmended(&self, span: SpanId) {
+        let mut unmended = self.unmended.lock();
+        if unmended.len() < Losses::MAX_SPANS {
+            unmended.insert(span);
+        }
+    }
+
     /// Writes a block again that is damaged or missing on a disk that ought to hold it.
     pub async fn mend_block(&self, disk: DiskId, block: BlockId) -> Result<(), TaskError> {
+        self.try_to_mend(disk, block).await.inspect_err(|_| self.note_unmended(block.span))
+    }
+
+    async fn try_to_mend(&self, disk: DiskId, block: BlockId) -> Result<(), TaskError> {
         let (span, index) = (block.span, usize::from(block.index));
         let (_, site) = self.mirror.site(span.volume, self.region)?;
         if site.disks.get(index).is_none_or(|at| at.disk != disk) {

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tidewater_protocol::block::{BlockId, EraseBlocks, Listing, SpanId};
-use tidewater_protocol::upkeep::{ErasuresDropped, ReplicationTask, Task, Upkeep};
+use tidewater_protocol::upkeep::{ErasuresDropped, FindFenced, ReplicationTask, Task, Upkeep};
 use tidewater_protocol::volume::DiskAt;
 use tidewater_protocol::{DiskId, Time, VolumeId};
 use tokio::time::{Instant, sleep};
@@ -188,6 +188,20 @@ impl Maintenance {
     /// Those of `spans` that are old enough to ask about, and that no file has or ever will have.
     pub async fn dead_spans(&self, spans: Vec<SpanId>) -> Result<BTreeSet<SpanId>, TaskError> {
         self.dead_among(self.old_enough(spans).await?).await
+    }
+
+    /// The same, and also those of young files that are known to have been purged.
+    pub async fn dead_or_purged(&self, spans: Vec<SpanId>) -> Result<BTreeSet<SpanId>, TaskError> {
+        let mut closed = BTreeSet::new();
+        for (shard, files) in self.by_home(spans.iter().map(|span| span.file).collect()) {
+            // A node of release 0.2 refuses this, and leaves no such fences.
+            let fenced = self.client.call_replica(shard.into(), &FindFenced(shard, files)).await;
+            closed.extend(fenced.unwrap_or_default());
+        }
+        let (mut due, others): (Vec<_>, _) =
+            spans.into_iter().partition(|it| closed.contains(&it.file));
+        due.extend(self.old_enough(others).await?);
+        self.dead_among(due).await
     }
 
     /// Erases what may go of `blocks`. Their files are closed, so asking can hurt no writer.

@@ -12,6 +12,7 @@ use futures::StreamExt;
 use futures::future::{AbortHandle, abortable, join_all};
 use futures::stream::FuturesUnordered;
 use tidewater_protocol::block::{BlockServiceError, EnforceEpoch};
+use tidewater_protocol::losses::ReportLosses;
 use tidewater_protocol::registry::{PassEpoch, Succeed};
 use tidewater_protocol::volume::{DiskAt, Epoch, Geometry, Site, Volume};
 use tidewater_protocol::{DiskId, GroupId};
@@ -175,7 +176,12 @@ impl Maintenance {
     /// only behind, and then nothing comes of it.
     async fn report_lost_epoch(&self, Place { volume, disk, .. }: Place) -> Result<(), TaskError> {
         let epoch = self.on_disk(disk, move |disk| disk.enforce(volume, Epoch::default())).await?;
-        if epoch > self.mirror.site(volume, self.region)?.1.epoch {
+        let known = self.mirror.site(volume, self.region)?.1.epoch;
+        if epoch > known && self.is_site_current(volume, self.region, Some(known)).await? {
+            // The registry has lost a move, so the blocks may be on disks that it knows nothing of.
+            let mut report = ReportLosses::new(self.region);
+            report.suspect.insert(volume);
+            self.report_losses(&report).await?;
             let call = PassEpoch { volume, region: self.region, epoch };
             self.client.call_leader(GroupId::Registry, &call).await?;
         }

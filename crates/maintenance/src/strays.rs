@@ -240,8 +240,8 @@ impl Maintenance {
         self.on_disk(disk, move |disk| disk.erase(&blocks)).await
     }
 
-    /// A stray of a young file without a record is handed back too. If the file was purged, and is not
-    /// still open, the sweep erases it again.
+    /// A stray of a young file without a record is handed back too, since the file may still be open. If it was
+    /// purged and left no fence, the sweep erases it again.
     async fn hand_back_or_erase_dead(
         &self,
         disk: DiskId,
@@ -256,7 +256,7 @@ impl Maintenance {
         let (abandoned, unrecorded): (Vec<_>, _) =
             others.partition(|span| records.contains_key(&span.file));
         // This needs the primary region, and handing back must not wait for that.
-        let fenced = self.dead_spans(unrecorded).await;
+        let fenced = self.dead_or_purged(unrecorded).await;
         let dead: BTreeSet<_> = fenced.iter().flatten().copied().chain(abandoned).collect();
         let dead = strays.extract_if(.., |(block, _)| dead.contains(&block.span));
         let dead: Vec<_> = dead.map(|(block, _)| block).collect();

@@ -4,19 +4,24 @@
 //! home that has kept its writes knows which they are, since it has nothing of them. A home that came
 //! back with the same backup has their records again, and only the disks can tell. Those are asked only after
 //! an operator has vouched for the shard: after a mere reboot, missing blocks are a loss, to be reported.
+//!
+//! The registry may have come back too, with lists of disks that the blocks have since left. So a span counts as erased
+//! only if no other disk has it either, and if its own disks know of no later list.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, stream};
-use tidewater_protocol::block::{BlockServiceError, ConfirmBlock, SpanId};
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_protocol::block::{BlockServiceError, ConfirmBlock, ListBlocks, SpanId};
 use tidewater_protocol::losses::ListLosses;
 use tidewater_protocol::read::{GetExtents, GetLayout};
 use tidewater_protocol::reconcile::OldVersion;
+use tidewater_protocol::registry::ListDisks;
 use tidewater_protocol::volume::{DiskAt, Epoch, GetVolumes, Volume};
 use tidewater_protocol::{
-    FileId, GroupId, Layout, RegionId, RegionState, RpcError, Time, VolumeId,
+    FileId, GroupId, NodeKind, RegionId, RegionState, RpcError, Span, Time, VolumeId,
 };
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -37,11 +42,12 @@ pub struct BlockSearch<'a> {
     /// From then on, a file is left listed if a disk does not answer.
     deadline: Instant,
     volumes: Mutex<BTreeMap<VolumeId, Volume>>,
+    stored: Mutex<BTreeMap<VolumeId, Arc<BTreeSet<SpanId>>>>,
 }
 
 impl BlockSearch<'_> {
     pub fn new(node: &Node, seen: Time, deadline: Instant) -> BlockSearch<'_> {
-        BlockSearch { node, seen, deadline, volumes: Mutex::default() }
+        BlockSearch { node, seen, deadline, volumes: Mutex::default(), stored: Mutex::default() }
     }
 
     /// Those of `versions` whose blocks have been erased.
@@ -60,22 +66,58 @@ impl BlockSearch<'_> {
         looks.filter_map(std::future::ready).collect().await
     }
 
-    /// A purge takes all of a file, so its first span speaks for it.
+    /// A purge takes all of a record, so its first span speaks for it. Other files may keep some of a version's records.
     async fn is_erased(&self, version: &OldVersion) -> Result<bool, RpcError> {
-        let Some((file, layout)) = self.first_layout(version).await? else { return Ok(false) };
-        let Some(&first) = layout.spans.first() else { return Ok(false) };
+        let (seen, mut next) = (self.seen, Some(0));
+        let mut records = BTreeMap::from_iter(version.whole.clone());
+        while let Some((tail, offset)) = version.tail.zip(next) {
+            let call = GetExtents { tail, offset, seen };
+            let page =
+                self.node.call_leader(tail.id.home().into(), &call).await?.unwrap_or_default();
+            next = tail.goes_on_at(&page);
+            let stored = page.iter().filter_map(|(_, extent)| extent.record());
+            records.extend(stored.map(|(file, stored)| (file, stored.layout.clone())));
+        }
+        for (file, mut layout) in records {
+            if layout.is_none() {
+                let call = GetLayout { file, seen };
+                layout = self.node.call_leader(file.home().into(), &call).await?.ok();
+            }
+            if let Some(first) = layout.and_then(|it| it.spans.first().copied())
+                && self.is_span_erased(file, first).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn is_span_erased(&self, file: FileId, first: Span) -> Result<bool, RpcError> {
         let Some(volume) = self.volume(first.volume).await? else { return Ok(false) };
         let span = SpanId::new(file, 0, first, volume.geometry);
-        let lacks = async |(index, at): (usize, DiskAt)| {
-            let call = ConfirmBlock { disk: at.disk, epoch: Epoch::ANY, block: span.block(index) };
+        // A stray is erased, and a loss is cleared, only once the span is back on its own disks. So those are asked last too.
+        Ok(self.do_all_lack(&volume, span).await?
+            && !self.stored_anywhere(&volume).await?.contains(&span)
+            && !self.may_be_lost(span, volume.sites.keys().copied().collect()).await?
+            && self.do_all_lack(&volume, span).await?)
+    }
+
+    /// Whether every disk that is listed for `volume` says that it lacks its block. One that knows a later epoch fails.
+    async fn do_all_lack(&self, volume: &Volume, span: SpanId) -> Result<bool, RpcError> {
+        let lacks = async |(epoch, index, at): (Epoch, usize, DiskAt)| {
+            let call = ConfirmBlock { disk: at.disk, epoch, block: span.block(index) };
             match self.node.call_node(at.node, &call).await? {
                 Err(BlockServiceError::Missing) => Ok(true),
                 Ok(()) | Err(BlockServiceError::Damaged) => Ok(false),
                 Err(_) => Err(RpcError::Busy),
             }
         };
+        let mut holders = Vec::new();
+        for site in volume.sites.values() {
+            holders.extend(site.holders().map(|(index, at)| (site.epoch, index, at)));
+        }
         // Nearly every file is there, and then one disk of the nearest region is enough.
-        let mut holders = volume.sites.values().flat_map(|site| site.holders());
+        let mut holders = holders.into_iter();
         let first = match holders.next() {
             Some(holder) => lacks(holder).await,
             None => Ok(false),
@@ -87,8 +129,42 @@ impl BlockSearch<'_> {
         if answers.contains(&Ok(false)) {
             return Ok(false);
         }
-        answers.into_iter().chain([first]).try_for_each(|answer| answer.map(drop))?;
-        Ok(!self.may_be_lost(span, volume.sites.keys().copied().collect()).await?)
+        answers.into_iter().chain([first]).try_for_each(|answer| answer.map(drop)).map(|()| true)
+    }
+
+    /// The spans of `volume` that any disk has a block of.
+    async fn stored_anywhere(&self, volume: &Volume) -> Result<Arc<BTreeSet<SpanId>>, RpcError> {
+        let mut known = self.stored.lock().await;
+        if let Some(spans) = known.get(&volume.id) {
+            return Ok(spans.clone());
+        }
+        let (map, mut all) = (self.node.map(), Vec::new());
+        for &region in volume.sites.keys() {
+            let disks = self.node.call_leader(GroupId::Registry, &ListDisks(region)).await?;
+            let heard: BTreeSet<_> = disks.iter().map(|it| it.at.node).collect();
+            if map.nodes_in(region, NodeKind::Storage).any(|(id, _)| !heard.contains(&id)) {
+                return Err(RpcError::Behind);
+            }
+            // Even a disk of the site may have had another place in it.
+            all.extend(disks.iter().map(|it| it.at));
+        }
+        let lists = stream::iter(all).map(|at| self.spans_on(at, volume.id));
+        let spans = Arc::new(lists.buffer_unordered(LOOKS_AT_ONCE).try_concat().await?);
+        known.insert(volume.id, Arc::clone(&spans));
+        Ok(spans)
+    }
+
+    async fn spans_on(&self, at: DiskAt, volume: VolumeId) -> Result<BTreeSet<SpanId>, RpcError> {
+        let (mut spans, mut after) = (BTreeSet::new(), None);
+        loop {
+            let call = ListBlocks { disk: at.disk, volume, after };
+            let page = self.node.call_node(at.node, &call).await?.or(Err(RpcError::Busy))?;
+            spans.extend(page.blocks.iter().map(|block| block.span));
+            after = page.blocks.last().copied();
+            if !page.more {
+                return Ok(spans);
+            }
+        }
     }
 
     /// Disks that were replaced or rolled back lack blocks too. Such a file stays, and `status` reports it.
@@ -104,30 +180,6 @@ impl BlockSearch<'_> {
             losses.spans.contains(&span)
                 || losses.suspect.get(&span.volume).is_some_and(|it| it.born_from.is_none())
         }))
-    }
-
-    /// The first of the file's parts that has blocks.
-    async fn first_layout(
-        &self,
-        version: &OldVersion,
-    ) -> Result<Option<(FileId, Layout)>, RpcError> {
-        let (seen, mut first, mut next) = (self.seen, version.whole.clone(), Some(0));
-        while let (None, Some(tail), Some(offset)) = (&first, version.tail, next) {
-            let call = GetExtents { tail, offset, seen };
-            let page =
-                self.node.call_leader(tail.id.home().into(), &call).await?.unwrap_or_default();
-            next = tail.goes_on_at(&page);
-            let record = page.iter().find_map(|(_, extent)| extent.record());
-            first = record.map(|(file, stored)| (file, stored.layout.clone()));
-        }
-        let Some((file, repeated)) = first else { return Ok(None) };
-        let layout = match repeated {
-            None => {
-                self.node.call_leader(file.home().into(), &GetLayout { file, seen }).await?.ok()
-            }
-            repeated => repeated,
-        };
-        Ok(layout.map(|layout| (file, layout)))
     }
 
     /// The volume with its sites in all regions.

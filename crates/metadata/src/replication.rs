@@ -9,7 +9,7 @@ use tidewater_namespace::shard::{Awaited, Command, HeldVersion};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::losses::ListDoubts;
 use tidewater_protocol::read::GetExtents;
-use tidewater_protocol::upkeep::{AreKept, AreReplicated, FindTails};
+use tidewater_protocol::upkeep::{AreKept, AreReplicated, FindTails, HeldFile, ListHeld};
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{
     Call, DirId, FileId, GroupId, Layout, RegionId, RpcError, ShardId, Tail, Time,
@@ -21,8 +21,41 @@ use crate::reads::PATIENCE;
 
 const _: () = assert!(HeldVersion::BATCH <= AreReplicated::MAX_FILES);
 
+/// The most records in a reply to [`ListHeld`], which keeps it within a frame.
+const MAX_HELD_RECORDS: usize = 32_768;
+
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::are_replicated).on(node, Node::find_tails).on(node, Node::are_kept);
+    router.on(node, async |node: Arc<Node>, _, ListHeld(shard)| held_files(&node, shard).await);
+}
+
+async fn held_files(node: &Node, shard: ShardId) -> Result<Vec<HeldFile>, RpcError> {
+    let (mut files, mut room) = (Vec::new(), MAX_HELD_RECORDS);
+    for held in node.read(shard, |it, state, _| it.held(state, None))? {
+        if let (Some(file), Some(Awaited::Replacement(replacement))) = (held.owns, held.waits_for) {
+            let records = records_of(node, file, held.since).await?;
+            let replacement_records = records_of(node, replacement, held.since).await?;
+            if let Some(left) = room.checked_sub(records.len() + replacement_records.len()) {
+                room = left;
+                files.push(HeldFile { file, records, replacement, replacement_records });
+            }
+        }
+    }
+    files.reverse();
+    Ok(files)
+}
+
+/// The id of `file`, and those of the records that had been appended to it by the time `seen`.
+async fn records_of(node: &Node, file: FileId, seen: Time) -> Result<Vec<FileId>, RpcError> {
+    let (shard, mut records, mut next) = (file.home(), vec![file], Some(0));
+    let tail = node.ask_home(shard, &FindTails { shard, files: vec![(file, seen)] }).await?.pop();
+    while let Some((tail, offset)) = tail.flatten().zip(next) {
+        let page =
+            node.ask_home(shard, &GetExtents { tail, offset, seen }).await?.unwrap_or_default();
+        records.extend(tail.records_on(&page));
+        next = tail.goes_on_at(&page);
+    }
+    Ok(records)
 }
 
 impl Node {
@@ -40,26 +73,30 @@ impl Node {
         };
         let mut copied = Vec::new();
         for file in files {
-            let record = self.read_or_fetch(shard, |it, state, _| {
-                Ok(it.files().holders(state, file)?.zip(it.files().layout(state, file)?))
+            let records = self.read_or_fetch(shard, |it, state, _| {
+                let (files, mut records) = (it.files(), Vec::new());
+                for id in [file].into_iter().chain(files.survivors(state, file)?) {
+                    let record = files.holders(state, id)?.zip(files.layout(state, id)?);
+                    records.extend(record.map(|(holders, layout)| (id, holders, layout)));
+                }
+                Ok(records)
             });
-            copied.push((file, record.await?));
+            copied.push(records.await?);
         }
         // A chore that is done says only that the region had the file once.
-        let doubts = match copied.iter().flat_map(|it| &it.1).any(|it| it.0.len() >= wanted) {
+        let doubts = match copied.iter().flatten().any(|it| it.1.len() >= wanted) {
             true => {
                 let registry = map.replicas(GroupId::Registry, self.region);
                 self.call_any(registry, &ListDoubts { heard_within }).await?
             }
             false => BTreeMap::new(),
         };
-        let is_replicated = |(file, record): (FileId, Option<(Vec<RegionId>, Layout)>)| {
-            let Some((holders, layout)) = record else { return true };
+        let is_replicated = |(file, holders, layout): (FileId, Vec<RegionId>, Layout)| {
             let can_read =
                 |it: &&RegionId| doubts.get(it).is_some_and(|it| !it.cover(file, &layout));
             holders.iter().filter(shows_them).filter(can_read).count() >= wanted
         };
-        Ok(copied.into_iter().map(is_replicated).collect())
+        Ok(copied.into_iter().map(|it| it.into_iter().all(is_replicated)).collect())
     }
 
     async fn find_tails(
@@ -224,6 +261,6 @@ impl Node {
     }
 
     async fn ask_home<C: Call>(&self, home: ShardId, call: &C) -> Result<C::Reply, RpcError> {
-        self.call_any(self.map().replicas(home.into(), self.primary), call).await
+        self.call_any(self.map().replicas(home.into(), self.region), call).await
     }
 }

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::Added;
 use tidewater_protocol::inspect::Row;
+use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Branch, Extent, FileId, FsError, Tail, Time, Timed, codec};
 
 use crate::Inspection;
@@ -108,6 +109,17 @@ pub fn is_kept(state: &dyn State, tail: FileId) -> Result<bool, KvError> {
 /// The id of the tail of `file`, unless it has none or is purged.
 pub fn of(state: &dyn State, file: FileId) -> Result<Option<FileId>, KvError> {
     TAIL_OF.get(state, &file)
+}
+
+/// The reverse.
+pub fn file_of(state: &dyn State, tail: FileId) -> Result<Option<FileId>, KvError> {
+    FILE_OF.get(state, &tail)
+}
+
+/// The records among as many of the first extents of `tail` as another file can share.
+pub fn first_records(state: &dyn State, tail: FileId) -> Result<Vec<FileId>, KvError> {
+    let rows = EXTENTS.scan(state, &tail, &()).take(NewContents::MAX_EXTENTS);
+    rows.filter_map(|row| row.map(|(_, it)| Some(it.extent.record()?.0)).transpose()).collect()
 }
 
 /// The last version on the path of `tail`, up to its length, that was there at `time`, unless it was empty.

@@ -10,11 +10,13 @@ pub(super) mod owners;
 mod pins;
 mod recent_chores;
 mod shares;
+mod survivors;
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::format::Level;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::losses::RecordPage;
 use tidewater_protocol::reconcile::{ListedFile, Progress};
@@ -29,12 +31,16 @@ use self::chores::Queue;
 use super::tails;
 use super::usage::remains;
 use super::youngest::RecentFileIds;
-use crate::Inspection;
 use crate::locks::{Locks, SharedRecords};
 use crate::table::{Cell, Table, due_keys};
+use crate::{Inspection, level};
 
 /// How long after its file's birth a fence is kept. Then it joins [`FENCED_UP_TO`].
 const FENCE_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+
+/// A file that is purged younger than this leaves a fence, or a disk that missed the purge would take it for one that is
+/// still open. It is the default of `abandon_after`, after which the sweep asks anyway.
+const MAY_BE_OPEN_FOR: Duration = Duration::from_hours(24);
 
 const RECORDS: Table<FileId, Record> = Table::new(b'r');
 const FENCES: Table<FileId, ()> = Table::new(b'f');
@@ -233,7 +239,8 @@ impl Files {
             || (self.youngest.may_have_record(file) && RECORDS.get(state, &file)?.is_some()))
     }
 
-    fn is_fenced(&self, state: &dyn State, file: FileId) -> Result<bool, KvError> {
+    /// Whether `file` has no record, and can never get one.
+    pub fn is_fenced(&self, state: &dyn State, file: FileId) -> Result<bool, KvError> {
         Ok(Some(file) <= self.counts.last_fenced
             && (Some(file) <= FENCED_UP_TO.load(state)? || FENCES.get(state, &file)?.is_some()))
     }
@@ -453,9 +460,15 @@ impl Files {
         }
         let Some(record) = RECORDS.get(state, &file)? else {
             COUNTS.put(state, &(), &self.counts);
+            self.note_survivors(state, file)?;
             return tails::purge(state, file);
         };
         RECORDS.delete(state, &file);
+        survivors::forget(state, file)?;
+        if now.since(file.born()) < MAY_BE_OPEN_FOR && level::of(state)? > Level::FIRST {
+            FENCES.put(state, &file, &());
+            self.counts.last_fenced = self.counts.last_fenced.max(Some(file));
+        }
         self.spans_purged += record.layout.spans.len();
         for region in self.all_regions() {
             self.drop_chore(state, region, record.chore, file)?;

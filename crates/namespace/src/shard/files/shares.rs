@@ -89,6 +89,10 @@ pub fn put_off_purge(state: &mut dyn State, id: FileId) -> Result<bool, KvError>
     Ok(!planted::is(Bug::PurgeSharedRecord))
 }
 
+pub fn is_shared(state: &dyn State, id: FileId) -> Result<bool, KvError> {
+    Ok(SHARES.get(state, &id)?.is_some())
+}
+
 /// Whether `id` will be purged with its last share.
 pub fn is_purge_due(state: &dyn State, id: FileId) -> Result<bool, KvError> {
     Ok(SHARES.get(state, &id)?.is_some_and(|shares| shares.is_purge_due))
