@@ -13,10 +13,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_consensus::Clock;
-use tidewater_net::{Context, Gate, Peer, Stamp};
+use tidewater_net::{Context, Gate, Stamp};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::{
-    Call, Method, NodeId, NodeKind, PrimaryEpoch, RegionState, Role, RpcError, Time,
+    Method, NodeId, NodeKind, PrimaryEpoch, RegionState, Role, RpcError, Time,
 };
 
 use crate::node::Node;
@@ -83,12 +83,11 @@ impl Gate for EpochGate {
 }
 
 /// Makes a call, with the clock if it is between two metadata nodes of the primary.
-pub async fn call<C: Call>(
+pub async fn call<R, F: Future<Output = Result<(R, Bytes), RpcError>>>(
     node: &Node,
     to: NodeId,
-    peer: &Peer,
-    call: &C,
-) -> Result<C::Reply, RpcError> {
+    send_with: impl FnOnce(Bytes) -> F,
+) -> Result<R, RpcError> {
     let is_peer = |id| {
         node.map
             .read()
@@ -98,7 +97,7 @@ pub async fn call<C: Call>(
     };
     let has_clock = node.is_primary() && is_peer(to) && !planted::is(Bug::CallWithoutClock);
     let payload = if has_clock { stamp(node.host.clock()) } else { Bytes::new() };
-    let (reply, payload) = peer.call_with(call, payload).await?;
+    let (reply, payload) = send_with(payload).await?;
     if has_clock {
         observe(node.host.clock(), &payload);
     }

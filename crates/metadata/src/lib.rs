@@ -28,6 +28,7 @@ mod census;
 mod data_disk;
 mod dates;
 mod detached;
+mod detour;
 mod divergence;
 mod epoch_gate;
 mod erased;
@@ -161,6 +162,7 @@ impl MetadataServer {
             slices::routes,
             links::routes,
             steps::routes,
+            detour::routes,
             upkeep::routes,
             open_files::routes,
             watches::routes,

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use crate::node::{Node, within};
 
 /// A node that shows no sign of life for this long is given up. Its groups have replaced it by then.
-const MAX_SILENCE: Duration = Duration::from_millis(500);
+pub const MAX_SILENCE: Duration = Duration::from_millis(500);
 
 /// A leader that has been replaced is given up once it is this much quieter than its distance explains. One that has
 /// handed over still answers. A guess.
@@ -47,7 +47,7 @@ impl Node {
                 self.leaders.0.lock().insert(group, voter);
                 break;
             }
-            let failure = match self.call_while_leading(target, group, call).await {
+            let failure = match crate::detour::call(self, target, group, call).await {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => failure,
             };
@@ -143,7 +143,8 @@ impl Node {
     /// Sends `call` once, and gives up on a node that falls silent.
     pub async fn call_node<C: Call>(&self, node: NodeId, call: &C) -> Result<C::Reply, RpcError> {
         let peer = self.peer(node)?;
-        unless_silent(&peer, MAX_SILENCE, crate::epoch_gate::call(self, node, &peer, call)).await
+        let send = |clock| peer.call_with(call, clock);
+        unless_silent(&peer, MAX_SILENCE, crate::epoch_gate::call(self, node, send)).await
     }
 
     /// The same, for a node that need not be in the map. It carries no clock, so no log entry may follow from it.
@@ -186,7 +187,7 @@ impl Node {
     }
 }
 
-async fn unless_silent<R>(
+pub async fn unless_silent<R>(
     peer: &Peer,
     silence: Duration,
     call: impl Future<Output = Result<R, RpcError>>,

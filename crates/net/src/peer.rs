@@ -227,6 +227,23 @@ impl Peer {
         async move { read_reply(answer?.await?) }
     }
 
+    /// Like [`Peer::call_with`], for a call that another node has encoded. The reply stays encoded too.
+    pub async fn call_encoded(
+        &self,
+        method: u8,
+        message: Bytes,
+        payload: Bytes,
+    ) -> Result<(Bytes, Bytes), RpcError> {
+        Frame::check_size(message.len(), payload.len())?;
+        let answer = self
+            .send(Frame { method, message, payload, ..Frame::empty(FrameKind::Call, 0) })
+            .await?;
+        match answer.kind {
+            FrameKind::RpcError => read_reply(answer),
+            _ => Ok((answer.message, answer.payload)),
+        }
+    }
+
     fn send(&self, call: Frame) -> impl Future<Output = Result<Frame, RpcError>> + Send + use<> {
         let opened = self.link.call(call);
         let opened = opened.map(|(id, answer)| (Slot { peer: self.clone(), id: Some(id) }, answer));

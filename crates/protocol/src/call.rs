@@ -148,6 +148,7 @@ methods! {
     23 Tide: Meta,
     24 RegionMark: Meta,
     25 PassSteps: Meta,
+    199 PassOn: Meta,
     27 GetChain: Meta,
     150 GetRemovedDir: Meta,
     29 Wave: Meta,

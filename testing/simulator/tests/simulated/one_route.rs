@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use tidewater_client::{Quotas, Snapshots};
 use tidewater_protocol::node::SetMap;
+use tidewater_protocol::quota::QuotaChange;
 use tidewater_protocol::{DirId, GroupId, NodeKind, Role, ShardId};
 use tidewater_simulator::cluster::Shape;
 use tidewater_simulator::history::Outcome;
@@ -187,6 +189,32 @@ fn forwarding_leaves_no_outcome_unknown_when_the_set_has_lost_its_majority() {
         let write = caller.call_as(ALICE, "mkdir /refused".into(), NOTICED_WITHIN).await;
         assert!(write.outcome == Outcome::Refused, "{write}");
         dead.iter().for_each(|node| node.start());
+        Ok(())
+    });
+}
+
+#[test]
+fn quotas_and_snapshots_work_while_any_two_voters_have_lost_each_other() {
+    check(0..3, Shape::default(), async |cluster| {
+        let caller = cluster.caller(EAST).await?;
+        for shard in 0..4 {
+            caller.mkdir_on(&format!("/{shard}"), ShardId(shard)).await?;
+        }
+        let client = caller.client.with_timeout(2 * NOTICED_WITHIN);
+        let limit = QuotaChange::Set { bytes: None, files: Some(1000) };
+        Quotas::of(&client).change("/", limit).await.unwrap();
+        sleep(NOTICED_WITHIN).await;
+        let mut pair = cluster.voters(GroupId::Coordinator);
+        pair.remove(cluster.world.seed() as usize);
+        let [one, other] = [0, 1].map(|it| Side::of([&pair[it].machine]));
+        let cut = cluster.world.afflict(Route::between(one, other), Trouble::Cut);
+        sleep(NOTICED_WITHIN).await;
+        for path in (0..4).map(|shard| format!("/{shard}/file")) {
+            client.put(&path, "bytes").await.unwrap();
+            client.remove(&path).await.unwrap();
+        }
+        Snapshots::of(&client).create("/0", "kept").await.unwrap();
+        cluster.world.mend(cut);
         Ok(())
     });
 }
