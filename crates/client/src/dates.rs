@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tidewater_protocol::calendar::{Calendar, GetCalendar};
 use tidewater_protocol::node::ReadClock;
-use tidewater_protocol::{Date, GroupId, Time};
+use tidewater_protocol::{Date, GroupId, RpcError, Time};
 use tokio::time::Instant;
 
 use crate::clock::Reading;
+use crate::retry::{Purpose, deadline_after};
 use crate::{Client, Error, Result};
 
 /// For how long after wall clocks are put right a client may go on with the wrong date. A guess.
@@ -52,6 +53,21 @@ impl Client {
         if time.since(self.now_at_latest()) > self.timeout() {
             return Err(Error::Config("that time is in the future".into()));
         }
+        self.until_shown(time).await?;
         Ok(self.at(time))
+    }
+
+    /// Some shards of a region can be far beyond its tide mark. A client that had read one of them there could not read
+    /// the present on the others until they had come as far.
+    async fn until_shown(&self, time: Time) -> Result<()> {
+        let mut retry = self.retry(Purpose::Read, deadline_after(self.timeout));
+        while time > self.seen() && self.region() != self.map().primary {
+            let call = tidewater_protocol::node::Instant { seen: self.seen() };
+            if self.call_replica(GroupId::Coordinator, &call).await? >= time {
+                break;
+            }
+            retry.recover(RpcError::Behind, 1).await?;
+        }
+        Ok(())
     }
 }

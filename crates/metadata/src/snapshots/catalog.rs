@@ -29,9 +29,11 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, find).on(node, list).on(node, await_build);
     router.on(node, async |node: Arc<Node>, _, GetSnapshot(id, seen)| {
         let view = View::of(&node, When::Latest { seen }).await?;
-        Ok(node
-            .read(CATALOG, |_, state, _| catalog::by_id(state, id))?
-            .and_then(|it| view.show(it)))
+        let found = node.read(CATALOG, |_, state, _| catalog::by_id(state, id))?;
+        if found.is_none() {
+            view.require_unpruned(&node)?;
+        }
+        Ok(found.and_then(|it| view.show(it)))
     });
 }
 
@@ -56,6 +58,19 @@ impl View {
         Ok(View { time: if let When::At(time) = when { time } else { present }, present })
     }
 
+    /// Says "retry" if a snapshot that this view should show may have been pruned, so it must follow the read.
+    ///
+    /// Nothing records when a pruned snapshot was deleted. But a shard prunes beyond a region's mark only once that is
+    /// further behind than the grace, as when this replica has caught up before the rest of its region.
+    fn require_unpruned(&self, node: &Node) -> Result<(), RpcError> {
+        let map = node.map();
+        let grace = map.retention.max(map.care.region_grace);
+        let may_have_pruned = node.read(CATALOG, |shard, _, now| {
+            Ok(now.since(self.present) > grace || shard.history_begins() > self.present)
+        })?;
+        if may_have_pruned && !node.is_primary() { Err(RpcError::Behind) } else { Ok(()) }
+    }
+
     fn show(&self, Cataloged { snapshot, deleted, .. }: Cataloged) -> Option<Snapshot> {
         (snapshot.published <= self.time && deleted.is_none_or(|it| it > self.present))
             .then_some(snapshot)
@@ -77,6 +92,9 @@ async fn find(
     authorize(&context, &user)?;
     let view = View::of(&node, when).await?;
     let found = node.read(CATALOG, |_, state, _| catalog::by_name(state, &name))?;
+    if found.is_none() && node.read(CATALOG, |_, state, _| catalog::is_pruned(state, &name))? {
+        view.require_unpruned(&node)?;
+    }
     let value = match found.and_then(|it| view.show(it)) {
         Some(snapshot) if snapshot.ancestors.admit(&user) => Ok(snapshot),
         Some(_) => Err(FsError::AccessDenied),
@@ -95,6 +113,9 @@ async fn list(
     loop {
         let page =
             node.read(CATALOG, |_, state, _| catalog::page(state, &after, PAGE_SNAPSHOTS))?;
+        if node.read(CATALOG, |_, state, _| catalog::is_any_pruned(state))? {
+            view.require_unpruned(&node)?;
+        }
         after = page.get(PAGE_SNAPSHOTS - 1).map(|last| last.snapshot.name.clone());
         let shown = page.into_iter().filter_map(|it| view.show(it));
         let snapshots: Vec<_> = shown.filter(|it| it.ancestors.admit(&user)).collect();

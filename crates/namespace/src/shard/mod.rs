@@ -265,6 +265,11 @@ impl Shard {
         dir.via.len() <= MAX_DEPTH && !self.breaks.holds(dir, Time::MAX)
     }
 
+    /// The earliest time that can still be read.
+    pub fn history_begins(&self) -> Time {
+        self.history_begins
+    }
+
     /// When the oldest intent was logged.
     pub fn oldest_intent(&self) -> Option<Time> {
         self.intents.oldest()

@@ -81,3 +81,24 @@ fn a_write_that_every_node_turns_down_is_refused_whenever_its_timeout_ends() {
         Ok(())
     });
 }
+
+#[test]
+fn a_read_of_a_date_in_the_outage_does_not_stop_its_clients_other_reads() {
+    check(0..2, Shape { regions: 2, sets: 2, ..Shape::default() }, async |cluster| {
+        let west = cluster.caller(WEST).await?;
+        west.mkdir_on("/d", ShardId(1)).await?;
+        west.must("put /d/x 1").await?;
+        let saved = west.client.stat("/d/x").await.unwrap().ctime;
+        let voters = cluster.voters(ShardId(1).into());
+        voters.iter().for_each(|node| set_away(node, false, true));
+        sleep(Duration::from_secs(6)).await;
+        let impatient = west.client.with_timeout(Duration::from_secs(5));
+        if let Ok(past) = impatient.at_date(tidewater_protocol::Date(saved.0 + 3_000_000_000)).await
+        {
+            past.list("/").await.unwrap();
+        }
+        west.must("get /d/x").await?;
+        voters.iter().for_each(|node| set_away(node, false, false));
+        Ok(())
+    });
+}

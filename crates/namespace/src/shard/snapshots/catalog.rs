@@ -83,7 +83,7 @@ fn room_for(state: &dyn State, user: &User, name: &Name) -> Result<Result<u64, F
     Ok(match by_name(state, name)? {
         Some(Cataloged { deleted: None, .. }) => Err(FsError::Exists),
         Some(_) => Err(FsError::NameUsed),
-        None if USED.get(state, name)?.is_some() => Err(FsError::NameUsed),
+        None if is_pruned(state, name)? => Err(FsError::NameUsed),
         None if user.is_root() => Ok(u64::MAX),
         None if usage.snapshots < QUOTA.snapshots && room >= LEAST_BYTES => Ok(room),
         None => Err(FsError::QuotaExceeded),
@@ -164,6 +164,16 @@ pub fn by_name(state: &dyn State, name: &Name) -> Result<Option<Cataloged>, KvEr
 /// The same by its id.
 pub fn by_id(state: &dyn State, id: SnapshotId) -> Result<Option<Cataloged>, KvError> {
     NAMES.get(state, &id)?.map_or(Ok(None), |name| by_name(state, &name))
+}
+
+/// Whether a snapshot had that name, and its deletion has been pruned.
+pub fn is_pruned(state: &dyn State, name: &Name) -> Result<bool, KvError> {
+    Ok(USED.get(state, name)?.is_some())
+}
+
+/// Whether that is true of any name.
+pub fn is_any_pruned(state: &dyn State) -> Result<bool, KvError> {
+    Ok(USED.all(state).next().transpose()?.is_some())
 }
 
 /// The first `limit` snapshots whose names come after `after`, deleted ones included.
