@@ -8,7 +8,8 @@ use anyhow::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::Serialize;
-use tidewater_client::{Client, DirId, Id, Listed};
+use tidewater_client::{Client, Error, Id, Listed};
+use tidewater_protocol::Descent;
 
 use crate::options::Options;
 use crate::output::{self, Sizes};
@@ -62,9 +63,8 @@ struct Sum {
 
 /// A directory to list.
 struct Visit {
-    dir: DirId,
+    descent: Descent,
     path: PathBuf,
-    depth: usize,
     /// The index of the sum that its files go to: its own, or that of the nearest above it that is shown.
     sum: usize,
 }
@@ -107,13 +107,14 @@ impl Du {
         let max_depth = if self.summarize { 0 } else { self.max_depth.unwrap_or(usize::MAX) };
         // Each sum comes after its parent's, whose index it has.
         let mut sums = vec![(0, Sum { path: top.into(), ..Sum::default() })];
-        let mut unlisted = vec![Visit { dir, path: top.into(), depth: 0, sum: 0 }];
+        let mut unlisted =
+            vec![Visit { descent: Descent::from_top(dir), path: top.into(), sum: 0 }];
         let mut running = FuturesUnordered::new();
         loop {
             while running.len() < PARALLEL_LISTINGS
                 && let Some(visit) = unlisted.pop()
             {
-                running.push(async move { (snapshot.list(visit.dir).await, visit) });
+                running.push(async move { (snapshot.list(visit.descent.dir()).await, visit) });
             }
             let Some((listing, visit)) = running.next().await else { return Ok(roll_up(sums)) };
             let Some(listing) = refusals.note(&visit.path, listing)? else { continue };
@@ -122,12 +123,14 @@ impl Du {
                     Listed::File(file) => sums[visit.sum].1.add(file.size, 1),
                     Listed::Directory(dir) => {
                         let path = visit.path.join(OsStr::from_bytes(name.as_bytes()));
+                        let entered = visit.descent.enter(dir).map_err(Error::from);
+                        let Some(descent) = refusals.note(&path, entered)? else { continue };
                         let mut sum = visit.sum;
-                        if visit.depth < max_depth {
+                        if visit.descent.depth() < max_depth {
                             sums.push((visit.sum, Sum { path: path.clone(), ..Sum::default() }));
                             sum = sums.len() - 1;
                         }
-                        unlisted.push(Visit { dir, path, depth: visit.depth + 1, sum });
+                        unlisted.push(Visit { descent, path, sum });
                     }
                 }
             }

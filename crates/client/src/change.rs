@@ -1,7 +1,8 @@
 //! Changing the owner, the permissions and the times of a file or directory.
 
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::write::{Change, Op};
-use tidewater_protocol::{Entry, FsError, InodeNumber, Place, Resolved, Time};
+use tidewater_protocol::{Entry, File, FsError, InodeNumber, Place, Resolved, Time};
 
 use crate::path::Path;
 use crate::read::{LastLink, Reached};
@@ -41,13 +42,21 @@ impl Client {
         inode: InodeNumber,
         change: Change,
     ) -> Result<Time> {
-        let op = |at| Op::ChangeFile { at, only: Some(inode), change };
+        let op = |at| Op::ChangeFile { at, only: Some(inode), change, unless_symlink: None };
         self.write_file_at(&Path::new(path)?, FsError::IsDirectory, op).await
     }
 
     async fn change_with(&self, path: &Path, last_link: LastLink, change: Change) -> Result<Time> {
         let of_dir = |dir| Op::ChangeDir { dir, change };
-        let of_file = |at, only| Op::ChangeFile { at, only, change };
+        // Tied to the file that was seen, the change of one that is often replaced could be overtaken at every try.
+        let of_file = |at, seen: &File| {
+            let (only, unless_symlink) = match (last_link, Since::new(self.map().level, ())) {
+                (LastLink::Keep, _) => (None, None),
+                (_, Ok(unless_symlink)) => (None, Some(unless_symlink)),
+                (_, Err(_)) => (Some(seen.inode().number()), None),
+            };
+            Op::ChangeFile { at, only, change, unless_symlink }
+        };
         self.change_either(path, last_link, of_dir, of_file).await
     }
 
@@ -57,7 +66,7 @@ impl Client {
         path: &Path,
         last_link: LastLink,
         of_dir: impl Fn(Resolved) -> Op + Sync,
-        of_file: impl Fn(Place, Option<InodeNumber>) -> Op + Sync,
+        of_file: impl Fn(Place, &File) -> Op + Sync,
     ) -> Result<Time> {
         let mut walk = self.walk_to_write(path)?;
         loop {
@@ -74,7 +83,7 @@ impl Walk<'_> {
         &mut self,
         last_link: LastLink,
         of_dir: impl Fn(Resolved) -> Op,
-        of_file: impl Fn(Place, Option<InodeNumber>) -> Op,
+        of_file: impl Fn(Place, &File) -> Op,
     ) -> Result<Time> {
         let (at, found) = match self.reach_into(last_link).await? {
             Reached::Directory(dir) => return Ok(self.mutate(of_dir(dir)).await?.time),
@@ -83,7 +92,7 @@ impl Walk<'_> {
         let Entry::File(file) = found.value.entry else {
             unreachable!("the walk steps into a directory")
         };
-        match self.mutate(of_file(at, Some(file.inode().number()))).await {
+        match self.mutate(of_file(at, &file)).await {
             // Whatever has the name now may be a link or a directory, so look at it first.
             Err(Error::FsError(FsError::NotFound | FsError::IsDirectory, time)) => {
                 Err(Error::FsError(FsError::StalePath, time))

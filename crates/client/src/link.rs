@@ -32,8 +32,8 @@ impl Client {
         only: Option<InodeNumber>,
         to: impl AsPath,
     ) -> Result<Time> {
-        let (from, deadline) = (Path::new(from)?, deadline_after(self.timeout));
-        let mut source = find_source(self, &from, only).await?;
+        let (named, from, deadline) = (&from, Path::new(&from)?, deadline_after(self.timeout));
+        let (mut source, mut pause) = (find_source(self, &from, only).await?, None);
         loop {
             let (file, mut writer) = (source.file()?, self.create(&to).await?);
             writer.set_link_of(from.clone(), file.version());
@@ -51,6 +51,10 @@ impl Client {
                 linked.is_no(FsError::Fenced) || linked == Err(Error::Refused(RpcError::Purged));
             if !linked.is_no(FsError::Outdated) && !is_purged {
                 return linked;
+            }
+            // A file that changes more often than once a round trip would overtake every try.
+            if pause.is_none() && !is_purged {
+                pause = self.pause(named).await.ok();
             }
             let tried = std::mem::replace(&mut source, find_source(self, &from, only).await?);
             if tried.found.value == source.found.value {

@@ -3,7 +3,7 @@
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_protocol::read::{List, Listed};
-use tidewater_protocol::{DirId, Name, Time, Timed};
+use tidewater_protocol::{Descent, DirId, Name, Time, Timed};
 
 use crate::path::{Ending, Path};
 use crate::retry::Purpose;
@@ -80,28 +80,29 @@ impl Client {
         let snapshot = self.snapshot().await?;
         let top = snapshot.list(path).await?;
         let time = top.time;
-        let list = |prefix: Vec<u8>, dir: DirId| {
+        let list = |prefix: Vec<u8>, descent: Descent| {
             let snapshot = &snapshot;
-            async move { (prefix, snapshot.list(dir).await) }
+            async move { (prefix, snapshot.list(descent.dir()).await, descent) }
         };
         let (mut tree, mut unlisted, mut running) =
             (Vec::new(), Vec::new(), FuturesUnordered::new());
-        let mut next = Some((Vec::new(), Ok(top)));
-        while let Some((prefix, listing)) = next {
-            let level = 1 + prefix.iter().filter(|&&byte| byte == b'/').count();
+        let descent = Descent::from_top(top.dir);
+        let mut next = Some((Vec::new(), Ok(top), descent));
+        while let Some((prefix, listing, descent)) = next {
+            let level = 1 + descent.depth();
             for (name, listed) in listing?.entries {
                 let path = [&prefix, name.as_bytes()].concat();
                 if let Listed::Directory(dir) = listed
                     && level < levels
                 {
-                    unlisted.push(([&path, &b"/"[..]].concat(), dir));
+                    unlisted.push(([&path, &b"/"[..]].concat(), descent.enter(dir)?));
                 }
                 tree.push(TreeEntry { path, listed });
             }
             while running.len() < PARALLEL_LISTINGS
-                && let Some((prefix, dir)) = unlisted.pop()
+                && let Some((prefix, descent)) = unlisted.pop()
             {
-                running.push(list(prefix, dir));
+                running.push(list(prefix, descent));
             }
             next = running.next().await;
         }

@@ -53,7 +53,9 @@ impl Walk<'_> {
             }
             // The directory that the path starts at may be among those relied on.
             let depth = self.path.components(0..reached).count();
-            let dirs = dir.via.split_off(dir.via.len() - depth);
+            // No path vouches for a directory that only its name has outlived, or that is in a snapshot.
+            let above = dir.via.len().checked_sub(depth).ok_or(FsError::Invalid)?;
+            let dirs = dir.via.split_off(above);
             return Ok(Trace { dirs, end: value, time, since: dir.at });
         }
     }

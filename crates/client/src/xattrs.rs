@@ -36,7 +36,9 @@ impl Client {
             Some(_) => {
                 self.write_file_at(&path, FsError::IsDirectory, |at| of_file(at, only)).await
             }
-            None => self.change_either(&path, LastLink::Keep, of_dir, of_file).await,
+            None => {
+                self.change_either(&path, LastLink::Keep, of_dir, |at, _| of_file(at, None)).await
+            }
         }
     }
 }

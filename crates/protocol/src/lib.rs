@@ -25,6 +25,7 @@ pub mod calendar;
 mod call;
 pub mod codec;
 mod date;
+mod descent;
 mod entries;
 mod entry;
 mod epoch;
@@ -70,6 +71,7 @@ mod xattrs;
 pub use access::{Access, User};
 pub use call::{Call, FORWARD, Method};
 pub use date::{Date, DateOffset};
+pub use descent::Descent;
 pub use entries::Entries;
 pub use entry::{
     Contents, Directory, Entry, File, Kind, Layout, MAX_EARLIER_BRANCHES, MAX_INLINE_BYTES,

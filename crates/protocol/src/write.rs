@@ -164,7 +164,14 @@ pub enum Op {
     /// and ends in [`FsError::NeedsCoordinator`] if it finds a directory.
     Move { from: Place, to: Place, replace: bool, maybe_directory: bool },
     /// Changes the attributes of anything but a directory. With `only`, of no other file than that.
-    ChangeFile { at: Place, only: Option<InodeNumber>, change: Change },
+    /// With `unless_symlink`, a symbolic link is [`FsError::NotFound`].
+    ChangeFile {
+        at: Place,
+        only: Option<InodeNumber>,
+        change: Change,
+        #[serde(default, with = "crate::codec::Added::<5003>")]
+        unless_symlink: Option<crate::codec::Since<1, ()>>,
+    },
     /// Changes a directory's attributes.
     ChangeDir { dir: Resolved, change: Change },
     /// Brings back a removed or replaced file. What is at `to` is replaced only if `replace` is set.

@@ -22,8 +22,8 @@ use tidewater_protocol::snapshot::{
     Ancestors, CATALOG, MAX_ENTRIES, SNAPSHOTS_NAME, Snapshot, Totals,
 };
 use tidewater_protocol::{
-    Access, Call, DirId, Entry, FileId, FsError, GroupId, Inode, Kind, Name, Resolved, ShardId,
-    SnapshotId, Time, call, codec,
+    Access, Call, Descent, DirId, Entry, FileId, FsError, GroupId, Inode, Kind, Name, Resolved,
+    ShardId, SnapshotId, Time, call, codec,
 };
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -190,7 +190,7 @@ struct Copier<'a> {
     steps: mpsc::Sender<(ShardId, PartStep)>,
     manifest: ManifestWriter,
     /// The live directories that have been given numbers, and are not yet being read.
-    unread: VecDeque<(DirId, Arc<Ancestors>)>,
+    unread: VecDeque<(Descent, Arc<Ancestors>)>,
     /// The files that have yet to be held, by their home and the quotas that they are under.
     unheld: BTreeMap<(ShardId, Vec<DirId>), Vec<FileId>>,
     totals: Totals,
@@ -212,15 +212,16 @@ impl<'a> Copier<'a> {
 
     async fn copy(mut self, top: DirId, ancestors: &Ancestors) -> Result<Totals, FsError> {
         let (attempt, mut reading) = (self.attempt, FuturesOrdered::new());
-        self.enqueue(top, Arc::new(ancestors.clone()));
+        self.enqueue(Descent::from_top(top), Arc::new(ancestors.clone()));
         for number in 0.. {
             while reading.len() < PARALLEL_READS
                 && let Some((dir, ancestors)) = self.unread.pop_front()
             {
-                reading
-                    .push_back(async move { (dir, ancestors, attempt.read_page(dir, None).await) });
+                reading.push_back(async move {
+                    (attempt.read_page(dir.dir(), None).await, dir, ancestors)
+                });
             }
-            let Some((dir, ancestors, first)) = reading.next().await else { break };
+            let Some((first, dir, ancestors)) = reading.next().await else { break };
             self.copy_dir(dir, attempt.id.dir(number), &ancestors, first?).await?;
         }
         self.manifest.finish();
@@ -232,7 +233,7 @@ impl<'a> Copier<'a> {
     }
 
     /// Returns the id that `dir` has in the snapshot.
-    fn enqueue(&mut self, dir: DirId, ancestors: Arc<Ancestors>) -> DirId {
+    fn enqueue(&mut self, dir: Descent, ancestors: Arc<Ancestors>) -> DirId {
         self.unread.push_back((dir, ancestors));
         self.totals.directories += 1;
         self.attempt.id.dir(self.totals.directories - 1)
@@ -240,7 +241,7 @@ impl<'a> Copier<'a> {
 
     async fn copy_dir(
         &mut self,
-        live: DirId,
+        live: Descent,
         copy: DirId,
         ancestors: &Ancestors,
         mut page: CopiedPage,
@@ -256,26 +257,27 @@ impl<'a> Copier<'a> {
         loop {
             let last = page.entries.last().filter(|_| page.more).map(|(name, _)| name.clone());
             for (name, found) in page.entries {
-                let found = self.copy_entry(copy, &name, found, &below, &page.quotas).await?;
+                let found =
+                    self.copy_entry((&live, copy), &name, found, &below, &page.quotas).await?;
                 self.manifest.add_entry(name, found);
             }
             self.send_pages().await;
             self.note_progress().await?;
             let Some(last) = last else { return Ok(()) };
-            page = self.attempt.read_page(live, Some(last)).await?;
+            page = self.attempt.read_page(live.dir(), Some(last)).await?;
         }
     }
 
     async fn copy_entry(
         &mut self,
-        dir: DirId,
+        (live, dir): (&Descent, DirId),
         name: &Name,
         mut found: Found,
         below: &Arc<Ancestors>,
         quotas: &[DirId],
     ) -> Result<Found, FsError> {
         match &mut found.entry {
-            Entry::Directory(child) => *child = self.enqueue(*child, below.clone()),
+            Entry::Directory(child) => *child = self.enqueue(live.enter(*child)?, below.clone()),
             Entry::File(file) => {
                 self.attempt.require_owned(file.access)?;
                 // With the live file's inode, `cp` and `diff` would take the two for one file.

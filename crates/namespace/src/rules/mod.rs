@@ -112,7 +112,12 @@ impl OpContext<'_> {
             Op::MakeDir { at, mode } => self.make_dir(at, *mode),
             Op::RemoveDir { at, emptied_after } => self.remove_dir(at, *emptied_after),
             Op::Move { from, to, replace, .. } => self.move_entry(from, to, *replace),
-            Op::ChangeFile { at, only, change } => self.change_file(at, *only, change),
+            Op::ChangeFile { at, unless_symlink: Some(_), .. }
+                if self.file(at, None)?.contents.kind() == Kind::Symlink =>
+            {
+                Err(FsError::NotFound)
+            }
+            Op::ChangeFile { at, only, change, .. } => self.change_file(at, *only, change),
             Op::ChangeDir { dir, change } => self.change_dir(dir.id, change),
             Op::Restore { from, to, replace, .. } => self.restore(from, to, *replace),
             Op::ChangeFileXattr { at, only, change } => self.change_file_xattr(at, *only, change),

@@ -5,6 +5,7 @@
 //! applies the rules in between: this shard, or the coordinator.
 
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::format::Level;
 use tidewater_protocol::lease::Leased;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Steps, Sweep, Vote};
@@ -36,7 +37,14 @@ impl Shard {
         if now > request.not_after {
             return self.decline(state, now, &request.id, FsError::TooLate);
         }
-        if self.meets_intent(request) || (!is_after_decisions && self.is_among_intents(request)) {
+        // Replicas of 0.2.0 set a quota whatever is locked, so at the first level only the leader can hold that back.
+        let meets_intent = match request.op {
+            Op::SetQuota { .. } if crate::level::of(state)? > Level::FIRST => {
+                self.must_wait(request)
+            }
+            _ => self.meets_intent(request),
+        };
+        if meets_intent || (!is_after_decisions && self.is_among_intents(request)) {
             return Ok(Output::MetIntent);
         }
         let value = match self.judge(state, now, offset.date_of(now), request)? {

@@ -24,7 +24,12 @@ fn link(world: &World, from: Place, to: Place) -> Op {
 }
 
 fn chmod(at: Place) -> Op {
-    Op::ChangeFile { at, only: None, change: Change { mode: Some(0o600), ..Change::default() } }
+    Op::ChangeFile {
+        at,
+        only: None,
+        unless_symlink: None,
+        change: Change { mode: Some(0o600), ..Change::default() },
+    }
 }
 
 fn begin(world: &mut World, op: Op) {

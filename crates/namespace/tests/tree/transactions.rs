@@ -531,3 +531,18 @@ fn a_quota_that_the_coordinator_sets_locks_its_directory_until_it_is_settled() {
     assert_eq!(usage::account(&world.shards[1].state, B).unwrap().quotas, [B]);
     assert!(!world.shard(1).must_wait(&next));
 }
+
+#[test]
+fn no_quota_is_set_on_a_directory_whose_removal_has_been_voted_on() {
+    let mut world = World::new();
+    let level = tidewater_protocol::format::Level::NEWEST;
+    tidewater_namespace::level::raise(&mut world.shards[1].state, level);
+    let removal = world.request(Op::RemoveDir { at: at(DirId::ROOT, "b"), emptied_after: None });
+    world.begin(&removal);
+    world.advance();
+    let change = QuotaChange::Set { bytes: None, files: Some(7) };
+    let set = world.request(Op::SetQuota { dir: Resolved::handle(B), change });
+    assert_eq!(world.on_shard(1, Command::Mutate(Box::new(set.clone()))), Output::MetIntent);
+    world.finish();
+    assert_eq!(world.send(&set).unwrap().value, Err(FsError::NotFound));
+}

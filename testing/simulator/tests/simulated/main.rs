@@ -4,9 +4,11 @@
 //! `TIDEWATER_DETAIL=logs` or `=frames` makes the trace of a failed scenario tell more.
 
 mod ancestry;
+mod busy_files;
 mod clocks;
 mod cold_reads;
 mod contents;
+mod coordinated;
 mod cut_off_regions;
 mod datagrams;
 mod disks;
@@ -36,6 +38,7 @@ mod reboots;
 mod regions;
 mod regressions;
 mod repeats;
+mod restored_loops;
 mod rounds;
 mod seeds;
 mod slow_ways;

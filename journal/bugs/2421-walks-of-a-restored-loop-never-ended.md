@@ -1,0 +1,17 @@
+# 2421: a snapshot of a loop that a restore had left never ended
+
+**Found by** the review of f470ff93.
+
+**Showed.** After one replica set was restored, two directories each listed the other. `snapshot create`, `du`, `get -r` and `cp -r` went round for ever, and the build stopped all pruning.
+
+**Cause.** None of those walks looked at the directories above.
+
+**Fix.** The snapshot's builder, `Client::list_levels` and `du` carry a `Descent`, and give `ELOOP` for a directory that is inside itself. `du` goes on with the rest. `check` names the loop.
+
+**Options that lost.** A set of all directories seen: it would also refuse a directory with two names, which can be copied. An error of its own: a build's failure is stored, so that would wait for `finalize`. The text of `ELOOP` speaks of symbolic links.
+
+**Left.** `chmod -R` and S3's listings end only at their limits on a path's length. The export of `admin rejoin` has no such check.
+
+**Cost.** Each waiting directory holds the ids of those above it.
+
+**Tests.** `restored_loops::walks_end_with_an_error`; `snapshot-of-a-restored-loop-never-ends.py`.
