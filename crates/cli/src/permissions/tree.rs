@@ -1,79 +1,114 @@
 //! Editing whole subtrees, a level at a time.
 //!
-//! Each write names its file by the whole path and follows no link below the top. So whoever can write in the tree
-//! cannot lead root's `chown -R` out of it.
+//! A tree is listed at one instant, so no rename hides a part of it. Directories are named by their ids and no link below
+//! the top is followed, so whoever can write in the tree cannot lead root's `chown -R` out of it. A file can be reached
+//! only by its name. If it has lost that meanwhile, another pass looks for its inode.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use tidewater_client::{Client, Error, FsError, Kind, Listed, run_steps};
+use tidewater_client::{Client, DirId, Error, FsError, Id, Kind, Listed, Listing, Name, run_steps};
+use tidewater_protocol::InodeNumber;
 use tokio::sync::Semaphore;
 
-use super::Edit;
+use super::{Edit, Mode};
 use crate::paths::Refusals;
 
 /// Guesses. With as many writes under way, a region 100 ms from the primary can make 10,000 a second.
 const PARALLEL_DIRECTORIES: usize = 256;
 const PARALLEL_WRITES: usize = 1024;
 
+/// A file that gets away in each of so many passes is reported. A guess.
+const MAX_PASSES: usize = 8;
+
 struct Editor<'a> {
     client: &'a Client,
     edit: &'a Edit,
     writes: Semaphore,
     refusals: RefCell<Refusals>,
+    /// After the first pass, the only files that are left to edit.
+    sought: Option<Files>,
+    /// The files that have lost their names during this pass.
+    missed: RefCell<Files>,
+}
+
+type Files = BTreeMap<InodeNumber, PathBuf>;
+
+/// A directory whose entries are to be edited.
+struct Unlisted {
+    id: DirId,
+    /// Only for messages.
+    path: PathBuf,
+    /// The view that lists it.
+    instant: Client,
 }
 
 /// Edits each of `tops` and all that is below it. A directory comes before its entries.
 pub(super) async fn edit(client: &Client, edit: &Edit, tops: &[PathBuf]) -> Result<()> {
-    let writes = Semaphore::new(PARALLEL_WRITES);
-    let editor = Editor { client, edit, writes, refusals: RefCell::default() };
+    let (writes, (refusals, missed)) = (Semaphore::new(PARALLEL_WRITES), Default::default());
+    let mut editor = Editor { client, edit, writes, refusals, sought: None, missed };
     client.catch_up().await?;
     for top in tops {
-        let is_directory = editor.edit_top(top).await?;
-        let (mut level, mut depth) = (Vec::from_iter(is_directory.then(|| top.clone())), 0);
-        while !level.is_empty() {
-            let steps = level.iter().map(|dir| editor.edit_entries(dir, depth)).collect();
-            (level, depth) = (run_steps(steps, PARALLEL_DIRECTORIES).await?.concat(), depth + 1);
+        if let Some(dir) = editor.edit_top(top).await? {
+            editor.edit_below(dir, top).await?;
         }
     }
     editor.refusals.into_inner().end()
 }
 
 impl Editor<'_> {
-    /// Returns whether it is a directory.
-    async fn edit_top(&self, top: &Path) -> Result<bool> {
+    /// Returns its id if it is a directory.
+    async fn edit_top(&self, top: &Path) -> Result<Option<DirId>> {
         let Editor { client, edit, .. } = self;
         let follows = !edit.applies_to_links();
         let stat = if follows { client.stat(top).await } else { client.lstat(top).await };
         let Some(stat) = self.note(top, stat.map_err(Error::before_write))? else {
-            return Ok(false);
+            return Ok(None);
         };
         let change = edit.change_of(stat.kind, stat.access.mode);
-        let changed = match follows {
-            true => client.change(top, change).await,
-            false => client.lchange(top, change).await,
+        let (changed, dir) = match stat.id {
+            Id::Directory(dir) => (client.change(dir, change).await, Some(dir)),
+            Id::File(_) if follows => (client.change(top, change).await, None),
+            Id::File(_) => (client.lchange(top, change).await, None),
         };
-        self.note(top, changed)?;
-        Ok(stat.kind == Kind::Directory)
+        self.note(top, changed).map(|_| dir)
     }
 
-    /// Returns the subdirectories of `dir`, which is `depth` names below its top.
-    async fn edit_entries(&self, dir: &Path, depth: usize) -> Result<Vec<PathBuf>> {
-        let lister = self.client.without_links_in_last(depth);
-        let writer = &self.client.without_links_in_last(depth + 1);
+    async fn edit_below(&mut self, id: DirId, top: &Path) -> Result<()> {
+        self.sought = None;
+        for _ in 0..MAX_PASSES {
+            let instant = self.client.snapshot().await.map_err(Error::before_write)?;
+            let mut level = vec![Unlisted { id, path: top.into(), instant }];
+            while !level.is_empty() {
+                let steps = level.into_iter().map(|dir| self.edit_entries(dir)).collect();
+                level =
+                    run_steps(steps, PARALLEL_DIRECTORIES).await?.into_iter().flatten().collect();
+            }
+            if self.sought.insert(self.missed.take()).is_empty() {
+                return Ok(());
+            }
+        }
+        for path in self.sought.iter().flat_map(Files::values) {
+            self.note::<()>(path, Err(FsError::Outdated.into()))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the subdirectories of `dir`.
+    async fn edit_entries(&self, mut dir: Unlisted) -> Result<Vec<Unlisted>> {
         let (mut subdirectories, mut after) = (Vec::new(), None);
         loop {
-            let page = unless_gone(lister.list_page(dir, after).await.map_err(Error::before_write));
-            let Some(page) = self.note(dir, page)?.flatten() else { return Ok(subdirectories) };
+            let page = unless_gone(self.list(&mut dir, after).await.map_err(Error::before_write));
+            let Some(page) = self.note(&dir.path, page)?.flatten() else {
+                return Ok(subdirectories);
+            };
             let steps = page.entries.iter().map(async |(name, listed)| {
-                let path = dir.join(OsStr::from_bytes(name.as_bytes()));
                 let _turn = self.writes.acquire().await;
-                let edited = unless_gone(Box::pin(self.edit_entry(writer, &path, listed)).await);
-                self.note(&path, edited)?;
-                anyhow::Ok(matches!(listed, Listed::Directory(_)).then_some(path))
+                Box::pin(self.edit_entry(&dir, name, listed)).await
             });
             let edited = run_steps(steps.collect(), PARALLEL_WRITES).await?;
             subdirectories.extend(edited.into_iter().flatten());
@@ -84,19 +119,59 @@ impl Editor<'_> {
         }
     }
 
-    async fn edit_entry(&self, writer: &Client, path: &Path, listed: &Listed) -> Result<(), Error> {
-        match listed {
-            Listed::File(it) if it.kind == Kind::Symlink && !self.edit.applies_to_links() => {}
-            Listed::File(file) => {
-                let change = self.edit.change_of(file.kind, file.access.mode);
-                writer.change_file(path, file.inode(), change).await?;
+    async fn list(&self, dir: &mut Unlisted, after: Option<Name>) -> Result<Listing, Error> {
+        match dir.instant.list_page(dir.id, after.clone()).await {
+            // This command may have opened it, which does not open its past.
+            Err(error) if error.is(FsError::AccessDenied) => {
+                dir.instant = self.client.snapshot().await?;
+                dir.instant.list_page(dir.id, after).await
             }
-            Listed::Directory(_) => {
-                let stat = writer.stat(path).await.map_err(Error::before_write)?;
-                writer.change(path, self.edit.change_of(stat.kind, stat.access.mode)).await?;
-            }
+            page => page,
         }
-        Ok(())
+    }
+
+    /// Returns the entry if it is a directory.
+    async fn edit_entry(
+        &self,
+        dir: &Unlisted,
+        name: &Name,
+        listed: &Listed,
+    ) -> Result<Option<Unlisted>> {
+        let path = dir.path.join(OsStr::from_bytes(name.as_bytes()));
+        match *listed {
+            Listed::Directory(id) => {
+                if self.sought.is_none() {
+                    self.note(&path, unless_gone(self.edit_dir(id).await))?;
+                }
+                return Ok(Some(Unlisted { id, path, instant: dir.instant.clone() }));
+            }
+            Listed::File(it) if it.kind == Kind::Symlink && !self.edit.applies_to_links() => {}
+            Listed::File(it)
+                if self.sought.as_ref().is_some_and(|all| !all.contains_key(&it.inode())) => {}
+            Listed::File(it) => match self.edit_file((dir.id, name), it.inode()).await {
+                Err(error) if error.is(FsError::NotFound) => {
+                    self.missed.borrow_mut().insert(it.inode(), path);
+                }
+                edited => _ = self.note(&path, edited)?,
+            },
+        }
+        Ok(None)
+    }
+
+    async fn edit_dir(&self, dir: DirId) -> Result<(), Error> {
+        let stat = self.client.stat(dir).await.map_err(Error::before_write)?;
+        self.client.change(dir, self.edit.change_of(stat.kind, stat.access.mode)).await.map(drop)
+    }
+
+    async fn edit_file(&self, at: (DirId, &Name), inode: InodeNumber) -> Result<(), Error> {
+        // The listing may be old by now, and its mode would undo another's `chmod`.
+        let mode = match self.edit {
+            Edit::Mode(Mode::Symbolic(_), _) => {
+                self.client.lstat(at).await.map_err(Error::before_write)?.access.mode
+            }
+            _ => 0,
+        };
+        self.client.change_file(at, inode, self.edit.change_of(Kind::File, mode)).await.map(drop)
     }
 
     fn note<T>(&self, path: &Path, result: Result<T, Error>) -> Result<Option<T>> {
@@ -104,7 +179,7 @@ impl Editor<'_> {
     }
 }
 
-/// What somebody else has removed or replaced meanwhile needs no change.
+/// A directory that is not found by its id has been removed, and needs no change.
 fn unless_gone<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
     match result {
         Err(error) if error.is(FsError::NotFound) => Ok(None),
