@@ -1,5 +1,7 @@
 //! Listing a name's versions, and bringing one back.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -7,12 +9,10 @@ use jiff::Timestamp;
 use serde::Serialize;
 use tidewater_client::{Client, Date, Error, FsError, Reader, RestoredDir};
 
+use crate::exit::{Exit, complain};
 use crate::options::Options;
 use crate::times::When;
 use crate::{output, paths};
-
-/// How many of the removals that a restore leaves out are named.
-const MAX_LEFT_OUT: usize = 20;
 
 /// List the versions of a file that are still kept, newest first
 ///
@@ -71,13 +71,15 @@ pub async fn open(client: &Client, path: &Path, unfinished: bool) -> Result<Read
 
 /// Bring back the last removed or replaced version of a file or a directory
 ///
-/// A directory gets what it held when its removal began. That time is printed, with the last removals before it,
-/// which are left out. After `tidewater rm -r` it is exact, even if that took several runs. Other removals count as
+/// A directory gets what it held when its removal began. That time is printed, with the removals before it, which
+/// are left out. After `tidewater rm -r` it is exact, even if that took several runs. Other removals count as
 /// one until a pause of 30 s.
 ///
-/// If part of a directory is past its retention, it gets the rest and the exit code is 1. If the restore is
-/// interrupted, run it again. Unless you are root, the files of other users in it come back as your copies, if you
-/// may read them. What you may not read, and devices, are left out, and the exit code is 1.
+/// If a part of a directory cannot come back, it gets the rest, each such part is named, and the exit code is 1. If the
+/// restore is interrupted, run it again. Unless you are root, the files of other users in it come back as your copies,
+/// if you may read them, and devices do not.
+///
+/// A restore undoes no chown, and gives back no permission that was taken away.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tidewater restore /shared/result-7\n  \
                         tidewater restore --at '3h ago' /shared/result-7\n  \
@@ -99,15 +101,21 @@ impl Restore {
         let command = async |client: &Client| {
             // "10m ago" is one date for all paths, however long they take.
             let date = self.at.map(|when| when.date(client.date()));
-            paths::for_each(&self.paths, async |path| match date {
-                _ if self.unfinished => Ok(restore_unfinished(client, path).await?),
-                Some(date) => Ok(restore_as_of(client, path, date).await?),
-                None => match client.restore_and_report(path).await? {
-                    (_, Some(dir)) => report(client, path, dir).await,
-                    (_, None) => Ok(()),
-                },
-            })
-            .await
+            let mut differs = false;
+            let restore = async |path: &Path| {
+                let dir = match date {
+                    _ if self.unfinished => {
+                        restore_unfinished(client, path).await.map(|()| None)?
+                    }
+                    Some(date) => restore_as_of(client, path, date).await?,
+                    None => client.restore_and_report(path).await?.1,
+                };
+                let Some(dir) = dir else { return Ok(()) };
+                differs |= name_differences(path, &dir);
+                if date.is_none() { report_removal(client, path, &dir).await } else { Ok(()) }
+            };
+            paths::for_each(&self.paths, restore).await?;
+            if differs { Err(Exit::no("").into()) } else { Ok(()) }
         };
         options.write(command).await
     }
@@ -120,31 +128,44 @@ async fn restore_unfinished(client: &Client, path: &Path) -> Result<(), Error> {
     history.restore_unfinished().await.map(drop)
 }
 
-async fn restore_as_of(client: &Client, path: &Path, date: Date) -> Result<(), Error> {
+async fn restore_as_of(
+    client: &Client,
+    path: &Path,
+    date: Date,
+) -> Result<Option<RestoredDir>, Error> {
     match client.restore_as_of(path, date).await {
         Err(error) if error.is(FsError::IsDirectory) => {
-            client.restore_dir_as_of(path, date).await.map(drop)
+            client.restore_dir_as_of_and_report(path, date).await.map(Some)
         }
-        restored => restored.map(drop),
+        restored => restored.map(|_| None),
     }
 }
 
-async fn report(client: &Client, path: &Path, dir: RestoredDir) -> Result<()> {
+/// Says when the directory's removal began, and what had been removed before.
+async fn report_removal(client: &Client, path: &Path, dir: &RestoredDir) -> Result<()> {
     // The directory is back, so the command must not fail for want of the calendar.
     let calendar = client.calendar().await.ok();
     let date =
         |time| timestamp(calendar.as_ref().map_or(client.date_of(time), |it| it.date_of(time)));
-    let mut lines = vec![format!("{} is back as of {}", path.display(), date(dir.as_of)?)];
+    let how = if dir.differences.is_empty() { "back" } else { "back in part" };
+    let mut lines = vec![format!("{} is {how} as of {}", path.display(), date(dir.as_of)?)];
     if !dir.left_out.is_empty() {
-        lines
-            .push("Left out, as removed earlier. `restore --at TIME PATH` brings one back:".into());
+        lines.push("Left out, as removed earlier. `restore --at TIME` brings back one, or the directory as it was then:".into());
     }
-    for (until, below) in dir.left_out.iter().take(MAX_LEFT_OUT) {
-        let below = path.join(String::from_utf8_lossy(below).as_ref());
-        lines.push(format!("  {:.9}  {}", date(until.previous())?, below.display()));
-    }
-    if let more @ 1.. = dir.left_out.len().saturating_sub(MAX_LEFT_OUT) {
-        lines.push(format!("  and {more} more"));
+    for (began, below) in &dir.left_out {
+        lines.push(format!("  {:.9}  {}", date(began.previous())?, join(path, below).display()));
     }
     output::lines(lines)
+}
+
+/// Names all that differs, and says whether anything does.
+fn name_differences(path: &Path, dir: &RestoredDir) -> bool {
+    for (below, difference) in &dir.differences {
+        complain(&anyhow::Error::new(*difference).context(join(path, below).display().to_string()));
+    }
+    !dir.differences.is_empty()
+}
+
+fn join(path: &Path, below: &[u8]) -> PathBuf {
+    path.join(OsStr::from_bytes(below)).components().collect()
 }

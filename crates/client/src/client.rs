@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tidewater_buffers::prefetch;
 use tidewater_net::{Env, Peers};
+use tidewater_protocol::heirs::Original;
 use tidewater_protocol::node::{CatchUp, Instant};
 use tidewater_protocol::read::When;
 use tidewater_protocol::write::Bulk;
@@ -52,6 +53,8 @@ pub struct Client {
     pub(crate) plain_names: usize,
     /// What its removals are marked with.
     pub(crate) bulk: Option<Bulk>,
+    /// What its one write restores a copy of.
+    pub(crate) original: Option<Arc<Original>>,
     /// Whether its paths can go through `/.snapshots`.
     pub(crate) shows_snapshots: bool,
 }

@@ -115,6 +115,7 @@ impl Client {
             recorder: None,
             plain_names: 0,
             bulk: None,
+            original: None,
             shows_snapshots: true,
             past: None,
             tally: None,

@@ -39,8 +39,8 @@ impl Client {
             let Timed { time, value } = walk.ask(&call.scope, &call).await?;
             let (value, place) = match value {
                 Whereabouts::Here(found) => (found, Some((call.scope.dir.id, call.name))),
-                Whereabouts::Ended(found, _) => (found, None),
-                Whereabouts::Moved(dir, name, time) => {
+                Whereabouts::Ended(found, ..) => (found, None),
+                Whereabouts::Moved(dir, name, time, _) => {
                     let (scope, since) = (walk.scope(Resolved::handle(dir)), time.next());
                     call = Locate { scope, name, since, ..call };
                     continue;

@@ -84,6 +84,7 @@ impl Walk<'_> {
         let mut request = self.client.request(op, self.deadline).await?;
         request.detours.clone_from(&self.detours);
         request.bulk = self.client.bulk;
+        request.restoring = self.client.restoring();
         self.has_written = true;
         let mut occupant = None;
         loop {

@@ -214,8 +214,10 @@ impl Node {
     ) -> Result<Answer<Whereabouts>, RpcError> {
         let answer = self.query(&context, &query).await?;
         let (user, until, moved_to) = match (checked_user(&context), &answer.value) {
-            (Some(user), &Ok(Whereabouts::Ended(_, until))) => (user, until, None),
-            (Some(user), &Ok(Whereabouts::Moved(to, _, until))) => (user, until, Some((to, until))),
+            (Some(user), &Ok(Whereabouts::Ended(_, until, _))) => (user, until, None),
+            (Some(user), &Ok(Whereabouts::Moved(to, _, until, _))) => {
+                (user, until, Some((to, until)))
+            }
             _ => return self.if_reachable(&context, &query.scope, answer).await,
         };
         for (dir, time) in [(query.scope.dir.id, until.previous())].into_iter().chain(moved_to) {
@@ -291,18 +293,19 @@ impl Node {
                 None => dir.id = dir.id.nonexistent_twin(),
             }
         }
-        if let Op::Restore { from, last_as_of, .. } = &mut request.op
-            && (!self.could_search(user, from.dir, from.until.previous()).await?
-                || Box::pin(self.would_reopen(user, from)).await?)
-        {
-            // With `last_as_of` the answer would be to look again, and the client would find the same version.
-            (from.dir, *last_as_of) = (from.dir.nonexistent_twin(), None);
+        if matches!(request.op, Op::Restore { .. }) || request.restoring.is_some() {
+            Box::pin(self.confine_restore(user, request)).await?;
         }
         Ok(charges)
     }
 
     /// Whether `user` could look up names in `dir` at `time`.
-    async fn could_search(&self, user: &User, dir: DirId, time: Time) -> Result<bool, RpcError> {
+    pub async fn could_search(
+        &self,
+        user: &User,
+        dir: DirId,
+        time: Time,
+    ) -> Result<bool, RpcError> {
         let chain = Box::pin(self.chain_at(dir, time)).await?;
         Ok(chain.is_ok_and(|chain| chain.allows(user, Access::SEARCH)))
     }

@@ -1,40 +1,27 @@
 //! A user reads the past only as far as the present permissions allow too.
 //!
 //! Otherwise `chmod` would close nothing until the retention period had passed. So once a read of an earlier time has
-//! its answer, the node checks the way to the directory as it is now, and follows a file through its moves to
-//! where it is now. What has been removed is judged as it last was, under what is left of its ancestors.
+//! its answer, the node checks the way to the directory as it is now, and follows a file to its
+//! [heirs](crate::heirs). What has been removed and has none is judged as it last was, under what is left of its ancestors.
 //!
 //! "Now" is what a read of the present would see in this region, so a cut stops none of this. As in
 //! [`ancestry`](crate::ancestry), only a credential that is bound to one user is checked.
 
-use std::sync::Arc;
-
-use serde::{Deserialize, Serialize};
 use tidewater_namespace::shard::Query;
-use tidewater_net::Router;
+use tidewater_protocol::heirs::{Descendant, Heir, Original, Restoring};
+use tidewater_protocol::permissions::within;
 use tidewater_protocol::read::{
-    Answer, Found, List, ListRemoved, Listed, Locate, Lookup, Page, Scope, StatDir, When,
-    Whereabouts,
+    Answer, Found, List, ListRemoved, Listed, Locate, Lookup, Page, StatDir, When, Whereabouts,
 };
 use tidewater_protocol::unfinished::ListUnfinished;
-use tidewater_protocol::write::Removed;
+use tidewater_protocol::write::{Mutate, Op, Removed};
 use tidewater_protocol::{
-    Access, Call, DirId, Directory, Entry, FsError, MAX_DEPTH, Name, Resolved, RpcError, Time,
-    Timed, User, Xattrs, call, is_closed_to,
+    Access, DirId, Directory, Entry, File, FsError, Kind, MAX_DEPTH, Name, RpcError, Time, Timed,
+    User, Xattrs, is_closed_to,
 };
 
+use crate::heirs::{GetRemovedDir, RemovedDir};
 use crate::node::Node;
-
-/// A file that has moved more often than this since the time that is read counts as closed. A guess.
-const MAX_MOVES: usize = 1024;
-
-/// Asks a replica of a directory's shard for its last parent and permissions, if it was removed by `time`.
-#[derive(Serialize, Deserialize)]
-struct GetRemovedDir {
-    dir: DirId,
-    time: Time,
-}
-call!(GetRemovedDir => Option<(DirId, Access)>);
 
 /// What a kind of read can give away of the past.
 pub trait PastRead: Query {
@@ -80,13 +67,13 @@ impl PastRead for Lookup {
 impl PastRead for Locate {
     fn opens<'a>(&'a self, value: &'a Whereabouts) -> Option<(&'a Name, &'a Found)> {
         match value {
-            Whereabouts::Here(found) | Whereabouts::Ended(found, _) => Some((&self.name, found)),
+            Whereabouts::Here(found) | Whereabouts::Ended(found, ..) => Some((&self.name, found)),
             Whereabouts::Moved(..) => None,
         }
     }
 
     fn ended<'a>(&'a self, value: &'a mut Whereabouts) -> Option<(&'a Name, Timed<&'a mut Found>)> {
-        let Whereabouts::Ended(found, until) = value else { return None };
+        let Whereabouts::Ended(found, until, _) = value else { return None };
         let is_known = matches!(&found.entry, Entry::File(file) if self.only == Some(file.id));
         (!is_known).then(|| (&self.name, Timed { time: until.previous(), value: found }))
     }
@@ -115,18 +102,6 @@ impl PastRead for ListUnfinished {
     }
 }
 
-pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, |node, _, GetRemovedDir { dir, time }| async move {
-        let shard = node.shards.of(dir);
-        node.bring_to(shard, time).await?;
-        node.read_until(shard, node.patience(shard, When::At(time)), |it, state, now| {
-            let is_known = now >= time && !it.may_yet_change(dir, time);
-            is_known.then(|| it.last_position(state, dir)).transpose()
-        })
-        .await
-    });
-}
-
 impl Node {
     /// Takes out of the `answer` to a read of the past whatever has been closed to `user` since.
     pub async fn close_since<Q: PastRead>(
@@ -148,7 +123,7 @@ impl Node {
                     *xattrs = Xattrs::default();
                 }
                 if let Some((name, found)) = query.opens(value)
-                    && self.has_lost(user, Access::READ, (dir, name), found, time).await?
+                    && self.has_lost_reading(user, (dir, name), found, time).await?
                 {
                     answer.value = Err(FsError::AccessDenied);
                 }
@@ -167,25 +142,64 @@ impl Node {
         (name, Timed { time, value: found }): (&Name, Timed<&mut Found>),
     ) -> Result<(), RpcError> {
         if self.is_shut_out(user, dir, time).await?
-            || self.has_lost(user, Access::READ, (dir, name), found, time).await?
+            || self.has_lost_reading(user, (dir, name), found, time).await?
         {
             found.veil_anyway(user);
         }
         Ok(())
     }
 
-    /// Whether a restore would give `user` a right to a file, or a way to it, that they have lost since.
-    pub async fn would_reopen(&self, user: &User, from: &Removed) -> Result<bool, RpcError> {
+    /// Has a step of a restore name an original that does not exist, if `user` may not restore the real one.
+    pub async fn confine_restore(&self, user: &User, request: &mut Mutate) -> Result<(), RpcError> {
+        let seen = request.seen;
+        if let Op::Restore { from, last_as_of, .. } = &mut request.op
+            && self.would_reopen(user, from).await?
+        {
+            // With `last_as_of` the answer would be to look again, and the client would find the same version.
+            (from.dir, *last_as_of) = (from.dir.nonexistent_twin(), None);
+        }
+        // An heir decides who reads the past. So anybody's copy is saved, but only the owner's is an heir.
+        if let Some(Restoring::CopyOf(original)) = request.restoring.as_mut().map(|it| &mut ***it)
+            && !(self.has_way_to(user, original, seen).await?
+                && self
+                    .present_access(original, seen)
+                    .await?
+                    .is_some_and(|it| it.is_owned_by(user)))
+        {
+            let (Original::File(Removed { dir, .. }) | Original::Directory(dir)) = original;
+            *dir = dir.nonexistent_twin();
+        }
+        Ok(())
+    }
+
+    /// Whether a restore would give `user` a right to a file, or a way to it, that they have lost since. Or else let
+    /// them read a version that was closed to them, because the file has been handed to them or to their group.
+    async fn would_reopen(&self, user: &User, from: &Removed) -> Result<bool, RpcError> {
         let time = from.until.previous();
-        if self.is_shut_out(user, from.dir, time).await? {
+        if !self.has_way_to(user, &Original::File(from.clone()), time).await? {
             return Ok(true);
         }
-        let rights = Access::READ | Access::WRITE;
-        let lookup = Lookup { scope: as_root(from.dir, When::At(time)), name: from.name.clone() };
-        match self.ask_shard_of(from.dir, &lookup).await?.value {
-            Ok(found) => self.has_lost(user, rights, (from.dir, &from.name), &found, time).await,
-            Err(_) => Ok(false),
-        }
+        let Some(file) = self.file_of(from).await? else { return Ok(false) };
+        let (all, kind) = (self.descendants(from, &file, time).await?, file.contents.kind());
+        let restored = within(file.access, all.value.iter().map(|it| it.access), false);
+        Ok((is_closed_to(user, kind, file.access) && !is_closed_to(user, kind, restored))
+            || self.has_lost(user, Access::READ | Access::WRITE, (from.dir, &file), all).await?)
+    }
+
+    /// Whether `user` could reach `original`, and has not been shut out since.
+    pub async fn has_way_to(
+        &self,
+        user: &User,
+        original: &Original,
+        seen: Time,
+    ) -> Result<bool, RpcError> {
+        Ok(match original {
+            Original::File(Removed { dir, until, .. }) => {
+                self.could_search(user, *dir, until.previous()).await?
+                    && !self.is_shut_out(user, *dir, seen).await?
+            }
+            Original::Directory(dir) => self.require_still_open(user, *dir, 0, seen).await?.is_ok(),
+        })
     }
 
     /// Whether `user` is known to have no way into `dir` now.
@@ -211,72 +225,71 @@ impl Node {
                 None => self.newest_time().await?,
             },
         };
-        for _ in 0..=MAX_DEPTH {
+        for _ in 0..=MAX_DEPTH + Heir::MAX_FOLLOWED {
             match self.chain_at(dir, time).await? {
                 Ok(chain) => return verdict(chain.allows(user, wanted)),
                 Err(FsError::NotFound) => {}
                 Err(_) => return Err(RpcError::Behind),
             }
             let last = self.ask_shard_of(dir, &GetRemovedDir { dir, time }).await?;
-            let Some((parent, access)) = last else { return Ok(Err(FsError::Pruned)) };
+            let Some(RemovedDir { parent, access, heir }) = last else {
+                return Ok(Err(FsError::Pruned));
+            };
+            if let Some(heir) = heir {
+                dir = heir;
+                continue;
+            }
             // Its owner can no longer open it.
             if !access.is_owned_by(user) && !access.allows(user, wanted) {
                 return verdict(false);
             }
             (dir, wanted) = (parent, Access::SEARCH);
         }
-        Ok(Err(FsError::NameTooLong))
+        verdict(false)
     }
 
-    /// Whether `user` had any of the `rights` to the file that was `found` at `time`, and has since lost it, or the way to where the file has moved.
-    async fn has_lost(
+    /// Whether `user` could read the file that was `found` at `time`, and no longer can.
+    async fn has_lost_reading(
         &self,
         user: &User,
-        rights: u16,
         (dir, name): (DirId, &Name),
         found: &Found,
         time: Time,
     ) -> Result<bool, RpcError> {
-        let had = rights_to(found, user) & rights;
-        let inode = match &found.entry {
-            Entry::File(file) if had != 0 => file.inode(),
+        let file = match &found.entry {
+            Entry::File(file) if !is_closed_to(user, file.contents.kind(), file.access) => file,
             _ => return Ok(false),
         };
-        let (scope, since) = (as_root(dir, When::Latest { seen: time }), found.since.next());
-        let mut call = Locate { scope, name: name.clone(), since, inode, only: None };
-        for _ in 0..MAX_MOVES {
-            let at = call.scope.dir.id;
-            let Timed { time, value } = self.ask_shard_of(at, &call).await?;
-            let last = match value {
-                Ok(Whereabouts::Moved(to, name, moved)) => {
-                    let scope = as_root(to, When::Latest { seen: time });
-                    call = Locate { scope, name, since: moved.next(), ..call };
-                    continue;
-                }
-                Ok(Whereabouts::Here(last) | Whereabouts::Ended(last, _)) => last,
-                // The version is held beyond its retention, and nothing is known of later ones.
-                Err(_) => return Ok(false),
-            };
-            return Ok(had & !rights_to(&last, user) != 0
-                || at != dir
-                    && self.require_still_open(user, at, Access::SEARCH, time).await?.is_err());
-        }
-        Ok(true)
+        let version = Removed { dir, name: name.clone(), until: found.since.next() };
+        let all = self.descendants(&version, file, time).await?;
+        self.has_lost(user, Access::READ, (dir, file), all).await
     }
 
-    async fn ask_shard_of<C: Call>(&self, dir: DirId, call: &C) -> Result<C::Reply, RpcError> {
-        self.call_any(self.map().replicas(self.shards.of(dir).into(), self.region), call).await
+    /// Whether `user` had any of the `rights` to a `file` in `dir`, and lacks it on one of its `descendants`, or the way there.
+    async fn has_lost(
+        &self,
+        user: &User,
+        rights: u16,
+        (dir, file): (DirId, &File),
+        Timed { time, value: descendants }: Timed<Vec<Descendant>>,
+    ) -> Result<bool, RpcError> {
+        let kind = file.contents.kind();
+        let had = rights_under(file.access, kind, user) & rights;
+        for it in descendants.iter().filter(|_| had != 0) {
+            if had & !rights_under(it.access, kind, user) != 0
+                || (it.dir != dir
+                    && self.require_still_open(user, it.dir, Access::SEARCH, time).await?.is_err())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
 /// Which of the rights to read and to write a file `user` has, or could take.
-fn rights_to(found: &Found, user: &User) -> u16 {
-    let Entry::File(file) = &found.entry else { return 0 };
-    let reads = !is_closed_to(user, file.contents.kind(), file.access);
-    let writes = file.access.is_owned_by(user) || file.access.allows(user, Access::WRITE);
+fn rights_under(access: Access, kind: Kind, user: &User) -> u16 {
+    let reads = !is_closed_to(user, kind, access);
+    let writes = access.is_owned_by(user) || access.allows(user, Access::WRITE);
     u16::from(reads) * Access::READ + u16::from(writes) * Access::WRITE
-}
-
-fn as_root(dir: DirId, when: When) -> Scope {
-    Scope { user: User::ROOT, when, dir: Resolved::handle(dir) }
 }

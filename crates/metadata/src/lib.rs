@@ -35,6 +35,7 @@ mod erased;
 mod fetcher;
 mod founding;
 mod gate;
+mod heirs;
 mod hindsight;
 mod holds;
 mod inspect;
@@ -153,7 +154,7 @@ impl MetadataServer {
             reads::routes,
             paths::routes,
             ancestry::routes,
-            hindsight::routes,
+            heirs::routes,
             present::routes,
             inspect::routes,
             primary::routes,

@@ -4,13 +4,21 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewater_protocol::heirs::Original;
 use tidewater_protocol::lease::{Leased, LockRequest};
 use tidewater_protocol::txn::{Lock, Question};
 use tidewater_protocol::write::{Detour, Mutate, Op};
 use tidewater_protocol::{DirId, Extent, FileId, HashMap, HashSet, Name, ShardCount, Time};
 
 /// The locks that a request needs whatever it finds. The coordinator adds those for directories.
-pub fn needed_by(Mutate { op, user, detours, .. }: &Mutate, shards: ShardCount) -> Vec<Lock> {
+pub fn needed_by(request: &Mutate, shards: ShardCount) -> Vec<Lock> {
+    let Mutate { op, user, detours, .. } = request;
+    let descendants = request.descendants().map(|(dir, name)| Lock::Name(dir, name.clone()));
+    let original = request.original().map(|original| match original {
+        Original::File(version) => Lock::Removed(version.clone()),
+        // That it is not on its shard is no sign of lost writes.
+        Original::Directory(dir) => Lock::NewDirectory(*dir),
+    });
     let passed = detours.iter().filter_map(|detour| match detour {
         Detour::Entry(at, since) => Some(Lock::Passed(at.dir.id, at.name.clone(), *since)),
         Detour::Climb(_) => None,
@@ -65,6 +73,8 @@ pub fn needed_by(Mutate { op, user, detours, .. }: &Mutate, shards: ShardCount) 
         .chain(questions.map(Lock::Ask))
         .chain(names)
         .chain(other)
+        .chain(original)
+        .chain(descendants)
         .chain(shared)
         .chain(lease)
         .collect()

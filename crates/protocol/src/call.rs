@@ -132,6 +132,7 @@ methods! {
     19 Trace: Meta,
     26 GetExtents: Reader,
     100 Locate: Reader,
+    247 GetPresentAccess: Reader,
     115 GetTailAt: Reader,
     116 Pin: Reader,
     170 ListUnfinished: Reader,

@@ -33,6 +33,7 @@ mod error;
 pub mod fetch;
 pub mod format;
 pub mod generation;
+pub mod heirs;
 mod ids;
 pub mod inspect;
 pub mod lease;

@@ -108,6 +108,20 @@ pub fn widens(old: Access, new: Access) -> bool {
     (old.uid, old.gid) != (new.uid, new.gid) || new.mode & !old.mode & !OWNER_BITS != 0
 }
 
+/// The permissions with which a version that had `old` comes back, if what it belongs to has the `present` ones. Every
+/// `chown` since stands, and so does every bit that was cleared.
+pub fn within(old: Access, present: impl IntoIterator<Item = Access>, is_dir: bool) -> Access {
+    // This bit takes rights away.
+    let sticky = if is_dir { STICKY } else { 0 };
+    let new = present.into_iter().fold(old, |new, it| Access {
+        mode: (new.mode | sticky) & it.mode | new.mode & sticky,
+        uid: if it.uid == old.uid { new.uid } else { it.uid },
+        gid: if it.gid == old.gid { new.gid } else { it.gid },
+    });
+    let changes_hands = !is_dir && (new.uid, new.gid) != (old.uid, old.gid);
+    Access { mode: if changes_hands { without_privileges(new.mode) } else { new.mode }, ..new }
+}
+
 /// `mode` without the bits that let a program run as its owner or its group.
 fn without_privileges(mode: u16) -> u16 {
     mode & !(if mode & GROUP_RUNS == 0 { SET_UID } else { SET_UID | SET_GID })
@@ -159,4 +173,19 @@ fn bytes_go_into_another_file_only_if_nobody_gains_by_it() {
     check(0o640, (0o640, 1, 2), 0o1777, Some(0o600));
     check(0o660, (0o660, 2, team), 0o2770, Some(0o660));
     check(0o660, (0o660, 2, team), 0o3777, None);
+}
+
+#[test]
+fn a_version_comes_back_with_no_right_that_was_taken() {
+    let access = |(mode, uid, gid)| Access { mode, uid, gid };
+    let check = |old, present: &[(u16, u32, u32)], is_dir, expected| {
+        let present = present.iter().copied().map(access);
+        assert_eq!(within(access(old), present, is_dir), access(expected));
+    };
+    check((0o4755, 1, 1), &[], false, (0o4755, 1, 1));
+    check((0o640, 1, 1), &[(0o606, 1, 1)], false, (0o600, 1, 1));
+    check((0o666, 1, 1), &[(0o664, 2, 1), (0o646, 1, 3)], false, (0o644, 2, 3));
+    check((0o4755, 1, 1), &[(0o4755, 0, 1)], false, (0o755, 0, 1));
+    check((0o2777, 1, 1), &[(0o3777, 1, 2)], true, (0o3777, 1, 2));
+    check((0o1777, 1, 1), &[(0o775, 1, 1)], true, (0o1775, 1, 1));
 }

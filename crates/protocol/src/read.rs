@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Added;
+use crate::heirs::Heir;
 use crate::write::Bulk;
 use crate::{
     Access, ClientId, Date, DirId, Directory, Entry, Extent, FileId, FsError, Inode, InodeNumber,
@@ -91,15 +93,15 @@ pub struct Locate {
 }
 call!(Locate => Answer<Whereabouts>);
 
-/// The reply to [`Locate`].
+/// The reply to [`Locate`]. Root is also told the heirs that the file has left at that name.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Whereabouts {
     /// It has that name.
     Here(Found),
     /// It was removed or replaced there at this time, and this is how it last was.
-    Ended(Found, Time),
+    Ended(Found, Time, #[serde(default, with = "Added::<5501>")] Vec<Heir>),
     /// It was moved to this name, at this time.
-    Moved(DirId, Name, Time),
+    Moved(DirId, Name, Time, #[serde(default, with = "Added::<5502>")] Vec<Heir>),
 }
 
 /// Reads a directory's own attributes.
@@ -224,6 +226,9 @@ pub struct ListRemoved {
     pub only: Option<Name>,
     /// The [`RemovedPage::next`] of the previous page.
     pub after: Option<(Name, Time)>,
+    /// Whether the versions that were purged to make room are wanted too.
+    #[serde(default, with = "Added::<5505>")]
+    pub with_purged: bool,
 }
 call!(ListRemoved => Answer<RemovedPage>);
 

@@ -10,6 +10,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Since;
+use crate::heirs::Heir;
 use crate::lease::{Grant, Leased, Ranges};
 use crate::link::{LinkId, LinkedNames};
 use crate::quota::QuotaChange;
@@ -73,7 +75,7 @@ pub enum Lock {
     Name(DirId, Name),
     /// A whole directory, which is about to be removed or given other permissions.
     Directory(DirId),
-    /// A whole directory that is about to be made. It excludes what [`Lock::Directory`] does, but
+    /// A whole directory that is about to be made, or was removed and gets an heir. It excludes what [`Lock::Directory`] does, but
     /// the shard reports no facts about it, which saves a search of the disk for a row that cannot
     /// be there.
     NewDirectory(DirId),
@@ -224,4 +226,8 @@ pub enum Effect {
     Label(DirId, Vec<DirId>),
     /// Sets or removes a directory's own quota.
     SetQuota(DirId, QuotaChange),
+    /// Gives a version that has ended an heir, unless it has been pruned. A time after this effect's own stands for that.
+    HandOn(Removed, Since<1, Heir>),
+    /// Makes the second directory the heir of the first, if that has been removed and not yet pruned.
+    HandOnDir(DirId, Since<1, DirId>),
 }

@@ -81,8 +81,13 @@ impl Found {
 
 impl Redact for Whereabouts {
     fn veil(&mut self, user: &User) {
-        if let Whereabouts::Here(found) | Whereabouts::Ended(found, _) = self {
+        if let Whereabouts::Here(found) | Whereabouts::Ended(found, ..) = self {
             found.veil(user);
+        }
+        if let Whereabouts::Ended(.., heirs) | Whereabouts::Moved(.., heirs) = self
+            && !user.is_root()
+        {
+            heirs.clear();
         }
     }
 }

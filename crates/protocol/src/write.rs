@@ -7,6 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::block::WriteKey;
+use crate::codec::Since;
+use crate::heirs::{Original, Restoring};
 use crate::lease::{Lease, Leased, LockRequest};
 use crate::link::LinkSource;
 use crate::quota::{Charge, QuotaChange};
@@ -45,6 +47,9 @@ pub struct Mutate {
     pub to_coordinator: bool,
     /// Whether a removal is one of many by which its directory is emptied. Other operations ignore it.
     pub bulk: Option<Bulk>,
+    /// What it is to a restore, if it is a step of one.
+    #[serde(default, with = "crate::codec::Added::<5500>")]
+    pub restoring: Option<Since<1, Box<Restoring>>>,
     /// The room in quotas that the leader has reserved for it. What a client puts here is dropped.
     #[serde(default, with = "crate::codec::Added::<4000>")]
     pub grant: Option<Box<Charge>>,
@@ -96,6 +101,7 @@ impl Mutate {
             not_after,
             to_coordinator: false,
             bulk: None,
+            restoring: None,
             grant: None,
             leap: None,
         }
@@ -104,10 +110,29 @@ impl Mutate {
     /// The group that decides it: [`Op::group`], unless it relies on another shard too.
     pub fn group(&self, shards: ShardCount) -> GroupId {
         let group = self.op.group(shards);
-        let is_there = |detour: &Detour| group == shards.of(detour.dir().id).into();
-        match !self.to_coordinator && self.detours.iter().all(is_there) {
+        let passed = self.detours.iter().map(|detour| detour.dir().id);
+        let passed = passed.chain(self.descendants().map(|(dir, _)| dir));
+        let mut others = passed.chain(self.original().map(Original::dir));
+        match !self.to_coordinator && others.all(|dir| group == shards.of(dir).into()) {
             true => group,
             false => GroupId::Coordinator,
+        }
+    }
+
+    /// The names of the files that the version which it restores belongs to.
+    pub fn descendants(&self) -> impl Iterator<Item = (DirId, &Name)> {
+        let all = match self.restoring.as_ref().map(|it| &***it) {
+            Some(Restoring::Within(all)) => &all[..],
+            _ => &[],
+        };
+        all.iter().filter_map(|it| Some((it.dir, it.name.as_ref()?)))
+    }
+
+    /// What it restores a copy of, if it does.
+    pub fn original(&self) -> Option<&Original> {
+        match &***self.restoring.as_ref()? {
+            Restoring::CopyOf(original) => Some(original),
+            Restoring::Within(_) => None,
         }
     }
 

@@ -4,12 +4,12 @@
 //! replacement are there, and so is every length that a file which is kept has had.
 
 use tidewater_protocol::read::{FileStat, Found, GetTailAt, Listed};
-use tidewater_protocol::write::{Change, Op, Removed};
+use tidewater_protocol::write::Removed;
 use tidewater_protocol::{
-    Access, Contents, Date, DirId, Entry, File, FileId, FsError, Name, Resolved, Time, Timed,
+    Contents, Date, DirId, Entry, File, FileId, FsError, Name, Resolved, Time, Timed,
 };
 
-use super::under_another_group;
+use super::version::file_of;
 use crate::error::IsNo;
 use crate::path::Path;
 use crate::retry::Purpose;
@@ -22,8 +22,12 @@ impl Client {
     /// one that was replaced since and is, or else the present one, without what was appended since.
     pub async fn restore_as_of(&self, path: impl AsPath, date: Date) -> Result<Time> {
         let then = self.at_date(date).await.map_err(Error::before_write)?;
-        let (steps, time) = (self.in_steps(), then.past.expect("it is a view of the past"));
-        let restored = Box::pin(steps.restore_version(path.parts(), time)).await;
+        self.restore_at(path.parts(), then.past.expect("it is a view of the past")).await
+    }
+
+    pub(super) async fn restore_at(&self, path: (DirId, &[u8]), time: Time) -> Result<Time> {
+        let steps = self.in_steps();
+        let restored = Box::pin(steps.restore_version(path, time)).await;
         restored.map_err(|error| steps.after_steps(error.before_write()))
     }
 
@@ -65,14 +69,29 @@ impl Client {
             None => self.remake_parents(&path, time).await.map(|()| Onto::Replace)?,
         };
         let removed = self.removed_after(self, &path, time).await?;
-        if let Some((from, _)) = removed.into_iter().find(|(_, it)| is_same(it.id, it.size)) {
-            let restored = self.reclaim(from, &path).await;
-            if !restored.is_no(FsError::NotFound) {
-                return restored;
+        let origin = match self.at(old.time).place_of(&path).await {
+            Err(Error::FsError(..)) => self.place_of(&path).await,
+            place => place,
+        };
+        let origin = origin.map(|(dir, name)| Removed { dir, name, until: old.time.next() })?;
+        self.put_back((origin, old), &removed, path, onto).await
+    }
+
+    /// The directory that `path` leads into, and its last name.
+    async fn place_of(&self, path: impl AsPath) -> Result<(DirId, Name)> {
+        let path = Path::new(path)?;
+        let mut walk = Walk::new(self, &path, Purpose::Read);
+        loop {
+            let place = async {
+                let place = walk.place(FsError::Invalid).await?;
+                // Only the directory's shard can tell whether a cached path holds.
+                walk.stat_dir(place.dir.clone()).await.map(|_| (place.dir.id, place.name))
+            };
+            let place = place.await;
+            if walk.stands(&place).await? {
+                return place;
             }
         }
-        // It has grown, been moved or been restored, so its bytes belong to another version now.
-        self.copy_version(old, path, onto).await
     }
 
     /// What comes nearest to the file that `path` had at `time`, which has been `pruned`.
@@ -102,7 +121,9 @@ impl Client {
             // Its directory has changed since, so it can be read only once it is back.
             (None, Err(Error::FsError(..))) => {
                 self.remake_parents(&path, time).await?;
-                self.reclaim(version, &path).await?;
+                self.reclaim(&version, &path, true)
+                    .await?
+                    .ok_or(Error::FsError(FsError::NotFound, self.seen()))?;
                 self.lookup(&path).await?
             }
             (None, found) => found?,
@@ -237,23 +258,17 @@ impl Client {
         Ok(files.collect())
     }
 
-    /// Hands the file of a removed version to `path`.
-    async fn reclaim(&self, from: Removed, path: impl AsPath) -> Result<Time> {
-        let restore = |to| Op::Restore { from: from.clone(), to, replace: true, last_as_of: None };
-        self.write_file_at(&Path::new(path)?, FsError::Invalid, restore).await
-    }
-
     /// Makes the directories above `path` that have gone. Each gets the permissions that it had at `time`, if
     /// those are known, and is private otherwise.
-    async fn remake_parents(&self, path: impl AsPath, time: Time) -> Result<()> {
+    pub(super) async fn remake_parents(&self, path: impl AsPath, time: Time) -> Result<()> {
         let path = Path::new(path)?;
         for component in path.components(0..path.before(path.end())) {
             let at = (path.base, path.prefix(component.end - 1));
             if !self.lstat(at).await.is_no(FsError::NotFound) {
                 continue;
             }
-            let access = match self.at(time).lstat(at).await {
-                Ok(old) if matches!(old.id, Id::Directory(_)) => Some(old.access),
+            let original = match self.at(time).lstat(at).await {
+                Ok(Stat { id: Id::Directory(dir), access, .. }) => Some((dir, access)),
                 Ok(_) => return Err(Error::FsError(FsError::NotFound, self.seen())),
                 Err(error) if error.is(FsError::Pruned) || error.is(FsError::NotFound) => None,
                 Err(error) => return Err(error),
@@ -262,29 +277,11 @@ impl Client {
                 Err(error) if error.is(FsError::Exists) => continue,
                 made => made?.value,
             };
-            if let Some(old) = access {
-                self.give_access(made, Access { mode: old.mode | 0o700, ..old }).await?;
+            if let Some((dir, old)) = original {
+                self.give_access(made, dir, old, 0o700).await?;
             }
         }
         Ok(())
-    }
-
-    /// Gives a directory as much of `access` as this user may.
-    pub(super) async fn give_access(&self, dir: DirId, access: Access) -> Result<Time> {
-        let (Access { mut mode, uid, gid }, is_root) = (access, self.user().is_root());
-        let may_set_group = is_root || self.user().is_in(gid);
-        if !may_set_group && self.stat(dir).await.map_err(Error::before_write)?.access.gid != gid {
-            mode = under_another_group(mode);
-        }
-        let (uid, gid) = (is_root.then_some(uid), may_set_group.then_some(gid));
-        self.change(dir, Change { mode: Some(mode), uid, gid, ..Change::default() }).await
-    }
-}
-
-fn file_of(found: &Timed<Found>) -> Result<&File> {
-    match &found.value.entry {
-        Entry::File(file) => Ok(file),
-        Entry::Directory(_) => Err(Error::FsError(FsError::IsDirectory, found.time)),
     }
 }
 

@@ -2,32 +2,78 @@
 
 mod as_of;
 mod directory;
+mod survey;
+mod version;
 
-use tidewater_protocol::permissions::of_new_file;
-use tidewater_protocol::read::{FileStat, Found, ListRemoved, Listed, RemovedPage};
-use tidewater_protocol::write::{Change, NewContents, Op, Removed, SetTime};
-use tidewater_protocol::{
-    Access, Contents, Date, DirId, Entry, FsError, Name, Resolved, Time, Timed,
-};
+use std::cmp::Reverse;
 
+use tidewater_protocol::format::Level;
+use tidewater_protocol::heirs::Original;
+use tidewater_protocol::read::{FileStat, ListRemoved, Listed, RemovedPage};
+use tidewater_protocol::write::{Op, Removed};
+use tidewater_protocol::{Date, DirId, Entry, FsError, Name, Resolved, Time, Timed};
+
+use self::survey::Survey;
 use crate::path::Path;
 use crate::retry::Purpose;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Onto, Result};
+use crate::{AsPath, Client, Error, Result};
 
-/// What a restore has taken for the removal of a directory.
+/// What the restore of a directory has done.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct RestoredDir {
-    /// The last time before that removal began.
+    /// The new directory, and a time by which it was filled.
+    pub dir: Timed<DirId>,
+    /// The time that was asked for, or else the last before the directory's removal began.
     pub as_of: Time,
-    /// What had been removed apart from it, and so is not back: when, and its path below the directory. The last comes first.
+    /// What had been removed apart from that removal, and so is not back: when its own removal began, and its path below the
+    /// directory. The last comes first.
     pub left_out: Vec<(Time, Vec<u8>)>,
+    /// All that is not as it was, by its path below the directory. The empty path is the directory's own.
+    pub differences: Vec<(Vec<u8>, Difference)>,
+}
+
+/// Why a name in a restored directory does not lead to what it did.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Difference {
+    /// It could not be brought back.
+    #[error("{0}")]
+    Missing(FsError),
+    /// It is listed elsewhere.
+    #[error("it has been moved out since, and stays where it is")]
+    MovedOut,
+    /// Something else was put there since an earlier run, or by one for another time.
+    #[error("this is not what the directory held, and was left as it is")]
+    Other,
+}
+
+impl Difference {
+    /// Whether it would stay however often the restore is run again, and by whom.
+    fn is_final(self) -> bool {
+        use FsError::{PartlyPruned, Pruned, Purged};
+        !matches!(self, Difference::Missing(no) if !matches!(no, Pruned | PartlyPruned | Purged))
+    }
+}
+
+impl RestoredDir {
+    /// The directory, unless a part of it is missing.
+    fn unless_partial(self) -> Result<Timed<DirId>> {
+        let noes = self.differences.iter().filter_map(|&(_, it)| match it {
+            Difference::Missing(no) => Some(if it.is_final() { FsError::PartlyPruned } else { no }),
+            Difference::MovedOut | Difference::Other => None,
+        });
+        let no = noes.min_by_key(|no| *no == FsError::PartlyPruned);
+        let time = self.dir.time;
+        no.map_or(Ok(self.dir), |no| Err(Error::FsError(no, time)))
+    }
 }
 
 /// What was last removed at a name.
 enum Last {
     /// A file, which is now back.
     Restored(Timed<Listed>),
+    /// A file that was there at that time, and of which a copy must be saved.
+    ToCopy(Timed<FileStat>),
     /// A directory. It comes last among those that were removed there.
     Directories(Vec<Timed<DirId>>),
 }
@@ -37,12 +83,14 @@ impl Client {
     ///
     /// A file replaces the one that is there, which can be restored in its turn. A directory is made
     /// anew, with what it held when its removal began. If that is interrupted, another call finishes it.
-    /// If some of that is past its retention, the rest is restored and the answer is [`FsError::PartlyPruned`].
+    /// If some of that is past its retention or purged, the rest is restored and the answer is [`FsError::PartlyPruned`].
     pub async fn restore(&self, path: impl AsPath) -> Result<Timed<Listed>> {
-        Ok(self.restore_and_report(path).await?.0)
+        let (restored, report) = self.restore_and_report(path).await?;
+        report.map(|it| it.unless_partial()).transpose().map(|_| restored)
     }
 
-    /// Like [`Client::restore`], and says where it has drawn the line if that was a directory.
+    /// Like [`Client::restore`], but a directory that is back only in part is no error. The report says where it has drawn the
+    /// line, and what differs.
     pub async fn restore_and_report(
         &self,
         path: impl AsPath,
@@ -55,88 +103,59 @@ impl Client {
             if walk.stands(&last).await? {
                 match last? {
                     Last::Restored(file) => return Ok((file, None)),
+                    Last::ToCopy(Timed { time, value: file }) => {
+                        let time = self.restore_at(path.parts(), time).await?;
+                        let value = Listed::File(FileStat { ctime: self.date_of(time), ..file });
+                        return Ok((Timed { time, value }, None));
+                    }
                     Last::Directories(removed) => break removed,
                 }
             }
         };
-        let steps = self.in_steps();
-        let restored = steps.restore_dir(path.parts(), removed).await;
-        let (new, report) = restored.map_err(|error| steps.after_steps(error))?;
-        Ok((Timed { time: new.time, value: Listed::Directory(new.value) }, Some(report)))
+        let survey = self.survey_last(removed).await.map_err(Error::before_write)?;
+        let report = self.in_steps().restore_dir(path.parts(), survey).await?;
+        Ok((
+            Timed { time: report.dir.time, value: Listed::Directory(report.dir.value) },
+            Some(report),
+        ))
     }
 
     /// Brings back the directory that `path` led to on `date` and that has been removed since, with what it held then.
-    /// What has been moved out of it since stays where it is.
+    /// What has been moved out of it since stays where it is. If a part is missing, the error is as from [`Client::restore`].
     pub async fn restore_dir_as_of(&self, path: impl AsPath, date: Date) -> Result<Timed<DirId>> {
-        let find = async {
-            self.sync().await?;
-            let then = self.at_date(date).await?;
-            let (found, parsed) = (then.lookup(&path).await?, Path::new(&path)?);
-            let Entry::Directory(dir) = found.value.entry else {
-                return Err(Error::FsError(FsError::IsDirectory, found.time));
-            };
-            let mut walk = Walk::new(&then, &parsed, Purpose::Read);
-            let place = walk.place(FsError::Invalid).await?;
-            let walk = Walk::new(self, &parsed, Purpose::Read);
-            let all = walk.versions(Resolved::handle(place.dir.id), Some(&place.name)).await?;
-            let removal = all.value.entries.iter().find(|it| it.3 == Listed::Directory(dir));
-            let (until, ..) = removal.ok_or(Error::FsError(FsError::IsDirectory, all.time))?;
-            Ok((Timed { time: *until, value: dir }, found.time))
-        };
-        let (removed, time) = find.await.map_err(Error::before_write)?;
-        let steps = self.in_steps();
-        let restored = steps.restore_dir_at(path.parts(), removed, time).await;
-        restored.map_err(|error| steps.after_steps(error))
+        self.restore_dir_as_of_and_report(path, date).await?.unless_partial()
     }
 
-    /// Saves a copy of a version that was found in the past, with its attributes unless it follows another.
-    pub(crate) async fn copy_version(
+    /// Like [`Client::restore_dir_as_of`], but what differs is reported, and is no error.
+    pub async fn restore_dir_as_of_and_report(
         &self,
-        old: Timed<Found>,
-        to: impl AsPath,
-        onto: Onto,
-    ) -> Result<Time> {
-        let Entry::File(file) = old.value.entry.clone() else {
-            return Err(Error::FsError(FsError::IsDirectory, old.time));
-        };
-        let mut writer = self.writer(&to, onto).await?;
-        if onto.is_new_file() {
-            let (Access { mut mode, uid, gid }, user) = (file.access, self.user());
-            let may_set_group = user.is_root() || user.is_in(gid);
-            if !may_set_group && self.group_of_new_file(&to).await? != gid {
-                mode = under_another_group(mode);
-            }
-            let is_owner = file.access.is_owned_by(user);
-            writer.set_mode(if is_owner { mode } else { mode & 0o777 }).set_change(Change {
-                mode: is_owner.then_some(mode),
-                uid: user.is_root().then_some(uid),
-                gid: may_set_group.then_some(gid),
-                mtime: Some(SetTime::To(file.times.mtime_ns)),
-                ..Change::default()
-            });
-            writer.set_xattrs(file.xattrs);
-        }
-        match file.contents {
-            Contents::Symlink(target) => writer.set_contents(NewContents::Symlink(target)),
-            Contents::Special(special) => writer.set_contents(NewContents::Special(special)),
-            _ if !file.access.allows(self.user(), Access::READ) => {
-                return Err(Error::FsError(FsError::AccessDenied, old.time));
-            }
-            _ => {
-                let mut reader = self.open_found(old).await.map_err(Error::before_write)?;
-                while let Some(bytes) = reader.read().await.map_err(Error::before_write)? {
-                    writer.write(bytes).await?;
+        path: impl AsPath,
+        date: Date,
+    ) -> Result<RestoredDir> {
+        let steps = self.in_steps();
+        let prepare = async {
+            self.sync().await?;
+            let found = self.at_date(date).await?.lookup(&path).await?;
+            let survey = match found.value.entry {
+                Entry::Directory(dir) if self.is_removed(dir).await? => {
+                    self.survey_instant(dir, found.time).await?
                 }
-            }
-        }
-        Ok(writer.close().await?.time)
+                _ => return Err(Error::FsError(FsError::IsDirectory, found.time)),
+            };
+            steps.remake_parents(&path, found.time).await.map(|()| survey)
+        };
+        let survey = prepare.await.map_err(|error| steps.after_steps(error.before_write()))?;
+        steps.restore_dir(path.parts(), survey).await
     }
 
-    async fn group_of_new_file(&self, path: impl AsPath) -> Result<u32> {
-        let path = Path::new(path)?;
-        let above = [path.prefix(path.last().start), b"."].concat();
-        let above = self.stat((path.base, &above[..])).await.map_err(Error::before_write)?;
-        Ok(of_new_file(above.access, self.user(), 0).gid)
+    /// This view must count its steps.
+    async fn restore_dir(&self, at: (DirId, &[u8]), survey: Survey) -> Result<RestoredDir> {
+        let (as_of, mut left_out) = (survey.began.previous(), Vec::new());
+        survey.list_left_out(b"", &mut left_out);
+        left_out.sort_by_key(|(began, _)| Reverse(*began));
+        let remade = self.remake(at, survey).await;
+        let (dir, differences) = remade.map_err(|error| self.after_steps(error.before_write()))?;
+        Ok(RestoredDir { dir, as_of, left_out, differences })
     }
 
     /// One page of what was removed from or replaced in `dir` and is still kept, by name and then
@@ -148,18 +167,13 @@ impl Client {
     ) -> Result<RemovedPage> {
         let path = Path::new(dir)?;
         let walk = Walk::new(self, &path, Purpose::Read);
-        let call = ListRemoved { scope: walk.scope(Resolved::handle(dir)), only: None, after };
+        let call = ListRemoved {
+            scope: walk.scope(Resolved::handle(dir)),
+            only: None,
+            after,
+            with_purged: false,
+        };
         Ok(walk.ask(&call.scope, &call).await?.value)
-    }
-}
-
-/// The `mode` for a copy that cannot have the group of its original. Users move between the group and the others, so
-/// both keep only what both had. The set-gid bit would be for the wrong group, and a private directory is not left
-/// sticky, which marks an unfinished restore.
-fn under_another_group(mode: u16) -> u16 {
-    match mode & mode >> 3 & 0o7 {
-        0 => mode & 0o4700,
-        both => mode & 0o5700 | both << 3 | both,
     }
 }
 
@@ -171,6 +185,11 @@ impl Walk<'_> {
             self.versions(to.dir.clone(), Some(&to.name)).await?;
         let (until, .., last) =
             all.entries.last().ok_or(Error::FsError(FsError::NotFound, as_of))?;
+        let after = Some((to.name.clone(), *until));
+        let later = self.versions_with_purged(to.dir.clone(), Some(&to.name), after).await?;
+        if later.entries.iter().any(|(until, ..)| *until <= as_of) {
+            return Err(Error::FsError(FsError::Purged, as_of));
+        }
         let Listed::File(file) = *last else {
             let directories = all.entries.iter().filter_map(|&(time, .., listed)| match listed {
                 Listed::Directory(value) => Some(Timed { time, value }),
@@ -180,6 +199,13 @@ impl Walk<'_> {
         };
         let dir = to.dir.id;
         let from = Removed { dir, name: to.name.clone(), until: *until };
+        let access = self.client.restored_access(Original::File(from.clone()), file.access).await?;
+        // Until an upgrade is finalized, a shard can hand a file over only with its old permissions.
+        let needs_copy = access != file.access && self.client.map().level == Level::FIRST;
+        let file = FileStat { access, ..file };
+        if needs_copy && access.is_owned_by(self.client.user()) {
+            return Ok(Last::ToCopy(Timed { time: until.previous(), value: file }));
+        }
         let restore = Op::Restore { from, to, replace: true, last_as_of: Some(as_of) };
         let time = match self.mutate(restore).await {
             // A version that has gone makes the path stale. One that is closed to the user is not found.
@@ -198,7 +224,22 @@ impl Walk<'_> {
         dir: Resolved,
         only: Option<&Name>,
     ) -> Result<Timed<RemovedPage>> {
-        let mut call = ListRemoved { scope: self.scope(dir), only: only.cloned(), after: None };
+        let (scope, only) = (self.scope(dir), only.cloned());
+        self.all_pages(ListRemoved { scope, only, after: None, with_purged: false }).await
+    }
+
+    /// The same from `after` a version on, with those that were purged to make room.
+    async fn versions_with_purged(
+        &self,
+        dir: Resolved,
+        only: Option<&Name>,
+        after: Option<(Name, Time)>,
+    ) -> Result<RemovedPage> {
+        let (scope, only) = (self.scope(dir), only.cloned());
+        Ok(self.all_pages(ListRemoved { scope, only, after, with_purged: true }).await?.value)
+    }
+
+    async fn all_pages(&self, mut call: ListRemoved) -> Result<Timed<RemovedPage>> {
         let mut entries = Vec::new();
         loop {
             let Timed { time, value: mut page } = self.ask(&call.scope, &call).await?;

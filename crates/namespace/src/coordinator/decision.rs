@@ -103,8 +103,9 @@ impl Coordinator {
                     self.store(state, vote.txn, &decision)?;
                     return Ok(DecideResult::BeginsAgain(Box::new(txn), questions, decision));
                 }
+                let when = (time, level::of(state)?);
                 let complete =
-                    |plan| links::complete(&txn.request.op, &vote.facts, self.shards, time, plan);
+                    |plan| links::complete(&txn.request.op, &vote.facts, self.shards, when, plan);
                 // At the first level replicas of 0.2.0 may apply this entry too, and they refuse nothing.
                 let is_checked = level::of(state)? > Level::FIRST;
                 let is_covered =
@@ -221,6 +222,8 @@ fn judge(
         op,
         user,
         bulk: txn.request.bulk,
+        restoring: txn.request.restoring.as_ref().map(|it| &***it),
+        level: level::of(state)?,
         grant: txn.request.grant.as_deref(),
         now,
         date,

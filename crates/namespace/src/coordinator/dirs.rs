@@ -332,6 +332,8 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             | Effect::Lease(..)
             | Effect::DirXattrs(..)
             | Effect::Reclaim(_)
+            | Effect::HandOn(..)
+            | Effect::HandOnDir(..)
             | Effect::Record(..) => {}
         }
     }

@@ -111,9 +111,10 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::SetParent(dir, _)
         | Effect::Label(dir, _)
         | Effect::SetQuota(dir, _)
+        | Effect::HandOnDir(dir, _)
         | Effect::ChangeDir(dir, ..)
         | Effect::RemoveDir(dir, _) => Some(shards.of(*dir)),
-        Effect::Reclaim(removed) => Some(shards.of(removed.dir)),
+        Effect::Reclaim(removed) | Effect::HandOn(removed, _) => Some(shards.of(removed.dir)),
         Effect::Record(file, _) | Effect::BeginTail(file, ..) | Effect::Join(file, ..) => {
             Some(file.home())
         }

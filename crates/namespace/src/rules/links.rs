@@ -13,14 +13,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidewater_protocol::format::Level;
+use tidewater_protocol::heirs::Heir;
 use tidewater_protocol::link::{LinkId, LinkSource, MAX_LINKS};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact, Lock};
-use tidewater_protocol::write::{NewFile, Onto, Op};
+use tidewater_protocol::write::{NewFile, Onto, Op, Removed};
 use tidewater_protocol::{
     Contents, DirId, Entry, File, FileId, FsError, Kind, Name, Place, ShardCount, Time, codec,
 };
 
+use super::restore::hand_on;
 use super::{OpContext, OpPlan, Plan, put};
 
 /// The most bytes of extended attributes, or of a symbolic link's target, in all the names of a file. One log entry must
@@ -59,6 +62,7 @@ impl OpContext<'_> {
 
     /// Refuses the `effects` of a save that change a linked file. One that may replace the file makes a new one instead.
     pub(super) fn unless_linked(&self, onto: Onto, mut effects: Vec<Effect>) -> OpPlan {
+        let mut superseded = None;
         for effect in &mut effects {
             if let Effect::Amend(dir, name, Entry::File(file))
             | Effect::Rewrite(dir, name, Entry::File(file), _) = effect
@@ -66,9 +70,11 @@ impl OpContext<'_> {
             {
                 let Onto::Supersede { .. } = onto else { return Err(FsError::Linked) };
                 let file = File { inherited: None, link: None, ..file.clone() };
+                superseded = Some(Removed { dir: *dir, name: name.clone(), until: self.now });
                 *effect = Effect::Put(*dir, name.clone(), Entry::File(file));
             }
         }
+        effects.extend(superseded.and_then(|it| self.hand_on_to_new_file(it, &effects)));
         Ok(effects)
     }
 
@@ -94,7 +100,7 @@ pub fn complete(
     op: &Op,
     facts: &[Fact],
     shards: ShardCount,
-    now: Time,
+    (now, level): (Time, Level),
     mut plan: Plan,
 ) -> Result<Plan, FsError> {
     let mut sets = met_by(op, facts);
@@ -110,10 +116,18 @@ pub fn complete(
         plan.effects.push(Effect::Amend(dir, name.clone(), Entry::File(marked)));
         sets.insert(id);
     }
-    sets.into_iter().try_for_each(|id| update(op, facts, id, &mut plan.effects)).map(|()| plan)
+    sets.into_iter()
+        .try_for_each(|id| update(op, facts, id, (now, level), &mut plan.effects))
+        .map(|()| plan)
 }
 
-fn update(op: &Op, facts: &[Fact], id: LinkId, effects: &mut Vec<Effect>) -> Result<(), FsError> {
+fn update(
+    op: &Op,
+    facts: &[Fact],
+    id: LinkId,
+    (now, level): (Time, Level),
+    effects: &mut Vec<Effect>,
+) -> Result<(), FsError> {
     let found: BTreeMap<_, _> = files(facts).map(|(dir, name, file)| ((dir, name), file)).collect();
     let others = others_to_change(op, facts, id);
     let locked: BTreeSet<_> = op.places().map(|at| (at.dir.id, &at.name)).chain(others).collect();
@@ -136,6 +150,17 @@ fn update(op: &Op, facts: &[Fact], id: LinkId, effects: &mut Vec<Effect>) -> Res
     if grows && (all.len() > MAX_LINKS || members.values().any(is_too_large)) {
         return Err(FsError::TooManyLinks);
     }
+    let to_survivor = effects.iter().find_map(|effect| {
+        let (Effect::Put(dir, name, _) | Effect::Remove(dir, name, _)) = effect else {
+            return None;
+        };
+        let inode = found.get(&(*dir, name)).filter(|it| it.link == Some(id))?.inode();
+        // Whoever could reach the name can reach one beside it. `rm -r` takes the last name last.
+        let &(to_dir, to_name) = all.iter().max_by_key(|(other, _)| other == dir)?;
+        let heir = Heir { dir: to_dir, name: to_name.clone(), time: now, inode };
+        hand_on(level, Removed { dir: *dir, name: name.clone(), until: now }, heir)
+    });
+    effects.extend(to_survivor);
     if all.len() == 1 {
         all.clear();
         for ((dir, name), file) in members {
@@ -232,7 +257,7 @@ fn is_at(at: &Place, dir: DirId, name: &Name) -> bool {
     (at.dir.id, &at.name) == (dir, name)
 }
 
-fn files(facts: &[Fact]) -> impl Iterator<Item = (DirId, &Name, &File)> {
+pub(super) fn files(facts: &[Fact]) -> impl Iterator<Item = (DirId, &Name, &File)> {
     facts.iter().filter_map(|fact| match fact {
         Fact::Entry(dir, name, Entry::File(file)) => Some((*dir, name, file)),
         _ => None,

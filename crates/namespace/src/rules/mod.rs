@@ -7,19 +7,22 @@ mod join;
 mod leases;
 pub mod links;
 pub mod quotas;
+mod restore;
 mod save;
 mod snapshots;
 mod validate;
 
+use tidewater_protocol::format::Level;
+use tidewater_protocol::heirs::Restoring;
 use tidewater_protocol::permissions::{
     changed_access, changed_times, check_sticky, check_xattr_change, of_new_dir,
 };
 use tidewater_protocol::quota::Charge;
 use tidewater_protocol::txn::{Effect, Fact};
-use tidewater_protocol::write::{Bulk, Change, Made, Op, Removed};
+use tidewater_protocol::write::{Bulk, Change, Made, Op};
 use tidewater_protocol::{
-    Access, Date, DirId, Entry, File, FileId, FsError, Inode, InodeNumber, Kind, Place, Time,
-    Times, User, XattrChange,
+    Access, Date, DirId, Entry, File, FsError, InodeNumber, Kind, Place, Time, Times, User,
+    XattrChange,
 };
 
 pub use validate::validate;
@@ -35,6 +38,10 @@ pub struct OpContext<'a> {
     pub user: &'a User,
     /// What a removed entry is marked with.
     pub bulk: Option<Bulk>,
+    /// What it is to a restore.
+    pub restoring: Option<&'a Restoring>,
+    /// The format level of the group that decides it.
+    pub level: Level,
     /// The room in quotas that is reserved for it.
     pub grant: Option<&'a Charge>,
     /// The date of the decision.
@@ -64,7 +71,8 @@ pub struct Plan {
 
 impl OpContext<'_> {
     pub fn plan(&self) -> Result<Plan, FsError> {
-        let effects = self.ruling()?;
+        let mut effects = self.ruling()?;
+        effects.extend(self.hand_on_to_copy(&effects));
         if !effects.is_empty() {
             self.require_grant()?;
         }
@@ -247,42 +255,6 @@ impl OpContext<'_> {
         let new = changed_access(old, self.user, change, true)?;
         let break_paths = alters_search(old, new).then_some(Effect::BreakPaths(dir));
         Ok(break_paths.into_iter().chain([Effect::ChangeDir(dir, new, *change)]).collect())
-    }
-
-    fn restore(&self, from: &Removed, to: &Place, replace: bool) -> OpPlan {
-        self.require(to.dir.id, Access::READ)?;
-        let restorable = self.facts.iter().find_map(|fact| match fact {
-            Fact::Restorable(file) => Some(file),
-            _ => None,
-        });
-        let file = restorable.ok_or(FsError::NotFound)?;
-        self.may_put_file(to, replace)?;
-        // Whoever could have removed it may put it back. Only its owner may take it elsewhere.
-        self.may_remove(to, file.access)?;
-        if from.dir != to.dir.id && !file.access.is_owned_by(self.user) {
-            return Err(FsError::NotPermitted);
-        }
-        // Another version of the file may be listed elsewhere, and two files cannot share an inode.
-        let (inode, ever_appended) = match self.entry(to) {
-            Some(Entry::File(current))
-                if current.inode() == file.inode() && current.link.is_none() =>
-            {
-                (file.inode(), current.ever_appended)
-            }
-            _ => (Inode::of(FileId::derived(file.id.home(), self.now, &file.id)), 0),
-        };
-        // However its bytes were first saved, they now come in one piece.
-        let (appended, is_overwrite, moved_size) = (0, true, 0);
-        let file = File {
-            inherited: Some(inode),
-            link: None,
-            appended,
-            ever_appended,
-            is_overwrite,
-            moved_size,
-            ..file.clone()
-        };
-        Ok(vec![Effect::Reclaim(from.clone()), put(to, Entry::File(file))])
     }
 
     fn changed_file(&self, file: File, change: &Change) -> Result<File, FsError> {

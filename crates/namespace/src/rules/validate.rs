@@ -31,6 +31,7 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
         return Err(FsError::Invalid);
     }
     super::snapshots::validate(op)?;
+    super::restore::validate(request)?;
     match op {
         Op::Save { file, onto, .. } if file.link_of.is_some() && *onto != Onto::Nothing => {
             Err(FsError::Invalid)

@@ -9,6 +9,8 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::Since;
+use tidewater_protocol::heirs::Heir;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::{Emptied, Found, Listed};
 use tidewater_protocol::write::{Bulk, Removed};
@@ -60,6 +62,9 @@ pub struct Past {
     /// How many of its bytes the next version shares, and is charged for.
     #[serde(default, with = "tidewater_protocol::codec::Added::<4003>")]
     pub shared_bytes: u64,
+    /// Where its file went on, unless that was by a move, or by a restore of this very version under its name.
+    #[serde(default, with = "tidewater_protocol::codec::Added::<5503>")]
+    pub heirs: Option<Since<1, Vec<Heir>>>,
 }
 
 impl Past {
@@ -335,6 +340,11 @@ pub fn disown(state: &mut dyn State, time: Time, removed: &Removed) -> Result<()
     Ok(())
 }
 
+/// Stores what has been learnt of a version since it ended.
+pub fn update(state: &mut dyn State, version: &Removed, past: &Past) {
+    PAST_ENTRIES.put(state, &key(version), past);
+}
+
 /// Notes that the file of a removed or replaced version has been let go. The version stays, for listings at its time.
 pub fn note_purged(state: &mut dyn State, version: &Removed, past: Past) -> Result<(), KvError> {
     uncount(state, version, &past)?;
@@ -426,6 +436,7 @@ pub fn drop_removed_dir(state: &mut dyn State, dir: DirId) -> Result<(), KvError
     if removed_dir(state, dir)?.is_some_and(|it| it.time <= pruned) && !held::any_in(state, dir)? {
         REMOVED_DIRS.delete(state, &dir);
         EMPTIED.delete(state, &dir);
+        super::heirs::forget_dir(state, dir)?;
     }
     Ok(())
 }

@@ -20,7 +20,7 @@ use tidewater_kv::KvError;
 use tidewater_protocol::read::{List, ListRemoved, Listed, Page, RemovedPage, Scope};
 use tidewater_protocol::{Access, FsError, Name, Time};
 
-use super::history::TimeCursor;
+use super::history::{Ending, TimeCursor};
 use super::queries::{Query, View};
 use super::{dirs, first_page, history};
 
@@ -248,7 +248,9 @@ impl Query for ListRemoved {
                 page.more = true;
                 break;
             }
-            if until <= view.time && past.ending.was_restorable_at(view.time) {
+            let is_wanted = past.ending.was_restorable_at(view.time)
+                || (self.with_purged && past.ending == Ending::Purged);
+            if until <= view.time && is_wanted {
                 page.entries.push((until, name, past.bulk, Listed::from(&past.found)));
             } else if count == STEP_ROWS {
                 *passed = Some((name, until));

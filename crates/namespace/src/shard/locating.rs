@@ -3,7 +3,10 @@
 //! Nothing leads from an inode to its entry. But the history of a name says how each version ended, and
 //! where a file that was moved went, so whoever has a file open can follow it one move at a time.
 
+use std::mem::take;
+
 use tidewater_kv::KvError;
+use tidewater_protocol::heirs::Heir;
 use tidewater_protocol::read::{Found, Locate, Scope, Whereabouts};
 use tidewater_protocol::{Access, Entry, FsError, Name, Time};
 
@@ -16,6 +19,8 @@ pub struct Passed {
     until: Time,
     /// The last version of the file so far, and when it ended.
     last: Option<(Found, Time)>,
+    /// The heirs of those versions.
+    heirs: Vec<Heir>,
 }
 
 impl Query for Locate {
@@ -44,9 +49,10 @@ impl Query for Locate {
         if let Some(found) = view.entry(&self.name)?.filter(|found| is_wanted(self, found)) {
             return Ok(Some(Ok(Whereabouts::Here(found))));
         }
-        let Some(Passed { until: passed, last }) = progress else {
+        let Some(Passed { until: passed, last, heirs }) = progress else {
             // The history is read in steps of its own, which do not hold the shard.
-            *progress = Some(Passed { until: self.since.previous(), last: None });
+            *progress =
+                Some(Passed { until: self.since.previous(), last: None, heirs: Vec::new() });
             return Ok(None);
         };
         // A version that is held beyond its retention has lost those that came after it.
@@ -57,21 +63,26 @@ impl Query for Locate {
         let rows = history::versions(view.state, view.id, Some(&self.name), after);
         for (count, row) in (1..).zip(rows) {
             let (_, until, past) = row?;
-            match past.ending {
+            match () {
                 _ if until > view.time => break,
                 _ if !is_wanted(self, &past.found) && last.is_some() => break,
                 _ if !is_wanted(self, &past.found) => {}
-                Ending::MovedTo(dir, name) => {
-                    return Ok(Some(Ok(Whereabouts::Moved(dir, name, until))));
+                _ => {
+                    let more = super::heirs::of(view.state, view.id, &self.name, &past)?;
+                    heirs.extend(more.into_iter().filter(|heir| heir.time <= view.time));
+                    heirs.truncate(Heir::MAX_FOLLOWED);
+                    if let Ending::MovedTo(dir, name) = past.ending {
+                        return Ok(Some(Ok(Whereabouts::Moved(dir, name, until, take(heirs)))));
+                    }
+                    *last = Some((past.found, until));
                 }
-                _ => *last = Some((past.found, until)),
             }
             *passed = until;
             if count == STEP_ROWS {
                 return Ok(None);
             }
         }
-        let ended = last.take().map(|(found, until)| Whereabouts::Ended(found, until));
+        let ended = last.take().map(|(found, until)| Whereabouts::Ended(found, until, take(heirs)));
         Ok(Some(ended.ok_or(FsError::NotFound)))
     }
 }

@@ -15,6 +15,7 @@ pub mod changes;
 mod dirs;
 mod files;
 mod first_page;
+mod heirs;
 mod held;
 mod history;
 mod intents;

@@ -12,10 +12,10 @@ use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Steps, Sweep, Vote};
 use tidewater_protocol::write::{Mutate, Op, Removed, RequestId};
 use tidewater_protocol::{Date, DateOffset, DirId, Entry, FsError, Time, Timed, TxnId, codec};
 
-use super::{Output, Shard, dirs, history, links, tails, unfinished, usage};
+use super::{Output, Shard, dirs, heirs, history, links, tails, unfinished, usage};
 use crate::coordinator::shard_of_lock;
 use crate::rules::{self, OpContext, Plan};
-use crate::{locks, tally};
+use crate::{level, locks, tally};
 
 /// A batch gets no more votes once they are this large, so that they fit one message. A short prepare can have a long vote.
 /// Its other prepares still take their locks, and get their votes when the coordinator sends them again.
@@ -97,10 +97,13 @@ impl Shard {
             }
         }
         let mut facts = self.facts(state, now, &locks::needed_by(request, self.shards))?;
+        let level = level::of(state)?;
         let plan = OpContext {
             op,
             user,
             bulk: request.bulk,
+            restoring: request.restoring.as_ref().map(|it| &***it),
+            level,
             grant: request.grant.as_deref(),
             now,
             date,
@@ -116,7 +119,7 @@ impl Shard {
             let mut more = rules::links::locks(op, &facts);
             more.retain(|lock| !taken.contains(lock));
             if more.is_empty() {
-                return Ok(rules::links::complete(op, &facts, self.shards, now, plan));
+                return Ok(rules::links::complete(op, &facts, self.shards, (now, level), plan));
             }
             let here = Some(request.group(self.shards));
             let is_here = |lock| shard_of_lock(self.shards, lock).map(Into::into) == here;
@@ -306,6 +309,8 @@ impl Shard {
             }
             Effect::DirXattrs(dir, xattrs) => dirs::set_xattrs(state, time, offset, dir, xattrs),
             Effect::Reclaim(removed) => history::disown(state, time, &removed),
+            Effect::HandOn(version, heir) => heirs::add(state, time, version, heir),
+            Effect::HandOnDir(dir, heir) => heirs::set_for_dir(state, time, dir, heir),
             Effect::Record(file, layout) => self.files.record(state, time, file, layout),
             Effect::MakeDir(dir, parent, access) => {
                 dirs::make(state, time, offset, dir, parent, access);

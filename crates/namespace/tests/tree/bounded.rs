@@ -24,7 +24,12 @@ fn list(when: When, limit: u32) -> List {
 }
 
 fn list_removed(dir: DirId) -> ListRemoved {
-    ListRemoved { scope: scope(Resolved::handle(dir), LATEST), only: None, after: None }
+    ListRemoved {
+        scope: scope(Resolved::handle(dir), LATEST),
+        only: None,
+        after: None,
+        with_purged: false,
+    }
 }
 
 fn chmod(entry: &str) -> Op {

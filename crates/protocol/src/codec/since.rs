@@ -28,6 +28,11 @@ impl<const LEVEL: u16, T> Since<LEVEL, T> {
         if in_force >= needs { Ok(Since(value)) } else { Err(RpcError::NotFinalized { needs }) }
     }
 
+    /// Another value for the same place.
+    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Since<LEVEL, U> {
+        Since(convert(self.0))
+    }
+
     /// The value itself.
     pub fn into_inner(self) -> T {
         self.0

@@ -4,19 +4,19 @@
 //! `LINK_SEEDS=100..400` runs other seeds.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use clap::ValueEnum;
 use futures::future::{try_join, try_join_all};
 use tidewater_check::{Depth, Problem};
 use tidewater_client::{
-    Client, Entry, Error, Excerpt, FsError, Onto, Part, Snapshots, Time, XattrChange,
+    Client, Entry, Error, Excerpt, FsError, Listed, Onto, Part, Snapshots, Time, XattrChange,
 };
 use tidewater_protocol::link::MAX_LINKS;
 use tidewater_protocol::planted::Bug;
 use tidewater_protocol::read::GetExtents;
-use tidewater_protocol::{File, GroupId, RegionId, Role, RpcError, User};
+use tidewater_protocol::{DirId, File, GroupId, RegionId, Role, RpcError, User};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::Shape;
 use tidewater_simulator::faults::{Fault, Nemesis};
@@ -54,6 +54,12 @@ struct Model {
     /// The mode and the bytes of each inode.
     inodes: Vec<(u16, Vec<u8>)>,
     removed: BTreeMap<String, (u16, Vec<u8>)>,
+    /// The names that each removed file has gone on in. It comes back with no bit that one of them lacks.
+    heirs: BTreeMap<String, BTreeSet<String>>,
+    /// The removed files that had gone on in each name when it ended. They go on in what is restored there too.
+    passed: BTreeMap<String, Vec<String>>,
+    /// The id of each directory, by which the heir is chosen among several links.
+    dirs: BTreeMap<String, DirId>,
     found: BTreeMap<u64, Vec<u8>>,
 }
 
@@ -66,7 +72,24 @@ impl Model {
         self.names.values().filter(|&&it| it == inode).count()
     }
 
+    /// Frees a name. Its file goes on in another link, and in the next file of that name if it `is_superseded`.
+    fn end(&mut self, path: &str, is_superseded: bool) {
+        let Some(inode) = self.names.remove(path) else { return };
+        let links = self.names.iter().filter(|(_, it)| **it == inode).map(|(link, _)| link);
+        let link = links.max_by_key(|it| (it[..2] == path[..2], self.dirs[&it[..2]])).cloned();
+        for (removed, heirs) in &mut self.heirs {
+            if heirs.remove(path) {
+                self.passed.entry(path.into()).or_default().push(removed.clone());
+                heirs.extend(link.clone().into_iter().chain(is_superseded.then(|| path.into())));
+                if link.is_none() {
+                    self.removed.get_mut(removed).unwrap().0 &= self.inodes[inode].0;
+                }
+            }
+        }
+    }
+
     fn create(&mut self, path: String, file: (u16, Vec<u8>)) {
+        self.end(&path, false);
         self.names.insert(path, self.inodes.len());
         self.inodes.push(file);
     }
@@ -78,6 +101,7 @@ impl Model {
                     None => self.create(path, (0o644, vec![value; len])),
                     Some(inode) if self.links(inode) > 1 => {
                         let Onto::Supersede { .. } = onto else { return Err(FsError::Linked) };
+                        self.end(&path, true);
                         self.create(path, (self.inodes[inode].0, vec![value; len]));
                     }
                     Some(inode) if onto.appends() => self.inodes[inode].1.extend(vec![value; len]),
@@ -97,13 +121,28 @@ impl Model {
             }
             Call::Remove(path) => {
                 self.removed.insert(path.clone(), self.inodes[self.inode(&path)?].clone());
-                self.names.remove(&path);
+                self.heirs.insert(path.clone(), [path.clone()].into());
+                self.end(&path, false);
             }
-            Call::Restore(path) => self.create(path.clone(), self.removed[&path].clone()),
+            Call::Restore(path) => {
+                let (mode, bytes) = self.removed[&path].clone();
+                let present = self.heirs[&path].iter().map(|it| self.inodes[self.names[it]].0);
+                self.create(path.clone(), (present.fold(mode, |left, it| left & it), bytes));
+                for removed in self.passed.remove(&path).unwrap_or_default() {
+                    self.heirs.get_mut(&removed).unwrap().insert(path.clone());
+                }
+            }
             Call::Move(from, to) => {
                 let inode = self.inode(&from)?;
-                if self.names.insert(to, inode) != Some(inode) {
+                if self.inode(&to) != Ok(inode) {
+                    self.end(&to, false);
+                    self.names.insert(to.clone(), inode);
                     self.names.remove(&from);
+                    for heirs in self.heirs.values_mut() {
+                        if heirs.remove(&from) {
+                            heirs.insert(to.clone());
+                        }
+                    }
                 }
             }
         }
@@ -129,7 +168,7 @@ impl Model {
                 "{path} has another file's inode"
             );
         }
-        let inodes: std::collections::BTreeSet<_> = self.names.values().collect();
+        let inodes: BTreeSet<_> = self.names.values().collect();
         assert_eq!(numbers.len(), inodes.len(), "links have different inodes");
         Ok(())
     }
@@ -278,6 +317,11 @@ async fn race(
     try_join(rage, try_join_all([[EAST; 4], [other; 4]].concat().into_iter().map(write))).await?;
 
     let (mut model, mut answers) = (Model::default(), race.answers.take());
+    for (name, listed) in shelf.client(EAST).list("/").await.map_err(violation)?.entries {
+        if let Listed::Directory(dir) = listed {
+            model.dirs.insert(format!("/{name}"), dir);
+        }
+    }
     answers.sort_by_key(|(time, call, answer)| {
         (*time, answer.is_err() || matches!(call, Call::Find(..)))
     });

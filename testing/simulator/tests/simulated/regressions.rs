@@ -32,8 +32,12 @@ fn a_version_is_still_removed_as_of_a_time_before_its_restore() {
         caller.script(&["put /x 1", "rm /x"]).await?;
         let (when, dir) = (When::At(caller.client.seen()), Resolved::handle(DirId::ROOT));
         caller.must("restore /x").await?;
-        let list =
-            ListRemoved { scope: Scope { user: User::ROOT, when, dir }, only: None, after: None };
+        let list = ListRemoved {
+            scope: Scope { user: User::ROOT, when, dir },
+            only: None,
+            after: None,
+            with_purged: false,
+        };
         let removed = caller.client.call_replica(ShardId(0).into(), &list).await.unwrap();
         assert_eq!(removed.value.unwrap().entries.len(), 1);
         Ok(())

@@ -46,8 +46,12 @@ impl Mallory {
         &self,
         dir: DirId,
     ) -> Vec<(Time, Name, Option<tidewater_client::Bulk>, Listed)> {
-        let call =
-            ListRemoved { scope: self.scope(Resolved::handle(dir)), only: None, after: None };
+        let call = ListRemoved {
+            scope: self.scope(Resolved::handle(dir)),
+            only: None,
+            after: None,
+            with_purged: false,
+        };
         self.ask(&call).await.unwrap().value.unwrap().entries
     }
 }

@@ -1,0 +1,217 @@
+//! What a removed directory is to get back: what its removal took, or what it listed at one instant.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewater_protocol::read::{Emptied, FileStat, Listed, RemovedPage};
+use tidewater_protocol::write::{Bulk, Removed};
+use tidewater_protocol::{Access, DirId, Directory, FsError, Name, Resolved, Time, Timed, Xattrs};
+
+use super::Difference;
+use super::directory::is_unfinished;
+use crate::error::IsNo;
+use crate::path::Path;
+use crate::retry::Purpose;
+use crate::walk::Walk;
+use crate::{Client, Error, Result};
+
+/// Removals that do not say what they are for, as in `rm d/*; rmdir d`, count as one unless a pause between
+/// them is longer than this, the default timeout of a call.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+/// A directory as it is to be restored.
+pub(super) struct Survey {
+    pub dir: DirId,
+    pub access: Access,
+    pub xattrs: Xattrs,
+    pub entries: BTreeMap<Name, Part>,
+    /// Whether its removal took more entries, which have been pruned with their names.
+    pub is_partial: bool,
+    /// When its removal began.
+    pub began: Time,
+    /// The names that had been removed apart from that, and when each of those removals began.
+    left_out: Vec<(Time, Name)>,
+}
+
+pub(super) enum Part {
+    File(Box<Wanted>),
+    Directory(Survey),
+    /// A directory that does not come back.
+    Missing(Difference),
+}
+
+/// A file as it is to be restored.
+pub(super) struct Wanted {
+    /// It had this name just before that time.
+    pub origin: Removed,
+    pub stat: FileStat,
+    /// The removed version that has these bytes, and perhaps more, if its directory has one.
+    pub removed: Option<(Removed, FileStat)>,
+}
+
+impl Survey {
+    /// Whether its removal took an entry that was removed at `until`, given that it has all later ones that it took.
+    fn includes(&self, emptied: Emptied, until: Time, bulk: Option<Bulk>) -> bool {
+        let is_just_before = until > self.began - LONGEST_PAUSE;
+        match (bulk, emptied.after) {
+            // Any earlier `rm -r` was interrupted, since the directory was still there.
+            (Some(Bulk::Surely), _) => true,
+            (_, Some(after)) if until > after => true,
+            (Some(Bulk::Maybe), _) | (None, None) => is_just_before,
+            (None, Some(_)) => false,
+        }
+    }
+
+    /// Adds all that it leaves out, at any depth, by paths that begin with `above`.
+    pub fn list_left_out(&self, above: &[u8], all: &mut Vec<(Time, Vec<u8>)>) {
+        let absent = self.left_out.iter().filter(|(_, name)| !self.entries.contains_key(name));
+        all.extend(absent.map(|(until, name)| (*until, [above, name.as_bytes()].concat())));
+        for (name, part) in &self.entries {
+            if let Part::Directory(child) = part {
+                child.list_left_out(&[above, name.as_bytes(), b"/"].concat(), all);
+            }
+        }
+    }
+
+    /// Adds what an unfinished restore had yet to take from the directory that it was restoring.
+    fn finish_from(&mut self, original: Survey) {
+        if !is_unfinished(self.access) {
+            return;
+        }
+        (self.dir, self.access, self.xattrs) = (original.dir, original.access, original.xattrs);
+        self.is_partial |= original.is_partial;
+        self.began = original.began;
+        self.left_out.extend(original.left_out);
+        for (name, part) in original.entries {
+            match (self.entries.get_mut(&name), part) {
+                (Some(Part::Directory(half)), Part::Directory(whole)) => half.finish_from(whole),
+                (Some(_), _) => {}
+                (None, part) => _ = self.entries.insert(name, part),
+            }
+        }
+    }
+}
+
+impl Client {
+    /// What the removal took of the last of the directories that were `removed` at a path, which come oldest first.
+    pub(super) async fn survey_last(&self, mut removed: Vec<Timed<DirId>>) -> Result<Survey> {
+        let survey = async |Timed { time, value }| self.at(time).survey_removal(value, time).await;
+        let mut taken = survey(removed.pop().ok_or(FsError::NotFound)?).await?;
+        while is_unfinished(taken.access)
+            && let Some(earlier) = removed.pop()
+        {
+            match survey(earlier).await {
+                // Its name is only held, as the way to a version whose replacement is lost.
+                Err(error) if error.is(FsError::Pruned) => break,
+                earlier => taken.finish_from(earlier?),
+            }
+        }
+        Ok(taken)
+    }
+
+    /// Finds what the removal of `dir` took, which ended at `until`. This view is of a time after that
+    /// and before any restore, so each run finds the same.
+    async fn survey_removal(&self, dir: DirId, until: Time) -> Result<Survey> {
+        let (mut taken, RemovedPage { entries: mut versions, emptied, .. }) =
+            self.begin_survey(dir, until.previous()).await?;
+        versions.sort_by_key(|(until, ..)| Reverse(*until));
+        // A version that was purged is noted as pruned too, but it still has its name.
+        let mut pruned = emptied.pruned;
+        let mut names = BTreeSet::new();
+        for (until, name, bulk, listed) in versions {
+            if !names.insert(name.clone()) {
+                continue;
+            }
+            let is_taken = taken.includes(emptied, until, bulk);
+            // A version that was replaced was not there for the removal to take.
+            if is_taken && bulk.is_none() && emptied.after.is_none() {
+                match self.at(until).lookup((dir, &name)).await {
+                    Err(Error::FsError(FsError::NotFound, _)) => {}
+                    Ok(_) | Err(Error::FsError(FsError::Pruned | FsError::Purged, _)) => continue,
+                    Err(error) => return Err(error),
+                }
+            }
+            let part = match listed {
+                Listed::File(stat) => {
+                    let origin = Removed { dir, name: name.clone(), until };
+                    Part::File(Box::new(Wanted {
+                        removed: Some((origin.clone(), stat)),
+                        origin,
+                        stat,
+                    }))
+                }
+                Listed::Directory(child) => {
+                    part_of(Box::pin(self.survey_removal(child, until)).await)?
+                }
+            };
+            let began = if let Part::Directory(child) = &part { child.began } else { until };
+            if is_taken {
+                pruned.take_if(|(at, _)| *at == until);
+                taken.began = taken.began.min(began);
+                taken.entries.insert(name, part);
+            } else {
+                taken.left_out.push((began, name));
+            }
+        }
+        taken.is_partial = pruned.is_some_and(|(at, bulk)| taken.includes(emptied, at, bulk));
+        Ok(taken)
+    }
+
+    /// What `dir` listed at `time`. It has been removed since.
+    pub(super) async fn survey_instant(&self, dir: DirId, time: Time) -> Result<Survey> {
+        let (mut survey, versions) = self.begin_survey(dir, time).await?;
+        let mut by_bytes = BTreeMap::new();
+        for (until, name, _, listed) in versions.entries {
+            if let Listed::File(stat) = listed {
+                by_bytes.insert(stat.id.veiled(), (Removed { dir, name, until }, stat));
+            }
+        }
+        for (name, listed) in self.at(time).list(dir).await?.entries {
+            let part = match listed {
+                Listed::File(stat) => {
+                    let origin = Removed { dir, name: name.clone(), until: time.next() };
+                    let removed = by_bytes.remove(&stat.id.veiled());
+                    Part::File(Box::new(Wanted { origin, stat, removed }))
+                }
+                Listed::Directory(child) if self.is_removed(child).await? => {
+                    part_of(Box::pin(self.survey_instant(child, time)).await)?
+                }
+                Listed::Directory(_) => Part::Missing(Difference::MovedOut),
+            };
+            survey.entries.insert(name, part);
+        }
+        Ok(survey)
+    }
+
+    /// The attributes that `dir` had at `time`, and all versions that have ended in it.
+    async fn begin_survey(&self, dir: DirId, time: Time) -> Result<(Survey, RemovedPage)> {
+        let (path, then) = (Path::new(dir)?, self.at(time));
+        let last = Walk::new(&then, &path, Purpose::Read).stat_dir(Resolved::handle(dir)).await?;
+        let Directory { access, xattrs, .. } = last.value;
+        let walk = Walk::new(self, &path, Purpose::Read);
+        let versions = walk.versions_with_purged(Resolved::handle(dir), None, None).await?;
+        let (entries, left_out, is_partial) = Default::default();
+        Ok((
+            Survey { dir, access, xattrs, entries, is_partial, began: time.next(), left_out },
+            versions,
+        ))
+    }
+
+    pub(super) async fn is_removed(&self, dir: DirId) -> Result<bool> {
+        match self.stat(dir).await {
+            stat @ (Ok(_) | Err(Error::FsError(..))) => Ok(stat.is_no(FsError::NotFound)),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+/// A directory that cannot be read does not keep the rest from coming back.
+fn part_of(child: Result<Survey>) -> Result<Part> {
+    match child {
+        Err(Error::FsError(no @ (FsError::Pruned | FsError::AccessDenied), _)) => {
+            Ok(Part::Missing(Difference::Missing(no)))
+        }
+        child => child.map(Part::Directory),
+    }
+}

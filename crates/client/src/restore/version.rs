@@ -1,0 +1,202 @@
+//! Bringing back one version, alone or as a part of a directory, with no right that has been taken since.
+
+use std::sync::Arc;
+
+use tidewater_protocol::codec::Since;
+use tidewater_protocol::format::Level;
+use tidewater_protocol::heirs::{GetPresentAccess, Original, Restoring};
+use tidewater_protocol::permissions::{of_new_file, within};
+use tidewater_protocol::read::{FileStat, Found};
+use tidewater_protocol::write::{Change, NewContents, Op, Removed, SetTime};
+use tidewater_protocol::{Access, Contents, DirId, Entry, File, FsError, Time, Timed};
+
+use crate::error::IsNo;
+use crate::path::Path;
+use crate::{AsPath, Client, Error, Onto, Result};
+
+impl Client {
+    /// Gives `to` the `old` version, which had the name of `origin` just before that time.
+    ///
+    /// If one of the `removed` versions is the same, its file is handed over. Otherwise the file has grown or changed, or been
+    /// moved or restored, and this saves a copy.
+    pub(super) async fn put_back(
+        &self,
+        (origin, mut old): (Removed, Timed<Found>),
+        removed: &[(Removed, FileStat)],
+        to: impl AsPath,
+        onto: Onto,
+    ) -> Result<Time> {
+        let file = file_of(&old)?;
+        let has_its_bytes =
+            |it: &FileStat| (it.id.veiled(), it.size) == (file.id.veiled(), file.size());
+        if let Some((from, last)) = removed.iter().find(|(_, it)| has_its_bytes(it))
+            && (last.ctime == old.value.ctime || self.will_do_for(file, from, last, onto).await?)
+            && let Some(time) = self.reclaim(from, &to, onto != Onto::Nothing).await?
+        {
+            return Ok(time);
+        }
+        let mut writer = self.clone();
+        if let Entry::File(file) = &mut old.value.entry
+            && onto.is_new_file()
+        {
+            (writer, file.access) = self.copying(Original::File(origin), file.access).await?;
+        }
+        writer.copy_version(old, to, onto).await
+    }
+
+    /// Whether a later version with the bytes of `file` comes as near to its attributes as a copy would.
+    async fn will_do_for(
+        &self,
+        file: &File,
+        later: &Removed,
+        last: &FileStat,
+        onto: Onto,
+    ) -> Result<bool> {
+        if !onto.is_new_file() || !last.access.is_owned_by(self.user()) {
+            return Ok(true);
+        }
+        Ok(last.times.mtime_ns == file.times.mtime_ns
+            && last.access == within(file.access, [last.access], false)
+            && match self.just_before(later).await {
+                Err(Error::FsError(..)) => true,
+                found => file_of(&found?)?.xattrs == file.xattrs,
+            })
+    }
+
+    /// What the name of `version` led to just before its time.
+    pub(super) async fn just_before(&self, version: &Removed) -> Result<Timed<Found>> {
+        let then = self.at(version.until.previous());
+        then.lookup((version.dir, &version.name)).await.map_err(Error::before_write)
+    }
+
+    /// Hands the file of a removed version to `path`. `None` if at most a copy can be had: the version no longer owns its
+    /// file, or that is another user's and would enter a new directory.
+    pub(super) async fn reclaim(
+        &self,
+        from: &Removed,
+        path: impl AsPath,
+        replace: bool,
+    ) -> Result<Option<Time>> {
+        let restore = |to| Op::Restore { from: from.clone(), to, replace, last_as_of: None };
+        match self.write_file_at(&Path::new(path)?, FsError::Invalid, restore).await {
+            no if no.is_no(FsError::NotFound) || (no.is_no(FsError::NotPermitted) && !replace) => {
+                Ok(None)
+            }
+            restored => restored.map(Some),
+        }
+    }
+
+    /// The permissions with which `original` comes back, given the `old` ones that it had.
+    pub(super) async fn restored_access(&self, original: Original, old: Access) -> Result<Access> {
+        let shard = self.shared.routing.shards.of(original.dir());
+        let is_dir = matches!(original, Original::Directory(_));
+        let call = GetPresentAccess { original, seen: self.seen() };
+        match self.call_replica(shard.into(), &call).await {
+            // During an upgrade, the node may be of a release that lacks the call.
+            Err(Error::Config(_)) if self.map().level == Level::FIRST => Ok(old),
+            present => Ok(within(old, present.map_err(Error::before_write)?, is_dir)),
+        }
+    }
+
+    /// The view that writes a copy of `original`, and the copy's permissions. Only its owner's copy is its heir.
+    async fn copying(&self, original: Original, old: Access) -> Result<(Client, Access)> {
+        let access = self.restored_access(original.clone(), old).await?;
+        let original = access.is_owned_by(self.user()).then(|| Arc::new(original));
+        Ok((Client { original, ..self.clone() }, access))
+    }
+
+    /// What this view's write is to a restore.
+    pub(crate) fn restoring(&self) -> Option<Since<1, Box<Restoring>>> {
+        let original = self.original.as_deref()?.clone();
+        Since::new(self.map().level, Box::new(Restoring::CopyOf(original))).ok()
+    }
+
+    /// Saves a copy of a version that was found in the past, with its attributes unless it follows another.
+    pub(crate) async fn copy_version(
+        &self,
+        old: Timed<Found>,
+        to: impl AsPath,
+        onto: Onto,
+    ) -> Result<Time> {
+        let Entry::File(file) = old.value.entry.clone() else {
+            return Err(Error::FsError(FsError::IsDirectory, old.time));
+        };
+        let mut writer = self.writer(&to, onto).await?;
+        // It is a whole file and no update, so a writer that has truncated the file may replace it.
+        writer.set_continues_overwrite(true);
+        if onto.is_new_file() {
+            let (Access { mut mode, uid, gid }, user) = (file.access, self.user());
+            let may_set_group = user.is_root() || user.is_in(gid);
+            if !may_set_group && self.group_of_new_file(&to).await? != gid {
+                mode = under_another_group(mode);
+            }
+            let is_owner = file.access.is_owned_by(user);
+            writer.set_mode(if is_owner { mode } else { mode & 0o777 }).set_change(Change {
+                mode: is_owner.then_some(mode),
+                uid: user.is_root().then_some(uid),
+                gid: may_set_group.then_some(gid),
+                mtime: Some(SetTime::To(file.times.mtime_ns)),
+                ..Change::default()
+            });
+            writer.set_xattrs(file.xattrs);
+        }
+        match file.contents {
+            Contents::Symlink(target) => writer.set_contents(NewContents::Symlink(target)),
+            Contents::Special(special) => writer.set_contents(NewContents::Special(special)),
+            _ if !file.access.allows(self.user(), Access::READ) => {
+                return Err(Error::FsError(FsError::AccessDenied, old.time));
+            }
+            _ => {
+                let mut reader = self.open_found(old).await.map_err(Error::before_write)?;
+                while let Some(bytes) = reader.read().await.map_err(Error::before_write)? {
+                    writer.write(bytes).await?;
+                }
+            }
+        }
+        Ok(writer.close().await?.time)
+    }
+
+    async fn group_of_new_file(&self, path: impl AsPath) -> Result<u32> {
+        let path = Path::new(path)?;
+        let above = [path.prefix(path.last().start), b"."].concat();
+        let above = self.stat((path.base, &above[..])).await.map_err(Error::before_write)?;
+        Ok(of_new_file(above.access, self.user(), 0).gid)
+    }
+
+    /// Gives `dir`, which was made for `original`, as much of that one's `old` permissions as this user may, and `at_least` these bits.
+    pub(super) async fn give_access(
+        &self,
+        dir: DirId,
+        original: DirId,
+        old: Access,
+        at_least: u16,
+    ) -> Result<Time> {
+        let (writer, access) = self.copying(Original::Directory(original), old).await?;
+        let (Access { mut mode, uid, gid }, is_root) = (access, self.user().is_root());
+        let may_set_group = is_root || self.user().is_in(gid);
+        if !may_set_group && self.stat(dir).await.map_err(Error::before_write)?.access.gid != gid {
+            mode = under_another_group(mode);
+        }
+        let (uid, gid) = (is_root.then_some(uid), may_set_group.then_some(gid));
+        writer
+            .change(dir, Change { mode: Some(mode | at_least), uid, gid, ..Change::default() })
+            .await
+    }
+}
+
+/// The `mode` for a copy that cannot have the group of its original. Users move between the group and the others, so
+/// both keep only what both had. The set-gid bit would be for the wrong group, and a private directory is not left
+/// sticky, which marks an unfinished restore.
+fn under_another_group(mode: u16) -> u16 {
+    match mode & mode >> 3 & 0o7 {
+        0 => mode & 0o4700,
+        both => mode & 0o5700 | both << 3 | both,
+    }
+}
+
+pub(super) fn file_of(found: &Timed<Found>) -> Result<&File> {
+    match &found.value.entry {
+        Entry::File(file) => Ok(file),
+        Entry::Directory(_) => Err(Error::FsError(FsError::IsDirectory, found.time)),
+    }
+}
