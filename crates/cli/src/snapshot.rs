@@ -30,7 +30,7 @@ enum Action {
         /// A name that no snapshot has ever had
         name: OsString,
     },
-    /// List the snapshots whose sources you could reach
+    /// List the snapshots whose sources you could find
     #[command(after_help = "Example:\n  tidewater snapshot list --json")]
     List {
         /// Print [{"name", "path", "time", "uid", "directories", "files", "bytes", "damaged"}]

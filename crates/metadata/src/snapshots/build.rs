@@ -16,10 +16,11 @@ use tidewater_namespace::manifest::{self, ManifestWriter, PAGE_BYTES};
 use tidewater_namespace::shard::snapshots::builds::{Build, Stage, Update};
 use tidewater_namespace::shard::snapshots::parts::PartStep;
 use tidewater_net::Router;
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::read::{Answer, Found, List, Lookup, Scope, StatDir, When};
 use tidewater_protocol::snapshot::manifest::{CopiedPage, CopyDir};
 use tidewater_protocol::snapshot::{
-    Ancestors, CATALOG, MAX_ENTRIES, SNAPSHOTS_NAME, Snapshot, Totals,
+    Ancestors, CATALOG, Hidden, MAX_ENTRIES, SNAPSHOTS_NAME, Snapshot, Totals,
 };
 use tidewater_protocol::{
     Access, Call, Descent, DirId, Entry, FileId, FsError, GroupId, Inode, Kind, Name, Resolved,
@@ -101,7 +102,7 @@ impl Attempt<'_> {
         if self.lookup(DirId::ROOT, Name::new(SNAPSHOTS_NAME)?).await.is_ok() {
             return Err(FsError::SnapshotsHidden);
         }
-        let (top, ancestors) = self.find_source().await?;
+        let (top, ancestors, hidden) = self.find_source().await?;
         let (steps, to_send) = mpsc::channel(PARALLEL_STEPS);
         let copied = Copier::new(self, steps).copy(top, &ancestors);
         let (totals, checksum) = try_join(copied, self.send_steps(to_send)).await?;
@@ -111,6 +112,7 @@ impl Attempt<'_> {
             source: self.build.source.clone(),
             owner: self.build.user.uid,
             ancestors,
+            hidden: hidden.and_then(|it| Since::new(self.node.map().level, it).ok()),
             instant: self.instant,
             date: self.node.date_offset().date_of(self.instant),
             published: Time::MAX,
@@ -140,10 +142,10 @@ impl Attempt<'_> {
     }
 
     /// Follows the source's path as it was at the instant.
-    async fn find_source(&self) -> Result<(DirId, Ancestors), FsError> {
-        let (mut dir, mut ancestors) = (DirId::ROOT, Ancestors::default());
+    async fn find_source(&self) -> Result<(DirId, Ancestors, Option<Hidden>), FsError> {
+        let (mut dir, mut above) = (DirId::ROOT, Vec::new());
         for name in &self.build.source {
-            ancestors.push(self.read(dir, |scope| StatDir { scope }).await?.access);
+            above.push(self.read(dir, |scope| StatDir { scope }).await?.access);
             dir = match self.lookup(dir, name.clone()).await?.entry {
                 Entry::Directory(next) => next,
                 // The client follows links, and this was none when it looked.
@@ -153,7 +155,10 @@ impl Attempt<'_> {
                 Entry::File(_) => return Err(FsError::NotDirectory),
             };
         }
-        Ok((dir, ancestors))
+        let mut ancestors = Ancestors::default();
+        above.iter().for_each(|access| ancestors.push(*access));
+        let source = self.read(dir, |scope| StatDir { scope }).await?.access;
+        Ok((dir, ancestors, Hidden::of(above, source)))
     }
 
     /// A snapshot keeps a file readable whatever its owner does later, so no other user may make one of it.

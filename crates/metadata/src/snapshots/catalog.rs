@@ -96,7 +96,8 @@ async fn find(
         view.require_unpruned(&node)?;
     }
     let value = match found.and_then(|it| view.show(it)) {
-        Some(snapshot) if snapshot.ancestors.admit(&user) => Ok(snapshot),
+        Some(snapshot) if snapshot.is_listed_for(&user) => Ok(snapshot),
+        Some(it) if it.ancestors.admit(&user) => Ok(Snapshot { source: Vec::new(), ..it }),
         Some(_) => Err(FsError::AccessDenied),
         None => Err(FsError::NotFound),
     };
@@ -118,7 +119,7 @@ async fn list(
         }
         after = page.get(PAGE_SNAPSHOTS - 1).map(|last| last.snapshot.name.clone());
         let shown = page.into_iter().filter_map(|it| view.show(it));
-        let snapshots: Vec<_> = shown.filter(|it| it.ancestors.admit(&user)).collect();
+        let snapshots: Vec<_> = shown.filter(|it| it.is_listed_for(&user)).collect();
         if after.is_none() || !snapshots.is_empty() {
             let value = SnapshotPage { snapshots, more: after.is_some() };
             return Ok(Timed { time: view.time, value });

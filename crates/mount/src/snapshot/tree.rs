@@ -89,7 +89,7 @@ impl Tree {
     pub async fn attributes(&self, ino: Ino) -> Result<Attributes> {
         let mut stat = self.client.lstat(self.path(ino)?).await?;
         if let (ROOT, Checker::Kernel, Some(snapshot)) = (ino, self.checker, &self.snapshot) {
-            stat.access = snapshot.ancestors.folded_into(stat.access);
+            stat.access = snapshot.ancestors.folded_into(stat.access, snapshot.owner);
         }
         Ok(Attributes { lifetimes: FOR_GOOD, ..self.shown(ino, stat) })
     }

@@ -12,6 +12,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::{Added, Since};
 use crate::read::{Answer, When};
 use crate::{Access, Date, DirId, Name, Place, ShardId, SnapshotId, Time, Timed, User, call};
 
@@ -99,6 +100,9 @@ pub struct Snapshot {
     pub owner: u32,
     /// Who could reach its source.
     pub ancestors: Ancestors,
+    /// Who of those could not find it. Nobody, if it was made at the first format level.
+    #[serde(default, with = "Added::<5506>")]
+    pub hidden: Option<Since<1, Hidden>>,
     /// The instant that it shows.
     pub instant: Time,
     /// The date of that.
@@ -120,6 +124,12 @@ impl Snapshot {
     /// The ids of all its directories.
     pub fn dirs(&self) -> Range<DirId> {
         self.top()..self.id.dir(self.totals.directories)
+    }
+
+    /// Whether `user` may learn of it, and of the path of its source.
+    pub fn is_listed_for(&self, user: &User) -> bool {
+        let is_hidden = self.hidden.as_ref().is_some_and(|it| it.is_from(user));
+        self.ancestors.admit(user) && (self.owner == user.uid || !is_hidden)
     }
 
     /// The path of its source, to be shown.
@@ -163,9 +173,17 @@ impl Ancestors {
     }
 
     /// Permissions for a directory that stands for `top` and all above it. They give nobody a right that
-    /// those did not, and may give fewer, since they can name only one owner and one group.
-    pub fn folded_into(&self, top: Access) -> Access {
-        let Some(&Access { uid, gid, .. }) = self.0.last() else { return top };
+    /// those did not, and may give fewer, since they can name only one owner and one group. The snapshot's `maker` has passed them all.
+    pub fn folded_into(&self, top: Access, maker: u32) -> Access {
+        let named = || [&top].into_iter().chain(&self.0);
+        let choices = named().flat_map(|one| named().map(|other| (one.uid, other.gid)));
+        let folded = choices.map(|ids| self.folded_under(ids, top, maker));
+        // Root needs no bits. Of equals the last is taken, which has the ids of the nearest directory.
+        let given = |it: &Access| (it.mode & if it.uid == 0 { 0o055 } else { 0o555 }).count_ones();
+        folded.max_by_key(given).filter(|_| !self.0.is_empty()).unwrap_or(top)
+    }
+
+    fn folded_under(&self, (uid, gid): (u32, u32), top: Access, maker: u32) -> Access {
         // The bits that `other` gives to every member of each class of the result.
         let assured = |other: &Access| {
             let [owner, group, rest] = [6, 3, 0].map(|shift| other.mode >> shift & 0o7);
@@ -174,6 +192,7 @@ impl Ancestors {
             own << 6 | (group & others) << 3 | rest & others
         };
         let may_search = self.0.iter().map(assured).fold(0o111, |all, bits| all & bits);
+        let may_search = may_search | if uid == maker { 0o100 } else { 0 };
         Access { uid, gid, mode: assured(&top) & (may_search * 0o7) }
     }
 
@@ -183,7 +202,38 @@ impl Ancestors {
     }
 }
 
-/// Asks a replica of the [`CATALOG`] for a snapshot.
+/// What keeps users who could reach a snapshot's source from finding its path.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hidden {
+    /// The permissions of the directories above it that not all may read.
+    above: Vec<Access>,
+    /// Its own.
+    source: Access,
+}
+
+impl Hidden {
+    /// More different ones than this count as one that nobody may read. A guess that keeps a listing short.
+    const MAX_ABOVE: usize = 16;
+
+    /// Nothing if all may read each directory that is `above` the `source`.
+    pub fn of(mut above: Vec<Access>, source: Access) -> Option<Hidden> {
+        above.retain(|it| !it.allows_all(Access::READ));
+        above.dedup();
+        if above.len() > Hidden::MAX_ABOVE {
+            above = vec![Access { mode: 0, uid: 0, gid: 0 }];
+        }
+        (!above.is_empty()).then_some(Hidden { above, source })
+    }
+
+    /// Whoever owns the source, or may write there, knows of it anyway.
+    fn is_from(&self, user: &User) -> bool {
+        !(self.source.is_owned_by(user)
+            || self.source.allows(user, Access::WRITE)
+            || self.above.iter().all(|it| it.allows(user, Access::READ)))
+    }
+}
+
+/// Asks a replica of the [`CATALOG`] for a snapshot. Its source is left empty unless it [is listed](Snapshot::is_listed_for).
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FindSnapshot {
     /// Who asks. They must have been able to reach its source.
@@ -195,7 +245,7 @@ pub struct FindSnapshot {
 }
 call!(FindSnapshot => Answer<Snapshot>);
 
-/// Asks a replica of the [`CATALOG`] for some of the snapshots whose source the user could reach.
+/// Asks a replica of the [`CATALOG`] for some of the snapshots whose source the user could find.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListSnapshots {
     /// Who asks.
@@ -255,12 +305,36 @@ fn folded_permissions_give_nobody_more_than_the_whole_path_did() {
         {
             let was_allowed = ancestors.admit(user) && top.allows(user, wanted);
             assert!(
-                was_allowed || !ancestors.folded_into(top).allows(user, wanted),
+                was_allowed || !ancestors.folded_into(top, 0).allows(user, wanted),
                 "{ancestors:?} {top:?} {user:?}"
             );
         }
     }
     let (home, top) =
         (Access { mode: 0o750, uid: 1, gid: 1 }, Access { mode: 0o755, uid: 1, gid: 1 });
-    assert_eq!(Ancestors(vec![home]).folded_into(top), home);
+    assert_eq!(Ancestors(vec![home]).folded_into(top, 0), home);
+    let (team, private) = (Access { mode: 0o750, uid: 0, gid: 5 }, Access { mode: 0o700, ..top });
+    assert_eq!(Ancestors(vec![team]).folded_into(private, 1).mode, 0o700);
+    assert_eq!(Ancestors(vec![team]).folded_into(top, 1), Access { uid: 1, ..team });
+    assert_eq!(Ancestors(vec![team]).folded_into(top, 0), Access { mode: 0o550, ..team });
+}
+
+/// Whether the top's owner is in the team cannot be told from permissions, and the kernel checks only those.
+#[test]
+#[should_panic = "bug 2213"]
+fn folded_permissions_admit_the_owner_of_what_root_has_made_a_snapshot_of() {
+    let (team, private) =
+        (Access { mode: 0o750, uid: 0, gid: 5 }, Access { mode: 0o700, uid: 1, gid: 1 });
+    let owner = User { uid: 1, gid: 1, groups: vec![5] };
+    assert!(Ancestors(vec![team]).folded_into(private, 0).allows(&owner, Access::READ), "bug 2213");
+}
+
+#[test]
+fn a_source_is_hidden_from_those_who_neither_can_list_their_way_to_it_nor_work_there() {
+    let (home, open) =
+        (Access { mode: 0o751, uid: 0, gid: 5 }, Access { mode: 0o775, uid: 1, gid: 6 });
+    assert_eq!(Hidden::of(vec![open], open), None);
+    let hidden = Hidden::of(vec![open, home], open).unwrap();
+    let is_from = |(uid, gid)| hidden.is_from(&User { uid, gid, groups: Vec::new() });
+    assert_eq!([(1, 1), (2, 5), (2, 6), (2, 2)].map(is_from), [false, false, false, true]);
 }
