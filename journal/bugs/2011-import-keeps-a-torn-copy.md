@@ -6,7 +6,7 @@
 
 **Cause.** We compared the times before and after reading. Linux moves them when a write begins, so one that is under way at the open shows no change.
 
-**Fix.** For a file whose ctime is under two minutes old, the import waits out the tick of that time, seeks for data (which waits for the inode's lock where the file system takes it), and after reading hashes the file a second time.
+**Fix.** For a file whose ctime is under two minutes old, the import reads it, waits out the tick of that time, seeks for data (which waits for the inode's lock where the file system takes it), and hashes the file a second time.
 
 **Options that lost.** Waiting until the ctime is some seconds old would never import a log that grows every second, and proves nothing about a slow write. Neither was built.
 

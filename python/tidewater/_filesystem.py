@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.core import get_compression
+from fsspec.implementations.local import LocalFileSystem
 from fsspec.spec import AbstractFileSystem
 
 from . import _native
@@ -568,11 +569,25 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
         """Copies local files in. No link below `rpath` is followed."""
         with self._up_to_date(rpath), copying(self._strip_protocol(rpath)):
             targets: dict[str, str] = {}
-            super().put(lpath, rpath, recursive, callback, maxdepth, targets=targets, **options)
+            pairs = self._as_plain_put(lpath, rpath, recursive, maxdepth)
+            super().put(*pairs, recursive, callback, maxdepth, targets=targets, **options)
             if recursive and maxdepth is None and not isinstance(lpath, list):
                 # fsspec makes an empty directory of a local link to one.
                 for link in filter(os.path.islink, list(targets)):
                     self._put_below(link, targets, options)
+
+    def _as_plain_put(self, local: Any, target: Any, recursive: bool, maxdepth: int | None) -> tuple[Any, Any]:
+        """Spells out a put of a local path that exists, and that fsspec would take for a pattern."""
+        is_one = isinstance(local, str | os.PathLike) and not isinstance(target, list)
+        if not (is_one and has_magic(top := os.path.abspath(local)) and os.path.lexists(top)):
+            return local, target
+        below: str = self._strip_protocol(target)
+        if not os.fspath(local).endswith("/") and (os.fspath(target).endswith("/") or self.isdir(target)):
+            below = posixpath.join(below, os.path.basename(top))
+        if not os.path.isdir(top):
+            return [top], [below]
+        sources = sorted({top, *LocalFileSystem().find(top, maxdepth, withdirs=True)}) if recursive else []
+        return sources, [below + source.removeprefix(top) for source in sources]
 
     def _put_below(self, local: str, targets: dict[str, str], options: dict[str, Any]) -> None:
         """Copies what `local` holds that has no target yet, unless it is a directory on its own path."""

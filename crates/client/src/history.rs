@@ -138,6 +138,23 @@ impl<'a> History<'a> {
         }
     }
 
+    /// The file that is there, and those that were removed or replaced after `time` and can be restored.
+    pub async fn files_since(&self, time: Time) -> Result<Vec<Timed<Found>>> {
+        let present = self.present().await?;
+        let mut all =
+            Vec::from_iter(present.map(|value| Timed { time: self.client.seen(), value }));
+        // The directories are found anew, so that no version falls between the present and the past.
+        for dir in unless_no(self.find_dirs().await)?.unwrap_or_default() {
+            for (until, _) in self.removed(dir, &self.name).await? {
+                if until > time {
+                    let before = self.client.at(Time(until.0 - 1));
+                    all.extend(unless_no(before.lookup((dir, &self.name)).await)?);
+                }
+            }
+        }
+        Ok(all)
+    }
+
     async fn newest_unfinished(&self) -> Result<Timed<Found>> {
         let newest = self.unfinished().await?.into_iter().next();
         newest.ok_or(Error::FsError(FsError::NotFound, self.client.seen()))

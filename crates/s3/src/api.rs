@@ -1,11 +1,14 @@
 //! The operations that the gateway has. `batch` has one more, and `vocabulary` refuses all others.
 
 use async_trait::async_trait;
+use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use tidewater_client::{Client, User};
 
 use crate::address::Address;
+use crate::caller::Caller;
+use crate::checksum::hex;
 use crate::object::Object;
 use crate::session::Session;
 use crate::transfer::Transfers;
@@ -17,18 +20,21 @@ pub struct Api {
     pub root: Client,
     pub umask: u16,
     pub transfers: Transfers,
-    pub uploads: Uploads,
 }
 
 impl Api {
     pub fn session<T>(&self, request: &S3Request<T>) -> S3Result<Session> {
         let user = request.extensions.get::<User>().ok_or_else(|| s3_error!(AccessDenied))?;
-        let (transfers, uploads) = (self.transfers.of_user(user.uid), self.uploads.clone());
+        let caller = request.extensions.get::<Caller>().expect("the server adds it").clone();
+        let invocation = request.headers.get("amz-sdk-invocation-id");
         Ok(Session {
+            caller,
             client: self.root.as_user(user.clone()),
+            invocation: invocation
+                .map(|id| hex(&Md5::checksum(&[id.as_bytes(), &user.uid.to_be_bytes()].concat()))),
             umask: self.umask,
-            transfers,
-            uploads,
+            transfers: self.transfers.of_user(user.uid),
+            uploads: Uploads::new(self.root.clone()),
         })
     }
 }

@@ -63,10 +63,12 @@ impl Attributes {
     /// Anything can be put there through a mount. What cannot be a header is left out.
     ///
     /// Those that came with another version describe its bytes: sync tools keep a time and a hash there.
-    pub fn of_file(version: Version, xattrs: &Xattrs) -> Attributes {
-        if Digests::kept_in(xattrs)
-            .is_some_and(|it| it.version != Digests::unknown(version).version)
-        {
+    pub fn of_file(version: Version, mtime_ns: i64, xattrs: &Xattrs) -> Attributes {
+        let is_of_other_bytes = |it: Digests| {
+            it.version != Digests::unknown(version).version
+                && it.stamp != Some((version.size, mtime_ns))
+        };
+        if Digests::kept_in(xattrs).is_some_and(is_of_other_bytes) {
             return Attributes::default();
         }
         let is_ours = |name: &str| match name.strip_prefix(METADATA) {
@@ -114,10 +116,16 @@ impl Attributes {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Digests {
     version: String,
+    /// Its length and time of modification, which a hard link or a `cp -a` has too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stamp: Option<(u64, i64)>,
     pub etag: String,
     pub checksum: Option<Checksum>,
     /// The multipart upload that made it.
     pub upload: Option<String>,
+    /// The call that put or copied it. See [`Session::invocation`](crate::session::Session::invocation).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub invocation: Option<String>,
     /// For a part of an upload, the mode of the file that it was copied from.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source_mode: Option<u16>,
@@ -141,7 +149,16 @@ impl Digests {
         let etag = format!("{}-1", hex(&Md5::checksum(&[&identity[..], &fork].concat())));
         // Digests are stored in the save that makes their version, before its fork is known.
         let version = hex(&Md5::checksum(&identity));
-        Digests { etag, version, checksum: None, upload: None, source_mode: None, copied: None }
+        Digests {
+            etag,
+            version,
+            stamp: None,
+            checksum: None,
+            upload: None,
+            invocation: None,
+            source_mode: None,
+            copied: None,
+        }
     }
 
     pub fn new(version: Version, etag: String, checksum: Option<Checksum>) -> Digests {

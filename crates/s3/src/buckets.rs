@@ -7,6 +7,7 @@ use tidewater_client::{FsError, Kind, Listed};
 use tidewater_protocol::Access;
 
 use crate::address::{Address, is_bucket_name};
+use crate::directories;
 use crate::error::InS3;
 use crate::object::timestamp;
 use crate::session::{Session, owner};
@@ -20,6 +21,7 @@ pub async fn create(session: &Session, bucket: &str) -> S3Result<()> {
         return Err(s3_error!(InvalidBucketName));
     }
     let (client, path) = (&session.client, format!("/{bucket}"));
+    session.require_caller()?;
     match client.make_dir(&path, 0o777 & !session.umask).await {
         Err(error) if error.is(FsError::Exists) => {
             let stat = client.lstat(&path).await.in_s3()?;
@@ -34,7 +36,10 @@ pub async fn create(session: &Session, bucket: &str) -> S3Result<()> {
 }
 
 pub async fn delete(session: &Session, bucket: &str) -> S3Result<()> {
-    match session.client.remove_dir(Address::of_bucket(bucket)?.path()).await {
+    let address = Address::of_bucket(bucket)?;
+    directories::prune_below(&session.client, address.path().trim_end_matches('/')).await;
+    session.require_caller()?;
+    match session.client.remove_dir(address.path()).await {
         Err(error) if error.is(FsError::NotEmpty) => Err(s3_error!(BucketNotEmpty)),
         removed => removed.if_found()?.map(drop).ok_or_else(|| s3_error!(NoSuchBucket)),
     }

@@ -13,6 +13,9 @@ use tidewater_client::FsError;
 use crate::address::Address;
 use crate::directories;
 use crate::error::{InS3, unsupported};
+use crate::object::Object;
+use crate::premises::Observing;
+use crate::race::Race;
 use crate::session::Session;
 
 /// S3's limit.
@@ -41,6 +44,7 @@ pub async fn many(
     if wanted.objects.len() > MAX_KEYS {
         return Err(s3_error!(MalformedXML, "A request can delete at most {MAX_KEYS} keys."));
     }
+    session.catch_up().await?;
     session.require_bucket(&Address::of_bucket(bucket)?).await?;
     let outcomes = stream::iter(wanted.objects).map(|object| async move {
         (remove_named(session, bucket, &object).await, Some(object.key), object.version_id)
@@ -86,12 +90,28 @@ async fn remove_named(
 
 /// Returns whether there was something at the key.
 async fn remove(session: &Session, address: &Address) -> S3Result<bool> {
-    let removed = match address.is_directory() {
-        true => directories::delete(&session.client, address.path()).await,
-        false => session.client.remove(address.path()).await.map(drop),
-    };
-    match removed {
-        Err(error) if error.is(FsError::IsDirectory) => Ok(false),
-        removed => Ok(removed.if_found()?.is_some()),
+    let (client, path) = (&session.client, address.path());
+    if address.is_directory() {
+        session.require_caller()?;
+        return Ok(directories::delete(client, path).await.if_found()?.is_some());
+    }
+    let (mut race, mut has_caught_up) = (Race::new(session), false);
+    loop {
+        let (found, unchanged) = client.observe(path).await.in_s3()?;
+        if found.and_then(|found| Object::of_file(client, found)).is_some() {
+            session.require_caller()?;
+            let premises = Vec::from_iter((!race.is_hopeless()).then_some(unchanged));
+            match client.provided(premises).remove(path).await {
+                Err(error) if error.is(FsError::Outdated) || error.is(FsError::IsDirectory) => {
+                    race.lost().await?
+                }
+                removed => return Ok(removed.if_found()?.is_some()),
+            }
+        } else if has_caught_up {
+            return Ok(false);
+        } else {
+            session.catch_up().await?;
+            has_caught_up = true;
+        }
     }
 }

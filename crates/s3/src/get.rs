@@ -17,7 +17,6 @@ use crate::checksum::Checksum;
 use crate::error::custom;
 use crate::object::{Conditions, Object};
 use crate::session::Session;
-use crate::transfer::object_bytes;
 
 /// The headers that a request can set in its response, by `response-NAME` in its query.
 const OVERRIDABLE: [&str; 6] = [
@@ -106,7 +105,7 @@ pub async fn get(
 ) -> S3Result<S3Response<GetObjectOutput>> {
     let Selection { object, range, content_range, headers } = select!(session, request);
     let len = range.end - range.start;
-    let body = session.transfers.send(object_bytes(&session.client, &object, range), len).await?;
+    let body = session.transfers.send(&session.client, &object, range).await?;
     let output = GetObjectOutput {
         body: Some(body),
         content_length: Some(len as i64),

@@ -39,6 +39,10 @@ impl Pool {
         Arc::new(Pool { state, freed: Notify::new() })
     }
 
+    pub fn held_by(&self, uid: u32) -> u64 {
+        self.state.lock().users.get(&uid).map_or(0, |it| it.held_bytes)
+    }
+
     pub async fn take(self: &Arc<Pool>, uid: u32, bytes: u64) -> Room {
         let queue = self.state.lock().users.entry(uid).or_default().queue.clone();
         let _turn = queue.lock().await;

@@ -76,7 +76,7 @@ impl Object {
         Object { found: None, size: 0, access, modified, etag, checksum: None, upload: None }
     }
 
-    fn file(&self) -> Option<&File> {
+    pub fn file(&self) -> Option<&File> {
         if let Entry::File(file) = &self.found.as_ref()?.value.entry { Some(file) } else { None }
     }
 
@@ -91,8 +91,15 @@ impl Object {
 
     pub fn attributes(&self) -> Attributes {
         self.file()
-            .map(|file| Attributes::of_file(file.version(), &file.xattrs))
+            .map(|file| Attributes::of_file(file.version(), file.times.mtime_ns, &file.xattrs))
             .unwrap_or_default()
+    }
+
+    /// Whether an earlier try of the session's own call has saved it.
+    pub fn is_saved_by(&self, session: &Session) -> bool {
+        let digests = self.file().map(|file| Digests::of_file(file.version(), &file.xattrs));
+        session.invocation.is_some()
+            && digests.is_some_and(|it| it.invocation == session.invocation)
     }
 
     /// For a part of an upload, the mode of the file that it was copied from.

@@ -15,8 +15,10 @@ use crate::address::Address;
 use crate::attributes::{Attributes, Digests};
 use crate::checksum::{Algorithm, Checksum, Verifier, etag_of_range};
 use crate::directories;
-use crate::error::{InS3, conflict, unsupported};
+use crate::error::{InS3, unsupported};
 use crate::object::{Conditions, EMPTY_ETAG, Object};
+use crate::premises::{Observing, Unchanged};
+use crate::race::Race;
 use crate::saving::{Expected, MAX_TRIES, Saving};
 use crate::session::Session;
 use crate::transfer::{object_bytes, request_body};
@@ -38,16 +40,35 @@ pub async fn put(
         let digests = verifier.finish()?;
         put_directory(session, &address, expected).await.map(|()| digests)?
     } else {
-        let mut saving = Saving::begin(session, &address, expected, None).await?;
+        let mut saving = Saving::begin(session, &address, expected, None, Vec::new()).await?;
         let (size, verifier) =
             session.transfers.receive(body, len, verifier, Some(&mut saving.writer)).await?;
         let (etag, checksum) = verifier.finish()?;
-        let digests = Digests::new(saving.version(size), etag, checksum);
-        saving.save(attributes.with(&digests)?).await?;
+        let mut digests = saving.digests(size, etag, checksum);
+        digests.invocation.clone_from(&session.invocation);
+        saving.finish(attributes.with(&digests)?).await?;
+        let mut race = Race::new(session);
+        while !save_once(session, &mut saving, &digests, !race.is_hopeless()).await? {
+            race.lost().await?;
+        }
         (digests.etag, digests.checksum)
     };
     let output = PutObjectOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() };
     Ok(S3Response::with_headers(output, checksum.map(|it| it.headers()).unwrap_or_default()))
+}
+
+/// One try, unless an earlier try of the same call has saved the object.
+async fn save_once(
+    session: &Session,
+    saving: &mut Saving<'_>,
+    digests: &Digests,
+    is_strict: bool,
+) -> S3Result<bool> {
+    let seen = saving.look().await?;
+    if seen.object.as_ref().is_some_and(|it| it.is_saved_by(session) && it.etag == digests.etag) {
+        return Ok(true);
+    }
+    saving.save(&seen, is_strict).await
 }
 
 async fn put_directory(session: &Session, address: &Address, expected: Expected) -> S3Result<()> {
@@ -56,13 +77,21 @@ async fn put_directory(session: &Session, address: &Address, expected: Expected)
         (None, Some(ETagCondition::Any)) => true,
         _ => return Err(unsupported("that condition on a directory")),
     };
-    for _ in 0..MAX_TRIES {
-        if directories::put(session, address, exclusive).await? {
-            return Ok(());
+    let putting = async {
+        for _ in 0..MAX_TRIES {
+            session.require_caller()?;
+            if directories::put(session, address, exclusive).await? {
+                return Ok(());
+            }
+            directories::make_parents(session, address).await?;
         }
-        directories::make_parents(session, address).await?;
+        Err(s3_error!(SlowDown))
+    };
+    let put = putting.await;
+    if put.is_err() {
+        directories::prune_parents(&session.client, address).await;
     }
-    Err(s3_error!(SlowDown))
+    put
 }
 
 pub async fn copy(
@@ -77,29 +106,36 @@ pub async fn copy(
         if_modified_since: input.copy_source_if_modified_since,
         if_unmodified_since: input.copy_source_if_unmodified_since,
     };
-    let (from, source) = open_source(session, &input.copy_source, conditions).await?;
-    let attributes = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
-        Some(MetadataDirective::REPLACE) => Attributes::of_request(&headers, input.metadata)?,
-        _ if from == address => {
-            return Err(s3_error!(InvalidRequest, "A copy onto itself must replace the metadata."));
-        }
-        _ => source.attributes(),
+    let (algorithm, mut race) = (Algorithm::wanted_in(&headers)?, Race::new(session));
+    let replaced = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
+        Some(MetadataDirective::REPLACE) => Some(Attributes::of_request(&headers, input.metadata)?),
+        _ => None,
     };
-    let (etag, checksum) = match (address.is_directory(), source.size) {
-        (true, 0) => {
-            put_directory(session, &address, expected).await.map(|()| (EMPTY_ETAG.into(), None))?
+    let from = address_of(&input.copy_source)?;
+    let (etag, checksum) = loop {
+        let (source, unchanged) = open_source(session, &from, &conditions).await?;
+        if from == address && replaced.is_none() {
+            return Err(s3_error!(InvalidRequest, "A copy onto itself must replace the metadata."));
+        } else if address.is_directory() && source.size == 0 {
+            break put_directory(session, &address, expected)
+                .await
+                .map(|()| (EMPTY_ETAG.into(), None))?;
         }
-        (true, _) => return Err(conflict("A key that ends in a slash holds no bytes.")),
-        (false, size) => {
-            let algorithm = Algorithm::wanted_in(&headers)?;
-            let (etag, checksum) = digests_of_copy(session, &source, 0..size, algorithm).await?;
-            let mut saving =
-                Saving::begin(session, &address, expected, Some(source.access.mode)).await?;
-            saving.writer.join(source.excerpt(0..size).as_slice()).await.in_s3()?;
-            let digests = Digests::new(saving.version(size), etag, checksum);
-            saving.save(attributes.with(&digests)?).await?;
-            (digests.etag, digests.checksum)
+        let (all, mode) = (0..source.size, Some(source.access.mode));
+        let is_strict = from == address || !race.is_hopeless();
+        let premises = Vec::from_iter(is_strict.then_some(unchanged));
+        let mut saving = Saving::begin(session, &address, expected.clone(), mode, premises).await?;
+        let (etag, checksum) = digests_of_copy(session, &source, all.clone(), algorithm).await?;
+        saving.writer.join(source.excerpt(all).as_slice()).await.in_s3()?;
+        let mut digests = saving.digests(source.size, etag, checksum);
+        digests.invocation.clone_from(&session.invocation);
+        saving
+            .finish(replaced.clone().unwrap_or_else(|| source.attributes()).with(&digests)?)
+            .await?;
+        if save_once(session, &mut saving, &digests, is_strict).await? {
+            break (digests.etag, digests.checksum);
         }
+        race.lost().await?;
     };
     let sums = Checksum::fields(checksum.as_ref());
     let result = CopyObjectResult {
@@ -151,22 +187,29 @@ fn expected_in(headers: &HeaderMap) -> S3Result<Expected> {
     Ok(Expected { if_match: parse("if-match")?, if_none_match: parse("if-none-match")? })
 }
 
-/// The object that a copy reads.
-pub async fn open_source(
-    session: &Session,
-    source: &CopySource,
-    conditions: Conditions,
-) -> S3Result<(Address, Object)> {
-    let address = match source {
+pub fn address_of(source: &CopySource) -> S3Result<Address> {
+    match source {
         CopySource::Bucket { bucket, key, version_id }
             if version_id.as_deref().is_none_or(|it| it == "null") =>
         {
-            Address::new(bucket, key)?
+            Address::new(bucket, key)
         }
-        _ => return Err(unsupported("versions or access points")),
-    };
+        _ => Err(unsupported("versions or access points")),
+    }
+}
+
+/// The object that a copy reads.
+pub async fn open_source(
+    session: &Session,
+    address: &Address,
+    conditions: &Conditions,
+) -> S3Result<(Object, Unchanged)> {
     session.catch_up().await?;
-    let object = Object::open(session, &address).await?;
+    // This comes first, so that the premise is false if the object is any newer.
+    let (Some(_), unchanged) = session.client.observe(address.path()).await.in_s3()? else {
+        return Err(session.missing(address).await);
+    };
+    let object = Object::open(session, address).await?;
     conditions.check(&object).map_err(|_| S3ErrorCode::PreconditionFailed)?;
-    Ok((address, object))
+    Ok((object, unchanged))
 }

@@ -1,21 +1,27 @@
 //! Writing an object. Nothing is changed before all its bytes are stored and verified, and then one save puts them
-//! under the key, with their attributes, if the shard finds the caller's condition true.
+//! under the key, with their attributes, if the shard finds the key as the gateway last saw it.
 
 use s3s::dto::ETagCondition;
 use s3s::{S3Result, s3_error};
-use tidewater_client::{Change, FsError, Kind, Onto, Version, Writer, Xattrs, bits_for_copy};
+use tidewater_client::{
+    Change, Error, FsError, Onto, SetTime, Version, Writer, Xattrs, bits_for_copy,
+};
+use tidewater_protocol::Access;
 
 use crate::address::Address;
+use crate::attributes::Digests;
+use crate::checksum::Checksum;
 use crate::directories;
 use crate::error::{InS3, conflict, translate, unsupported};
 use crate::object::Object;
+use crate::premises::{Observing, Unchanged};
 use crate::session::Session;
 
 /// How often the directories above a key are made, while deletes of its neighbours keep pruning them. A guess.
 pub const MAX_TRIES: usize = 8;
 
 /// What a write expects of its key.
-#[derive(Default)]
+#[derive(Clone)]
 pub struct Expected {
     pub if_match: Option<ETagCondition>,
     pub if_none_match: Option<ETagCondition>,
@@ -25,41 +31,49 @@ pub struct Expected {
 pub struct Saving<'a> {
     session: &'a Session,
     address: &'a Address,
+    expected: Expected,
+    /// The permission bits that it may have.
+    at_most: u16,
+    mtime_ns: i64,
     pub writer: Writer,
 }
 
+/// What a key held when the gateway looked.
+pub struct Seen {
+    is_free: bool,
+    pub object: Option<Object>,
+}
+
 impl<'a> Saving<'a> {
-    /// A copy of a file of `source_mode` is never open to more users than that.
+    /// A copy of a file of `source_mode` is never open to more users than that. The save relies on the `premises`.
     pub async fn begin(
         session: &'a Session,
         address: &'a Address,
         expected: Expected,
         source_mode: Option<u16>,
+        premises: Vec<Unchanged>,
     ) -> S3Result<Saving<'a>> {
         if address.is_directory() {
             return Err(conflict("A key that ends in a slash is a directory, and holds no bytes."));
         }
         let at_most = source_mode.map_or(0o7777, bits_for_copy);
-        let mut narrowed = None;
-        let onto = match (expected.if_match, expected.if_none_match) {
-            (None, None) => Onto::Supersede { at_most },
-            (None, Some(ETagCondition::Any)) => Onto::Nothing,
-            (Some(wanted), None) => {
-                let (version, mode) = matching_version(session, address, &wanted).await?;
-                narrowed = Some(mode & at_most).filter(|it| *it != mode);
-                Onto::Follow(version)
-            }
-            _ => {
-                return Err(unsupported(
-                    "If-None-Match with an ETag, or with If-Match, on a write",
-                ));
-            }
+        if expected
+            .if_none_match
+            .as_ref()
+            .is_some_and(|it| !it.is_any() || expected.if_match.is_some())
+        {
+            return Err(unsupported("If-None-Match with an ETag, or with If-Match, on a write"));
+        }
+        let onto = if expected.if_none_match.is_some() {
+            Onto::Nothing
+        } else {
+            Onto::Supersede { at_most }
         };
-        let mut writer = match session.client.writer(address.path(), onto).await {
+        let client = session.client.provided(premises);
+        let mut writer = match client.writer(address.path(), onto).await {
             // The directories are made only once the bytes are there. Until then any name will do.
             Err(error) if error.is(FsError::NotFound) => {
-                let stand_in =
-                    session.client.writer(format!("{}_", address.bucket_path()), onto).await;
+                let stand_in = client.writer(format!("{}_", address.bucket_path()), onto).await;
                 stand_in.if_found()?.ok_or_else(|| s3_error!(NoSuchBucket))?
             }
             Err(error) if error.is(FsError::NotDirectory) => {
@@ -71,53 +85,119 @@ impl<'a> Saving<'a> {
         writer.set_path(address.path()).in_s3()?.set_mode(0o666 & at_most & !session.umask);
         // With `If-Match` too, a put replaces the file whole, so a mount's truncating save may replace it in turn.
         writer.set_continues_overwrite(true);
-        writer.set_change(Change { mode: narrowed, ..Change::default() });
-        Ok(Saving { session, address, writer })
-    }
-
-    /// The version that it will be, as far as digests need to know.
-    pub fn version(&self, size: u64) -> Version {
-        Version::first(self.writer.id(), size)
-    }
-
-    pub async fn save(mut self, xattrs: Xattrs) -> S3Result<()> {
-        let Saving { session, address, .. } = self;
-        self.writer.set_xattrs(xattrs).finish().await.in_s3()?;
-        let follows = matches!(self.writer.onto(), Onto::Follow(_));
-        for _ in 0..MAX_TRIES {
-            let Err(error) = self.writer.save().await else { return Ok(()) };
-            if error.is(FsError::Exists) && is_taken_by_non_file(session, address).await? {
-                return Err(conflict("The key is the name of something that is not an object."));
-            } else if error.is(FsError::Exists) || error.is(FsError::Outdated) {
-                return Err(s3_error!(PreconditionFailed));
-            } else if !error.is(FsError::NotFound) {
-                return Err(translate(error));
-            } else if follows {
-                return Err(session.missing(address).await);
-            }
-            directories::make_parents(session, address).await?;
+        let saving = Saving { session, address, expected, at_most, mtime_ns: 0, writer };
+        if saving.expected.if_match.is_some() {
+            // This spares the caller an upload in vain.
+            saving.look().await?;
         }
-        Err(s3_error!(SlowDown))
+        Ok(saving)
     }
-}
 
-/// The shard knows no ETags. It is told the version that has the wanted one, and saves only on top of that.
-/// Its mode comes with it.
-async fn matching_version(
-    session: &Session,
-    address: &Address,
-    wanted: &ETagCondition,
-) -> S3Result<(Version, u16)> {
-    session.catch_up().await?;
-    let Some(object) = Object::find(&session.client, address).await? else {
-        return Err(session.missing(address).await);
-    };
-    let version = object.version().filter(|_| object.matches(wanted));
-    Ok((version.ok_or_else(|| s3_error!(PreconditionFailed))?, object.access.mode))
-}
+    /// The digests of the version that it will be. This fixes its time of modification.
+    pub fn digests(&mut self, size: u64, etag: String, checksum: Option<Checksum>) -> Digests {
+        self.mtime_ns = self.session.client.date().0;
+        let mut digests = Digests::new(Version::first(self.writer.id(), size), etag, checksum);
+        digests.stamp = Some((size, self.mtime_ns));
+        digests
+    }
 
-/// Whether the key is taken by something other than a regular file. What a save met there may have gone since.
-async fn is_taken_by_non_file(session: &Session, address: &Address) -> S3Result<bool> {
-    let there = session.client.lstat(address.path()).await.if_found()?;
-    Ok(there.is_some_and(|it| it.kind != Kind::File))
+    /// Reads the key, which must have the ETag of an `If-Match`. The shard knows no ETags.
+    pub async fn look(&self) -> S3Result<Seen> {
+        let (session, client) = (self.session, &self.session.client);
+        let mut has_caught_up = false;
+        loop {
+            let (found, _) = client.observe(self.address.path()).await.in_s3()?;
+            let is_free = found.is_none();
+            let object = found.and_then(|found| Object::of_file(client, found));
+            let is_wanted = self.expected.if_match.as_ref().is_none_or(|wanted| {
+                object.as_ref().is_some_and(|it| it.matches(wanted) || it.is_saved_by(session))
+            });
+            match object {
+                _ if is_wanted => return Ok(Seen { is_free, object }),
+                _ if !has_caught_up => session.catch_up().await?,
+                Some(_) => return Err(s3_error!(PreconditionFailed)),
+                None => return Err(session.missing(self.address).await),
+            }
+            has_caught_up = true;
+        }
+    }
+
+    /// Waits until all the bytes are stored, so that little time passes between a look and a save.
+    pub async fn finish(&mut self, xattrs: Xattrs) -> S3Result<()> {
+        self.writer.set_xattrs(xattrs).finish().await.in_s3()
+    }
+
+    /// A save onto exactly what was `seen`, if one has the effect and needs the rights that [`Onto::Supersede`] does.
+    async fn exactly_onto(&self, seen: &Seen) -> S3Result<Option<Onto>> {
+        let (client, user) = (&self.session.client, self.session.client.user());
+        let Some(old) = seen.object.as_ref().and_then(Object::file) else {
+            return Ok(seen.is_free.then_some(Onto::Nothing));
+        };
+        let is_shared = self.at_most & Access::READ != 0 && old.access.allows(user, Access::WRITE);
+        let keeps_file = old.link.is_none()
+            && old.access.mode & !self.at_most == 0
+            && (old.access.uid == user.uid || is_shared);
+        // The right to write the directory is checked only here, so not by a region that lags.
+        self.session.catch_up().await?;
+        match client.check_save(self.address.path(), true).await {
+            Err(Error::FsError(..)) => Ok(None),
+            allowed => allowed.map(|()| keeps_file.then(|| Onto::Follow(old.version()))).in_s3(),
+        }
+    }
+
+    /// Saves in place of what was `seen`, or unless it `is_strict` of anything. Returns false if the caller must look again.
+    pub async fn save(&mut self, seen: &Seen, is_strict: bool) -> S3Result<bool> {
+        let Saving { session, address, at_most, .. } = *self;
+        // Only an owner may choose the time.
+        let user = session.client.user();
+        let is_own = is_strict && seen.object.as_ref().is_none_or(|it| it.access.is_owned_by(user));
+        let (mut mode, mtime) = (None, is_own.then_some(SetTime::To(self.mtime_ns)));
+        let onto = match &self.expected {
+            Expected { if_match: Some(wanted), .. } => {
+                let old = seen.object.as_ref().filter(|it| it.matches(wanted));
+                let old = old.ok_or_else(|| s3_error!(PreconditionFailed))?;
+                mode = Some(old.access.mode & at_most).filter(|it| *it != old.access.mode);
+                Onto::Follow(old.version().expect("it is a file"))
+            }
+            Expected { if_none_match: Some(_), .. } => Onto::Nothing,
+            _ if is_strict => self.exactly_onto(seen).await?.unwrap_or(Onto::Supersede { at_most }),
+            _ => Onto::Supersede { at_most },
+        };
+        self.writer.set_onto(onto).set_change(Change { mode, mtime, ..Change::default() });
+        let mut has_made_parents = false;
+        let saving = async {
+            for _ in 0..MAX_TRIES {
+                session.require_caller()?;
+                let Err(error) = self.writer.save().await else { return Ok(true) };
+                if error.is(FsError::Exists) && !seen.is_free {
+                    return Err(match seen.object {
+                        Some(_) => s3_error!(PreconditionFailed),
+                        None => conflict("The key is the name of something that is not an object."),
+                    });
+                } else if error.is(FsError::NotFound) && onto.version().is_none() {
+                    has_made_parents = true;
+                    directories::make_parents(session, address).await?;
+                } else if [FsError::Exists, FsError::NotFound, FsError::Outdated]
+                    .iter()
+                    .any(|no| error.is(*no))
+                {
+                    break;
+                } else {
+                    return Err(translate(error));
+                }
+            }
+            Ok(false)
+        };
+        if !seen.is_free
+            && seen.object.is_none()
+            && directories::prune_tree(&session.client, address.path()).await
+        {
+            return Ok(false);
+        }
+        let saved = saving.await;
+        if saved.is_err() && has_made_parents {
+            directories::prune_parents(&session.client, address).await;
+        }
+        saved
+    }
 }

@@ -1,6 +1,7 @@
 //! Connections, with or without TLS.
 
 use std::convert::Infallible;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +29,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::api::Api;
 use crate::auth::Auth;
+use crate::caller::Caller;
 use crate::panics::contained;
 use crate::screen::screen;
 use crate::transfer::{PATIENCE, Transfers};
@@ -93,8 +95,7 @@ impl Gateway {
         home::prepare(&root).await?;
         let auth = Auth::new(root.clone(), Keys::new(&root, cluster));
         let uploads = Uploads::new(root.clone());
-        let api = Api { root, umask: settings.umask, transfers: Transfers::new(), uploads };
-        let uploads = api.uploads.clone();
+        let api = Api { root, umask: settings.umask, transfers: Transfers::new() };
         let mut service = S3ServiceBuilder::new(api.clone());
         service.set_route(BatchDelete { api, auth: auth.clone() });
         service.set_auth(auth.clone());
@@ -122,17 +123,20 @@ impl Gateway {
             _ = set_tcp_user_timeout(&socket, PATIENCE.as_millis() as u32);
             let (service, tls) = (self.service.clone(), self.settings.tls.clone());
             tokio::spawn(contained(async move {
-                let Some(Tls(tls)) = tls else { return converse(socket, service).await };
+                let Ok(watched) = socket.as_fd().try_clone_to_owned().map(Arc::new) else { return };
+                let caller = Caller::at(&watched);
+                let Some(Tls(tls)) = tls else { return converse(socket, caller, service).await };
                 if let Ok(Ok(stream)) = timeout(PATIENCE, tls.accept(socket)).await {
-                    converse(stream, service).await;
+                    converse(stream, caller, service).await;
                 }
             }));
         }
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, service: S3Service) {
-    let answer = service_fn(|request: Request<Incoming>| {
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, caller: Caller, service: S3Service) {
+    let answer = service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(caller.clone());
         let is_read = request.method().is_safe();
         let answering = contained(answer(service.clone(), request));
         async move {

@@ -6,6 +6,7 @@ use tidewater_client::{Client, DirId};
 use tidewater_protocol::Entry;
 
 use crate::address::Address;
+use crate::caller::Caller;
 use crate::error::InS3;
 use crate::transfer::Transfers;
 use crate::uploads::Uploads;
@@ -13,12 +14,20 @@ use crate::uploads::Uploads;
 pub struct Session {
     /// It acts for the user of the request's key, and follows no symbolic link.
     pub client: Client,
+    pub caller: Caller,
+    /// What the retries of one call have in common, if its SDK says so.
+    pub invocation: Option<String>,
     pub umask: u16,
     pub transfers: Transfers,
     pub uploads: Uploads,
 }
 
 impl Session {
+    /// It comes between reading a key and writing it.
+    pub fn require_caller(&self) -> S3Result<()> {
+        self.caller.is_waiting().then_some(()).ok_or_else(|| s3_error!(RequestTimeout))
+    }
+
     pub async fn require_bucket(&self, address: &Address) -> S3Result<DirId> {
         let found = self.client.lookup(address.bucket_path().trim_end_matches('/')).await;
         match found.if_found()?.map(|found| found.value.entry) {

@@ -31,9 +31,20 @@ const PIECE_BYTES: usize = 4 << 20;
 /// A shorter piece is hashed sooner than it could be handed to another thread. A guess.
 const HASHED_IN_PLACE_BYTES: usize = 64 << 10;
 
-/// A range up to this long is one read, and so makes the client read nothing ahead. The usual tools ask for 8 to 16 MiB.
-const READ_BYTES: u64 = 16 << 20;
-const PARALLEL_READS: usize = 3;
+/// How far a download reads ahead of its caller.
+#[derive(Clone, Copy)]
+struct Window {
+    read_bytes: u64,
+    parallel_reads: usize,
+    room_bytes: u64,
+}
+
+/// A range that is one read makes the client read nothing ahead. The usual tools ask for 8 to 16 MiB.
+const WIDE: Window = Window { read_bytes: 16 << 20, parallel_reads: 3, room_bytes: TRANSFER_BYTES };
+
+/// For a user who holds that much already. So one user can have 80 long downloads open.
+const NARROW: Window = Window { read_bytes: 4 << 20, parallel_reads: 1, room_bytes: 16 << 20 };
+const NARROW_FROM_BYTES: u64 = ALL_TRANSFERS_BYTES / 4;
 
 /// About the most that one transfer holds, and what all may hold together, besides the client's own bounded buffers.
 const TRANSFER_BYTES: u64 = 64 << 20;
@@ -109,10 +120,19 @@ impl Transfers {
         }
     }
 
-    /// The body of a response with the `len` bytes of `source`. An error before the first byte is returned, so that it
+    /// The body of a response with a `range` of `object`. An error before the first byte is returned, so that it
     /// gets its status. A later one cuts the connection, which leaves the response short of its length.
-    pub async fn send(&self, mut source: Source, len: u64) -> S3Result<StreamingBlob> {
-        let room = Arc::new(self.admit(len).await?);
+    pub async fn send(
+        &self,
+        client: &Client,
+        object: &Object,
+        range: Range<u64>,
+    ) -> S3Result<StreamingBlob> {
+        let len = range.end - range.start;
+        let is_crowded = self.long.held_by(self.uid) >= NARROW_FROM_BYTES;
+        let window = if is_crowded && len > NARROW.room_bytes { NARROW } else { WIDE };
+        let room = Arc::new(self.admit(len.min(window.room_bytes)).await?);
+        let mut source = bytes_through(window, client, object, range);
         let first = source.try_next().await?.unwrap_or_default();
         if first.len() as u64 == len {
             return Ok(s3s::Body::from(room.tie_to(first)).into());
@@ -163,10 +183,14 @@ pub fn request_body(body: Option<StreamingBlob>) -> Source {
 
 /// A range of the bytes of the version that was found. The caller has checked the user's right to them.
 pub fn object_bytes(client: &Client, object: &Object, range: Range<u64>) -> Source {
+    bytes_through(WIDE, client, object, range)
+}
+
+fn bytes_through(window: Window, client: &Client, object: &Object, range: Range<u64>) -> Source {
     let Some(found) = object.found.clone() else { return stream::empty().boxed() };
     let client = client.clone();
     let opened = async move {
-        Ok::<_, tidewater_client::Error>(read_range(client.open_found(found).await?, range))
+        Ok::<_, tidewater_client::Error>(read_range(client.open_found(found).await?, range, window))
     };
     stream::once(opened).try_flatten().map_err(translate).fuse().boxed()
 }
@@ -174,12 +198,13 @@ pub fn object_bytes(client: &Client, object: &Object, range: Range<u64>) -> Sour
 fn read_range(
     reader: tidewater_client::Reader,
     range: Range<u64>,
+    window: Window,
 ) -> impl Stream<Item = tidewater_client::Result<Bytes>> {
     let (reader, end) = (Arc::new(reader), range.end);
     let read = move |offset: u64| {
         let reader = reader.clone();
         let reading = async move {
-            let (len, mut stretches) = (READ_BYTES.min(end - offset) as usize, Vec::new());
+            let (len, mut stretches) = (window.read_bytes.min(end - offset) as usize, Vec::new());
             reader.read_with(offset, len, |stretch| stretches.push(Ok(stretch))).await?;
             Ok::<_, tidewater_client::Error>(stream::iter(stretches))
         };
@@ -188,8 +213,8 @@ fn read_range(
         tokio::spawn(contained(task));
         result
     };
-    stream::iter(range.step_by(READ_BYTES as usize))
+    stream::iter(range.step_by(window.read_bytes as usize))
         .map(read)
-        .buffered(PARALLEL_READS)
+        .buffered(window.parallel_reads)
         .try_flatten()
 }

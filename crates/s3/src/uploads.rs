@@ -12,7 +12,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use tidewater_client::{
-    Change, Client, DirId, Error, Excerpt, FsError, Id, Listed, Name, Onto, Quotas, Time, Writer,
+    Change, Client, DirId, Error, Excerpt, FsError, History, Id, Listed, Name, Onto, Quotas, Time,
+    Writer,
 };
 use tidewater_protocol::quota::{PurgeScope, QuotaChange};
 use tidewater_protocol::{Entry, ShardId};
@@ -23,6 +24,7 @@ use crate::checksum::Algorithm;
 use crate::error::InS3;
 use crate::home::UPLOADS;
 use crate::object::Object;
+use crate::premises::{Observing, Unchanged};
 
 const MANIFEST: &str = "manifest";
 
@@ -36,7 +38,7 @@ const PARALLEL_READS: usize = 64;
 const LONGEST_PAUSE: Duration = Duration::from_secs(60 * 60);
 
 /// What was said when an upload was begun.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Manifest {
     /// The path of the object to be.
     pub path: String,
@@ -52,12 +54,15 @@ pub struct Uploads {
     root: Client,
 }
 
+#[derive(Clone)]
 pub struct Upload {
     pub id: String,
     pub manifest: Manifest,
     root: Client,
     uid: u32,
     path: String,
+    /// It cannot have been completed before this.
+    since: Time,
 }
 
 impl Uploads {
@@ -70,7 +75,7 @@ impl Uploads {
         let id = format!("{:016x}{:016x}", self.root.now().0, rand::random::<u64>());
         let path = format!("{UPLOADS}/{uid}/{id}");
         self.root.make_dir_all(&path, 0o700).await.in_s3()?;
-        let upload = Upload { id, manifest, root: self.root.clone(), uid, path };
+        let upload = Upload { id, manifest, root: self.root.clone(), uid, path, since: Time::ZERO };
         let begun = upload.save_manifest().await;
         if begun.is_err() {
             _ = self.root.remove_dir(&upload.path).await;
@@ -91,9 +96,20 @@ impl Uploads {
             return Ok(None);
         }
         let path = format!("{UPLOADS}/{uid}/{id}");
-        let manifest = self.root.get(format!("{path}/{MANIFEST}")).await.if_found()?;
-        let manifest = manifest.and_then(|it| serde_json::from_slice(&it).ok());
-        Ok(manifest.map(|manifest| Upload { id, manifest, root: self.root.clone(), uid, path }))
+        let Some(found) = self.root.lookup(format!("{path}/{MANIFEST}")).await.if_found()? else {
+            return Ok(None);
+        };
+        let since = found.value.since;
+        let text = async { self.root.open_found(found).await?.read_to_end().await };
+        let manifest = text.await.if_found()?.and_then(|it| serde_json::from_slice(&it).ok());
+        Ok(manifest.map(|manifest| Upload {
+            id,
+            manifest,
+            root: self.root.clone(),
+            uid,
+            path,
+            since,
+        }))
     }
 
     /// All the user's uploads, from the oldest.
@@ -285,16 +301,32 @@ impl Upload {
         parts.buffered(PARALLEL_READS).try_collect().await
     }
 
+    /// What a write relies on if it must not come after the upload's end.
+    pub async fn still_open(&self) -> S3Result<Unchanged> {
+        let (manifest, unchanged) =
+            self.root.observe(&format!("{}/{MANIFEST}", self.path)).await.in_s3()?;
+        manifest.map(|_| unchanged).ok_or_else(|| s3_error!(NoSuchUpload))
+    }
+
+    /// The object that a completion has saved, even if that has been replaced or deleted since.
+    pub async fn object(&self) -> S3Result<Option<Object>> {
+        let Some(history) = History::of(&self.root, &self.manifest.path).await.if_found()? else {
+            return Ok(None);
+        };
+        let versions = history.files_since(self.since).await.in_s3()?;
+        let mut objects = versions.into_iter().filter_map(|it| Object::of_file(&self.root, it));
+        Ok(objects.find(|it| it.upload.as_ref() == Some(&self.id)))
+    }
+
     /// The upload ends with its manifest. If the rest cannot be removed now, it goes as an abandoned one does.
-    pub async fn end(self) -> S3Result<()> {
-        match self.root.remove(format!("{}/{MANIFEST}", self.path)).await {
-            Err(error) if error.is(FsError::NotFound) => {}
-            removed => _ = removed.in_s3()?,
-        }
-        if Quotas::of(&self.root).are_in_use() {
-            _ = self.purge().await;
+    pub async fn end(&self) -> S3Result<()> {
+        let removed = self.root.remove(format!("{}/{MANIFEST}", self.path)).await.if_found()?;
+        removed.ok_or_else(|| s3_error!(NoSuchUpload))?;
+        let rest = self.clone();
+        if Quotas::of(&rest.root).are_in_use() {
+            _ = rest.purge().await;
         } else {
-            tokio::spawn(async move { self.root.remove_all(&self.path).await });
+            tokio::spawn(async move { rest.root.remove_all(&rest.path).await });
         }
         Ok(())
     }

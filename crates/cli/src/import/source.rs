@@ -90,7 +90,7 @@ pub fn keep_time_of_access(file: &File) {
 /// open. A file that has changed lately is therefore read a second time, and must have the same bytes.
 pub struct SourceBytes {
     source: Arc<Source>,
-    has_begun: bool,
+    has_ended: bool,
     /// The hash of what has been read, if there is to be a second reading.
     hash: Option<Box<Xxh3>>,
 }
@@ -101,24 +101,8 @@ struct Changed;
 
 impl SourceBytes {
     pub fn new(source: Arc<Source>) -> SourceBytes {
-        SourceBytes { source, has_begun: false, hash: None }
-    }
-
-    fn begin(&mut self) -> io::Result<()> {
-        let Source { file, metadata, .. } = &*self.source;
-        let changed = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
-        let age = (SystemTime::UNIX_EPOCH + changed).elapsed().ok();
-        if age.is_none_or(|age| age < UNSETTLED_FOR) {
-            // After this, a write that begins gives the file another time.
-            let tick = if metadata.ctime_nsec() == 0 { COARSE_TICK } else { FINE_TICK };
-            std::thread::sleep(tick.saturating_sub(age.unwrap_or(tick)));
-            // Most local file systems take the file's lock for this, and so wait for a write that is under way.
-            _ = seek(file, SeekFrom::Data(0));
-            seek(file, SeekFrom::Start(0))?;
-            self.hash = Some(Box::default());
-        }
-        self.has_begun = true;
-        Ok(())
+        let is_unsettled = age(&source.metadata).is_none_or(|age| age < UNSETTLED_FOR);
+        SourceBytes { source, has_ended: false, hash: is_unsettled.then(Box::default) }
     }
 
     fn is_unchanged(&mut self) -> io::Result<bool> {
@@ -130,6 +114,12 @@ impl SourceBytes {
         let Some(first) = self.hash.take() else { return Ok(true) };
         let (mut second, mut buffer, mut offset) = (Xxh3::new(), vec![0; 64 << 10], 0);
         let end = seek(file, SeekFrom::Current(0))?;
+        // After this, a write that begins gives the file another time, which the next run sees.
+        let tick = if metadata.ctime_nsec() == 0 { COARSE_TICK } else { FINE_TICK };
+        std::thread::sleep(tick.saturating_sub(age(metadata).unwrap_or(tick)));
+        // Most local file systems take the file's lock for this, and so wait for a write that is under way.
+        _ = seek(file, SeekFrom::Data(0));
+        seek(file, SeekFrom::Start(end))?;
         while let len @ 1.. = file.read_at(&mut buffer, offset)?.min((end - offset) as usize) {
             second.update(&buffer[..len]);
             offset += len as u64;
@@ -142,10 +132,16 @@ impl SourceBytes {
     }
 }
 
+/// How long ago the file had last changed, unless its clock is ahead.
+fn age(metadata: &Metadata) -> Option<Duration> {
+    let changed = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+    (SystemTime::UNIX_EPOCH + changed).elapsed().ok()
+}
+
 impl io::Read for SourceBytes {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if !self.has_begun {
-            self.begin()?;
+        if self.has_ended {
+            return Ok(0);
         }
         let read_bytes = (&self.source.file).read(buffer)?;
         if let Some(hash) = &mut self.hash {
@@ -154,6 +150,7 @@ impl io::Read for SourceBytes {
         if read_bytes == 0 && !self.is_unchanged()? {
             return Err(io::Error::other(Changed));
         }
+        self.has_ended = read_bytes == 0;
         Ok(read_bytes)
     }
 }

@@ -1,14 +1,18 @@
 //! `CompleteMultipartUpload`: one save makes an object that shares the stored bytes of the parts, and then the upload
 //! is ended.
+//!
+//! The save relies on the upload's manifest, so it cannot follow an abort. It also relies on the key, whose history had no
+//! object of this upload, so it cannot follow another completion.
 
+use hyper::HeaderMap;
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart, ETag};
-use s3s::{S3Request, S3Result, s3_error};
+use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
 
 use crate::address::Address;
-use crate::attributes::Digests;
 use crate::checksum::{Checksum, etag_of_parts};
 use crate::error::InS3;
 use crate::object::Object;
+use crate::race::Race;
 use crate::saving::{Expected, Saving};
 use crate::session::Session;
 use crate::uploads::{Manifest, Upload};
@@ -21,49 +25,20 @@ pub async fn complete(
     request: S3Request<CompleteMultipartUploadInput>,
 ) -> S3Result<CompleteMultipartUploadOutput> {
     let S3Request { input, headers, .. } = request;
-    let (address, id) = (Address::new(&input.bucket, &input.key)?, input.upload_id);
+    let (address, id) = (Address::new(&input.bucket, &input.key)?, &input.upload_id);
     session.catch_up().await?;
-    // The object is looked at last, so a repeat that finds the upload ended finds what it made.
-    let upload = session.uploads.open(session.client.user().uid, &id, &address).await;
-    let made =
-        Object::find(&session.client, &address).await?.filter(|it| it.upload.as_ref() == Some(&id));
-    let (etag, checksum) = match (made, &upload) {
-        (Some(made), _) => (made.etag, made.checksum),
-        (None, Err(_)) => return Err(upload.err().expect("it is an error")),
-        (None, Ok(upload)) => {
-            let named = input.multipart_upload.and_then(|it| it.parts).unwrap_or_default();
-            let parts = parts_named(upload, &named).await?;
-            let size = parts.iter().map(|part| part.size).sum();
-            if input.mpu_object_size.is_some_and(|it| it as u64 != size) {
-                return Err(s3_error!(
-                    InvalidRequest,
-                    "The parts do not add up to the object's size."
-                ));
-            }
-            let checksum = checksum_of(&upload.manifest, &parts, Checksum::in_headers(&headers))?;
-            let etag = etag_of_parts(parts.iter().map(|part| &*part.etag));
-            let expected =
-                Expected { if_match: input.if_match, if_none_match: input.if_none_match };
-            // Clients copy a large object in parts.
-            let source_mode = parts.iter().filter_map(Object::source_mode).reduce(|a, b| a & b);
-            let mut saving = Saving::begin(session, &address, expected, source_mode).await?;
-            saving.writer.join(&upload.excerpts(&parts).await?).await.in_s3()?;
-            let mut digests = Digests::new(saving.version(size), etag, checksum);
-            digests.upload = Some(id);
-            let xattrs = upload.manifest.attributes.with(&digests)?;
-            // The object takes the room of its parts.
-            upload.count_against(None).await?;
-            if let Err(error) = saving.save(xattrs).await {
-                _ = upload.count_against(Some(address.path())).await;
-                return Err(error);
-            }
-            (digests.etag, digests.checksum)
+    let (etag, checksum) = match session.uploads.open(session.client.user().uid, id, &address).await
+    {
+        Ok(upload) => {
+            let saved = save(session, &upload, &address, &input, &headers).await;
+            conclude(&upload, saved).await?
+        }
+        // A repeat that finds the upload ended finds what it made.
+        Err(error) => {
+            let there = Object::find(&session.client, &address).await?;
+            digests_of(there.filter(|it| it.upload.as_ref() == Some(id)).ok_or(error)?)
         }
     };
-    // The object is saved, so the answer is yes. An upload that cannot be ended now goes as an abandoned one does.
-    if let Ok(upload) = upload {
-        _ = upload.end().await;
-    }
     let sums = Checksum::fields(checksum.as_ref());
     Ok(CompleteMultipartUploadOutput {
         location: crate::list::Encoding::URL.of(Some(address.path().into())),
@@ -78,6 +53,71 @@ pub async fn complete(
         checksum_type: sums.checksum_type,
         ..Default::default()
     })
+}
+
+/// An object's ETag and checksum.
+type Answer = (String, Option<Checksum>);
+
+fn digests_of(object: Object) -> Answer {
+    (object.etag, object.checksum)
+}
+
+async fn save(
+    session: &Session,
+    upload: &Upload,
+    address: &Address,
+    input: &CompleteMultipartUploadInput,
+    headers: &HeaderMap,
+) -> S3Result<Answer> {
+    let named = input.multipart_upload.as_ref().and_then(|it| it.parts.as_deref());
+    let parts = parts_named(upload, named.unwrap_or_default()).await?;
+    let size = parts.iter().map(|part| part.size).sum();
+    if input.mpu_object_size.is_some_and(|it| it as u64 != size) {
+        return Err(s3_error!(InvalidRequest, "The parts do not add up to the object's size."));
+    }
+    let checksum = checksum_of(&upload.manifest, &parts, Checksum::in_headers(headers))?;
+    let etag = etag_of_parts(parts.iter().map(|part| &*part.etag));
+    let expected =
+        Expected { if_match: input.if_match.clone(), if_none_match: input.if_none_match.clone() };
+    // Clients copy a large object in parts.
+    let source_mode = parts.iter().filter_map(Object::source_mode).reduce(|a, b| a & b);
+    let mut saving =
+        Saving::begin(session, address, expected, source_mode, vec![upload.still_open().await?])
+            .await?;
+    saving.writer.join(&upload.excerpts(&parts).await?).await.in_s3()?;
+    let mut digests = saving.digests(size, etag, checksum);
+    digests.upload = Some(upload.id.clone());
+    saving.finish(upload.manifest.attributes.with(&digests)?).await?;
+    // The object takes the room of its parts.
+    upload.count_against(None).await?;
+    let mut race = Race::new(session);
+    loop {
+        let seen = saving.look().await?;
+        if let Some(made) = upload.object().await? {
+            return Ok(digests_of(made));
+        }
+        upload.still_open().await?;
+        if saving.save(&seen, true).await? {
+            return Ok((digests.etag, digests.checksum));
+        }
+        race.lost().await?;
+    }
+}
+
+/// Ends the upload if it has been saved, by this request or by a repeat of it that was quicker.
+async fn conclude(upload: &Upload, saved: S3Result<Answer>) -> S3Result<Answer> {
+    let answer = match saved {
+        Err(error) if *error.code() != S3ErrorCode::InternalError => {
+            upload.object().await.and_then(|made| made.map(digests_of).ok_or(error))
+        }
+        saved => saved,
+    };
+    // An upload that cannot be ended now goes as an abandoned one does.
+    _ = match answer {
+        Ok(_) => upload.end().await,
+        Err(_) => upload.count_against(Some(&upload.manifest.path)).await,
+    };
+    answer
 }
 
 /// The stored parts, if they are the very ones that the caller names.

@@ -20,7 +20,7 @@ use crate::attributes::{Attributes, Copied, Digests};
 use crate::checksum::{Algorithm, Checksum, Verifier};
 use crate::error::{InS3, conflict};
 use crate::object::Conditions;
-use crate::put::{digests_of_copy, open_source};
+use crate::put::{address_of, digests_of_copy, open_source};
 use crate::session::Session;
 use crate::transfer::{object_bytes, request_body};
 use crate::uploads::{Manifest, Upload};
@@ -93,7 +93,14 @@ async fn open_to_write(session: &Session, bucket: &str, key: &str, id: &str) -> 
 }
 
 pub async fn abort(session: &Session, input: AbortMultipartUploadInput) -> S3Result<()> {
-    open(session, &input.bucket, &input.key, &input.upload_id).await?.end().await
+    let upload = open(session, &input.bucket, &input.key, &input.upload_id).await?;
+    upload.end().await?;
+    // No completion can save from now on, but one may just have.
+    match upload.object().await {
+        Ok(None) => Ok(()),
+        Ok(Some(_)) => Err(s3_error!(NoSuchUpload, "The upload has been completed.")),
+        Err(_) => Err(s3_error!(InternalError, "The upload has ended, perhaps by its completion.")),
+    }
 }
 
 pub async fn upload_part(
@@ -110,7 +117,7 @@ pub async fn upload_part(
         session.transfers.receive(body, len, verifier, Some(&mut writer)).await?;
     let (etag, checksum) = verifier.finish()?;
     let digests = Digests::new(Version::first(writer.id(), size), etag, checksum);
-    save_part(writer, &digests).await?;
+    save_part(session, writer, &digests).await?;
     let Digests { etag, checksum, .. } = digests;
     let output = UploadPartOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() };
     Ok(S3Response::with_headers(output, checksum.map(|it| it.headers()).unwrap_or_default()))
@@ -127,7 +134,7 @@ pub async fn copy_part(
         if_modified_since: input.copy_source_if_modified_since,
         if_unmodified_since: input.copy_source_if_unmodified_since,
     };
-    let (_, source) = open_source(session, &input.copy_source, conditions).await?;
+    let (source, _) = open_source(session, &address_of(&input.copy_source)?, &conditions).await?;
     let range = match input.copy_source_range.as_deref().map(Range::parse) {
         None => 0..source.size,
         Some(Ok(Range::Int { first, last: Some(last) })) if last < source.size => first..last + 1,
@@ -161,7 +168,7 @@ pub async fn copy_part(
     );
     digests.source_mode = Some(source.access.mode);
     digests.copied = original.map(|original| Copied { original, range });
-    save_part(writer, &digests).await?;
+    save_part(session, writer, &digests).await?;
     let sums = Checksum::fields(digests.checksum.as_ref());
     let result = CopyPartResult {
         e_tag: Some(ETag::Strong(digests.etag)),
@@ -182,7 +189,8 @@ fn require_part_number(number: i32) -> S3Result<()> {
     }
 }
 
-async fn save_part(mut writer: Writer, digests: &Digests) -> S3Result<()> {
-    writer.set_xattrs(Attributes::default().with(digests)?);
+async fn save_part(session: &Session, mut writer: Writer, digests: &Digests) -> S3Result<()> {
+    writer.set_xattrs(Attributes::default().with(digests)?).finish().await.in_s3()?;
+    session.require_caller()?;
     writer.close().await.if_found()?.map(drop).ok_or_else(|| s3_error!(NoSuchUpload))
 }

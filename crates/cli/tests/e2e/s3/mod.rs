@@ -35,6 +35,11 @@ fn unknown_operations_and_parameters() {
 }
 
 #[test]
+fn races() {
+    check("test_races", ONE_REGION);
+}
+
+#[test]
 fn rclone_polars_duckdb_and_delta_lake() {
     check("test_tools", ONE_REGION);
 }

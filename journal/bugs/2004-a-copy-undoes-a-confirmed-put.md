@@ -1,0 +1,15 @@
+# 2004: an S3 copy undoes a confirmed put
+
+**Found by** the review of f470ff93.
+
+**How it showed.** A copy onto itself raced a put. Both got 200, and the key had the old bytes.
+
+**Cause.** The copy read its source, and later saved with no condition.
+
+**Fix.** The save names the source's entry as it was read, and the copy begins again if that has changed. The shards already check that for the symbolic links on a path, so it needs no `finalize`.
+
+**Options that lost.** `Onto::Follow` would cover only a copy onto itself, and takes other rights than a put. Two crosswise copies could still swap their objects.
+
+**Cost.** A copy between shards is always a transaction. A copy onto itself of a key that never rests gets 503. Any other copy drops its premises after two seconds of lost races, and may then save what its source held a moment before.
+
+**Test.** `s3-copy-undoes-a-confirmed-put.py`, `crates/cli/tests/e2e/s3/test_races.py`.
