@@ -89,6 +89,9 @@ impl Attacker<'_> {
             Method::ReadSnapshot => self.call::<ReadSnapshot>(Meta).await,
             Method::AwaitSnapshot => self.call::<AwaitSnapshot>(Meta).await,
             Method::Locate => self.call::<Locate>(Meta).await,
+            Method::GetPresentAccess => {
+                self.call::<tidewater_protocol::heirs::GetPresentAccess>(Meta).await
+            }
             Method::GetLayout => self.call::<GetLayout>(Meta).await,
             Method::Mutate => self.call::<Mutate>(Meta).await,
             Method::GetVolumes => self.call::<GetVolumes>(Meta).await,
