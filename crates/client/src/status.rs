@@ -1,16 +1,16 @@
 //! How the cluster is, put together from what each metadata node says.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::losses::ListDoubts;
 use tidewater_protocol::node::{NodeStatus, ReplicaStatus, Status};
 use tidewater_protocol::registry::Heartbeat;
+use tidewater_protocol::upkeep::LookForLost;
 use tidewater_protocol::volume::{Health, RegionHealth};
 use tidewater_protocol::{
     Call, ClusterMap, GroupId, NodeId, NodeKind, RegionId, RpcError, ShardId, Time,
@@ -25,6 +25,12 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 
 /// For how long the nodes are asked again while none of them answers in that time. A guess.
 const TOTAL_PATIENCE: Duration = Duration::from_secs(6);
+
+/// How many shards' lost files are looked for at once. A guess.
+const LOOKS_AT_ONCE: usize = 8;
+
+/// For some shards, the chore that copying must reach, once that is known.
+type Goals = BTreeMap<ShardId, Option<u64>>;
 
 /// A file is usually copied within a second or two. This is a guess at what no passing load explains.
 pub const OVERDUE_COPY: Duration = Duration::from_secs(60);
@@ -122,19 +128,70 @@ impl Client {
     /// It does not wait for a file that no region has any more: see [`ClusterStatus::lost_files`].
     pub async fn sync_contents(&self) -> Result<Time> {
         let (began, time) = (Instant::now(), self.sync().await?);
-        // For each shard that is not done, the chore that copying must reach, once that is known.
-        let mut goals: BTreeMap<_, _> = self.map().shards.all().map(|id| (id, None)).collect();
-        let (mut least_left, mut progressed) = (u64::MAX, Instant::now());
+        let mut goals: Goals = self.map().shards.all().map(|id| (id, None)).collect();
+        let mut may_be_back = true;
+        loop {
+            goals = self.until_copied(goals).await?;
+            if goals.is_empty() || !may_be_back {
+                return self.until_disks_are_sound(began).await.map(|()| time);
+            }
+            // They may have been called lost before a disk or a region came back.
+            let looks = stream::iter(Vec::from_iter(goals.keys().copied()))
+                .map(|it| self.look_for_lost(it));
+            let found: Vec<_> = looks.buffer_unordered(LOOKS_AT_ONCE).try_collect().await?;
+            may_be_back = found.contains(&true);
+            self.sync().await?;
+        }
+    }
+
+    /// Has a storage node look for each file of `shard` that this region has called lost, and says whether it found any.
+    async fn look_for_lost(&self, shard: ShardId) -> Result<bool> {
+        let map = self.map();
+        let nodes = Vec::from_iter(map.nodes_in(self.region(), NodeKind::Storage));
+        let (mut next, mut any_found, mut progressed) = (Some(0), false, Instant::now());
+        let mut turn = usize::from(shard.0);
+        while let Some((from, &(id, node))) = next.zip(nodes.get(turn % nodes.len().max(1))) {
+            let call = LookForLost { shard, from, map_version: map.version };
+            match self.peers().node(id, &node.address).call_within(self.timeout / 2, &call).await {
+                Ok(looked) => {
+                    (next, any_found, progressed) =
+                        (looked.next, any_found || looked.any_found, Instant::now())
+                }
+                // A node of release 0.2.0 looks only by itself.
+                Err(RpcError::Malformed(_)) => break,
+                Err(failure) if progressed.elapsed() > self.timeout => {
+                    return Err(Error::RetryLater(failure));
+                }
+                Err(_) => {
+                    turn += 1;
+                    sleep(POLL_INTERVAL).await;
+                }
+            }
+        }
+        Ok(any_found)
+    }
+
+    /// Waits until copying has reached the `goals`, and returns those of the shards that have files which were passed over as lost.
+    async fn until_copied(&self, mut goals: Goals) -> Result<Goals> {
+        let (mut least_left, mut progressed, mut with_lost) =
+            (u64::MAX, Instant::now(), Goals::new());
         loop {
             let (status, mut left) = (self.status().await?, 0);
             goals.retain(|&shard, goal| {
-                let Some(uncopied) = status.uncopied(shard, self.region()) else { return true };
-                let goal = *goal.get_or_insert(uncopied.end);
-                left += goal.saturating_sub(uncopied.start);
-                uncopied.start < goal
+                let Some(replica) = status.newest_in(shard, self.region()) else { return true };
+                let (reached, goal) =
+                    (replica.uncopied.start, *goal.get_or_insert(replica.uncopied.end));
+                if replica.lost_files > 0 {
+                    with_lost.insert(shard, Some(goal));
+                }
+                left += goal.saturating_sub(reached);
+                reached < goal
             });
-            if goals.is_empty() {
-                return self.until_disks_are_sound(began).await.map(|()| time);
+            let is_map_old = status.nodes.values().any(|it| it.map_version > self.map().version);
+            if !with_lost.is_empty() && is_map_old {
+                self.refresh_map().await?;
+            } else if goals.is_empty() {
+                return Ok(with_lost);
             }
             if left < least_left {
                 (least_left, progressed) = (left, Instant::now());
@@ -262,11 +319,11 @@ impl ClusterStatus {
 
     /// The chores of `shard` that `region` has not finished copying, by a majority of its replicas
     /// there. One of those has what the region has caught up with.
-    fn uncopied(&self, shard: ShardId, region: RegionId) -> Option<Range<u64>> {
+    fn newest_in(&self, shard: ShardId, region: RegionId) -> Option<&ReplicaStatus> {
         let set = self.map.replicas(shard.into(), region);
         let heard: Vec<_> = self.replicas_in(shard, region).collect();
         let newest = heard.iter().max_by_key(|replica| replica.time)?;
-        (heard.len() > set.len() / 2).then(|| newest.uncopied.clone())
+        (heard.len() > set.len() / 2).then_some(*newest)
     }
 
     /// How many of the region's volumes have lost a disk.

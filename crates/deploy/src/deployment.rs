@@ -69,9 +69,18 @@ impl Deployment {
         Ok(map)
     }
 
-    /// Whether the directory holds an authority, and so can issue credentials.
+    /// Whether `init` wrote the directory. Its key may have been taken to a safe place since.
     pub fn exists(&self) -> bool {
-        self.authority_key().exists()
+        self.0.join("nodes").is_dir() && self.cluster_file().exists()
+    }
+
+    /// Fails unless the directory holds the authority's key, and so can issue credentials.
+    pub fn require_key(&self) -> Result<(), ConfigError> {
+        let problem = "it holds no authority.key; name the directory that `tidewater init` wrote, with its key put back";
+        self.authority_key()
+            .exists()
+            .then_some(())
+            .ok_or_else(|| ConfigError::file(&self.0, problem))
     }
 
     /// Writes the configuration of a node that `map` has just gained.
@@ -79,6 +88,17 @@ impl Deployment {
         let cluster = self.issue(&map.nodes[&id].role(id), &host.name, None)?;
         let config = NodeConfig::new(host, map.nodes[&id].region, map, cluster);
         write_toml(&self.node_config(&host.name), &config)
+    }
+
+    /// Whether the configuration of node `id` has the settings of `host`.
+    pub fn has_node(&self, id: NodeId, host: &Host, map: &ClusterMap) -> Result<bool, ConfigError> {
+        let config: NodeConfig = read_toml(&self.node_config(&host.name))?;
+        let wanted = NodeConfig::new(host, map.nodes[&id].region, map, config.cluster.clone());
+        let settings = |it: NodeConfig| {
+            let disks = Vec::from_iter(it.disks.into_iter().map(|disk| (disk.path, disk.size)));
+            (it.listen, it.http, it.data_dir, it.mark_dir, disks)
+        };
+        Ok(config.id()? == id && settings(config) == settings(wanted))
     }
 
     /// Gives a node a new credential, which it takes up when it is next started. Returns the old serial.
@@ -94,8 +114,10 @@ impl Deployment {
     pub fn add_disk(&self, name: &str, disk: Disk) -> Result<(), ConfigError> {
         let path = self.node_config(name);
         let mut config: NodeConfig = read_toml(&path)?;
-        if config.disks.iter().any(|other| other.path == disk.path) {
-            return Err(ConfigError::file(&path, "it has that disk already"));
+        if let Some(other) = config.disks.iter().find(|other| other.path == disk.path) {
+            let differs =
+                || ConfigError::file(&path, "it has that disk already, with another size");
+            return (other.size == disk.size).then_some(()).ok_or_else(differs);
         }
         config.disks.push(disk);
         config.work()?;
@@ -155,11 +177,7 @@ impl Deployment {
         holder: &str,
         expires: Option<SystemTime>,
     ) -> Result<ClusterFile, ConfigError> {
-        if !self.exists() {
-            let problem =
-                "it holds no authority.key; name the directory that `tidewater init` wrote";
-            return Err(ConfigError::file(&self.0, problem));
-        }
+        self.require_key()?;
         let (admin, path) = (ClusterFile::load(&self.cluster_file())?, self.authority_key());
         let key =
             std::fs::read_to_string(&path).map_err(|error| ConfigError::file(&path, error))?;

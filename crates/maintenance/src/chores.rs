@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, ready};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::block::{MAX_BATCH_BLOCKS, MAX_BATCH_BYTES, SpanId};
@@ -253,12 +253,9 @@ impl Maintenance {
     async fn copy(&self, chore: &ReplicationTask) -> Ending {
         let Ok(spans) = self.spans_of(chore) else { return Ending::Failed };
         let origin = chore.layout.origin;
-        if chore.kind == ChoreKind::CopyLost {
-            let looks = stream::iter(spans.clone()).map(|span| self.is_lost(span, origin));
-            if !looks.buffer_unordered(SPANS_AT_ONCE).any(ready).await {
-                // If this fails and the copy does too, the next attempt finds the same.
-                _ = self.report_found(vec![chore.file]).await;
-            }
+        if chore.kind == ChoreKind::CopyLost && self.may_be_back(chore).await {
+            // If this fails and the copy does too, the next attempt finds the same.
+            _ = self.report_found(vec![chore.file]).await;
         }
         let copy = |span| async move { self.send_for(span, origin).await.err().map(|_| span) };
         let failures = stream::iter(spans).map(copy).buffer_unordered(SPANS_AT_ONCE);

@@ -83,6 +83,14 @@ impl StorageNode {
         router.on(&started, |started, _, call| async move {
             Ok(started.get().ok_or(RpcError::Unreachable)?.is_rolled_back(call).await)
         });
+        router.on(&started, |started, _, call| async move {
+            started
+                .get()
+                .ok_or(RpcError::Unreachable)?
+                .look_for_lost(call)
+                .await
+                .or(Err(RpcError::Behind))
+        });
         router.on(&started, |started, _, IsChecked(disk)| async move {
             Ok(Ok(started.get().is_some_and(|keeper| keeper.progress_of(disk).is_checked())))
         });

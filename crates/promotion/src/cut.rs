@@ -108,7 +108,14 @@ pub fn at_time(
     }
     match damage.filter(|_| !promotion.accepts_damage) {
         Some(damage) => Err(Refusal::WouldDamage(damage)),
-        None => record(map, standings, winner, promotion.lost.clone(), time, cuts),
+        None => {
+            // Without the primary, nothing else could call off the retirement of a region that has to take over.
+            let mut map = map.clone();
+            for region in [winner, promotion.region] {
+                map.regions[usize::from(region.0)].state = RegionState::Active;
+            }
+            record(&map, standings, winner, promotion.lost.clone(), time, cuts)
+        }
     }
 }
 

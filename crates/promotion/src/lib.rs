@@ -207,7 +207,9 @@ impl Operator {
             return Err(Refusal::Invalid("a region that is lost cannot be promoted".into()));
         }
         let standings = self.hear(&self.survivors(promotion)).await?;
-        self.require_active(promotion.region)?;
+        if self.map.region_state(promotion.region) != RegionState::Retiring {
+            self.require_active(promotion.region)?;
+        }
         let (map, survivors) = (&self.map, self.survivors(promotion));
         if !promotion.lost.contains(&map.primary) {
             let is_done =

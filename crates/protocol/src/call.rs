@@ -278,6 +278,7 @@ methods! {
     140 FindMetadata: Reader | Storage,
     93 IsRolledBack: Meta | Storage,
     94 IsChecked: Meta | Storage,
+    187 LookForLost: Reader,
     129 ConfirmBlocks: Meta | Storage,
     130 ReadBlocks: Meta | Storage,
     131 WriteBlocks: Meta | Storage,
@@ -300,7 +301,7 @@ impl Method {
         is_listing
             || matches!(self, ListSnapshots | ReadSnapshot | GetSlice | IsSliceReplicated)
             || matches!(self, Hello | Status | GetCalendar | AreReplicated | ListDoubts)
-            || matches!(self, ListQuotas | ListOwners)
+            || matches!(self, LookForLost | ListQuotas | ListOwners)
             || matches!(self, GetTailAt | Pin | FindMetadata | ListUnfinished)
             || matches!(self, GetVolumes | ChangedSites | OpenVolumes | Health | ProbedHealth)
     }

@@ -56,6 +56,28 @@ pub struct Chores {
 }
 call!(Chores => Vec<ChorePage>);
 
+/// Has a storage node look again for the files of one page of its region's [`ChoreKind::CopyLost`] chores. Those that some
+/// region may have by now are waited for again.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LookForLost {
+    /// The shard.
+    pub shard: ShardId,
+    /// The lowest number wanted.
+    pub from: u64,
+    /// The node must have a map this new, so that it knows of a region that has rejoined.
+    pub map_version: u64,
+}
+call!(LookForLost => LookedFor);
+
+/// The reply to [`LookForLost`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LookedFor {
+    /// Whether any was found.
+    pub any_found: bool,
+    /// Where the next page begins, unless this one was empty.
+    pub next: Option<u64>,
+}
+
 /// Some of one shard's chores.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChorePage {

@@ -74,16 +74,30 @@ impl Add {
             disks,
         };
         let (deployment, mut map) = (deployment(cluster.options)?, cluster.next_map().await?);
-        if let Some(node) = map.nodes.values().find(|it| it.name == name || it.address == address) {
-            bail!(Exit::no(format!("there is a node {} at {} already", node.name, node.address)));
-        }
-        let id = NodeId(map.epoch.id(FIRST_ADDED_ID + ClusterMap::ordinal(map.version)));
+        deployment.require_key()?;
         let (region, kind) = (cluster.client.region(), host.kind()?);
-        map.nodes.insert(id, Node { name, region, kind, address, rack });
-        cluster.set_map(map.clone()).await?;
-        deployment.add_node(id, &host, &map)?;
+        let (new, config) =
+            (Node { name, region, kind, address, rack }, deployment.node_config(&host.name));
+        match map.nodes.iter().find(|(_, it)| it.name == new.name || it.address == new.address) {
+            None => {
+                let id = NodeId(map.epoch.id(FIRST_ADDED_ID + ClusterMap::ordinal(map.version)));
+                map.nodes.insert(id, new);
+                cluster.set_map(map.clone()).await?;
+                deployment.add_node(id, &host, &map)?;
+            }
+            // An earlier run was interrupted, before or after it wrote the file.
+            Some((&id, node)) if *node == new && !config.exists() => {
+                deployment.add_node(id, &host, &map)?
+            }
+            Some((&id, node)) if *node == new && deployment.has_node(id, &host, &map)? => {}
+            Some((_, node)) => {
+                bail!(Exit::no(format!(
+                    "there is a node {} at {} already",
+                    node.name, node.address
+                )))
+            }
+        }
         deployment.follow(&map)?;
-        let config = deployment.node_config(&host.name);
         output::lines([format!("Start it with `tidewater node {}`.", config.display())])
     }
 }
@@ -317,7 +331,18 @@ impl Cluster<'_> {
 
     async fn remove(&self, name: &str) -> Result<()> {
         let mut map = self.next_map().await?;
-        let id = node_named(&map, name)?;
+        let is_gone = || {
+            output::lines([format!(
+                "{name} is no longer part of the cluster, and can be switched off."
+            )])
+        };
+        let id = match node_named(&map, name) {
+            // An earlier run changed the map, but may not have got to the files.
+            Err(_) if self.has_had_node(name)? => {
+                return self.update_files(&map).and_then(|()| is_gone());
+            }
+            found => found?,
+        };
         require_not_lost(&map, id)?;
         let deadline = Instant::now() + DOUBT_PATIENCE.min(self.options.timeout);
         while let Some(found) = self.use_of(&map, id).await? {
@@ -331,9 +356,13 @@ impl Cluster<'_> {
         map.nodes.remove(&id);
         self.set_map(map.clone()).await?;
         self.update_files(&map)?;
-        output::lines([format!(
-            "{name} is no longer part of the cluster, and can be switched off."
-        )])
+        is_gone()
+    }
+
+    /// Whether a credential was issued here in that name, which is therefore not mistyped.
+    fn has_had_node(&self, name: &str) -> Result<bool> {
+        let Some(deployment) = self.options.deployment() else { return Ok(false) };
+        Ok(deployment.issued()?.values().any(|it| it.holder == name))
     }
 }
 

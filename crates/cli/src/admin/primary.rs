@@ -9,8 +9,9 @@ use tidewater_promotion::{Operator, Promotion, Refusal};
 use tidewater_protocol::DateOffset;
 use tidewater_protocol::node::Hello;
 use tidewater_protocol::transition::EpochRecord;
+use tokio::time::{Instant, sleep};
 
-use super::{region_named, update_files};
+use super::{POLL_PERIOD, region_named, update_files};
 use crate::exit::Exit;
 use crate::options::Options;
 use crate::output;
@@ -67,9 +68,10 @@ impl Promote {
         let (region, lost) =
             (named(&self.name)?, self.lost.iter().map(named).collect::<Result<_, _>>()?);
         let promotion = Promotion { region, lost, accepts_damage: self.accept_damage };
+        let before = operator.map().clone();
         let patience = FORESIGHT_PATIENCE.min(options.timeout);
         let foreseen = operator.foresee(&promotion, patience).await.map_err(Exit::no)?;
-        if let Some(EpochRecord { endings, .. }) = foreseen
+        if let Some(EpochRecord { endings, map }) = foreseen
             && let Some(ending) = endings.last()
         {
             let (lost, date) = (self.lost.join(" or "), rfc3339(offset.date_of(ending.time)));
@@ -82,6 +84,11 @@ impl Promote {
                     "So will the bytes of listed files that have not been copied out of {lost}."
                 ),
             ])?;
+            let stays =
+                map.region_ids().filter(|&it| map.region_state(it) != before.region_state(it));
+            output::lines(
+                stays.map(|it| format!("The retirement of {} is called off.", map.region_name(it))),
+            )?;
         }
         if !self.yes {
             bail!(Exit::no("nothing was changed; add --yes to go on"));
@@ -112,11 +119,20 @@ async fn operator_in(options: &Options, region: &str) -> Result<(Operator, DateO
     if addresses.is_empty() {
         bail!(Exit::usage(format!("the cluster file has no address in {region}")));
     }
-    let greet = |address: &String| {
-        Box::pin(peers.metadata_at(address).call_within(options.timeout, &hello))
+    let deadline = Instant::now() + options.timeout;
+    // All nodes restart together in a change of the primary, which an earlier run may have begun.
+    let greet = async |address: &String| loop {
+        let left = deadline.saturating_duration_since(Instant::now());
+        match peers.metadata_at(address).call_within(left, &hello).await {
+            Err(failure) if failure.is_transient() && left > 2 * POLL_PERIOD => {
+                sleep(POLL_PERIOD / 5).await
+            }
+            answer => return answer,
+        }
     };
     let silent = |error| Exit::no(format!("no metadata node of {region} answers: {error}"));
-    let (welcome, _) = select_ok(addresses.iter().map(greet)).await.map_err(silent)?;
+    let (welcome, _) =
+        select_ok(addresses.iter().map(|it| Box::pin(greet(it)))).await.map_err(silent)?;
     let map = welcome.map.context("the node sent no map")?;
     Ok((Operator::new(env, map, options.timeout), welcome.clock.offset))
 }

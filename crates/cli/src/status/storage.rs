@@ -31,6 +31,8 @@ pub struct Storage {
     unchecked_volumes: u32,
     /// Whether a writer would be told that there is no space.
     pub is_full: bool,
+    /// Whether a writer would be given no volume of copies, which any file can use.
+    pub takes_no_files: bool,
 }
 
 impl Storage {
@@ -87,6 +89,7 @@ impl Storage {
                 .map(|it| it.volumes)
                 .max()
                 .unwrap_or(0),
+            takes_no_files: opening.as_ref().is_ok_and(|opening| opening.copies.is_empty()),
             is_full: opening.is_ok_and(|opening| opening.full),
         }
     }

@@ -584,6 +584,14 @@ impl Doctor<'_> {
         {
             let what = format!("{name} has too few storage nodes left to take new files.");
             self.note(Failing, "a-dead-storage-node", what, "Start or add storage nodes.");
+        } else if storage.takes_no_files && health.degraded_volumes > 0 {
+            let what = format!("{name} has too few disks in service to take new files.");
+            self.note(
+                Failing,
+                "a-dead-storage-node",
+                what,
+                "Bring back or replace its disks, or add storage nodes.",
+            );
         }
     }
 }

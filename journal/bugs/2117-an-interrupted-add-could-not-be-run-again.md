@@ -1,0 +1,15 @@
+# 2117: an interrupted `admin add` could not be run again
+
+**Found by.** The review of f470ff93.
+
+**Showed.** After a signal, the second run said "there is a node already", and there was no file to start that node with.
+
+**Cause.** It changed the map first and wrote the file afterwards, and refused any name that the map had.
+
+**Fix.** If the map has the very same node, `add` writes its file if that is missing, and succeeds. `remove` of a node that has left the map brings the files up to date and succeeds, if a credential was ever issued in that name. `add-disk` of the same disk and size, and `rejoin --export --yes` of a region that has rejoined, succeed too.
+
+**Options that lost.** Writing the file first would leave a credential for an id that another node may get, if the change of the map then failed. It was not built.
+
+**Cost.** None.
+
+**Test.** `tests/bugs/interrupted-admin-add-cannot-be-run-again.py`. `interrupted-admin-commands-cannot-be-run-again.py` kills fourteen commands later and later, by time and not by step, and runs each once more after its end. It leaves out `bootstrap`, `vouch` and `revoke`.
