@@ -53,6 +53,7 @@ mod pass;
 mod paths;
 mod present;
 mod primary;
+mod primary_lease;
 mod pruning;
 mod quotas;
 mod racks;
@@ -62,6 +63,7 @@ mod registry;
 mod replication;
 mod reserve;
 mod revocations;
+mod rival;
 mod routing;
 mod seals;
 mod slices;
@@ -177,6 +179,7 @@ impl MetadataServer {
             busiest::routes,
             vouch::routes,
             transition::routes,
+            primary_lease::routes,
         ] {
             routes(&node, &mut router);
         }
@@ -203,6 +206,8 @@ impl MetadataServer {
             reconcile::routes(&node, &mut router);
             tasks.push(env.spawn_owned(reserve::keep(node.clone(), store.clone())));
             tasks.push(env.spawn_owned(node.clone().found_if_new()));
+            tasks.push(env.spawn_owned(primary_lease::keep(node.clone())));
+            tasks.push(env.spawn_owned(rival::watch(node.clone())));
             tasks.push(env.spawn_owned(vouch::KnownCommits::ask(node.clone(), stored_map)));
             tasks.push(env.spawn_owned(vouch::inform_storage_nodes(node.clone())));
             tasks.push(env.spawn_owned(node.clone().follow_leaps(store)));

@@ -25,6 +25,8 @@ use tokio::time::Instant;
 use crate::machine::TheRegistry;
 use crate::map::placement;
 use crate::node::Node;
+use crate::primary_lease::PrimaryLease;
+use crate::rival::Rival;
 use crate::tide::StoredMark;
 
 /// For this long around a change of epoch, writers are told to wait and are not refused. A guess, several times what
@@ -62,6 +64,8 @@ pub struct Transition {
     patient_until: Mutex<Instant>,
     /// Set once a later epoch is stored. Nothing else is stored after that.
     pub is_over: SetOnce<()>,
+    pub lease: PrimaryLease,
+    pub rival: Rival,
 }
 
 impl Transition {
@@ -75,9 +79,17 @@ impl Transition {
             stored.sync(&*store)?;
         }
         let stored = stored.into();
-        let (turn, is_over) = Default::default();
+        let (turn, is_over, rival) = Default::default();
         let patient_until = Instant::now().into();
-        Ok(Transition { store, stored, turn, patient_until, is_over })
+        Ok(Transition {
+            store,
+            stored,
+            turn,
+            patient_until,
+            is_over,
+            lease: PrimaryLease::new(),
+            rival,
+        })
     }
 
     /// The map that the process starts with.
@@ -118,6 +130,10 @@ impl Transition {
 
     pub fn is_fenced(&self) -> bool {
         self.stored.lock().promises.fenced_at.is_some()
+    }
+
+    pub fn is_fenced_for_promotion(&self) -> bool {
+        self.stored.lock().promises.is_fenced_for_promotion
     }
 
     pub fn is_deposed(&self) -> bool {
@@ -236,7 +252,13 @@ impl<'a> Acceptor<'a> {
                 Stored { entered: Some((record, map)), has_void_mark, ..Stored::default() };
             self.sync().await?;
             _ = self.node.transition.is_over.set(());
-        } else if !std::mem::replace(&mut self.stored.is_deposed, true) {
+            return Ok(());
+        }
+        self.depose().await
+    }
+
+    async fn depose(&mut self) -> Result<(), RpcError> {
+        if !std::mem::replace(&mut self.stored.is_deposed, true) {
             tracing::error!(
                 "the cluster has gone on without this node; see `tidewater admin rejoin --help`"
             );
@@ -303,7 +325,13 @@ async fn standing(node: &Node, cut_at: Time) -> Result<Standing, RpcError> {
     let (map, record) = (map.unwrap_or_else(|| (*own).clone()), entered.map(|(record, _)| record));
     let (clock, tide) = (node.now(), node.tide.borrow());
     let (mark, shown) = (tide.mark(), tide.highest_known());
-    Ok(Standing { map, record, is_deposed, promises, clock, mark, shown, is_led, logs })
+    let lease_left = node.transition.lease.granted_for(&map);
+    Ok(Standing { map, record, is_deposed, promises, clock, mark, shown, is_led, logs, lease_left })
+}
+
+/// Takes a neighbour's word that their region has been declared lost.
+pub async fn depose(node: &Node) -> Result<(), RpcError> {
+    Acceptor::of(node).await?.depose().await
 }
 
 /// Asks one metadata node of `map` whether this node's epoch has ended, or an attempt to end it has.

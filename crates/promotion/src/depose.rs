@@ -12,6 +12,8 @@ pub enum OwnHistory {
     Empty,
     /// A tree, in which it confirms no more writes.
     Ended,
+    /// A tree that has gone on from this time in an epoch of its own. It cannot rejoin.
+    Rival(Time),
 }
 
 impl Operator {
@@ -32,6 +34,11 @@ impl Operator {
             cut::require_most(&it.map, &[region], answers).map_err(Refusal::NoQuorum)?;
             if standings.len() == nodes.len() && standings.values().all(|it| it.logs.is_empty()) {
                 return Ok(OwnHistory::Empty);
+            }
+            let theirs = standings.values().filter_map(|it| it.record.as_ref());
+            let mut endings = theirs.flat_map(|it| it.endings.iter().zip(&record.endings));
+            if let Some((theirs, ours)) = endings.find(|(theirs, ours)| theirs != ours) {
+                return Ok(OwnHistory::Rival(theirs.time.min(ours.time)));
             }
             let has_ended = standings.values().all(|it| it.is_deposed);
             has_ended.then_some(OwnHistory::Ended).ok_or_else(|| Refusal::NoQuorum(name.clone()))

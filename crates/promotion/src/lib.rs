@@ -17,6 +17,11 @@
 //! *reach*: the latest time that some fenced replica of each group has. The cut is the highest reach of any region.
 //! And no learner has stored anything later, since its flushes wait for the mark (`consensus/node/held_flush.rs`).
 //!
+//! # Why the old primary has stopped
+//!
+//! With three regions or more it confirms writes only under a lease that other regions renew (`metadata/primary_lease.rs`).
+//! No node accepts a promotion until every grant of a fenced node has run out.
+//!
 //! # Why a planned move loses nothing
 //!
 //! Most voters are fenced, so every entry that is or ever will be committed is in one of their logs. The move goes
@@ -26,7 +31,7 @@
 //!
 //! A move needs most of every set in the primary and in its successor, and a promotion in every region that is not declared
 //! lost. So two attempts meet at some node, unless each gives up all regions of the other. Those regions then
-//! refuse each other's calls for good.
+//! refuse each other's calls for good, and once they meet only one takes writes (`metadata/rival.rs`).
 //!
 //! Calling a move off needs only the primary, since its successor may be dead. So the successor is offered a move only
 //! once the primary has accepted it, and a promotion can inherit no move that was called off without the survivors.
@@ -54,6 +59,11 @@ const DRAIN_PAUSE: Duration = Duration::from_millis(10);
 
 /// What the nodes that answered have said.
 type Standings = BTreeMap<NodeId, Standing>;
+
+/// How much longer the primary may confirm writes on the word of those nodes.
+fn lease_left(standings: &Standings) -> Duration {
+    standings.values().map(|it| it.lease_left).max().unwrap_or_default()
+}
 
 /// Why the primary was not changed, or is not known to serve.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -127,11 +137,17 @@ impl Operator {
     /// Ends the epoch without the lost regions, and returns once the new primary has leaders. The region that has come
     /// furthest becomes the primary first, and hands on to the one that was named.
     pub async fn promote(&mut self, promotion: &Promotion) -> Result<(), Refusal> {
+        // Most of the wait for the lease comes before any node is fenced, so a primary that returns meanwhile just goes on.
+        if let Some((standings, _)) = self.insist(async |it| it.prepare(promotion).await).await? {
+            sleep(lease_left(&standings)).await;
+        }
         let attempt = async |it: &mut Operator| {
             // An attempt can turn out to finish an earlier command's work, and leave this one's to do.
             while let Some((standings, _)) = it.prepare(promotion).await? {
-                let choose =
-                    async |it: &Operator, fenced: &_| it.choose_cut(promotion, fenced).await;
+                let choose = async |it: &Operator, fenced: &_| {
+                    sleep(lease_left(fenced)).await;
+                    it.choose_cut(promotion, fenced).await
+                };
                 it.end_epoch(&standings, &it.survivors(promotion), choose).await?;
             }
             Ok(())

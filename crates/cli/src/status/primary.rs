@@ -25,6 +25,28 @@ pub fn troubles(status: &ClusterStatus) -> Vec<Trouble> {
             "If `tidewater admin move-primary` or `promote` was interrupted, run it again.",
         );
     }
+    if let Some(rival) = status.nodes.values().find_map(|it| it.yields_to) {
+        note(
+            Verdict::Failing,
+            "two-regions-were-promoted",
+            &format!(
+                "{} has been promoted too, so {} takes no writes.",
+                map.region_name(rival),
+                map.region_name(map.primary)
+            ),
+            "Choose the one that stays. From there, export the other's writes with `tidewater admin rejoin`, and retire it.",
+        );
+    } else if status.nodes.values().any(|it| it.lacks_lease && !it.is_deposed) {
+        note(
+            Verdict::Failing,
+            "the-primary-is-alone",
+            &format!(
+                "{} is the primary, and reaches too few other regions. It takes no writes, since one of those may be promoted.",
+                map.region_name(map.primary)
+            ),
+            "Bring another region back. If none will be promoted meanwhile, run `tidewater admin go-alone`.",
+        );
+    }
     for lost in map.all_region_ids().filter(|&it| map.region_state(it) == RegionState::Lost) {
         let name = map.region_name(lost);
         note(

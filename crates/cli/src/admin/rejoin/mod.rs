@@ -132,6 +132,14 @@ impl Rejoin {
                 }
                 compared => compared.map(|()| None)?,
             },
+            Ok(OwnHistory::Rival(parted)) => {
+                compare(parted).await?;
+                export.as_ref().map_or(Ok(()), Export::sync)?;
+                bail!(Exit::no(format!(
+                    "it has been promoted too, and cannot rejoin. Save what is listed with --export, and then run `tidewater admin retire-region {}`",
+                    self.name
+                )));
+            }
             Err(refusal) => Some(refusal.to_string()),
         };
         export.map_or(Ok(()), |it| it.sync())?;

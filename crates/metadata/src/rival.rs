@@ -1,0 +1,63 @@
+//! Two regions that were each promoted without the other.
+//!
+//! Neither can know of that while they are cut off. So a primary keeps asking the regions that it has given up for their
+//! maps. Of two primaries that meet, the one that [ranks](rank) lower refuses writes, until an operator retires the other.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tidewater_protocol::node::Hello;
+use tidewater_protocol::{ClusterMap, NodeId, PrimaryEpoch, RegionId, RegionState};
+use tokio::time::sleep;
+
+use crate::node::Node;
+
+/// How often a lost region is asked, and how long it gets. Guesses.
+const PERIOD: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// The primary that this node has met and yields to.
+#[derive(Default)]
+pub struct Rival(Mutex<Option<RegionId>>);
+
+impl Rival {
+    /// That region, for as long as it is lost in `map`.
+    pub fn in_map(&self, map: &ClusterMap) -> Option<RegionId> {
+        self.0.lock().filter(|&it| map.region_state(it) == RegionState::Lost)
+    }
+}
+
+/// Both sides work out the same order. A side whose operator has retired the `other` primary comes first, since it no longer asks.
+fn rank(map: &ClusterMap, other: &ClusterMap) -> (bool, PrimaryEpoch, Reverse<RegionId>) {
+    (map.region_state(other.primary) == RegionState::Retired, map.epoch, Reverse(map.primary))
+}
+
+pub async fn watch(node: Arc<Node>) {
+    // Only a new epoch, and so a new process, has more lost regions.
+    loop {
+        let map = node.map();
+        let lost = map.regions.iter().filter(|it| it.state == RegionState::Lost);
+        let nodes = Vec::from_iter(lost.flat_map(|it| it.sets[0].clone()));
+        if nodes.is_empty() {
+            return;
+        }
+        join_all(nodes.into_iter().map(|id| ask(&node, &map, id))).await;
+        sleep(PERIOD).await;
+    }
+}
+
+async fn ask(node: &Node, own: &ClusterMap, id: NodeId) -> Option<()> {
+    let hello = node.peer(id).ok()?.call_within(PATIENCE, &Hello { map_version: 0 });
+    let theirs = hello.await.ok()?.map?;
+    if !theirs.region_state(own.primary).takes_part()
+        && rank(&theirs, own) > rank(own, &theirs)
+        && node.transition.rival.0.lock().replace(theirs.primary).is_none()
+    {
+        let rival = theirs.region_name(theirs.primary);
+        tracing::error!(rival, "another region has been promoted too, so this one takes no writes");
+    }
+    Some(())
+}

@@ -1,0 +1,15 @@
+# 2112: two promotions split the cluster
+
+**Found by.** The review of f470ff93.
+
+**Showed.** West and north, each cut off, were each promoted. After the cut both confirmed a create of one name.
+
+**Cause.** Each had given the other up, so they never spoke again.
+
+**Fix.** A primary asks the regions that it has given up for their maps, once a second (`metadata/src/rival.rs`). If one has given it up in turn, both work out the same order, and the lower refuses writes until an operator retires the other. `rejoin` of such a region lists and exports what it alone has, and then refuses, where it used to let it into the map and wait for ever.
+
+**Options that lost.** A second flag for a promotion without most regions. It was not built: the documents say that the last region can be promoted as it is, and two operators who are cut off would both give the flag.
+
+**Cost.** While they are cut off both still confirm writes, and so does the lower for a moment after a restart. No rule can prevent that and still let a last region be promoted.
+
+**Test.** `tests/bugs/two-promotions-split-the-cluster.py`.
