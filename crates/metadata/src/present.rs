@@ -43,10 +43,11 @@ impl Node {
 
     /// A time that can be read in this region, and that is after all that has been answered anywhere.
     pub async fn caught_up(&self) -> Result<Time, RpcError> {
-        if self.is_primary() {
-            return self.newest_time().await;
+        if !self.is_primary() {
+            return self.until_caught_up().await;
         }
-        self.until_caught_up().await
+        let time = self.newest_time().await?;
+        if crate::transition::may_have_handed_on(self) { Err(RpcError::Behind) } else { Ok(time) }
     }
 
     /// Outside the primary, waits until this region shows all that the primary has now.

@@ -329,6 +329,25 @@ async fn standing(node: &Node, cut_at: Time) -> Result<Standing, RpcError> {
     Ok(Standing { map, record, is_deposed, promises, clock, mark, shown, is_led, logs, lease_left })
 }
 
+/// Whether another region may be the primary by now, for all that this node of the primary knows. Its voters still
+/// confirm reads then, as those of a region that is cut off. A node that has missed the fence soon hears no leader.
+pub fn may_have_handed_on(node: &Node) -> bool {
+    let has_accepted = node
+        .transition
+        .stored
+        .lock()
+        .promises
+        .accepted
+        .as_ref()
+        .is_some_and(|it| it.next.is_some());
+    let seats = node.host.seats();
+    let is_leaderless = seats.borrow().values().map(|it| it.leader.is_none()).min() == Some(true);
+    has_accepted
+        || is_leaderless
+        || node.transition.is_deposed()
+        || node.transition.lease.is_lacking(&node.map())
+}
+
 /// Takes a neighbour's word that their region has been declared lost.
 pub async fn depose(node: &Node) -> Result<(), RpcError> {
     Acceptor::of(node).await?.depose().await

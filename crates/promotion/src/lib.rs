@@ -174,6 +174,14 @@ impl Operator {
         let mut concerned =
             BTreeSet::from_iter(fenced.map(|(node, _)| self.map.nodes[node].region));
         if !concerned.is_empty() {
+            // Nodes that only a move has fenced take the primary's word for its end.
+            concerned.retain(|&region| {
+                cut::require_quorum(&self.map, &[region], &all).is_ok()
+                    || self
+                        .within(&all, &[region])
+                        .values()
+                        .any(|it| it.promises.is_fenced_for_promotion)
+            });
             let accepted = all.values().filter_map(|it| it.promises.accepted.as_ref());
             let next = accepted.max_by_key(|it| it.ballot).and_then(|it| it.next.as_ref());
             concerned

@@ -3,6 +3,8 @@
 //! A replica that has an entry of a later epoch got it from that epoch's leader, and so has nothing that was
 //! given up. Any other is cut. Neither that nor the change of members is written here: it is done again at every start,
 //! so it also catches a log or a store that comes back from a backup.
+//!
+//! A replica that has diverged is never cut, since it may have the last copy of confirmed writes.
 
 use tidewater_kv::{KvError, Store};
 use tidewater_protocol::transition::Cut;
@@ -25,7 +27,12 @@ pub fn enter(
     for ending in &epoch.endings {
         let Some(&cut) = ending.cuts.get(&group) else { continue };
         let stored = checkpoint.applied.position;
-        if stored.term < cut.next_term && stored.index > cut.last.1 {
+        let is_store_beyond = stored.term < cut.next_term && stored.index > cut.last.1;
+        let is_log_earlier = record.terms.last().is_none_or(|last| last.term < cut.next_term);
+        // A move keeps every committed entry. So a replica with more has diverged, though it was not there to notice.
+        let is_beyond = is_store_beyond || (is_log_earlier && record.commit > cut.last.1);
+        record.has_diverged |= ending.lost.is_empty() && is_beyond;
+        if is_store_beyond && !record.has_diverged {
             tracing::warn!(%group, "its state has writes that were given up, and must come from a peer");
             let generation = generations.iter().copied().fold(checkpoint.generation, Ord::max) + 1;
             *checkpoint = Checkpoint { applied: Applied::default(), generation };
@@ -35,7 +42,7 @@ pub fn enter(
         if record.term < cut.next_term {
             (record.term, record.vote) = (cut.next_term, raft::INVALID_ID);
         }
-        if record.terms.last().is_none_or(|last| last.term < cut.next_term) {
+        if is_log_earlier && !record.has_diverged {
             cut_log(record, seal, cut, ending.time);
         }
     }

@@ -57,6 +57,8 @@ fn a_lone_primary_goes_on_at_the_operators_word_until_another_region_is_back() {
             let cut = cut_off(cluster, EAST);
             sleep(31 * SECOND).await;
             assert_eq!(east.call("mkdir /refused").await.outcome, Outcome::Refused);
+            assert!(east.client.with_timeout(SECOND).sync().await.is_err());
+            east.must("ls /").await?;
             let nodes = cluster.nodes(EAST, NodeKind::Meta);
             for node in &nodes {
                 cluster.observer.call(&map.nodes[&node.id].address, &GoAlone).await.unwrap();

@@ -73,3 +73,20 @@ fn a_region_that_misses_two_moves_and_a_node_that_returns_with_an_old_disk_catch
         cluster.until_regions_keep_up().await
     });
 }
+
+#[test]
+fn a_move_whose_target_has_lost_its_majority_under_the_fence_is_called_off() {
+    use tidewater_protocol::transition::{Ballot, Fence};
+    check(0..2, Shape { regions: 2, sets: 1, ..shape() }, async |cluster| {
+        let fence = Fence(Ballot { round: 1, ..Ballot::default() });
+        for node in cluster.map().nodes.values().filter(|it| it.kind == NodeKind::Meta) {
+            cluster.observer.call(&node.address, &fence).await.unwrap();
+        }
+        let west = cluster.nodes(WEST, NodeKind::Meta);
+        west[1..].iter().for_each(|it| it.machine.stop(Death::Kill));
+        move_primary(cluster, EAST).await?;
+        cluster.caller(EAST).await?.must("mkdir /after").await?;
+        west[1..].iter().for_each(Node::start);
+        Ok(())
+    });
+}
