@@ -9,7 +9,6 @@ With CONTROL=1 west's last node dies too, and the same command succeeds.
 
 import contextlib
 import os
-import queue
 import signal
 import socket
 import subprocess
@@ -31,20 +30,15 @@ def aside(work, *args):
 
 
 def pump(source, sink, delay):
-    chunks = queue.Queue()
-
-    def deliver():
-        while (chunk := chunks.get())[1]:
-            time.sleep(max(0, chunk[0] - time.monotonic()))
-            sink.sendall(chunk[1])
-        sink.shutdown(socket.SHUT_RDWR)
-
-    aside(deliver)
-    try:
-        while data := source.recv(65536):
-            chunks.put((time.monotonic() + delay, data))
-    finally:
-        chunks.put((0, b""))
+    """Each call after the handshake is held, and once the other nodes are fenced the command is killed. If it ran on, it would call itself off."""
+    chunks = 0
+    while data := source.recv(65536):
+        if delay and (chunks := chunks + 1) > 3:
+            time.sleep(delay)
+            if b"has begun and has not ended" in c.attempt("status").stdout:
+                move.kill()
+                return
+        sink.sendall(data)
 
 
 def slow_way_to(address):
@@ -71,14 +65,10 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 2) as c:
         + f'\n[routes]\n"{second["address"]}" = "{slow_way_to(second["address"])}"\n'
     )
     move = subprocess.Popen(
-        [BINARY, "admin", "move-primary", "west", "--cluster", c.root / "afar.toml", "--timeout", "8s"], env=c.env()
+        [BINARY, "admin", "move-primary", "west", "--cluster", c.root / "afar.toml", "--timeout", "60s"], env=c.env()
     )
-    while (
-        move.poll() is None and b"has begun and has not ended" not in c.attempt("status", "--timeout", "200ms").stdout
-    ):
-        pass
-    os.kill(second["pid"], signal.SIGKILL)
     given(move.wait() != 0, "the move was over before the node died")
+    os.kill(second["pid"], signal.SIGKILL)
     given(b"has begun and has not ended" in c.run("status"), "the move never fenced the nodes")
 
     call_off = lambda: c.attempt("admin", "move-primary", "east", "--timeout", "12s")

@@ -20,7 +20,7 @@
 //! # Why the old primary has stopped
 //!
 //! With three regions or more it confirms writes only under a lease that other regions renew (`metadata/primary_lease.rs`).
-//! No node accepts a promotion until every grant of a fenced node has run out.
+//! No node is told that a promotion was chosen until every grant of a fenced node has run out.
 //!
 //! # Why a planned move loses nothing
 //!
@@ -59,11 +59,6 @@ const DRAIN_PAUSE: Duration = Duration::from_millis(10);
 
 /// What the nodes that answered have said.
 type Standings = BTreeMap<NodeId, Standing>;
-
-/// How much longer the primary may confirm writes on the word of those nodes.
-fn lease_left(standings: &Standings) -> Duration {
-    standings.values().map(|it| it.lease_left).max().unwrap_or_default()
-}
 
 /// Why the primary was not changed, or is not known to serve.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -137,22 +132,13 @@ impl Operator {
     /// Ends the epoch without the lost regions, and returns once the new primary has leaders. The region that has come
     /// furthest becomes the primary first, and hands on to the one that was named.
     pub async fn promote(&mut self, promotion: &Promotion) -> Result<(), Refusal> {
-        // Most of the wait for the lease comes before any node is fenced, so a primary that returns meanwhile just goes on.
-        if let Some((standings, _)) = self.insist(async |it| it.prepare(promotion).await).await? {
-            sleep(lease_left(&standings)).await;
-        }
         let attempt = async |it: &mut Operator| {
-            // An attempt can turn out to finish an earlier command's work, and leave this one's to do.
-            while let Some((standings, _)) = it.prepare(promotion).await? {
-                let choose = async |it: &Operator, fenced: &_| {
-                    sleep(lease_left(fenced)).await;
-                    it.choose_cut(promotion, fenced).await
-                };
-                it.end_epoch(&standings, &it.survivors(promotion), choose).await?;
-            }
-            Ok(())
+            let Some((standings, _)) = it.prepare(promotion).await? else { return Ok(false) };
+            let choose = async |it: &Operator, fenced: &_| it.choose_cut(promotion, fenced).await;
+            it.end_epoch(&standings, &it.survivors(promotion), choose).await.map(|()| true)
         };
-        self.insist(attempt).await?;
+        // An attempt can turn out to finish an earlier command's work, and leave this one's to do.
+        while self.insist(&attempt).await? {}
         self.move_primary(promotion.region).await
     }
 

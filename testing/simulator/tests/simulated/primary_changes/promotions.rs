@@ -208,6 +208,10 @@ fn a_file_that_was_called_lost_is_waited_for_as_soon_as_its_region_has_rejoined(
         let mut map = cluster.map();
         map.regions[0].state = RegionState::Active;
         cluster.set_map(map).await?;
+        // `admin rejoin` too returns only once the nodes go by that map.
+        while west.map().region_state(EAST) == RegionState::Lost {
+            west.refresh_map().await.unwrap();
+        }
         let synced = west.with_timeout(5 * SECOND).sync_contents().await;
         assert!(synced.is_err(), "east may have the file, and is out of reach");
         cuts.into_iter().for_each(|cut| cluster.world.mend(cut));
