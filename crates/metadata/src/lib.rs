@@ -53,7 +53,6 @@ mod pass;
 mod paths;
 mod present;
 mod primary;
-mod primary_lease;
 mod pruning;
 mod quotas;
 mod racks;
@@ -179,7 +178,6 @@ impl MetadataServer {
             busiest::routes,
             vouch::routes,
             transition::routes,
-            primary_lease::routes,
         ] {
             routes(&node, &mut router);
         }
@@ -206,7 +204,6 @@ impl MetadataServer {
             reconcile::routes(&node, &mut router);
             tasks.push(env.spawn_owned(reserve::keep(node.clone(), store.clone())));
             tasks.push(env.spawn_owned(node.clone().found_if_new()));
-            tasks.push(env.spawn_owned(primary_lease::keep(node.clone())));
             tasks.push(env.spawn_owned(rival::watch(node.clone())));
             tasks.push(env.spawn_owned(vouch::KnownCommits::ask(node.clone(), stored_map)));
             tasks.push(env.spawn_owned(vouch::inform_storage_nodes(node.clone())));

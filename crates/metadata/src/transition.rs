@@ -25,7 +25,6 @@ use tokio::time::Instant;
 use crate::machine::TheRegistry;
 use crate::map::placement;
 use crate::node::Node;
-use crate::primary_lease::PrimaryLease;
 use crate::rival::Rival;
 use crate::tide::StoredMark;
 
@@ -64,7 +63,6 @@ pub struct Transition {
     patient_until: Mutex<Instant>,
     /// Set once a later epoch is stored. Nothing else is stored after that.
     pub is_over: SetOnce<()>,
-    pub lease: PrimaryLease,
     pub rival: Rival,
 }
 
@@ -81,15 +79,7 @@ impl Transition {
         let stored = stored.into();
         let (turn, is_over, rival) = Default::default();
         let patient_until = Instant::now().into();
-        Ok(Transition {
-            store,
-            stored,
-            turn,
-            patient_until,
-            is_over,
-            lease: PrimaryLease::new(),
-            rival,
-        })
+        Ok(Transition { store, stored, turn, patient_until, is_over, rival })
     }
 
     /// The map that the process starts with.
@@ -130,10 +120,6 @@ impl Transition {
 
     pub fn is_fenced(&self) -> bool {
         self.stored.lock().promises.fenced_at.is_some()
-    }
-
-    pub fn is_fenced_for_promotion(&self) -> bool {
-        self.stored.lock().promises.is_fenced_for_promotion
     }
 
     pub fn is_deposed(&self) -> bool {
@@ -252,13 +238,7 @@ impl<'a> Acceptor<'a> {
                 Stored { entered: Some((record, map)), has_void_mark, ..Stored::default() };
             self.sync().await?;
             _ = self.node.transition.is_over.set(());
-            return Ok(());
-        }
-        self.depose().await
-    }
-
-    async fn depose(&mut self) -> Result<(), RpcError> {
-        if !std::mem::replace(&mut self.stored.is_deposed, true) {
+        } else if !std::mem::replace(&mut self.stored.is_deposed, true) {
             tracing::error!(
                 "the cluster has gone on without this node; see `tidewater admin rejoin --help`"
             );
@@ -325,8 +305,7 @@ async fn standing(node: &Node, cut_at: Time) -> Result<Standing, RpcError> {
     let (map, record) = (map.unwrap_or_else(|| (*own).clone()), entered.map(|(record, _)| record));
     let (clock, tide) = (node.now(), node.tide.borrow());
     let (mark, shown) = (tide.mark(), tide.highest_known());
-    let lease_left = node.transition.lease.granted_for(&map);
-    Ok(Standing { map, record, is_deposed, promises, clock, mark, shown, is_led, logs, lease_left })
+    Ok(Standing { map, record, is_deposed, promises, clock, mark, shown, is_led, logs })
 }
 
 /// Whether another region may be the primary by now, for all that this node of the primary knows. Its voters still
@@ -342,15 +321,7 @@ pub fn may_have_handed_on(node: &Node) -> bool {
         .is_some_and(|it| it.next.is_some());
     let seats = node.host.seats();
     let is_leaderless = seats.borrow().values().map(|it| it.leader.is_none()).min() == Some(true);
-    has_accepted
-        || is_leaderless
-        || node.transition.is_deposed()
-        || node.transition.lease.is_lacking(&node.map())
-}
-
-/// Takes a neighbour's word that their region has been declared lost.
-pub async fn depose(node: &Node) -> Result<(), RpcError> {
-    Acceptor::of(node).await?.depose().await
+    has_accepted || is_leaderless || node.transition.is_deposed()
 }
 
 /// Asks one metadata node of `map` whether this node's epoch has ended, or an attempt to end it has.

@@ -18,7 +18,7 @@ pub enum OwnHistory {
 
 impl Operator {
     /// Tells `region` of the `record` of an epoch in which it is lost. It returns once that has been stored by every node
-    /// that answers, and by most of each replica set. Any other node hears it from those.
+    /// that answers, and by most of each replica set. Any other node hears it from the survivors.
     pub async fn depose(
         &mut self,
         region: RegionId,

@@ -7,7 +7,6 @@ use futures::future::join_all;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::transition::{Ballot, Conclude, EpochRecord, Fence, Propose, Resolution};
 use tidewater_protocol::{Call, NodeId, NodeKind, RegionId};
-use tokio::time::sleep;
 
 use crate::{Operator, Refusal, Standings, cut};
 
@@ -59,12 +58,6 @@ impl Operator {
             let replies = self.ask(nodes.keys(), &Propose(resolution.clone())).await;
             let has_accepted = |node: &NodeId| replies.get(node) == Some(&true);
             cut::require_most(&self.map, &regions, has_accepted).map_err(Refusal::NoQuorum)?;
-        }
-
-        let ending = resolution.next.as_ref().and_then(|it| it.endings.last());
-        if ending.is_some_and(|it| !it.lost.is_empty()) {
-            // The old primary may confirm writes for as long as it can rely on a grant of these nodes.
-            sleep(fenced.values().map(|it| it.lease_left).max().unwrap_or_default()).await;
         }
 
         // A lost region is told too, so that it takes no more writes if it is only cut off from the others.

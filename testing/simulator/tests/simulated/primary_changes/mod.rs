@@ -1,6 +1,5 @@
 //! Another region becomes the primary.
 
-mod lease;
 mod moves;
 mod old_clients;
 mod promotions;
