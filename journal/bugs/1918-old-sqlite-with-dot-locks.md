@@ -6,7 +6,7 @@
 
 **Cause.** `mkdir db.lock` was a grant only if `db` had been opened with `O_NOFOLLOW`, which those versions do not pass.
 
-**Fix.** Any open that can read will do. The tests of the length and of no earlier write stay, so that an unrelated `f.lock` neither moves most readers nor saves half a file.
+**Fix.** Any open that can read will do, [if the file looks like a database](2603-lock-directory-moved-a-reader.md). The tests of the length and of no earlier write stay, so that an unrelated `f.lock` neither moves most readers nor saves half a file.
 
 **Cost.** A few more programs get a grant from such a `mkdir`.
 

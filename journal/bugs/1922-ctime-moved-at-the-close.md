@@ -6,7 +6,7 @@
 
 **Cause.** A draft is dated by each write, and an entry by its save. The save kept the draft's `mtime`, but only if that was under a second old, which a busy machine can exceed. Nothing kept the `ctime`.
 
-**Fix.** A new file keeps an `mtime` that `stat` has shown, however old. The mount that saves it remembers the `ctime` that it showed, and shows that for as long as the entry is the one that it saved (`ctimes.rs`).
+**Fix.** A new file keeps an `mtime` that `stat` has shown, however long its upload takes, if that is [under a second old](2605-backup-missed-a-new-file.md) at the close. The mount that saves it remembers the `ctime` that it showed, and shows that for as long as the entry is the one that it saved (`ctimes.rs`).
 
 **A failed attempt.** I first kept the `ctime` of every new file. A test that compares two mounts then failed, rightly. Now mounts differ only for a file whose writer has looked.
 

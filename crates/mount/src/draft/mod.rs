@@ -354,7 +354,7 @@ impl Draft {
         match self.foresee(&mut work, offset, len, may_wait).await {
             // A database rolls back a commit that was refused by writing the pages that it has.
             Err(Error(libc::EDQUOT | libc::ENOSPC))
-                if self.has_saved(&work, offset, &bytes).await =>
+                if self.has_saved(&work, handle, offset, &bytes).await =>
             {
                 work.fate.note_whole();
                 return Ok(());
@@ -386,13 +386,16 @@ impl Draft {
         Ok(())
     }
 
-    /// Whether it is unchanged, and has these `bytes` at `offset` already.
-    async fn has_saved(&self, work: &Work, offset: u64, bytes: &Bytes) -> bool {
+    /// Whether its file's newest version has these `bytes` at `offset`, and `handle` could read them there.
+    async fn has_saved(&self, work: &Work, handle: Handle, offset: u64, bytes: &Bytes) -> bool {
         let len = bytes.len() as u64;
-        !self.is_dirty()
+        let can_read = self.writers.lock().rules.mappable_handles().contains(&handle);
+        can_read
+            && !self.is_dirty()
             && !work.fate.has_ended()
             && offset + len <= self.size()
             && Box::pin(work.body.read(offset, len)).await.is_ok_and(|it| it == *bytes)
+            && matches!(Box::pin(self.find_newest()).await, Ok(Some((it, _))) if Some(it) == self.unchanged_version())
     }
 
     /// Comes before each write by `thread` through `handle`.

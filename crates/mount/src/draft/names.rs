@@ -175,15 +175,25 @@ impl Frozen<'_> {
 
     /// Saves a stream whose last save failed in an outage. Its writers may have gone without hearing of that.
     pub async fn save_if_pending(&mut self) -> Result<()> {
-        match self.draft.is_pending(&self.work) {
-            true => self.draft.save(&mut self.work).await.or_else(|it| self.unless_linked(it)),
-            false => Ok(()),
+        if !self.draft.is_pending(&self.work) {
+            return Ok(());
         }
+        let saved = self.draft.save(&mut self.work).await;
+        let is_left = self.draft.outline.lock().is_left;
+        self.judge_link(saved, is_left).await
     }
 
-    /// Lines that wait for the end of a link keep nobody from changing the log's names.
-    fn unless_linked(&self, error: Error) -> Result<()> {
-        if self.draft.waits_for_unlink(&self.work) { Ok(()) } else { Err(error) }
+    /// Lines that wait for the end of a link keep no stranger from changing the log's names. A caller that
+    /// `answers_for_them` must not publish the file without them, and is refused once.
+    async fn judge_link(&mut self, saved: Result<()>, answers_for_them: bool) -> Result<()> {
+        if !self.draft.waits_for_unlink(&self.work) {
+            return saved;
+        } else if !answers_for_them {
+            return Ok(());
+        }
+        self.draft.give_up_waiting(&mut self.work).await;
+        self.draft.finish_if_left(&mut self.work).await;
+        saved
     }
 
     pub async fn settle(&mut self) -> Result<()> {
@@ -191,7 +201,8 @@ impl Frozen<'_> {
     }
 
     pub async fn sync(&mut self, thread: Pid) -> Result<()> {
-        self.draft.sync_with(thread, &mut self.work).await.or_else(|it| self.unless_linked(it))
+        let saved = self.draft.sync_with(thread, &mut self.work).await;
+        self.judge_link(saved, self.draft.is_kin(thread)).await
     }
 
     /// Makes a rename or a removal, by `change`. Meanwhile the names of the drafts are in doubt, in their notes too, and

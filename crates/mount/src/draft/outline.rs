@@ -525,16 +525,24 @@ impl Outline {
         self.follow(Origin::Saved(Version { size: 0, ..file.version() }));
     }
 
+    /// A date that has been shown is kept however long the upload takes, if it is fresh as the save begins.
+    pub fn begin_save(&mut self) {
+        self.is_date_shown &= self.is_freshly_written();
+    }
+
+    fn is_freshly_written(&self) -> bool {
+        self.client.date().since(Date(self.stat.times.mtime_ns)) < KEEP_DATE_FOR
+    }
+
     /// Whether a save is dated by the last write. Otherwise it is dated when it becomes visible, so that it is
     /// newer than all that was made of the version before it.
     fn keeps_date(&self, onto: Onto) -> bool {
-        let age = self.client.date().since(Date(self.stat.times.mtime_ns));
         // An empty file's claim is listed by an append of nothing.
         let is_whole =
             !matches!(onto, Onto::Append(_)) || (self.stat.size == 0 && self.is_date_shown);
         let is_first = !self.is_listed() && is_whole;
         is_first
-            && (age < KEEP_DATE_FOR || self.is_date_shown)
+            && (self.is_freshly_written() || self.is_date_shown)
             && self.stat.access.is_owned_by(self.client.user())
     }
 

@@ -88,7 +88,7 @@ impl Draft {
         let kept = match self.place().filter(|_| self.is_pending(work)) {
             Some(place) => {
                 let note = self.note(work, place);
-                work.body.spool.keep_note(&note, Outlives::APowerCut).await
+                work.body.spool.keep_note(Arc::new(note), Outlives::APowerCut).await
             }
             None => work.body.spool.drop_note().await,
         };
@@ -135,8 +135,8 @@ impl Draft {
         old: &mut Spool,
     ) -> std::io::Result<()> {
         if let Some(place) = self.place().filter(|_| old.note_outlives().is_some()) {
-            let note = self.note(work, place);
-            if old.keep_note(&note, Outlives::TheMount).await.is_ok() {
+            let (same, note) = (self.note(work, place.clone()), self.note(work, place));
+            if old.keep_note(Arc::new(same), Outlives::TheMount).await.is_ok() {
                 self.try_to_note(work, note).await;
             }
         }
@@ -159,7 +159,7 @@ impl Draft {
     }
 
     async fn try_to_note(&self, work: &mut Work, note: Note) -> bool {
-        let kept = work.body.spool.keep_note(&note, Outlives::TheMount).await;
+        let kept = work.body.spool.keep_note(Arc::new(note), Outlives::TheMount).await;
         if let Err(error) = &kept {
             tracing::debug!(path = self.path(), %error, "a log would not outlive the mount");
         }

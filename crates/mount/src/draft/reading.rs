@@ -144,10 +144,10 @@ impl Draft {
         self.readers.lock().cached_end.take_if(|end| *end < size)
     }
 
-    /// One try to read a byte.
-    pub async fn byte_at(&self, offset: u64) -> Option<Bytes> {
+    /// One try to read some bytes.
+    pub async fn bytes_at(&self, offset: u64, len: u64) -> Option<Bytes> {
         let work = self.work.lock().await;
-        let fetch = self.begin_read(&work, offset, 1).await.ok()?;
+        let fetch = self.begin_read(&work, offset, len).await.ok()?;
         drop(work);
         fetch.finish().await.ok()
     }

@@ -190,7 +190,7 @@ impl Draft {
     }
 
     /// The version that a save would meet in the primary, and where.
-    async fn find_newest(&self) -> Result<Option<(Version, Place)>> {
+    pub(super) async fn find_newest(&self) -> Result<Option<(Version, Place)>> {
         let (client, Some(place)) = (&self.desk.client, self.place()) else { return Ok(None) };
         let find = async {
             if client.must_catch_up() {

@@ -54,7 +54,7 @@ impl Draft {
             told = told.and(self.writers.lock().take_loss_at_close(thread, handle));
             if outcome == Err(LINKED) && !self.is_dirty() {
                 // Those who have lost lines are told, and the closer's may all be saved.
-                outcome = Ok(());
+                outcome = told;
             }
             outcome = outcome.map_err(|error| self.fail_close(&mut work, (thread, handle), error));
         }
@@ -219,6 +219,7 @@ impl Draft {
 
     pub(super) async fn save(&self, work: &mut Work) -> Result<()> {
         work.demand.clear();
+        self.outline.lock().begin_save();
         let attempts = async {
             loop {
                 match self.try_to_save(work).await {

@@ -155,8 +155,13 @@ impl Room {
                 }
             };
             let (value, sums) = read(&note, len).inspect_err(report).ok()??;
-            let name =
-                Name { path, outlives: Some(Outlives::APowerCut), note: Vec::new(), is_left: true };
+            let name = Name {
+                path,
+                outlives: Some(Outlives::APowerCut),
+                note: Vec::new(),
+                sealed: None,
+                is_left: true,
+            };
             Some((
                 value,
                 Spool { name: Some(name), ..Spool::of_file(room.clone(), file, len, sums) },
@@ -202,9 +207,13 @@ struct Name {
     outlives: Option<Outlives>,
     /// Empty unless it is certainly the one in the directory.
     note: Vec<u8>,
+    /// The checksums in that note, and how to make it anew with others.
+    sealed: Option<(Sums, Sealer)>,
     /// Whether an earlier mount has left it, and no draft has it yet. It then stays when it is dropped.
     is_left: bool,
 }
+
+type Sealer = Box<dyn Fn(&Sums) -> Vec<u8> + Send + Sync>;
 
 impl Drop for Name {
     fn drop(&mut self) {
@@ -350,6 +359,7 @@ impl Spool {
             self.settle_copies(0).await;
             self.spare.remove(range.clone());
         }
+        self.unseal(range.clone()).await;
         let mut rest = RangeSet::from([range.clone()]);
         self.held.parts(range.clone()).for_each(|(at, part)| rest.remove(range_of(at, &part)));
         self.held.patch(offset, &bytes);
@@ -577,16 +587,18 @@ impl Spool {
     /// outlives all that that would have.
     pub async fn keep_note(
         &mut self,
-        note: &(impl serde::Serialize + Sync),
+        note: Arc<impl serde::Serialize + Send + Sync + 'static>,
         outlives: Outlives,
     ) -> io::Result<()> {
         let file = self.file()?;
         self.spill(file.clone()).await?;
-        let note = seal(note, &self.sums);
+        let sealer: Sealer = Box::new(move |sums| seal(&*note, sums));
+        let note = sealer(&self.sums);
         if self.name.is_none() {
             file.try_lock()?;
             let path = self.link(&file, PENDING_PREFIX)?;
-            self.name = Some(Name { path, outlives: None, note: Vec::new(), is_left: false });
+            self.name =
+                Some(Name { path, outlives: None, note: Vec::new(), sealed: None, is_left: false });
         }
         let name = self.name.as_mut().expect("it has just been named");
         if outlives == Outlives::TheMount && name.note == note {
@@ -600,8 +612,25 @@ impl Spool {
         let path = name.path.with_extension(NOTE);
         let write = move || write_note(&path, &file, &note, outlives).map(|()| note);
         name.note = self.room.env.blocking(write).await?;
+        name.sealed = Some((self.sums.clone(), sealer));
         self.punch_holes().await;
         Ok(())
+    }
+
+    /// Comes before `range` changes. The next mount must not take that for damage, by the checksums in the note.
+    async fn unseal(&mut self, range: Range<u64>) {
+        if let Some(Name {
+            path, outlives: Some(outlives), note, sealed: Some((sums, sealer)), ..
+        }) = &mut self.name
+            && !note.is_empty()
+            && sums.waive(range)
+            && let Some(file) = self.file.clone()
+        {
+            let (path, outlives, new) = (path.with_extension(NOTE), *outlives, sealer(sums));
+            let write = move || write_note(&path, &file, &new, outlives).map(|()| new);
+            // Without room for a note a stream is saved all the same.
+            *note = self.room.env.blocking(write).await.unwrap_or_default();
+        }
     }
 
     /// The name of its file, if it has been given a note.

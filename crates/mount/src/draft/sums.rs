@@ -25,7 +25,7 @@ pub struct Sums(BTreeMap<u64, (u32, Sum)>);
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Sum {
     Crc(u32),
-    /// An earlier release has spooled it.
+    /// An earlier release has spooled it, or it was to change after its note was written.
     Unknown,
     Damaged,
 }
@@ -95,6 +95,15 @@ impl Sums {
             }
             (offset, bytes) = (offset + part.len() as u64, rest);
         }
+    }
+
+    /// Gives up the checksums that a change of `range` would break. Returns whether there were any.
+    pub fn waive(&mut self, range: Range<u64>) -> bool {
+        let known: Vec<_> = self.pieces(range).filter(|it| it.sum != Sum::Unknown).collect();
+        known
+            .iter()
+            .for_each(|it| self.insert(Piece { range: it.range.clone(), sum: Sum::Unknown }));
+        !known.is_empty()
     }
 
     pub fn merge(&mut self, other: Sums) {

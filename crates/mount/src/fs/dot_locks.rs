@@ -12,6 +12,7 @@ use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::inodes::Place;
 use crate::locks::{END, Lock, Owner};
+use crate::reading::SQLITE_HEADER;
 
 /// The smallest page of a database. Its length is all that shows an encrypted one.
 const PAGE_BYTES: u64 = 512;
@@ -23,7 +24,9 @@ impl FileSystem {
         for open in &files {
             // SQLite writes nothing before its first lock.
             let has_written = open.draft().is_some_and(|it| it.is_changed_by(caller.thread));
-            open.takes_dot_locks.fetch_or(!has_written, SeqCst);
+            if !open.takes_dot_locks.load(SeqCst) && !has_written && is_database(open).await {
+                open.takes_dot_locks.store(true, SeqCst);
+            }
         }
         files.retain(|it| it.takes_dot_locks.load(SeqCst));
         let Some(open) = files.pop() else { return Ok(()) };
@@ -72,5 +75,18 @@ impl FileSystem {
                 && it.size().is_multiple_of(PAGE_BYTES)
         });
         files
+    }
+}
+
+/// SQLite before 3.31 opens a database as any program might, so that is known by its header.
+async fn is_database(open: &Open) -> bool {
+    match open.draft() {
+        _ if open.may_be_database => true,
+        Some(_) if open.size() == 0 => open.mappable().is_some(),
+        Some(draft) => draft
+            .bytes_at(0, SQLITE_HEADER.len() as u64)
+            .await
+            .is_some_and(|it| it == SQLITE_HEADER),
+        None => open.reading().is_some_and(|it| it.has_database_header()),
     }
 }

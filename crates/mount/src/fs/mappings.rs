@@ -309,10 +309,10 @@ impl Mappings<'_> {
     /// file is ready, as the rename of its directory does, or a marker file.
     pub async fn before_publishing(self, caller: &Caller, dispatchers: &Dispatchers) {
         let mut drafts = self.fs.desk.mapped_drafts();
-        drafts.retain(|it| it.may_hold_up(caller.uid()));
-        for draft in &drafts {
-            drop(timeout(CLAIM_GRACE, draft.paging.write()).await);
-        }
+        // `munmap` and exit wait until the pages are written back, so a mapping with anything to save has changed its draft.
+        drafts.retain(|it| it.may_hold_up(caller.uid()) && it.is_dirty());
+        let paged = drafts.iter().map(async |it| drop(it.paging.write().await));
+        _ = timeout(CLAIM_GRACE, futures::future::join_all(paged)).await;
         if !drafts.is_empty() {
             dispatchers.until_dispatched().await;
         }

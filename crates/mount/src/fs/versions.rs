@@ -300,7 +300,7 @@ impl FileSystem {
         self.drop_pages(draft.ino, first_changed).await?;
         let Some(last) = draft.shown_size().checked_sub(1) else { return Ok(()) };
         let is_read = self.files.all().iter().any(|it| it.ino == draft.ino && it.can_read());
-        let byte = if is_read { draft.byte_at(last).await } else { None };
+        let byte = if is_read { draft.bytes_at(last, 1).await } else { None };
         // A zero will do if nobody can read the page.
         self.store(draft.ino, last, byte.unwrap_or(Bytes::from_static(&[0]))).await?;
         self.drop_pages(draft.ino, last).await
