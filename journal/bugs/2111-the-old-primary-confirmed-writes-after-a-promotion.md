@@ -6,11 +6,11 @@
 
 **Cause.** Nothing but news of the promotion stopped a primary, and a cut keeps news out.
 
-**Still open.** The attempt below is in the history, up to the commit "Wait for the old primary's lease once the promotion has been accepted". It was taken out again, since it had not passed the simulator.
+**Still open.** The attempt below is in the history, up to f33f15d5. It was taken out again, since it had not passed the simulator.
 
 **The attempt.** A lease (`metadata/src/primary_lease.rs`). Each node of the primary asks the first replica set of each other region every 3 s, and a majority of a set renews it for 30 s. It takes (regions - 1) / 2 regions, so that any majority of regions without the primary includes one. A node looks at the lease before it logs a write, and again before it answers. A node that a promotion has fenced grants no more, and reports how long its last grant lasts; one that has just started counts from its start. `promote` waits that out after the nodes have accepted the new epoch, and before it tells any that it was chosen. A node that restarts in a cut takes what its neighbours have left. `admin go-alone` lets a lone primary go on until its next renewal.
 
-**Options that lost.** The first version, "Stop a primary that may have been replaced", waited before the fence and again under it. That let a returning primary go on, but could wait twice, and three of the simulator's traps, which kill the command after 3 s, no longer got as far as an accepted epoch. The others were not built. The reports that other regions already send to the primary cannot serve as renewals, since a lease must count from when its holder asked. Keeping the operator's word in the map would outlast restarts, but could not be given before `finalize`, and would be forgotten there. Waiting after the new epoch has begun would cost the survivors no time, but both primaries would confirm writes meanwhile.
+**Options that lost.** The first version, 03870421, waited before the fence and again under it. That let a returning primary go on, but could wait twice, and three of the simulator's traps, which kill the command after 3 s, no longer got as far as an accepted epoch. The others were not built. The reports that other regions already send to the primary cannot serve as renewals, since a lease must count from when its holder asked. Keeping the operator's word in the map would outlast restarts, but could not be given before `finalize`, and would be forgotten there. Waiting after the new epoch has begun would cost the survivors no time, but both primaries would confirm writes meanwhile.
 
 **Cost.** A primary of three regions that reaches neither of the others refuses writes after 24 to 30 s, until one is back or an operator steps in. A promotion within 33 s of the loss waits for the rest. Writes of the lease's last term are still confirmed and then given up. There is no lease with two regions, nor against a primary that a region given up with it goes on renewing. A node of 0.2.0 counts as granting, and `promote` cannot wait for it.
 
