@@ -199,11 +199,10 @@ impl Asks {
         Some((node, ticket, peer.mirror.ask()))
     }
 
-    /// The open asks whose age in retries is 2, 4, 6, 8, 12, 16, 24 and so on. A peer that is out of reach gets each ask only once.
+    /// The open asks whose age has just doubled again. A peer that is out of reach gets each ask only once.
     pub fn due_for_repeat(&self) -> impl Iterator<Item = (NodeId, RoundId, Ask)> {
         let is_due = |it: &&Asked| {
-            let age = self.retries - it.at_retry;
-            it.is_overdue(self.retries) && age.is_multiple_of(2) && age >> age.trailing_zeros() <= 3
+            it.is_overdue(self.retries) && (self.retries - it.at_retry).is_power_of_two()
         };
         self.peers.iter().filter(|(_, peer)| !peer.is_out_of_reach).filter_map(
             move |(&node, peer)| {
