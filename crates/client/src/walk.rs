@@ -316,6 +316,10 @@ impl<'a> Walk<'a> {
                 // The instant was old when it was taken, since this region lags. The caller can try again.
                 _ => Err(self.for_purpose(Error::RetryLater(RpcError::Behind))),
             },
+            // The file is gone from the present, which this region or this walk has yet to reach.
+            Err(FsError::Purged) if !self.client.is_past_named => {
+                Err(self.for_purpose(Error::RetryLater(RpcError::Purged)))
+            }
             _ => answered(answer),
         }
     }

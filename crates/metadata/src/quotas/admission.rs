@@ -12,6 +12,7 @@ use tidewater_kv::{KvError, State};
 use tidewater_namespace::shard::usage;
 use tidewater_namespace::{Shard, charge, chargeable};
 use tidewater_net::{Context, Router};
+use tidewater_protocol::format::Level;
 use tidewater_protocol::quota::{Amount, Charge, GetRoom, Room};
 use tidewater_protocol::txn::{Fact, Lock};
 use tidewater_protocol::write::{Mutate, Onto, Op, Outcome, RequestId};
@@ -78,6 +79,8 @@ pub enum Admission {
     /// The same, and its answer waits: for history to give way to it, or for the directory that it moves to be counted.
     Unsettled(u64, Box<ReserveRoom>, Settling),
     Refused(FsError),
+    /// It does not fit, and the upgrade from 0.2 may be under way. Then this call makes room: see `mixed`.
+    Full(Box<ReserveRoom>),
 }
 
 /// While this exists, repeats of its request wait. They would otherwise get its stored outcome too soon.
@@ -154,7 +157,7 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
         Op::Save { file, .. }
             if request.user.is_root()
                 && file.change.uid.is_some()
-                && counts_elsewhere(node, &to.dir, &charge).await? =>
+                && is_gateways(node, &to.dir).await? =>
         {
             file.change.uid
         }
@@ -174,7 +177,10 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
     let Ok((true, room)) = answer else {
         // An answer that was lost may have been a yes.
         end_reservation(node, id, &call, None);
-        return answer.map(|_| Admission::Refused(FsError::QuotaExceeded));
+        return answer.map(|_| match purges_for.is_some() && node.map().level == Level::FIRST {
+            true => Admission::Full(Box::new(ReserveRoom { reservation: None, ..call })),
+            false => Admission::Refused(FsError::QuotaExceeded),
+        });
     };
     let is_lent = charge.amounts.iter().any(|it| it.1.bytes > room.bytes);
     request.grant = Some(Box::new(charge));
@@ -184,14 +190,13 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
     })
 }
 
-/// Whether `dir` counts against quotas that its parent is not under. That is where the S3 gateway saves the parts of an
-/// upload, as root but for their owner.
-async fn counts_elsewhere(node: &Node, dir: &Resolved, charge: &Charge) -> Result<bool, RpcError> {
-    let [.., parent, _] = dir.via[..] else { return Ok(false) };
-    let mut unseen = charge.amounts.iter().map(|it| it.0).filter(|it| !dir.via.contains(it));
-    let Some(quota) = unseen.next_back() else { return Ok(false) };
-    let found = facts_from_anywhere(node, GetFacts(parent, Lock::Directory(parent))).await?;
-    Ok(!found.iter().any(|it| matches!(it, Fact::Quotas(_, above) if above.contains(&quota))))
+/// Whether `dir` is below `/.s3`, where the S3 gateway saves the parts of an upload, as root but for their owner.
+async fn is_gateways(node: &Node, dir: &Resolved) -> Result<bool, RpcError> {
+    let [top, _, ..] = dir.via[..] else { return Ok(false) };
+    let name = Name::new(".s3").expect("it is a valid name");
+    let found =
+        facts_from_anywhere(node, GetFacts(DirId::ROOT, Lock::Name(DirId::ROOT, name))).await?;
+    Ok(found.iter().any(|it| matches!(it, Fact::Entry(_, _, Entry::Directory(id)) if *id == top)))
 }
 
 fn listed_at(facts: &[Fact], dir: DirId, name: &Name) -> Target {
@@ -240,6 +245,11 @@ impl Admission {
                 Box::pin(settle(node, SettleWrite(*call, outcome.time))).await;
                 return outcome;
             }
+            Admission::Full(_) if outcome.value != Err(FsError::QuotaExceeded) => return outcome,
+            Admission::Full(call) => match Box::pin(call_ledger(node, &call)).await {
+                Ok((false, _)) => FsError::QuotaExceeded,
+                Ok((true, _)) | Err(_) => FsError::TooLate,
+            },
             // If the rules found more to charge, the facts had changed. The client sends a new request.
             Admission::NeedsNothing => FsError::TooLate,
             Admission::Reserved(id, call) | Admission::Unsettled(id, call, _) => {

@@ -3,6 +3,8 @@
 //! That is when every region has passed the version's end, no long walk reads at an earlier instant, and all clients are
 //! known not to have it open. A region that is away and a walk are waited for no longer than `region_grace`. An open
 //! file is waited for until its retention has ended too, and from then on its pin keeps it.
+//!
+//! A file that was born after a region went away does not wait for that region, or a job could fill the cluster meanwhile.
 
 use std::sync::Arc;
 
@@ -13,29 +15,55 @@ use tidewater_protocol::{RpcError, ShardId, Time};
 use tokio::time::sleep;
 
 use super::labelling::{led, log};
-use super::readers::{self, OPEN_IS_KNOWN};
+use super::readers::{self, Doubt, MAX_LAG, OPEN_IS_KNOWN};
 use crate::node::Node;
 
 /// How many shards a node collects on at once. A guess.
 const PARALLEL_SHARDS: usize = 16;
 
+/// How far the regions have come.
+#[derive(Clone, Copy)]
+struct Marks {
+    lowest: Time,
+    /// The lowest of those that are not away.
+    lowest_present: Time,
+    /// No region that is away has heard of a later file. Its mark may have got a little beyond the last that it reported.
+    unheard_after: Time,
+}
+
+impl Marks {
+    fn of(node: &Node) -> Marks {
+        let (marks, now) = (node.marks(), node.now());
+        let (away, present): (Vec<_>, Vec<_>) = node
+            .map()
+            .region_ids()
+            .map(|it| marks[usize::from(it.0)])
+            .partition(|&it| now.since(it) > MAX_LAG);
+        Marks {
+            lowest: node.lowest_mark(),
+            lowest_present: present.into_iter().min().unwrap_or_default(),
+            unheard_after: away.into_iter().max().map_or(Time::MAX, |it| it + MAX_LAG),
+        }
+    }
+}
+
 /// What fails is found again in the next round.
 pub async fn run(node: Arc<Node>) {
     loop {
         // Until its region has passed a version's end, a client can open it.
-        let passed = node.lowest_mark();
+        let marks = Marks::of(&node);
         sleep(OPEN_IS_KNOWN).await;
         if !node.quotas.silences.is_empty() {
             // A node that has come back must not pass for one that has been silent all along.
             readers::of(&node, Vec::new()).await;
         }
-        let collect = async |shard| _ = collect(&node, shard, passed).await;
+        let collect = async |shard| _ = collect(&node, shard, marks).await;
         stream::iter(led(&node)).for_each_concurrent(PARALLEL_SHARDS, collect).await;
     }
 }
 
-async fn collect(node: &Node, shard: ShardId, passed: Time) -> Result<(), RpcError> {
-    let map = node.map();
+async fn collect(node: &Node, shard: ShardId, marks: Marks) -> Result<(), RpcError> {
+    let (map, passed) = (node.map(), marks.lowest);
     if !node.read(shard, |_, state, _| usage::has_remains(state))?
         || !node.is_map_current(map.version).await
     {
@@ -49,11 +77,12 @@ async fn collect(node: &Node, shard: ShardId, passed: Time) -> Result<(), RpcErr
     if passed < overdue && node.newest_time().await.is_err() {
         overdue = passed;
     }
-    let unread = node.holds.oldest().map_or(passed, |held| held.min(passed));
+    let held = node.holds.oldest().unwrap_or(Time::MAX);
+    let (unread, unread_nearby) = (held.min(passed), held.min(marks.lowest_present));
     let mut from = None;
     loop {
         let mut batch = node.read(shard, |_, state, _| usage::remains(state, from))?;
-        batch.retain(|((until, _), _)| *until <= unread.max(overdue).min(purgeable));
+        batch.retain(|((until, _), _)| *until <= unread_nearby.max(overdue).min(purgeable));
         if batch.is_empty() {
             return Ok(());
         }
@@ -61,7 +90,9 @@ async fn collect(node: &Node, shard: ShardId, passed: Time) -> Result<(), RpcErr
         let readers = readers::of(node, batch.iter().map(|it| it.1).collect()).await;
         batch.retain(|((until, _), file)| match readers.open.contains(file) {
             true => *until <= expired,
-            false => *until <= overdue || readers.doubt.is_none(),
+            false if *until <= overdue => true,
+            false if file.born() > marks.unheard_after => readers.doubt != Some(Doubt::Node),
+            false => *until <= unread && readers.doubt.is_none(),
         });
         if !batch.is_empty() {
             let keys = Since::new(map.level, batch.into_iter().map(|it| it.0).collect())?;

@@ -23,6 +23,7 @@ use super::LEDGER;
 use super::admission::PostRooms;
 use super::handover::{self, Reservations};
 use super::loans::{Loans, SettleWrite};
+use super::mixed::has_old_nodes;
 use super::sums::{self, Sum, Sums};
 use crate::node::Node;
 
@@ -247,14 +248,16 @@ pub struct Ledger {
     book: Mutex<Book>,
     /// Notified when a reservation or a loan ends.
     pub(super) news: Notify,
+    /// Notified when a loan can be joined.
+    pub(super) lent: Notify,
     /// Held while the sums are read, so that those who wait share the next reading. It says when that may begin.
     reader: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Ledger {
     pub fn new(node: &Arc<Node>, router: &mut Router) -> Arc<Ledger> {
-        let (book, news, reader) = Default::default();
-        let ledger = Arc::new(Ledger { node: node.clone(), book, news, reader });
+        let (book, news, lent, reader) = Default::default();
+        let ledger = Arc::new(Ledger { node: node.clone(), book, news, lent, reader });
         router.on(&ledger, Ledger::reserve);
         router.on(&ledger, async |ledger: Arc<Ledger>, _, RefreshLedger| ledger.post().await);
         router.on(&ledger, async |it: Arc<Ledger>, _, call: SettleWrite| it.settle(call).await);
@@ -358,6 +361,9 @@ impl Ledger {
             let (answer, pause) = match verdict {
                 Verdict::Answer(answer) => return Ok(answer),
                 _ if is_late => return Err(RpcError::Behind),
+                Verdict::NeedsHistory(uid) if has_old_nodes(&self.node).await => {
+                    return self.purge_first(&call, uid).await;
+                }
                 Verdict::NeedsHistory(uid) => (self.lend(&call, uid).await?, 5 * LOOK_PERIOD),
                 Verdict::Wait => (None, LOOK_PERIOD),
             };

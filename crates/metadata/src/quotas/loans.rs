@@ -4,7 +4,8 @@
 //! reserved beyond the limit, and the plan becomes a *loan*. Only when the sums show that the quota is exceeded is any of
 //! the loan purged, and no more than that excess. So a write that is refused, abandoned or a repeat costs no history.
 //!
-//! A quota has one loan at a time, and so has a user. A restore needs no room for the bytes of its version, so the ledger
+//! A quota has one loan at a time, and so has a user. The user's other writes that are waiting *join* it.
+//! A restore needs no room for the bytes of its version, so the ledger
 //! keeps a version from being lent and restored at once.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +19,7 @@ use tidewater_protocol::{DirId, FileId, RpcError, Time, call};
 use tokio::sync::{OwnedMutexGuard, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::ledger::{Answer, Book, LOOK_PERIOD, Ledger, PATIENCE, ReserveRoom};
+use super::ledger::{Answer, Book, LOOK_PERIOD, Ledger, PATIENCE, ReserveRoom, Target};
 use super::planning::{Plan, SURVEY_LIFE, Survey};
 use super::purging;
 
@@ -38,11 +39,22 @@ type Surveys = BTreeMap<DirId, Survey>;
 /// The part of the ledger's book that is about history.
 #[derive(Default)]
 pub struct Loans {
-    /// By the ids of their reservations: the quotas that they exceed, and the files that they may purge.
-    open: BTreeMap<u64, (Vec<DirId>, BTreeSet<FileId>)>,
+    /// By the ids of their first reservations.
+    open: BTreeMap<u64, Loan>,
     /// The files that restores have been given room for, by reservation, with when. They outlast every finding from before.
     restores: BTreeMap<u64, (FileId, Time)>,
     turns: BTreeMap<u32, Arc<tokio::sync::Mutex<Surveys>>>,
+}
+
+struct Loan {
+    /// The write that it was planned for.
+    first: ReserveRoom,
+    /// The bytes that it lends in each quota, and the files that it may purge.
+    credits: BTreeMap<DirId, u64>,
+    files: BTreeSet<FileId>,
+    /// The reservations that have joined it. None can once its purge has begun.
+    joined: BTreeSet<u64>,
+    can_be_joined: bool,
 }
 
 /// What may be purged to bring one quota back to its limit.
@@ -57,10 +69,16 @@ struct Debt {
 }
 
 impl Loans {
+    fn has(&self, id: u64) -> bool {
+        self.open.iter().any(|(&first, loan)| first == id || loan.joined.contains(&id))
+    }
+
     /// Whether `call` must wait for a loan to be repaid.
     pub fn hold_up(&self, call: &ReserveRoom) -> bool {
-        self.open.values().any(|(quotas, files)| {
-            call.amounts.iter().any(|(quota, amount)| amount.bytes > 0 && quotas.contains(quota))
+        self.open.values().any(|Loan { credits, files, .. }| {
+            call.amounts
+                .iter()
+                .any(|(quota, amount)| amount.bytes > 0 && credits.contains_key(quota))
                 || call.restores.is_some_and(|file| files.contains(&file))
         })
     }
@@ -102,11 +120,19 @@ impl Ledger {
         call: &ReserveRoom,
         uid: u32,
     ) -> Result<Option<Answer>, RpcError> {
-        let (ledger, call, mut surveys) = (self.clone(), call.clone(), self.turn_of(uid).await?);
+        let mut surveys = tokio::select! {
+            biased;
+            answer = self.until_joined(call) => return answer.map(Some),
+            turn = self.turn_of(uid) => turn?,
+        };
+        // The book and this write hold the turn too.
+        let waiting = Arc::strong_count(OwnedMutexGuard::mutex(&surveys)).saturating_sub(2) as u64;
+        let (ledger, call) = (self.clone(), call.clone());
         let (reply, answer) = oneshot::channel();
         // A long search outlasts its call, and the client's next try finds it done.
         self.node.env.spawn(async move {
-            let judged = ledger.judge(&call, uid, &mut surveys, || !reply.is_closed()).await;
+            let judged =
+                ledger.judge(&call, uid, waiting, &mut surveys, || !reply.is_closed()).await;
             let (answer, debts) = judged.map_or_else(|it| (Err(it), None), |it| (Ok(it.0), it.1));
             _ = reply.send(answer);
             if let Some(((id, _), debts)) = call.reservation.zip(debts) {
@@ -114,6 +140,17 @@ impl Ledger {
             }
         });
         timeout(2 * PATIENCE, answer).await.ok().and_then(Result::ok).ok_or(RpcError::Behind)?
+    }
+
+    async fn until_joined(&self, call: &ReserveRoom) -> Result<Answer, RpcError> {
+        loop {
+            let lent = self.lent.notified();
+            let answer = self.book()?.join_loan(call);
+            match answer {
+                Some(answer) => return Ok(answer),
+                None => lent.await,
+            }
+        }
     }
 
     async fn turn_of(&self, uid: u32) -> Result<OwnedMutexGuard<Surveys>, RpcError> {
@@ -126,12 +163,17 @@ impl Ledger {
         &self,
         call: &ReserveRoom,
         uid: u32,
+        waiting: u64,
         surveys: &mut Surveys,
         is_awaited: impl Fn() -> bool,
     ) -> Result<(Option<Answer>, Option<Vec<Debt>>), RpcError> {
         self.refresh().await?;
         let lacks = self.book()?.lacks(&call.amounts);
-        let planned = self.plan(call, uid, &lacks, surveys).await?;
+        let mut planned = self.plan(call, uid, &lacks, surveys).await?;
+        if planned.is_ok() && waiting > 0 && call.reservation.is_some() {
+            let more = self.book()?.lacks_with(call, &lacks, waiting);
+            planned = self.plan(call, uid, &more, surveys).await?.or(planned);
+        }
         if matches!(planned, Err(Plan::NoRoom)) {
             self.refresh().await?;
         }
@@ -151,7 +193,8 @@ impl Ledger {
         }
         let answer = Some(book.try_grant(call, true, credit)).filter(|it| it.0);
         let Some((id, _)) = answer.and(call.reservation) else { return Ok((answer, None)) };
-        book.open_loan(id, &debts);
+        book.open_loan(id, call, &debts);
+        self.lent.notify_waiters();
         Ok((answer, Some(debts)))
     }
 
@@ -217,7 +260,7 @@ impl Ledger {
         self.refresh().await?;
         let (mut owed, mut freed_bytes) = (Vec::new(), 0);
         let is_final = {
-            let book = self.book()?;
+            let mut book = self.book()?;
             for debt in debts.iter() {
                 let mut excess = book.excess(id, debt).saturating_sub(freed_bytes);
                 for version in &debt.versions {
@@ -228,7 +271,12 @@ impl Ledger {
                     }
                 }
             }
-            debts.iter().all(|it| book.reserved(it.quota).bytes == 0)
+            let is_final = debts.iter().all(|it| book.reserved(it.quota).bytes == 0);
+            book.loans
+                .open
+                .entry(id)
+                .and_modify(|it| it.can_be_joined &= owed.is_empty() && !is_final);
+            is_final
         };
         if owed.is_empty() {
             if !is_final {
@@ -249,7 +297,7 @@ impl Ledger {
         SettleWrite(call, time): SettleWrite,
     ) -> Result<(), RpcError> {
         let Some((id, reservation)) = call.reservation else { return Ok(()) };
-        let is_known = self.book()?.loans.open.contains_key(&id);
+        let is_known = self.book()?.loans.has(id);
         self.end_reservation(id, Some(time));
         let deadline = Instant::now() + PATIENCE;
         loop {
@@ -258,7 +306,7 @@ impl Ledger {
                 self.refresh().await?;
             }
             let is_spreading = reservation.is_subtree && self.book()?.has_reservation(id);
-            if !is_spreading && !self.book()?.loans.open.contains_key(&id) {
+            if !is_spreading && !self.book()?.loans.has(id) {
                 break;
             } else if Instant::now() >= deadline {
                 return Err(RpcError::Behind);
@@ -303,8 +351,55 @@ impl Book {
         debts.iter().map(credit).collect()
     }
 
-    fn open_loan(&mut self, id: u64, debts: &[Debt]) {
-        self.loans.open.insert(id, (debts.iter().map(|it| it.quota).collect(), files_of(debts)));
+    /// What the quotas would lack if so many `waiting` writes were like `call`. It asks for no more than half of the other
+    /// history, since a search for too much reads all of it in vain.
+    fn lacks_with(
+        &self,
+        call: &ReserveRoom,
+        lacks: &[(DirId, u64)],
+        waiting: u64,
+    ) -> Vec<(DirId, u64)> {
+        let bytes =
+            call.amounts.iter().map(|it| it.1.bytes).max().unwrap_or(0).saturating_mul(waiting);
+        let history = |quota| self.sum(quota).map_or(0, |it| it.total.usage.history_bytes);
+        lacks
+            .iter()
+            .map(|&(quota, lack)| {
+                (quota, lack + bytes.min(history(quota).saturating_sub(lack) / 2))
+            })
+            .collect()
+    }
+
+    /// Grants `call` from a loan whose versions may all give way to it too, if one has enough.
+    fn join_loan(&mut self, call: &ReserveRoom) -> Option<Answer> {
+        let suits = |Loan { first, can_be_joined, .. }: &Loan| {
+            *can_be_joined
+                && (first.purges_for, first.copies) == (call.purges_for, call.copies)
+                && [Target::New, call.onto].contains(&first.onto)
+                && first.amounts.iter().map(|it| it.0).eq(call.amounts.iter().map(|it| it.0))
+        };
+        let (&first, loan) = self.loans.open.iter().find(|it| suits(it.1))?;
+        let credits = loan.credits.clone();
+        let answer = Some(self.try_grant(call, true, |it| credits.get(&it).copied().unwrap_or(0)))
+            .filter(|it| it.0)?;
+        self.loans.open.get_mut(&first)?.joined.extend(call.reservation.map(|it| it.0));
+        Some(answer)
+    }
+
+    fn open_loan(&mut self, id: u64, call: &ReserveRoom, debts: &[Debt]) {
+        // Only the last earlier version of a file gives way to some writes and not to others.
+        let may_have_last = debts.iter().flat_map(|it| &it.versions).any(|it| it.is_replaced);
+        let loan = Loan {
+            first: ReserveRoom {
+                onto: if may_have_last { call.onto } else { Target::New },
+                ..call.clone()
+            },
+            credits: self.credits(debts),
+            files: files_of(debts),
+            joined: BTreeSet::new(),
+            can_be_joined: !debts.iter().any(|it| it.was_exceeded),
+        };
+        self.loans.open.insert(id, loan);
         self.succeeded.insert(id, None);
     }
 
@@ -312,7 +407,9 @@ impl Book {
     /// its doing.
     fn excess(&self, id: u64, debt: &Debt) -> u64 {
         let may_have_succeeded = match self.succeeded.get(&id).copied().flatten() {
-            Some(has_succeeded) => has_succeeded,
+            Some(has_succeeded) => {
+                has_succeeded || self.loans.open.get(&id).is_some_and(|it| !it.joined.is_empty())
+            }
             // Its node may have died.
             None => !debt.was_exceeded && !self.has_reservation(id),
         };

@@ -13,6 +13,7 @@ mod labelling;
 mod ledger;
 mod listing;
 mod loans;
+mod mixed;
 mod planning;
 mod purging;
 mod readers;

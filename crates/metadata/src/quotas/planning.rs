@@ -17,7 +17,7 @@ use crate::node::Node;
 
 /// What gives way to its owner's write, in this order, with its least age. To go strictly by age would need an
 /// index that each move of a directory rewrites.
-const PURGE_ORDER: [(PurgeKind, Duration); 7] = [
+pub const PURGE_ORDER: [(PurgeKind, Duration); 7] = [
     (PurgeKind::Unfinished, Duration::ZERO),
     (PurgeKind::Removed, Duration::from_hours(1)),
     (PurgeKind::Removed, Duration::from_mins(1)),

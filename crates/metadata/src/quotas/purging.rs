@@ -88,8 +88,9 @@ async fn purge(
     node.require_leader(shard.into())?;
     let (mut chosen, next) = list(&node, &call).await?;
     // No program opens the parts in an upload's directory.
+    let may_be_open = !(call.user.is_root() && matches!(call.scope, PurgeScope::Directory(_)));
     if let Some(known) = chosen.iter().map(vetting::readers_known_at).max()
-        && !matches!(call.scope, PurgeScope::Directory(_))
+        && may_be_open
     {
         sleep(known.since(node.now())).await;
     }
@@ -98,7 +99,9 @@ async fn purge(
     let (deadline, mut gone, mut kept) = (Instant::now() + COPY_PATIENCE, BTreeSet::new(), 0);
     chosen.sort_by_key(|it| Reverse(it.version.until));
     for batch in chosen.chunks(PURGE_BATCH) {
-        let (read, mut left) = (vetting::being_read(&node, batch).await?, batch.to_vec());
+        let read =
+            if may_be_open { vetting::being_read(&node, batch).await? } else { BTreeSet::new() };
+        let mut left = batch.to_vec();
         loop {
             let findings = vetting::vet(&node, (call.owner, call.scope), since, &left).await?;
             let mut going = Vec::new();

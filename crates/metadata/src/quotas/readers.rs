@@ -25,7 +25,7 @@ const CLIENTS_HAVE_LEFT: Duration = Duration::from_secs(9);
 const CLIENTS_HAVE_COME: Duration = Duration::from_secs(5);
 
 /// A region whose tide mark is further behind is away, and its clients may have no other node to turn to. A guess.
-const MAX_LAG: Duration = Duration::from_secs(5);
+pub const MAX_LAG: Duration = Duration::from_secs(5);
 
 /// Asks a metadata node which of these files, in order, its clients have open.
 #[derive(Serialize, Deserialize)]
@@ -60,10 +60,10 @@ pub struct Readers {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Doubt {
+    /// A region is away, and the others have answered.
+    Region,
     /// A node has just started or fallen silent. That passes within seconds.
     Node,
-    /// A region is away.
-    Region,
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {

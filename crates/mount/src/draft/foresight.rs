@@ -120,7 +120,8 @@ impl Draft {
         let mut own = vec![(Pool::Region, Amount { bytes: room_bytes, files: 0 })];
         if Quotas::of(&self.desk.client).are_in_use() {
             let client = self.outline.lock().client.clone();
-            Quotas::of(&client).require_room(dir, charge, true).await?;
+            let name = self.place().map(|it| it.name);
+            Quotas::of(&client).require_room_for(dir, name, charge, true).await?;
             for &quota in self.desk.demands.quotas_of(&client, dir).await.iter() {
                 let others = demand.of_others(Pool::Quota(quota));
                 if others != Amount::default() {
