@@ -34,7 +34,7 @@ Seeds 560000 to 560004, on `766fa837` and tmpfs, made 276,731 calls under 63 fau
 The audit was then extended. Seed 560005, on a real disk, made 70,540 calls under 15 faults and showed [1110](bugs/1110-truncated-log-too-long.md), [1120](bugs/1120-ftruncate-of-a-log-fails-another-appender.md) and [1077](bugs/1077-cp-file-goes-by-the-past.md), and a new fault found [1121](bugs/1121-sqlite-query-beside-a-transaction-in-a-cut.md). All six have since been fixed, but for the part of 1121 that is open as 1220.
 Before that, seeds 550000 to 550019 found 1031, 1032 and 1076, since fixed. The first five, at a load near 1,000, were incomplete, and raised four alarms that we put down to the load without proof: `call-hangs`, `not-healthy`, `occupied-create` and `writes-fail-without-a-clients-route`.
 
-The ids are those of [the frozen list](../tests/PROMISES.md), and the bugs are the README's [known issues](../docs/known-issues.md). The five seeds together checked every promise, many of them
+The ids are those of [the frozen list](../tests/PROMISES.md), and the bugs are the README's [known issues](../README.md#known-issues). The five seeds together checked every promise, many of them
 [only in part](../tests/audit/README.md). **These are broken**, most of them in cases that the audit does not make:
 
 | Promise | By | When |
@@ -205,5 +205,5 @@ Audits were made through the command line and mounts alone, without reading the 
 | 5f31bfc | not counted | A node that was paused twice stalled a mount for up to 30 s. A node that started during a cut left writes unknown that it could have refused. One more way in which a file counts as handed on. |
 | 6672ce7 | 1,289,573, under 140 faults, 31 of them of clocks | Only that last one, which [the new rules for close](file-versions-on-a-mount.md) have since removed. |
 
-All findings have a fix and a test, but for the [known issues](../docs/known-issues.md). The stall of the first audit was never reduced, but has not come back since a bug with that
+All findings have a fix and a test, but for the [known issues](../README.md#known-issues). The stall of the first audit was never reduced, but has not come back since a bug with that
 symptom was fixed. The audits after those are [further up](#the-audits-before-d27304e).

@@ -12,3 +12,5 @@ A change of leader shows both for a moment, so it looks again for up to 3 s befo
 **Cost.** `status` takes 3 s longer in these states.
 
 **Left.** A voter that hears its leader, and is not heard, shows only once it has been suspended, after 40 s. Sets that are cut from each other show only once a transaction has locked a name on the coordinator's side.
+
+**Since then.** Suspension [was deleted](../durable-mark.md), so what this page says of it no longer holds.
