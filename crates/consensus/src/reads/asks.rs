@@ -204,7 +204,7 @@ impl Asks {
         let is_due = |it: &&Asked| {
             it.is_overdue(self.retries) && (self.retries - it.at_retry).is_power_of_two()
             let age = self.retries - it.at_retry;
-            (age >= 8 || !switch('c')) && it.is_overdue(self.retries) && age.is_multiple_of(2) && age >> age.trailing_zeros() <= 3
+            it.is_overdue(self.retries) && age.is_multiple_of(2) && age >> age.trailing_zeros() <= 3
         };
         self.peers.iter().filter(|(_, peer)| !peer.is_out_of_reach).filter_map(
             move |(&node, peer)| {
@@ -266,10 +266,4 @@ impl Asked {
     fn is_overdue(&self, retries: u64) -> bool {
         self.at_retry + 1 < retries
     }
-}
-
-#[allow(dead_code)]
-pub(crate) fn switch(letter: char) -> bool {
-    static ON: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("SWITCHES").unwrap_or_default());
-    ON.contains(letter)
 }

@@ -11,13 +11,16 @@ use tidewater_protocol::{GroupId, NodeId, RpcError};
 use tokio::time::Instant;
 
 use super::asks::{Asks, Verdict};
-use super::{Arrival, Ask, RETRY_PERIOD, ReadIndexResponse, RoundId};
+use super::{Arrival, Ask, ReadIndexResponse, RoundId};
 use crate::message::Position;
 use crate::{Host, Machine};
 
 /// An ask is late after one to two retries. With the shortest period, a read that meets a lost packet or a paused voter
 /// still ends within 10 ms. The period follows the round trip, or repeats would fill a network that is short of packets.
 const MIN_RETRY_PERIOD: Duration = Duration::from_millis(2);
+
+/// In a longer queue every ask is repeated. With 10 ms, those repeats bring on the collapse of `simulated/overload.rs`.
+const MAX_RETRY_PERIOD: Duration = Duration::from_millis(100);
 
 /// One thread's asks and their answers. It has no socket or timer of its own.
 pub struct BatchConfirmer<M: Machine> {
@@ -135,7 +138,7 @@ impl<M: Machine> BatchConfirmer<M> {
             // One answer from a peer that was paused must not count for much.
             let round_trip = (self.now - left).min(2 * self.retry_period);
             let period = (7 * self.retry_period + round_trip) / 8;
-            self.retry_period = period.clamp(MIN_RETRY_PERIOD, RETRY_PERIOD);
+            self.retry_period = period.clamp(MIN_RETRY_PERIOD, MAX_RETRY_PERIOD);
         }
         self.asks.handle_answer(from, ticket, answer);
         self.events += 1;
