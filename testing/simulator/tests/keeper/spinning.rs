@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidewater_protocol::Method;
 use tidewater_protocol::registry::StoragePolicy;
 use tidewater_simulator::cluster::Shape;
-use tidewater_simulator::sim::{Death, Route, Trouble};
+use tidewater_simulator::sim::{Death, Route, Side, Trouble};
 
 use crate::shelf::violation;
 use crate::{EAST, Outcome, Shelf, check, pass_s, shape};
@@ -73,7 +73,9 @@ fn so_does_a_rebuild_after_a_power_cut() {
     check(0..2, spinning(2), async |shelf| {
         shelf.add(EAST, 18).await?;
         cut_the_power(shelf).await?;
-        let ban = shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ReadBlock));
+        // The west reads the new files from the east as any user does, in order to copy them.
+        let within = Route::one_way(Side::Region(EAST), Side::Region(EAST));
+        let ban = shelf.world.afflict(within, Trouble::Censorship(Method::ReadBlock));
         rebuild_a_node(shelf).await.map(|()| shelf.world.mend(ban))
     });
 }
