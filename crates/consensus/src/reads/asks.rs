@@ -203,8 +203,6 @@ impl Asks {
     pub fn due_for_repeat(&self) -> impl Iterator<Item = (NodeId, RoundId, Ask)> {
         let is_due = |it: &&Asked| {
             it.is_overdue(self.retries) && (self.retries - it.at_retry).is_power_of_two()
-            let age = self.retries - it.at_retry;
-            it.is_overdue(self.retries) && age.is_multiple_of(2) && age >> age.trailing_zeros() <= 3
         };
         self.peers.iter().filter(|(_, peer)| !peer.is_out_of_reach).filter_map(
             move |(&node, peer)| {
