@@ -78,7 +78,7 @@ pub(crate) struct Shared {
     pub contents: Contents,
     pub pins: Pins,
     pub rooms: crate::quotas::KnownRooms,
-    pub outlook: Posted,
+    pub outlook: Arc<Posted>,
 }
 
 impl Client {

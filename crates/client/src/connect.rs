@@ -1,7 +1,7 @@
 //! Finding the cluster, and keeping the map and the clock fresh without a background task.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select, try_join_all};
@@ -17,6 +17,7 @@ use crate::client::Shared;
 use crate::clock::{Clock, Reading};
 use crate::contents::Contents;
 use crate::detector::{Detector, FIRST_LOOK, SILENCE_LIMIT};
+use crate::outlook::Posted;
 use crate::retry::{FIRST_PATIENCE, Purpose, deadline_after};
 use crate::routing::Routing;
 use crate::seeds::{first_welcome, sleep_awake};
@@ -78,6 +79,8 @@ impl Client {
         let Settings { region, addresses, user, timeout } = settings;
         let deadline = deadline_after(timeout);
         let peers = Peers::new(env.clone());
+        let (outlook, connected) = (Arc::<Posted>::default(), Arc::default());
+        Client::follow_news(&peers, outlook.clone(), Arc::clone(&connected));
         let affinity = env.random() as u16 as usize;
         let (seed, welcome, reading) =
             first_welcome(&env, &peers, &addresses, affinity, deadline).await?;
@@ -101,7 +104,7 @@ impl Client {
             paths: Default::default(),
             snapshots: Default::default(),
             pins: Default::default(),
-            outlook: Default::default(),
+            outlook,
             rooms: Default::default(),
             contents: Contents::new(env.clone(), peers.clone()),
             env,
@@ -123,7 +126,7 @@ impl Client {
             hold: None,
             timeout,
         };
-        client.follow_announced_maps();
+        connected.get_or_init(|| Arc::downgrade(&client.shared));
         if !client.is_in_primary() {
             client.see_tide_mark_through(&seed, deadline).await?;
         }
@@ -188,14 +191,15 @@ impl Client {
     /// Nodes announce each new map. That reaches a client that asks nothing because it is idle, and
     /// waits in the socket of one that is stopped, even if those nodes are gone by the time it
     /// wakes.
-    fn follow_announced_maps(&self) {
-        let shared = Arc::downgrade(&self.shared);
-        self.peers().on_news(move |news| {
-            let Some(shared) = shared.upgrade() else { return };
+    ///
+    /// A node posts its outlook as soon as a connection opens, so this comes before the client is `connected`.
+    fn follow_news(peers: &Peers, posted: Arc<Posted>, connected: Arc<OnceLock<Weak<Shared>>>) {
+        peers.on_news(move |news| {
             if news.method == Method::GetOutlook as u8 {
                 let outlook = codec::decode_message(&news.message);
-                return outlook.into_iter().for_each(|it| shared.outlook.post(it));
+                return outlook.into_iter().for_each(|it| posted.post(it));
             }
+            let Some(shared) = connected.get().and_then(Weak::upgrade) else { return };
             match codec::decode_message(&news.message) {
                 Ok(map) => shared.routing.take_map(map),
                 Err(error) => {

@@ -210,6 +210,20 @@ fn a_reader_in_a_region_that_is_away_keeps_its_file() {
     }
 }
 
+#[test]
+fn the_parts_of_an_upload_are_purged_at_once() {
+    for shape in at_both_levels(shape(2, 3)) {
+        check(0..1, shape, async |shelf| {
+            let root = shelf.client(EAST);
+            let scope = PurgeScope::Directory(root.make_dir("/upload", 0o700).await.unwrap().value);
+            pass_s(10).await;
+            put_and_remove(root, "/upload/part", 10 * KB).await;
+            assert_eq!(Quotas::of(root).purge(scope, Some(0), Time::MAX).await, Ok(0));
+            Ok(())
+        });
+    }
+}
+
 fn set_west_paused(shelf: &Shelf, is_paused: bool) {
     for (id, _) in shelf.cluster.map().nodes_in(WEST, NodeKind::Meta) {
         shelf.cluster.node(id).machine.set_paused(is_paused);

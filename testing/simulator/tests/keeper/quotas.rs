@@ -418,6 +418,20 @@ fn a_tree_counts_as_soon_as_its_move_into_a_quota_has_returned() {
     });
 }
 
+#[test]
+fn every_new_client_hears_that_there_are_quotas() {
+    check(0..1, shape(1, 3), async |shelf| {
+        limit(shelf.client(EAST), "/q", 1000, 100).await;
+        pass_s(2).await;
+        for _ in 0..20 {
+            let client = shelf.cluster.caller(EAST).await?.client;
+            pass_s(1).await;
+            assert!(Quotas::of(&client).are_in_use());
+        }
+        Ok(())
+    });
+}
+
 /// Compares what every replica says of each quota and user with a walk of the tree.
 async fn compare_with_the_tree(shelf: &Shelf<'_>) -> Outcome {
     let root = shelf.client(EAST);
