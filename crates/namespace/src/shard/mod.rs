@@ -133,7 +133,7 @@ pub enum Output {
     Done,
 }
 
-/// The part of a shard that is also kept in memory. All of it can be loaded from the shard's keys.
+/// The part of a shard that is also kept in memory. All of it but `recent_counts` can be loaded from the shard's keys.
 #[derive(Debug)]
 pub struct Shard {
     shards: ShardCount,
@@ -148,6 +148,7 @@ pub struct Shard {
     /// The earliest time that can still be read.
     history_begins: Time,
     reported_leap: u64,
+    recent_counts: links::RecentCounts,
 }
 
 impl Shard {
@@ -165,6 +166,7 @@ impl Shard {
             last_loss: LastLoss::load(state)?,
             history_begins: history::begins(state)?,
             reported_leap: REPORTED_LEAP.load(state)?,
+            recent_counts: links::RecentCounts::default(),
         })
     }
 

@@ -300,6 +300,7 @@ impl Shard {
             }
             Effect::Join(file, tail, extents) => self.files.join(state, file, tail, extents),
             Effect::Links(id, names) => {
+                self.recent_counts.note(state, id, time)?;
                 links::set(state, time, offset.date_of(time), id, names);
                 Ok(())
             }
