@@ -20,7 +20,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Pool {
     Region,
-    Quota(DirId),
+    /// For one user, since each user's history gives way only to that user.
+    Quota(DirId, u32),
 }
 
 pub struct Demands {

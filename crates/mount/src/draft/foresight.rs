@@ -120,14 +120,14 @@ impl Draft {
         let mut own = vec![(Pool::Region, Amount { bytes: room_bytes, files: 0 })];
         if Quotas::of(&self.desk.client).are_in_use() {
             let client = self.outline.lock().client.clone();
-            let name = self.place().map(|it| it.name);
+            let (name, uid) = (self.place().map(|it| it.name), client.user().uid);
             Quotas::of(&client).require_room_for(dir, name, charge, true).await?;
             for &quota in self.desk.demands.quotas_of(&client, dir).await.iter() {
-                let others = demand.of_others(Pool::Quota(quota));
+                let others = demand.of_others(Pool::Quota(quota, uid));
                 if others != Amount::default() {
                     Quotas::of(&client).require_room(quota, charge.plus(others), true).await?;
                 }
-                own.push((Pool::Quota(quota), charge));
+                own.push((Pool::Quota(quota, uid), charge));
             }
         }
         let others = if room_bytes > 0 { demand.of_others(Pool::Region).bytes } else { 0 };
