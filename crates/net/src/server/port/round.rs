@@ -194,10 +194,7 @@ impl<F: FastPath> Round<F> {
         while calls < ROUND_CALLS
             && let Some((packet, verdict)) = backlog.pop(self.now)
         {
-            calls += match verdict {
-                Verdict::Serve { .. } => packet.calls().count().max(1),
-                Verdict::Defer(_) => 1,
-            };
+            calls += packet.calls().count().max(1);
             taken.push((packet, verdict));
         }
         let has_more = !backlog.is_empty();
