@@ -35,7 +35,9 @@ impl Maintenance {
         loop {
             sleep(REPORT_PERIOD).await;
             let spans = self.unmended.lock().clone();
-            let Ok(saved) = self.records(spans.iter().map(|it| it.file).collect()).await else {
+            // A file that has yet to be copied to this region lacks nothing here.
+            let Ok(saved) = self.records_if(spans.iter().map(|it| it.file).collect(), true).await
+            else {
                 continue;
             };
             let mut report = ReportLosses::new(self.region);

@@ -81,7 +81,11 @@ impl Maintenance {
     }
 
     /// Those of the records `ids` that this region has copied, or those that it has not.
-    async fn records_if(&self, ids: Vec<FileId>, is_copied: bool) -> Result<Records, TaskError> {
+    pub async fn records_if(
+        &self,
+        ids: Vec<FileId>,
+        is_copied: bool,
+    ) -> Result<Records, TaskError> {
         let mut chosen = BTreeMap::new();
         for (id, layout) in self.records(ids).await? {
             chosen.extend((self.was_copied(id).await? == is_copied).then_some((id, layout)));
