@@ -7,6 +7,7 @@ use tidewater_protocol::Method;
 use tidewater_protocol::registry::StoragePolicy;
 use tidewater_simulator::cluster::Shape;
 use tidewater_simulator::sim::{Death, Route, Side, Trouble};
+use tokio::time::{sleep, timeout};
 
 use crate::shelf::violation;
 use crate::{EAST, Outcome, Shelf, check, pass_s, shape};
@@ -69,14 +70,29 @@ fn a_rebuild_makes_only_reads_that_wait_for_users() {
 }
 
 #[test]
-fn so_does_a_rebuild_after_a_power_cut() {
+fn such_a_rebuild_outlasts_a_power_cut() {
     check(0..2, spinning(2), async |shelf| {
         shelf.add(EAST, 18).await?;
-        cut_the_power(shelf).await?;
-        // The west reads the new files from the east as any user does, in order to copy them.
+        let (before, nodes) = (shelf.blocks(EAST), shelf.nodes(EAST));
         let within = Route::one_way(Side::Region(EAST), Side::Region(EAST));
         let ban = shelf.world.afflict(within, Trouble::Censorship(Method::ReadBlock));
-        rebuild_a_node(shelf).await.map(|()| shelf.world.mend(ban))
+        shelf.destroy(&nodes[0]);
+        let left = shelf.blocks(EAST).len();
+        let has_begun = async {
+            while shelf.blocks(EAST).len() == left {
+                sleep(Duration::from_millis(2)).await;
+            }
+        };
+        timeout(Duration::from_secs(60), has_begun).await.expect("no block was rebuilt");
+        assert!(shelf.blocks(EAST).len() < before.len(), "the rebuild is over");
+        nodes[1..].iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        nodes[1..].iter().for_each(|node| node.start());
+        // A volume that now has no redundancy to spare does not wait for users.
+        shelf.world.mend(ban);
+        shelf.adding(EAST, shelf.until_repaired(EAST)).await?;
+        let after = shelf.blocks(EAST);
+        assert!(before.iter().all(|block| after.contains(block)));
+        Ok(())
     });
 }
 
