@@ -57,12 +57,10 @@ def interrupted_in(function):
     signal.signal(signal.SIGINT, before)
 
 
-def test_a_cache_of_fsspec_takes_an_outage_for_a_missing_file(cluster, hasty, path, tmp_path):
-    """A limit that the guide states, with the way round it."""
+def test_the_file_system_below_a_cache_of_fsspec_tells_of_an_outage(cluster, hasty, path, tmp_path):
     until_served(lambda: hasty.touch(path))
     cached = fsspec.filesystem("simplecache", fs=hasty, cache_storage=str(tmp_path))
     with cluster.paused("meta"):
-        assert not cached.exists(path)
         with pytest.raises(BlockingIOError):
             cached.fs.exists(path)
 

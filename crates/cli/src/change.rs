@@ -93,7 +93,7 @@ impl Mv {
     }
 }
 
-/// Remove files. They can be restored until the retention period has passed
+/// Remove files. They can be restored until the retention period has passed, or a full quota needs their room
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tidewater rm -r /jobs/7")]
 pub struct Rm {

@@ -20,7 +20,7 @@ pub struct Set {
     /// How long a disk may be silent before it is rebuilt on others
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     repair_grace: Option<Duration>,
-    /// How long a file may stay open
+    /// How long blocks are kept that have been uploaded and not saved
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     abandon_after: Option<Duration>,
     /// How often every block is read and checked

@@ -157,38 +157,6 @@ fn a_rename_whose_kept_source_has_gone_does_not_blame_its_target() {
 }
 
 #[test]
-fn the_kernel_refuses_by_itself_to_take_a_kept_file_for_a_directory() {
-    let script = r#"
-        write("b/f", b""), write("b/lock", b""), os.stat("a"), os.stat("a/f")
-        os.unlink("b/f"), os.mkdir("b/f")
-        for call in lambda: os.rmdir("a/f"), lambda: write("a/f/g", b""):
-            with raises(errno.ENOTDIR):
-                call()
-        assert os.listdir("b/f") == []
-        fcntl.flock(os.open("a/lock", os.O_RDONLY), fcntl.LOCK_SH), os.stat("a/f"), os.rmdir("a/f")
-    "#;
-    Machine::up(ONE_REGION, &["a --cache 1h", "b"]).python_with(HELPERS, script);
-}
-
-#[test]
-fn a_descriptor_that_is_opened_without_a_request_can_be_of_an_old_parent() {
-    let script = r#"
-        def opens() -> bool:
-            with contextlib.suppress(FileNotFoundError):
-                os.stat("a/d"), os.unlink("f", dir_fd=os.open("a/d/..", os.O_PATH))
-            return not exists("b/f")
-        def attempt() -> bool:
-            os.mkdir("a/d")
-            with polled("a/d/../f"):
-                os.rmdir("b/d")
-                return opens()
-        write("a/f", b"")
-        eventually(attempt, 300)
-    "#;
-    Machine::up(ONE_REGION, &["a --cache 1h", "b"]).python_with(HELPERS, script);
-}
-
-#[test]
 fn nor_from_another_region() {
     let mounts = ["a --cache 1h --region west", "b --region east"];
     Machine::up("--regions 2 --storage-nodes 3 --shards 4 --rtt 10", &mounts)

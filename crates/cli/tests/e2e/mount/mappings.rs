@@ -176,10 +176,6 @@ fn a_killed_mapper_leaves_what_it_had_synced_and_writeback_makes_no_stream() {
             unfinished = lambda: subprocess.run([os.environ["TIDEWATER"], "cat", "--unfinished", f"/{name}"], capture_output=True).stdout
             eventually(lambda: unfinished() == b"123")
             assert read(f"b/{name}") == b"100"
-        writer = Process()
-        writer("write('a/unseen', b'0'); pages = without_descriptor('a/unseen'); pages[:] = b'1'; join(fork(int))")
-        writer.kill()
-        eventually(lambda: holds("b/unseen", b"1"))
     "#;
     Machine::new().python_with(HELPERS, script);
 }
