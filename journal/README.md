@@ -156,6 +156,8 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [third-review-of-changed-tests](third-review-of-changed-tests.md): whether each is as strict as before
 - [two-tests-that-failed-under-load](two-tests-that-failed-under-load.md): their causes
 - [audit-of-release-0.2.0](audit-of-release-0.2.0.md): what the audit found in links, mappings and quotas
+- [strict-audit](strict-audit.md): the checks that were made strict again, and the runs since
+- [testing-the-fixes](testing-the-fixes.md): what testers found in 0.2.0 and in its fixes, and the leads that are left
 - [packages](packages.md): the Debian package, the wheel, and where the compiler is pinned
 - [measurements/performance](measurements/performance.md): earlier runs on one machine
 - [measurements/scaling](measurements/scaling.md): earlier runs on many

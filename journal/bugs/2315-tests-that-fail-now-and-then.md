@@ -1,0 +1,46 @@
+# 2315: tests that fail now and then
+
+**Found by** CI, and listed by the review of f470ff93. It stays open for the cases at the end.
+
+## The crowd after a leader's death
+
+**Showed.** `they_get_over_it_under_a_fifth_more_load` passed narrowly, and `four_thousand_quieter_ones_get_over_a_leaders_death` failed once other fixes had shifted its random numbers.
+The crowd got over the death itself. It collapsed 8 to 15 s after the node's *return*, on two seeds of three.
+
+**Cause.** Three kinds of optional packet grew with the queue. A voter repeated its ask for a read's confirmation after at most 20 ms, however long the round trip.
+A client probed the node that it had left, which takes a dial, before its own call and whatever that met. And its routine greeting waited only once reads took 100 ms, which is too late.
+
+**What each change gained**, by the switches of 9ef9db71. A seed counts as collapsed if some second serves under 90%.
+
+| Change | 1,000 calls a second | 1,200 |
+|---|---|---|
+| none | 2 of 3 seeds collapse | |
+| a: no greeting while datagrams show no news | 2 of 3 | |
+| c: no repeat of an ask before 80 ms | 2 of 7 | 3 of 3 |
+| p: probe only after a quick answer | | 2 of 2 |
+| d: "quick" is 20 ms | | 2 of 2 |
+| p and d | 0 of 4 | 2 of 2 |
+| **c, p and d** | **0 of 4** | **0 of 3**, with 100% in every second |
+| a, c, p and d | | 0 of 3 |
+
+Those builds also repeated asks more often than f470ff93 does, which dff7e88a has undone.
+
+**Fix.** The period of repeats follows the round trip up to 100 ms, which is c without its cost on a quick network. Probes and routine greetings follow only a read that was within 20 ms of the client's quickest. The switch a was dropped.
+
+**Wrong guess.** That reads which wait for an election, since 2406, fed the collapse.
+
+**Cost.** A client whose reads are always slow asks for the map once a minute, and stays with its second node.
+
+## The light user in a flood
+
+`a_flood_of_reads_keeps_to_datagrams…` had one wait of 22 ms against a limit of 20. By reading, a deferred packet counted as one call toward a round however full it was. It now counts its calls.
+
+## Not explained
+
+Each of these failed only at a load average of about 300 on 32 cores.
+
+- `a_drain_waits_until_the_last_copies…` and `two_rotten_disks_are_survived…`, once each. The runs were stopped before they printed why.
+- The script of 112, whose moved node never answered. It now keeps that node's messages.
+- The scripts of 523 and 524 ran out of time.
+
+Both scripts of 125 held at a load of about 200, and are unchanged. [Their page](125-saved-onto-disks-that-were-given-up.md) says how they can fail on a starved machine.
