@@ -52,8 +52,11 @@ impl Maintenance {
     }
 
     pub fn note_unmended(&self, span: SpanId) {
+        // A report may name any geometry, and a file's record does not say which is right.
+        let is_real =
+            self.mirror.site(span.volume, self.region).is_ok_and(|it| it.0 == span.geometry);
         let mut unmended = self.unmended.lock();
-        if unmended.len() < Losses::MAX_SPANS {
+        if is_real && unmended.len() < Losses::MAX_SPANS {
             unmended.insert(span);
         }
     }
