@@ -2,10 +2,10 @@
 //!
 //! A tree is listed at one instant, so no rename hides a part of it. Directories are named by their ids and no link below
 //! the top is followed, so whoever can write in the tree cannot lead root's `chown -R` out of it. A file can be reached
-//! only by its name. If it has lost that meanwhile, another pass looks for its inode.
+//! only by its name. If it has lost that meanwhile, another pass looks for its inode, and for what has that name now.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -36,7 +36,18 @@ struct Editor<'a> {
     missed: RefCell<Files>,
 }
 
-type Files = BTreeMap<InodeNumber, PathBuf>;
+#[derive(Default)]
+struct Files {
+    paths: BTreeMap<InodeNumber, PathBuf>,
+    /// The names that they had. An editor gives a replacement the permissions that it found.
+    places: BTreeSet<(DirId, Name)>,
+}
+
+impl Files {
+    fn has(&self, inode: InodeNumber, dir: DirId, name: &Name) -> bool {
+        self.paths.contains_key(&inode) || self.places.contains(&(dir, name.clone()))
+    }
+}
 
 /// A directory whose entries are to be edited.
 struct Unlisted {
@@ -88,11 +99,11 @@ impl Editor<'_> {
                 level =
                     run_steps(steps, PARALLEL_DIRECTORIES).await?.into_iter().flatten().collect();
             }
-            if self.sought.insert(self.missed.take()).is_empty() {
+            if self.sought.insert(self.missed.take()).paths.is_empty() {
                 return Ok(());
             }
         }
-        for path in self.sought.iter().flat_map(Files::values) {
+        for path in self.sought.iter().flat_map(|it| it.paths.values()) {
             self.note::<()>(path, Err(FsError::Outdated.into()))?;
         }
         Ok(())
@@ -147,10 +158,12 @@ impl Editor<'_> {
             }
             Listed::File(it) if it.kind == Kind::Symlink && !self.edit.applies_to_links() => {}
             Listed::File(it)
-                if self.sought.as_ref().is_some_and(|all| !all.contains_key(&it.inode())) => {}
+                if self.sought.as_ref().is_some_and(|all| !all.has(it.inode(), dir.id, name)) => {}
             Listed::File(it) => match self.edit_file((dir.id, name), it.inode()).await {
                 Err(error) if error.is(FsError::NotFound) => {
-                    self.missed.borrow_mut().insert(it.inode(), path);
+                    let mut missed = self.missed.borrow_mut();
+                    missed.paths.insert(it.inode(), path);
+                    missed.places.insert((dir.id, name.clone()));
                 }
                 edited => _ = self.note(&path, edited)?,
             },
