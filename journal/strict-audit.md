@@ -27,9 +27,10 @@ An *outage* is a cut, a stopped mount, or a fault in which another call of that 
 
 ## The runs
 
-Each ran beside compilers, at a load average of 100 to 300 on 32 cores, with its data on tmpfs.
+Each ran beside compilers or other tests, at a load average of 60 to 300 on 32 cores, with its data on tmpfs.
 
 | Seed | Code | Calls; faults | Broken |
 |---|---|---|---|
 | 630000 | f470ff93 | 115,228; 18 | 1909 four times, 1910 twice, 1914 four times, 1809 twenty times. And **two confirmed appends were lost** beside a link, with no `fsync`, which we take for 1901 |
 | 630001 | cfca9c3e, a debug build | 104,547; 17 | The rest of 1809, now 2597, 32 times. Two strangers on one mount mapped a file in an outage: 2593 |
+| 630002 | all fixes but that of 2661, a debug build | 80,660; 20 | 2593 once. And SQLite said "malformed" once, on a mount that had been paused for about 46 s while another committed: 2598. The database was whole afterwards, with every commit |

@@ -12,10 +12,11 @@ Each tester was a model that had written none of the code. It read a mechanism, 
 | the fixes to the mount | 2600 to 2610 | nine | |
 | the fixes to quotas, S3, import and Python | 2620 to 2632 | nine | Nothing, in 859 calls in full quotas |
 | the fixes to consensus and to a change of primary | 2640 | one | None was run. Nor were changes of voters, or clients that outlive a rejoin |
+| the fixes to restore, permissions and S3's conditions | 2660 to 2665 | five | None was run |
 
-**Nineteen of the 25 finds in the fixes were new faults.** Each of those fixes had passed its own script and the tests near it. Most were in fixes that added a rule for one case.
+**Twenty-four of the 31 finds in the fixes were new faults.** Each of those fixes had passed its own script and the tests near it.
 
-The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full quota in its load.
+The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full quota in its load. It has passed since.
 
 ## Suspicions that were settled
 
@@ -46,6 +47,7 @@ The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full q
 
 ## Open bugs whose tests show less than their rows
 
+- 2598: the script has a reader step up to a write lock after its lock has lapsed. That is refused, as it should be. The audit's mount also had a second process on the database, which is untried.
 - 2313: the script kills a mount and its child, and the callers did not hang on Linux 7.3. A script for the drain that never ends did not show that either, in two forms, and was removed.
 - 1823, 1942, 1946, 2123, 2214 and 2306 each have several parts, and a test for only one or two.
 - 2207's test shows that one hash tries a guess against all files. It makes no 2^33 of them.

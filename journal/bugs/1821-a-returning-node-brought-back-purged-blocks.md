@@ -13,3 +13,5 @@
 **Cost.** One row of metadata for 30 days, for each file that is purged within a day of its birth. With the default retention only early purges are.
 
 **Test.** `node-that-returns-brings-back-the-blocks-of-purged-files.py`.
+
+**It is open again.** The script held for the author of the fix, and then failed in three of four runs on the merged code, with 7 to 15 MiB. The cause is not known. A stray is still handed back whenever the question about fences fails, as it may just after a start.

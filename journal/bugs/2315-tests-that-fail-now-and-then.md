@@ -35,12 +35,19 @@ Those builds also repeated asks more often than f470ff93 does, which dff7e88a ha
 
 `a_flood_of_reads_keeps_to_datagrams…` had one wait of 22 ms against a limit of 20. By reading, a deferred packet counted as one call toward a round however full it was. It now counts its calls.
 
+## Three scripts
+
+That of 513 counted a disk's free inodes and then made as many files, and once got `ENOSPC` before the last. It now makes files until `ENOSPC`.
+
+That of 2419 once could not tell, since too little had been copied in its two seconds. It now waits again, up to ten times, until it can.
+
+That of 112 failed twice. It mounts an empty `/dev/shm` for its node, and those two runs had the cluster or the binary there. It now keeps the node's messages.
+
 ## Not explained
 
 Each of these failed only at a load average of about 300 on 32 cores.
 
 - `a_drain_waits_until_the_last_copies…` and `two_rotten_disks_are_survived…`, once each. The runs were stopped before they printed why.
-- The script of 112, whose moved node never answered. It now keeps that node's messages.
-- The scripts of 523 and 524 ran out of time.
+- The scripts of 523 and 524 ran out of time. That of 524 did so at a load of over 100 too.
 
 Both scripts of 125 held at a load of about 200, and are unchanged. [Their page](125-saved-onto-disks-that-were-given-up.md) says how they can fail on a starved machine.

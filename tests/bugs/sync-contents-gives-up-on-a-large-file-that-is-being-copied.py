@@ -29,9 +29,13 @@ with Cluster("--regions", 2, "--storage-nodes", 6, "--shards", 4, "--rtt", 150, 
     slowing = threading.Thread(target=slow_down, daemon=True)
     slowing.start(), c.dev("heal")
     given(within(60, lambda: stored() > 10), "the copying does not begin")
-    before = stored()
-    done = c.attempt("sync", "--contents", "--timeout", "30s" if CONTROL else "2s", region="west")
-    arrived = stored() - before
+    # A wait in which too little arrives tells nothing, since it may rightly give up.
+    for _ in range(10):
+        before = stored()
+        done = c.attempt("sync", "--contents", "--timeout", "30s" if CONTROL else "2s", region="west")
+        arrived = stored() - before
+        if done.returncode == 0 or arrived > 20:
+            break
     is_over.set(), slowing.join()
     given(done.returncode == 0 or arrived > 20, "nothing was copied meanwhile")
     promise(

@@ -3,7 +3,7 @@
 use tidewater_protocol::link::{LinkId, LinkSource};
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{Change, Mutate, NewContents, NewFile, Onto, Op};
-use tidewater_protocol::{Entry, File, Place, codec};
+use tidewater_protocol::{Entry, File, Place, Time, codec};
 
 use crate::world::*;
 
@@ -38,7 +38,9 @@ fn begin(world: &mut World, op: Op) {
 }
 
 fn count(world: &World, id: Option<LinkId>) -> u32 {
-    id.map_or(1, |id| world.shard(0).count_links(&world.shards[0].state, id).unwrap().unwrap().0)
+    id.map_or(1, |id| {
+        world.shard(0).count_links(&world.shards[0].state, id, Time::MAX).unwrap().unwrap().0
+    })
 }
 
 /// The link of `/a/old` to `/b/new` is decided.
