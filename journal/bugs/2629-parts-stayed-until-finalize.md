@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Test.** `s3-uploads-within-a-quota-fill-a-cluster-that-is-not-finalized.py`, with the binary of 0.2.0.
+**Test.** `the_parts_of_an_upload_are_purged_at_once`, at both format levels. It has no gateway, and does not check that the blocks go. The script that found this passes too, but needs the binary of 0.2.0, so it is not kept.
