@@ -10,6 +10,8 @@
 
 **Options that lost.** A request id from `amz-sdk-invocation-id` covers only AWS's SDKs. A deadline from `x-amz-date` trusts the caller's clock. Holding back the 500 fails once the caller times out first. We built none of them.
 
-**Cost.** Some lookups for each write, a round trip more for an overwrite from afar, and a second descriptor for each connection. Racing writes of one key take turns, and a far gateway could lose for ever. So after two seconds a put or delete goes without the premise, and can then still land for the few seconds of its deadline. So can one whose key is free again after a put and a delete, or which must replace the file or narrow its mode, since `Onto::Follow` cannot. Parts, buckets and `dir/` keys have only the check of the caller.
+**The rest.** The first fix said "unchanged" by `Onto::Follow` and `Onto::Nothing`. That left a key that was free again after a put and a delete, a put that must replace the file, a busy key, parts, buckets and `dir/` keys. Now each names the entry that it read, or has the shard check in its history that the name has been free all along. A busy key is [paused](2662-a-completion-onto-a-busy-key-starves.md). The client asks about the caller before each new request, since one that is sent again may reach a directory that was pruned and made anew, and has no history.
 
-**Test.** `s3-retried-put-lands-again-after-a-pause.py`, `s3-put-answered-500-undoes-a-later-put.py` and `crates/cli/tests/e2e/s3/test_races.py`.
+**Cost.** A lookup for each write, and a second descriptor for each connection. Racing writes of one key take turns. The check of a free name and the pause need `finalize`.
+
+**Test.** `s3-retried-put-lands-again-after-a-pause.py`, `s3-put-answered-500-undoes-a-later-put.py`, `crates/cli/tests/e2e/s3/test_races.py` and `crates/cli/tests/e2e/s3/premises.rs`.

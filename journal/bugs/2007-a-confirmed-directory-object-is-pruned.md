@@ -4,12 +4,12 @@
 
 **How it showed.** `PUT d/` got 200 beside the delete of `d/old`, and `d/` was then gone.
 
-**Cause.** The delete reads the directory's mark, and later removes it with no condition on that.
+**Cause.** The delete read the directory's mark, and later removed it with no condition on that. Marks were set and cleared in the same way.
 
-**Fix.** None yet. The removal now relies on the directory's entry, but a mark does not change that, and the script failed in its third round. The shard must check, in the removal, that nobody has set the directory's attributes since the reading. That is a new log entry.
+**Fix.** A request can carry conditions, which the shard checks under the operation's own locks. A pruning requires that the name still leads to the same directory, that nobody has set its attributes since the reading, and that it has no quota. A change of the mark requires the first two. `If-None-Match: *` on `d/` now goes by whether that is an object, and not by whether the directory exists.
 
-**Options that lost.** Gateways could announce a pruning in a second attribute, and have a put wait it out. That would take seconds, and not cover a `chmod`. It was not built.
+**Options that lost.** The first attempt relied only on the directory's entry. A mark does not change that, and the script failed in its third round. Gateways could announce a pruning in a second attribute, and have a put wait it out. That would take seconds, and not cover a `chmod`. It was not built.
 
-**Cost.** None.
+**Cost.** It needs `finalize`, since every replica must check the conditions alike. Until then the race remains.
 
-**Test.** `s3-confirmed-directory-object-is-pruned.py`, which is expected to fail.
+**Test.** `s3-confirmed-directory-object-is-pruned.py`, and `crates/cli/tests/e2e/s3/premises.rs`.

@@ -10,6 +10,6 @@
 
 **Options that lost.** Moving a joined file out of the upload would be one step, but a move does not keep the permissions and lock of the file that it replaces.
 
-**Cost.** A few more reads. A completion onto a key that never rests gets 503. If a gateway dies between the save and the end of the upload, and the object is then renamed or purged, a repeat saves it again.
+**Cost.** A few more reads. A completion onto a key that never rests got 503, until [2662](2662-a-completion-onto-a-busy-key-starves.md) was mended. If a gateway dies between the save and the end of the upload, and the object is then renamed or purged, a repeat saves it again.
 
 **Test.** `s3-repeated-completion-saves-twice.py`.

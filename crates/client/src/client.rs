@@ -45,6 +45,8 @@ pub struct Client {
     pub(crate) tally: Option<Arc<Tally>>,
     /// How its caller has come to the directories that its writes name by id.
     pub(crate) hops: Option<Arc<[Hop]>>,
+    /// What else its writes rely on.
+    pub(crate) premises: Option<Arc<Vec<crate::Premise>>>,
     /// The leases that its writes depend on.
     pub(crate) guards: Option<Arc<[Guard]>>,
     /// Who must be shown each request that saves a file, before it is sent.

@@ -114,6 +114,7 @@ impl Client {
             shared: Arc::new(shared),
             user: Arc::new(user),
             hops: None,
+            premises: None,
             guards: None,
             recorder: None,
             plain_names: 0,

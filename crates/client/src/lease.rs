@@ -273,6 +273,10 @@ impl FileLock {
 }
 
 impl Pause {
+    pub(crate) fn id(&self) -> LeaseId {
+        self.0.lease.id
+    }
+
     /// Lets go of a pause that a save has ended.
     pub fn saved(self) {
         self.0.is_over.store(true, Relaxed);

@@ -81,7 +81,12 @@ impl Walk<'_> {
         if self.has_outlived_an_era() {
             Box::pin(self.rule_out_lost_appends(&mut op)).await?;
         }
+        let terms = match self.client.premises {
+            Some(_) => Box::pin(self.rely_on_premises(&op)).await?,
+            None => None,
+        };
         let mut request = self.client.request(op, self.deadline).await?;
+        request.terms = terms;
         request.detours.clone_from(&self.detours);
         request.bulk = self.client.bulk;
         request.restoring = self.client.restoring();
@@ -195,6 +200,7 @@ impl Client {
             request.not_after = self.now().max(request.seen) + left.min(MIN_LIFETIME + 2 * slowest);
             request.not_after = request.not_after.min(held_until);
 
+            self.require_wanted()?;
             let under_way = UnderWay::new(self, request);
             let outcome = self.call_once(request, deadline).await;
             under_way.end(outcome.as_ref().is_err_and(Error::may_have_applied));

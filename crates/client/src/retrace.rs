@@ -32,8 +32,6 @@ pub enum Passed {
     Directory(DirId),
     /// A symbolic link, as it had been since that time.
     Link(Time),
-    /// Any other entry that the write relies on, even its own, as it had been since that time.
-    Read(Time),
 }
 
 impl Client {
@@ -81,11 +79,9 @@ impl Walk<'_> {
     async fn rely_on_hops(&mut self, op: &mut Op) -> Result<()> {
         let hops = self.client.hops.as_deref().unwrap_or_default();
         for (position, Hop { dir, name, to }) in hops.iter().enumerate() {
-            let (Passed::Link(since) | Passed::Read(since)) = *to else { continue };
+            let Passed::Link(since) = *to else { continue };
             // A link that the operation is on was not followed.
-            if *to == Passed::Link(since)
-                && op.places().any(|at| (at.dir.id, &at.name) == (*dir, name))
-            {
+            if op.places().any(|at| (at.dir.id, &at.name) == (*dir, name)) {
                 continue;
             }
             let at =

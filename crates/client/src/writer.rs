@@ -24,7 +24,7 @@ use crate::patch::{Base, Part, Patch};
 use crate::path::Path;
 use crate::read::LastLink;
 use crate::retry::{Purpose, deadline_after};
-use crate::{AsPath, Client, Error, Excerpt, FileLock, Guard, Quotas, Result, join};
+use crate::{AsPath, Client, Error, Excerpt, FileLock, Guard, Premise, Quotas, Result, join};
 
 const DEFAULT_MODE: u16 = 0o644;
 const SYMLINK_MODE: u16 = 0o777;
@@ -353,6 +353,12 @@ impl Writer {
     /// The same for leases on other files. See [`Client::guarded_by`].
     pub fn set_guards(&mut self, guards: Vec<Guard>) -> &mut Writer {
         self.client = self.client.guarded_by(guards);
+        self
+    }
+
+    /// Has it saved only if the `premises` hold. See [`Client::provided`].
+    pub fn set_premises(&mut self, premises: impl IntoIterator<Item = Premise>) -> &mut Writer {
+        self.client = self.client.provided(premises);
         self
     }
 

@@ -91,7 +91,7 @@ impl Step {
         let found = client.lookup(&place).await;
         Ok(match (found.map(|found| found.value), self.hop.to) {
             (Ok(found), Passed::Directory(id)) => found.entry == Entry::Directory(id),
-            (Ok(found), Passed::Link(since) | Passed::Read(since)) => found.since == since,
+            (Ok(found), Passed::Link(since)) => found.since == since,
             (Err(tidewater_client::Error::FsError(no, _)), _) => no != FsError::NotFound,
             (Err(error), _) => return Err(error.before_write().into()),
         })
@@ -151,7 +151,7 @@ pub fn trace(steps: &[Arc<Step>], end: (Ino, DirId)) -> (Steps, HashSet<(Ino, Di
     for step in steps.iter().rev() {
         let is_needed = match step.hop.to {
             Passed::Directory(id) => starts.extract_if(|it| it.1 == id).count() > 0,
-            Passed::Link(_) | Passed::Read(_) => true,
+            Passed::Link(_) => true,
         };
         if is_needed {
             starts.insert((step.from, step.hop.dir));

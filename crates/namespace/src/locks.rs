@@ -68,7 +68,10 @@ pub fn needed_by(request: &Mutate, shards: ShardCount) -> Vec<Lock> {
         ],
         _ => [None, None],
     };
-    let questions = question.into_iter().chain(shares.into_iter().flatten());
+    let conditions = request.terms.iter().flat_map(|terms| {
+        terms.conditions.iter().map(|it| Question::Holds(terms.clone().map(|_| it.clone())))
+    });
+    let questions = question.into_iter().chain(shares.into_iter().flatten()).chain(conditions);
     passed
         .chain(questions.map(Lock::Ask))
         .chain(names)

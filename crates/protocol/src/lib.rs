@@ -54,6 +54,7 @@ pub mod relay;
 mod role;
 pub mod slice;
 pub mod snapshot;
+pub mod terms;
 mod time;
 pub mod transition;
 pub mod txn;

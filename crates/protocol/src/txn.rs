@@ -15,6 +15,7 @@ use crate::heirs::Heir;
 use crate::lease::{Grant, Leased, Ranges};
 use crate::link::{LinkId, LinkedNames};
 use crate::quota::QuotaChange;
+use crate::terms::Condition;
 use crate::write::{Bulk, Change, Removed};
 use crate::{
     Access, CoordinatorEpoch, DateOffset, DirId, Entry, Extent, File, FileId, FsError, Inode,
@@ -116,6 +117,8 @@ pub enum Question {
     Directory(DirId),
     /// Which name the second directory has in the first.
     NameOf(DirId, DirId),
+    /// Whether this is true.
+    Holds(Since<1, Condition>),
 }
 
 /// What a shard found under a [`Lock`].
@@ -230,4 +233,6 @@ pub enum Effect {
     HandOn(Removed, Since<1, Heir>),
     /// Makes the second directory the heir of the first, if that has been removed and not yet pruned.
     HandOnDir(DirId, Since<1, DirId>),
+    /// Gives a directory that the same step has made the extended attributes that it begins with.
+    FirstXattrs(DirId, Since<1, Xattrs>),
 }

@@ -13,6 +13,7 @@ use crate::lease::{Lease, Leased, LockRequest};
 use crate::link::LinkSource;
 use crate::quota::{Charge, QuotaChange};
 use crate::snapshot::{CATALOG, SnapshotOp};
+use crate::terms::Terms;
 use crate::volume::Epoch;
 use crate::{
     Access, ClientId, DirId, Extent, FileId, FsError, GroupId, InodeNumber, Layout, LeaseId, Name,
@@ -50,6 +51,9 @@ pub struct Mutate {
     /// What it is to a restore, if it is a step of one.
     #[serde(default, with = "crate::codec::Added::<5500>")]
     pub restoring: Option<Since<1, Box<Restoring>>>,
+    /// What else it depends on, or does in the same step.
+    #[serde(default, with = "crate::codec::Required::<5700>")]
+    pub terms: Option<Since<1, Box<Terms>>>,
     /// The room in quotas that the leader has reserved for it. What a client puts here is dropped.
     #[serde(default, with = "crate::codec::Added::<4000>")]
     pub grant: Option<Box<Charge>>,
@@ -102,6 +106,7 @@ impl Mutate {
             to_coordinator: false,
             bulk: None,
             restoring: None,
+            terms: None,
             grant: None,
             leap: None,
         }

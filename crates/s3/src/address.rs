@@ -53,6 +53,11 @@ impl Address {
         &self.path
     }
 
+    /// The same without a directory's slash, so that it names an entry of any kind.
+    pub fn entry_path(&self) -> &str {
+        self.path.trim_end_matches('/')
+    }
+
     /// The path of the bucket, with a slash at its end.
     pub fn bucket_path(&self) -> &str {
         &self.path[..self.key_start]

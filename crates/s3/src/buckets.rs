@@ -10,6 +10,7 @@ use crate::address::{Address, is_bucket_name};
 use crate::directories;
 use crate::error::InS3;
 use crate::object::timestamp;
+use crate::race::Race;
 use crate::session::{Session, owner};
 
 /// How many buckets' attributes are read at a time. A guess.
@@ -21,8 +22,18 @@ pub async fn create(session: &Session, bucket: &str) -> S3Result<()> {
         return Err(s3_error!(InvalidBucketName));
     }
     let (client, path) = (&session.client, format!("/{bucket}"));
-    session.require_caller()?;
-    match client.make_dir(&path, 0o777 & !session.umask).await {
+    let mut race = Race::new(session);
+    let made = loop {
+        session.catch_up().await?;
+        let (None, still_free) = client.observe(&path).await.in_s3()? else {
+            break Err(FsError::Exists.into());
+        };
+        match session.provided([still_free]).make_dir(&path, 0o777 & !session.umask).await {
+            Err(error) if error.is(FsError::Outdated) => race.lost().await?,
+            made => break made,
+        }
+    };
+    match made {
         Err(error) if error.is(FsError::Exists) => {
             let stat = client.lstat(&path).await.in_s3()?;
             // As in S3's first region. Some clients create their bucket before each upload.
@@ -37,11 +48,19 @@ pub async fn create(session: &Session, bucket: &str) -> S3Result<()> {
 
 pub async fn delete(session: &Session, bucket: &str) -> S3Result<()> {
     let address = Address::of_bucket(bucket)?;
-    directories::prune_below(&session.client, address.path().trim_end_matches('/')).await;
-    session.require_caller()?;
-    match session.client.remove_dir(address.path()).await {
-        Err(error) if error.is(FsError::NotEmpty) => Err(s3_error!(BucketNotEmpty)),
-        removed => removed.if_found()?.map(drop).ok_or_else(|| s3_error!(NoSuchBucket)),
+    let mut race = Race::new(session);
+    session.catch_up().await?;
+    loop {
+        session.require_bucket(&address).await?;
+        let (Some(_), same) = session.client.observe(address.entry_path()).await.in_s3()? else {
+            return Err(s3_error!(NoSuchBucket));
+        };
+        directories::prune_below(&session.client, address.entry_path()).await;
+        match session.provided([same]).remove_dir(address.path()).await {
+            Err(error) if error.is(FsError::Outdated) => race.lost().await?,
+            Err(error) if error.is(FsError::NotEmpty) => return Err(s3_error!(BucketNotEmpty)),
+            removed => return removed.if_found()?.map(drop).ok_or_else(|| s3_error!(NoSuchBucket)),
+        }
     }
 }
 

@@ -14,7 +14,6 @@ use crate::address::Address;
 use crate::directories;
 use crate::error::{InS3, unsupported};
 use crate::object::Object;
-use crate::premises::Observing;
 use crate::race::Race;
 use crate::session::Session;
 
@@ -92,18 +91,15 @@ async fn remove_named(
 async fn remove(session: &Session, address: &Address) -> S3Result<bool> {
     let (client, path) = (&session.client, address.path());
     if address.is_directory() {
-        session.require_caller()?;
-        return Ok(directories::delete(client, path).await.if_found()?.is_some());
+        return directories::delete(session, address).await;
     }
     let (mut race, mut has_caught_up) = (Race::new(session), false);
     loop {
         let (found, unchanged) = client.observe(path).await.in_s3()?;
         if found.and_then(|found| Object::of_file(client, found)).is_some() {
-            session.require_caller()?;
-            let premises = Vec::from_iter((!race.is_hopeless()).then_some(unchanged));
-            match client.provided(premises).remove(path).await {
+            match session.provided(race.premises(unchanged, session)).remove(path).await {
                 Err(error) if error.is(FsError::Outdated) || error.is(FsError::IsDirectory) => {
-                    race.lost().await?
+                    race.lost_at(session, path).await?
                 }
                 removed => return Ok(removed.if_found()?.is_some()),
             }

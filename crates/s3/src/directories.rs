@@ -7,17 +7,17 @@
 //! for a moment before a put and after a delete. If it stays so, it gives way to an object of its name, or with its bucket.
 
 use futures::future::BoxFuture;
-use s3s::S3Result;
+use s3s::{S3Result, s3_error};
 use tidewater_client::{
-    AsPath, Client, Entry, Error, FsError, Listed, Quotas, XattrChange, Xattrs,
+    AsPath, Client, DirId, Entry, Error, FsError, Listed, Premise, Quotas, XattrChange, Xattrs,
 };
 use tidewater_protocol::Access;
-use tidewater_protocol::permissions::of_new_dir;
+use tidewater_protocol::permissions::{check_xattr_change, of_new_dir};
 
 use crate::address::Address;
 use crate::error::{InS3, conflict, translate};
 use crate::object::Object;
-use crate::premises::Observing;
+use crate::race::Race;
 use crate::session::Session;
 
 const MARK: &str = "user.s3.directory";
@@ -38,8 +38,55 @@ fn is_only_implied(xattrs: &Xattrs, access: Access) -> bool {
     has_mark(xattrs, &implied(access)) && xattrs.names().count() == 1
 }
 
-fn marking(mark: String) -> XattrChange {
-    XattrChange { name: MARK.into(), value: Some(mark.into()), expect: None }
+fn first_mark(mark: String) -> XattrChange {
+    XattrChange { name: MARK.into(), value: Some(mark.into()), expect: Some(false) }
+}
+
+fn was_put(xattrs: &Xattrs) -> bool {
+    has_mark(xattrs, WAS_PUT) || has_mark(xattrs, WAS_PUT_ONTO)
+}
+
+/// A directory as the gateway has read it.
+struct Seen {
+    id: DirId,
+    xattrs: Xattrs,
+    access: Access,
+    /// That its path still leads to it, and that its attributes are still those.
+    premises: [Premise; 2],
+}
+
+impl Seen {
+    async fn at(client: &Client, path: &str) -> Result<Seen, Error> {
+        let (found, same) = client.observe(path).await?;
+        let Entry::Directory(id) = found.ok_or(FsError::NotFound)?.value.entry else {
+            return Err(FsError::NotDirectory.into());
+        };
+        let xattrs = client.xattrs(id).await?;
+        let premises = [same, Premise::untouched(id, xattrs.time)];
+        Ok(Seen { id, xattrs: xattrs.value, access: client.stat(id).await?.access, premises })
+    }
+
+    fn is_marked(&self) -> bool {
+        self.xattrs.get(MARK.as_bytes()).is_some()
+    }
+
+    async fn is_empty(&self, client: &Client) -> Result<bool, Error> {
+        Ok(client.list_page(self.id, None).await?.entries.is_empty())
+    }
+
+    async fn set_mark(&self, session: &Session, mark: Option<String>) -> Result<(), Error> {
+        let change = XattrChange {
+            name: MARK.into(),
+            value: mark.map(Into::into),
+            expect: Some(self.is_marked()),
+        };
+        session.provided(self.premises.clone()).change_xattr(self.id, None, change).await.map(drop)
+    }
+}
+
+/// Whether another write has come between reading a directory and changing it.
+fn is_overtaken(error: &Error) -> bool {
+    [FsError::Outdated, FsError::Exists, FsError::NoXattr].iter().any(|no| error.is(*no))
 }
 
 /// The directory as an object, if it is one. `is_empty` is asked only if that matters.
@@ -49,7 +96,7 @@ pub async fn object_if(
     is_empty: impl Future<Output = Result<bool, Error>>,
 ) -> Result<Option<Object>, Error> {
     let xattrs = client.xattrs(&dir).await?.value;
-    if !has_mark(&xattrs, WAS_PUT) && !has_mark(&xattrs, WAS_PUT_ONTO) && !is_empty.await? {
+    if !was_put(&xattrs) && !is_empty.await? {
         return Ok(None);
     }
     let stat = client.stat(dir).await?;
@@ -60,6 +107,35 @@ pub async fn object_if(
 pub async fn as_object(client: &Client, path: &str) -> S3Result<Option<Object>> {
     let is_empty = async { Ok(client.list_page(path, None).await?.entries.is_empty()) };
     Ok(object_if(client, path, is_empty).await.if_found()?.flatten())
+}
+
+/// Whether no key begins with the directory's: it is implied, and so is all below it. What the user may not read, or lies beyond
+/// that `depth` or a first page, counts as a key.
+pub fn is_hollow(client: &Client, dir: DirId, depth: usize) -> BoxFuture<'_, Result<bool, Error>> {
+    let searching = async move {
+        let xattrs = client.xattrs(dir).await?.value;
+        if depth == 0 || xattrs.get(MARK.as_bytes()).is_none() || was_put(&xattrs) {
+            return Ok(false);
+        }
+        let page = client.list_page(dir, None).await?;
+        if page.more || page.entries.iter().any(|it| matches!(it.1, Listed::File(_))) {
+            return Ok(false);
+        }
+        for (_, listed) in page.entries {
+            if let Listed::Directory(inner) = listed
+                && !is_hollow(client, inner, depth - 1).await?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(is_only_implied(&xattrs, client.stat(dir).await?.access))
+    };
+    Box::pin(async move {
+        match searching.await {
+            Err(Error::FsError(FsError::AccessDenied, _)) => Ok(false),
+            answer => answer,
+        }
+    })
 }
 
 /// Makes the missing directories above `address`. If another request prunes one meanwhile, some stay missing.
@@ -75,11 +151,7 @@ pub async fn make_parents(session: &Session, address: &Address) -> S3Result<()> 
             let (above, _) = path.rsplit_once('/').expect("it is in a bucket");
             let mode = 0o777 & !session.umask;
             let access = of_new_dir(client.stat(above).await?.access, client.user(), mode);
-            let mark = XattrChange { expect: Some(false), ..marking(implied(access)) };
-            client
-                .change_xattr(client.make_dir(path, mode).await?.value, None, mark)
-                .await
-                .map(drop)
+            client.make_dir_with(path, mode, first_mark(implied(access))).await
         };
         match made.await {
             Ok(()) | Err(Error::FsError(FsError::Exists | FsError::NotFound, _)) => {}
@@ -89,57 +161,67 @@ pub async fn make_parents(session: &Session, address: &Address) -> S3Result<()> 
     Ok(())
 }
 
-/// Puts the object `KEY/`, and returns false if its parent is missing. With `exclusive`, the directory must be new.
-pub async fn put(session: &Session, address: &Address, exclusive: bool) -> S3Result<bool> {
-    let (client, path) = (&session.client, address.path());
-    let marked = match client.make_dir(path, 0o777 & !session.umask).await {
-        Ok(dir) => client.change_xattr(dir.value, None, marking(WAS_PUT.into())).await.map(drop),
-        Err(error) if error.is(FsError::Exists) && exclusive => {
-            return Err(s3s::s3_error!(PreconditionFailed));
+/// Puts the object `KEY/`. With `exclusive`, there must be no such object yet.
+pub async fn put(session: &Session, address: &Address, exclusive: bool) -> S3Result<()> {
+    let mut race = Race::new(session);
+    loop {
+        match put_once(session, address.entry_path(), exclusive).await {
+            Ok(true) => return Ok(()),
+            Ok(false) => return Err(s3_error!(PreconditionFailed)),
+            Err(error) if error.is(FsError::NotFound) => make_parents(session, address).await?,
+            Err(error) if error.is(FsError::NotDirectory) => {
+                return Err(conflict("A file has that name."));
+            }
+            Err(error) if is_overtaken(&error) => {}
+            Err(error) => return Err(translate(error)),
         }
-        Err(error) if error.is(FsError::Exists) => mark_as_put(client, path).await,
-        Err(error) => Err(error),
-    };
-    match marked {
-        Err(error) if error.is(FsError::NotFound) => Ok(false),
-        Err(error) if error.is(FsError::NotDirectory) => Err(conflict("A file has that name.")),
-        marked => marked.map(|()| true).in_s3(),
+        race.lost().await?;
     }
 }
 
-async fn mark_as_put(client: &Client, path: &str) -> Result<(), Error> {
-    let first = XattrChange { expect: Some(false), ..marking(WAS_PUT_ONTO.into()) };
-    match client.change_xattr(path, None, first).await {
-        Err(error) if error.is(FsError::Exists) => {}
-        marked => return marked.map(drop),
+/// Returns false if it is `exclusive`, and the object is there.
+async fn put_once(session: &Session, path: &str, exclusive: bool) -> Result<bool, Error> {
+    let client = &session.client;
+    if let (None, still_free) = client.observe(path).await? {
+        let (mode, mark) = (0o777 & !session.umask, first_mark(WAS_PUT.into()));
+        return session.provided([still_free]).make_dir_with(path, mode, mark).await.map(|()| true);
     }
-    if !has_mark(&client.xattrs(path).await?.value, WAS_PUT_ONTO) {
-        client.change_xattr(path, None, marking(WAS_PUT.into())).await?;
-    }
-    Ok(())
-}
-
-/// Deletes the object `KEY/`. The objects below it stay, and imply it from then on.
-pub async fn delete(client: &Client, path: &str) -> Result<(), Error> {
     client.catch_up().await?;
-    let mark = client.xattrs(path).await;
-    if let Ok(xattrs) = &mark
-        && is_only_implied(&xattrs.value, client.stat(path).await?.access)
-    {
+    let seen = Seen::at(client, path).await?;
+    if exclusive && object_if(client, seen.id, seen.is_empty(client)).await?.is_some() {
+        return Ok(false);
+    } else if was_put(&seen.xattrs) {
+        check_xattr_change(seen.access, client.user(), true)?;
+        return Ok(!exclusive);
+    }
+    let mark = if seen.is_marked() { WAS_PUT } else { WAS_PUT_ONTO };
+    seen.set_mark(session, Some(mark.into())).await.map(|()| true)
+}
+
+/// Deletes the object `KEY/`, and returns whether the directory was there. The objects below it stay, and imply it from then on.
+pub async fn delete(session: &Session, address: &Address) -> S3Result<bool> {
+    let mut race = Race::new(session);
+    session.catch_up().await?;
+    loop {
+        match delete_once(session, address.entry_path()).await {
+            Err(error) if is_overtaken(&error) => race.lost().await?,
+            deleted => return Ok(deleted.if_found()?.is_some()),
+        }
+    }
+}
+
+async fn delete_once(session: &Session, path: &str) -> Result<(), Error> {
+    let client = &session.client;
+    let seen = Seen::at(client, path).await?;
+    if is_only_implied(&seen.xattrs, seen.access) {
         return prune(client, path).await.map(drop);
     }
-    match client.remove_dir(path).await {
+    match session.provided(seen.premises.clone()).remove_dir(path).await {
         Err(error) if error.is(FsError::NotEmpty) => {
-            let xattrs = mark?.value;
-            if has_mark(&xattrs, WAS_PUT_ONTO) {
-                let unmarking = XattrChange { name: MARK.into(), value: None, expect: None };
-                match client.change_xattr(path, None, unmarking).await {
-                    Err(error) if !error.is(FsError::NoXattr) => return Err(error),
-                    _ => {}
-                }
-            } else if has_mark(&xattrs, WAS_PUT) {
-                let mark = marking(implied(client.stat(path).await?.access));
-                client.change_xattr(path, None, mark).await?;
+            if has_mark(&seen.xattrs, WAS_PUT_ONTO) {
+                seen.set_mark(session, None).await?;
+            } else if has_mark(&seen.xattrs, WAS_PUT) {
+                seen.set_mark(session, Some(implied(seen.access))).await?;
                 // Its last object may have gone meanwhile.
                 _ = prune(client, path).await;
             }
@@ -149,21 +231,17 @@ pub async fn delete(client: &Client, path: &str) -> Result<(), Error> {
     }
 }
 
-/// Removes a directory if it is implied and empty, and returns whether it did.
+/// Removes a directory if it is implied and empty, and returns whether it did. Its shard checks that it still is.
 async fn prune(client: &Client, path: &str) -> Result<bool, Error> {
-    let (found, same_directory) = client.observe(path).await?;
-    let Some(Entry::Directory(dir)) = found.map(|it| it.value.entry) else {
-        return Err(FsError::NotFound.into());
-    };
-    let xattrs = client.xattrs(dir).await?;
+    let seen = Seen::at(client, path).await?;
     // A removal that fails would hold up the directory's writers, which a read does not.
-    let is_unused = is_only_implied(&xattrs.value, client.stat(dir).await?.access)
-        && client.list_page(dir, None).await?.entries.is_empty()
-        && !Quotas::of(client).room(dir).await?.quotas.contains(&dir);
+    let is_unused = is_only_implied(&seen.xattrs, seen.access)
+        && seen.is_empty(client).await?
+        && !Quotas::of(client).room(seen.id).await?.quotas.contains(&seen.id);
     if !is_unused {
         return Ok(false);
     }
-    let premises = vec![same_directory];
+    let premises = seen.premises.into_iter().chain([Premise::no_quota(seen.id)]);
     match client.provided(premises).remove_dir(path).await {
         Err(Error::FsError(FsError::Outdated | FsError::NotEmpty, _)) => Ok(false),
         removed => removed.map(|_| true),

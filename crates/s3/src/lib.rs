@@ -34,7 +34,6 @@ mod memory;
 mod multipart;
 mod object;
 mod panics;
-mod premises;
 mod put;
 mod race;
 mod saving;

@@ -25,6 +25,9 @@ const ABOVE_ALL: u8 = 0xff;
 /// How many entries are read at a time for their ETags. A guess.
 const PARALLEL_LOOKUPS: usize = 128;
 
+/// How far below a common prefix a key is looked for. A guess, well beyond real keys, that bounds the stack.
+const MAX_HOLLOW_DEPTH: usize = 32;
+
 pub struct Query<'a> {
     pub prefix: &'a str,
     pub delimiter: Option<&'a str>,
@@ -142,14 +145,22 @@ impl Walk<'_> {
                         .extend(object.map(|it| (base.to_owned(), Item::Directory(it.into()))));
                     self.floor = base.into();
                 }
-                for (key, name, listed) in entries {
-                    // A directory whose key is beyond the page's last name may have to wait for the next page.
-                    if self.is_full()
-                        || last.as_ref().is_some_and(|last| key.as_bytes() > &last[..])
-                    {
+                // A directory whose key is beyond the page's last name may have to wait for the next page.
+                let is_due =
+                    |key: &str| last.as_ref().is_none_or(|last| key.as_bytes() <= &last[..]);
+                let due = &entries[..entries.partition_point(|it| is_due(&it.0))];
+                for some in due.chunks(PARALLEL_LOOKUPS.min(self.query.limit + 1)) {
+                    if self.is_full() {
                         break;
                     }
-                    self.entry(dir, key, name, listed).await?;
+                    let hollow =
+                        try_join_all(some.iter().map(|it| self.is_hollow_prefix(&it.0, &it.2)))
+                            .await?;
+                    for ((key, name, listed), is_hollow) in some.iter().cloned().zip(hollow) {
+                        if !is_hollow && !self.is_full() {
+                            self.entry(dir, key, name, listed).await?;
+                        }
+                    }
                 }
                 let prefix = self.query.prefix.as_bytes();
                 match last.filter(|last| {
@@ -161,6 +172,16 @@ impl Walk<'_> {
             }
         }
         .boxed()
+    }
+
+    /// Whether it is a directory that would give a common prefix, though it has no keys.
+    async fn is_hollow_prefix(&self, key: &str, listed: &Listed) -> S3Result<bool> {
+        match (self.query.common_prefix(key), listed) {
+            (Some(common), Listed::Directory(dir)) if self.wants(common) => {
+                directories::is_hollow(self.client, *dir, MAX_HOLLOW_DEPTH).await.in_s3()
+            }
+            _ => Ok(false),
+        }
     }
 
     async fn entry(&mut self, dir: DirId, key: String, name: Name, listed: Listed) -> S3Result<()> {

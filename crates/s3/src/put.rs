@@ -10,6 +10,7 @@ use s3s::dto::{
     MetadataDirective, PutObjectInput, PutObjectOutput,
 };
 use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+use tidewater_client::Premise;
 
 use crate::address::Address;
 use crate::attributes::{Attributes, Digests};
@@ -17,9 +18,8 @@ use crate::checksum::{Algorithm, Checksum, Verifier, etag_of_range};
 use crate::directories;
 use crate::error::{InS3, unsupported};
 use crate::object::{Conditions, EMPTY_ETAG, Object};
-use crate::premises::{Observing, Unchanged};
 use crate::race::Race;
-use crate::saving::{Expected, MAX_TRIES, Saving};
+use crate::saving::{Expected, Saving};
 use crate::session::Session;
 use crate::transfer::{object_bytes, request_body};
 
@@ -48,8 +48,8 @@ pub async fn put(
         digests.invocation.clone_from(&session.invocation);
         saving.finish(attributes.with(&digests)?).await?;
         let mut race = Race::new(session);
-        while !save_once(session, &mut saving, &digests, !race.is_hopeless()).await? {
-            race.lost().await?;
+        while !save_once(session, &mut saving, &digests, &race).await? {
+            race.lost_at(session, address.path()).await?;
         }
         (digests.etag, digests.checksum)
     };
@@ -62,13 +62,13 @@ async fn save_once(
     session: &Session,
     saving: &mut Saving<'_>,
     digests: &Digests,
-    is_strict: bool,
+    race: &Race,
 ) -> S3Result<bool> {
     let seen = saving.look().await?;
     if seen.object.as_ref().is_some_and(|it| it.is_saved_by(session) && it.etag == digests.etag) {
         return Ok(true);
     }
-    saving.save(&seen, is_strict).await
+    saving.save(&seen, race).await
 }
 
 async fn put_directory(session: &Session, address: &Address, expected: Expected) -> S3Result<()> {
@@ -77,17 +77,7 @@ async fn put_directory(session: &Session, address: &Address, expected: Expected)
         (None, Some(ETagCondition::Any)) => true,
         _ => return Err(unsupported("that condition on a directory")),
     };
-    let putting = async {
-        for _ in 0..MAX_TRIES {
-            session.require_caller()?;
-            if directories::put(session, address, exclusive).await? {
-                return Ok(());
-            }
-            directories::make_parents(session, address).await?;
-        }
-        Err(s3_error!(SlowDown))
-    };
-    let put = putting.await;
+    let put = directories::put(session, address, exclusive).await;
     if put.is_err() {
         directories::prune_parents(&session.client, address).await;
     }
@@ -122,8 +112,9 @@ pub async fn copy(
                 .map(|()| (EMPTY_ETAG.into(), None))?;
         }
         let (all, mode) = (0..source.size, Some(source.access.mode));
-        let is_strict = from == address || !race.is_hopeless();
-        let premises = Vec::from_iter(is_strict.then_some(unchanged));
+        // A reader may not hold up the writers of its source.
+        let premises =
+            Vec::from_iter((from == address || !race.is_hopeless()).then_some(unchanged));
         let mut saving = Saving::begin(session, &address, expected.clone(), mode, premises).await?;
         let (etag, checksum) = digests_of_copy(session, &source, all.clone(), algorithm).await?;
         saving.writer.join(source.excerpt(all).as_slice()).await.in_s3()?;
@@ -132,10 +123,10 @@ pub async fn copy(
         saving
             .finish(replaced.clone().unwrap_or_else(|| source.attributes()).with(&digests)?)
             .await?;
-        if save_once(session, &mut saving, &digests, is_strict).await? {
+        if save_once(session, &mut saving, &digests, &race).await? {
             break (digests.etag, digests.checksum);
         }
-        race.lost().await?;
+        race.lost_at(session, address.path()).await?;
     };
     let sums = Checksum::fields(checksum.as_ref());
     let result = CopyObjectResult {
@@ -203,10 +194,10 @@ pub async fn open_source(
     session: &Session,
     address: &Address,
     conditions: &Conditions,
-) -> S3Result<(Object, Unchanged)> {
+) -> S3Result<(Object, Premise)> {
     session.catch_up().await?;
     // This comes first, so that the premise is false if the object is any newer.
-    let (Some(_), unchanged) = session.client.observe(address.path()).await.in_s3()? else {
+    let (Some(_), unchanged) = session.client.observe(address.entry_path()).await.in_s3()? else {
         return Err(session.missing(address).await);
     };
     let object = Object::open(session, address).await?;

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use s3s::{S3Result, s3_error};
+use tidewater_client::{Error, Pause, Premise, User};
 use tokio::time::{Instant, sleep};
 
+use crate::error::InS3;
 use crate::session::Session;
 
 /// See [`Race::is_hopeless`]. Guesses: ten round trips from a far region, and enough for tries that are slow.
@@ -18,11 +20,17 @@ pub struct Race {
     first_loss: Option<Instant>,
     losses: u32,
     timeout: Duration,
+    pause: Option<Pause>,
 }
 
 impl Race {
     pub fn new(session: &Session) -> Race {
-        Race { first_loss: None, losses: 0, timeout: session.client.timeout() + HOPELESS_AFTER }
+        Race {
+            first_loss: None,
+            losses: 0,
+            pause: None,
+            timeout: session.client.timeout() + HOPELESS_AFTER,
+        }
     }
 
     /// Pauses after a try that another write has overtaken.
@@ -36,8 +44,39 @@ impl Race {
         Ok(())
     }
 
-    /// Whether the key changes faster than this gateway can read and write it. A request whose outcome does not depend on
-    /// what it reads then goes without that premise, since it would starve.
+    /// The same for a write to the file at `path`. Before this one starves, it has the other writers wait.
+    pub async fn lost_at(&mut self, session: &Session, path: &str) -> S3Result<()> {
+        self.lost().await?;
+        let client = &session.client;
+        if !self.is_hopeless() || !client.heeds_all_premises() {
+            return Ok(());
+        }
+        // A pause takes the right to write the file, and a put only the right to replace it.
+        let pausing = async {
+            client.check_save(path, true).await?;
+            client
+                .as_user(User::ROOT)
+                .provided(self.pause.iter().map(Premise::own_pause))
+                .pause(path)
+                .await
+        };
+        match pausing.await {
+            Err(Error::FsError(..)) => {}
+            paused => self.pause = Some(paused.in_s3()?),
+        }
+        Ok(())
+    }
+
+    /// What the next try relies on, given the premise that its key is `unchanged`. A cluster that cannot let it pass its
+    /// own pause lets it go without.
+    pub fn premises(&self, unchanged: Premise, session: &Session) -> Vec<Premise> {
+        match self.is_hopeless() && !session.client.heeds_all_premises() {
+            true => Vec::new(),
+            false => self.pause.iter().map(Premise::own_pause).chain([unchanged]).collect(),
+        }
+    }
+
+    /// Whether what the request reads changes faster than this gateway can read it and write.
     pub fn is_hopeless(&self) -> bool {
         self.losses >= HOPELESS_AFTER_LOSSES
             && self.first_loss.is_some_and(|it| it.elapsed() > HOPELESS_AFTER)

@@ -4,9 +4,8 @@
 use s3s::dto::ETagCondition;
 use s3s::{S3Result, s3_error};
 use tidewater_client::{
-    Change, Error, FsError, Onto, SetTime, Version, Writer, Xattrs, bits_for_copy,
+    Change, FsError, Onto, Premise, SetTime, Version, Writer, Xattrs, bits_for_copy,
 };
-use tidewater_protocol::Access;
 
 use crate::address::Address;
 use crate::attributes::Digests;
@@ -14,7 +13,7 @@ use crate::checksum::Checksum;
 use crate::directories;
 use crate::error::{InS3, conflict, translate, unsupported};
 use crate::object::Object;
-use crate::premises::{Observing, Unchanged};
+use crate::race::Race;
 use crate::session::Session;
 
 /// How often the directories above a key are made, while deletes of its neighbours keep pruning them. A guess.
@@ -35,6 +34,8 @@ pub struct Saving<'a> {
     /// The permission bits that it may have.
     at_most: u16,
     mtime_ns: i64,
+    /// What it relies on besides its key.
+    premises: Vec<Premise>,
     pub writer: Writer,
 }
 
@@ -42,6 +43,7 @@ pub struct Saving<'a> {
 pub struct Seen {
     is_free: bool,
     pub object: Option<Object>,
+    unchanged: Premise,
 }
 
 impl<'a> Saving<'a> {
@@ -51,7 +53,7 @@ impl<'a> Saving<'a> {
         address: &'a Address,
         expected: Expected,
         source_mode: Option<u16>,
-        premises: Vec<Unchanged>,
+        premises: Vec<Premise>,
     ) -> S3Result<Saving<'a>> {
         if address.is_directory() {
             return Err(conflict("A key that ends in a slash is a directory, and holds no bytes."));
@@ -69,7 +71,7 @@ impl<'a> Saving<'a> {
         } else {
             Onto::Supersede { at_most }
         };
-        let client = session.client.provided(premises);
+        let client = &session.client;
         let mut writer = match client.writer(address.path(), onto).await {
             // The directories are made only once the bytes are there. Until then any name will do.
             Err(error) if error.is(FsError::NotFound) => {
@@ -85,7 +87,7 @@ impl<'a> Saving<'a> {
         writer.set_path(address.path()).in_s3()?.set_mode(0o666 & at_most & !session.umask);
         // With `If-Match` too, a put replaces the file whole, so a mount's truncating save may replace it in turn.
         writer.set_continues_overwrite(true);
-        let saving = Saving { session, address, expected, at_most, mtime_ns: 0, writer };
+        let saving = Saving { session, address, expected, at_most, mtime_ns: 0, premises, writer };
         if saving.expected.if_match.is_some() {
             // This spares the caller an upload in vain.
             saving.look().await?;
@@ -106,14 +108,14 @@ impl<'a> Saving<'a> {
         let (session, client) = (self.session, &self.session.client);
         let mut has_caught_up = false;
         loop {
-            let (found, _) = client.observe(self.address.path()).await.in_s3()?;
+            let (found, unchanged) = client.observe(self.address.path()).await.in_s3()?;
             let is_free = found.is_none();
             let object = found.and_then(|found| Object::of_file(client, found));
             let is_wanted = self.expected.if_match.as_ref().is_none_or(|wanted| {
                 object.as_ref().is_some_and(|it| it.matches(wanted) || it.is_saved_by(session))
             });
             match object {
-                _ if is_wanted => return Ok(Seen { is_free, object }),
+                _ if is_wanted => return Ok(Seen { is_free, object, unchanged }),
                 _ if !has_caught_up => session.catch_up().await?,
                 Some(_) => return Err(s3_error!(PreconditionFailed)),
                 None => return Err(session.missing(self.address).await),
@@ -127,27 +129,13 @@ impl<'a> Saving<'a> {
         self.writer.set_xattrs(xattrs).finish().await.in_s3()
     }
 
-    /// A save onto exactly what was `seen`, if one has the effect and needs the rights that [`Onto::Supersede`] does.
-    async fn exactly_onto(&self, seen: &Seen) -> S3Result<Option<Onto>> {
-        let (client, user) = (&self.session.client, self.session.client.user());
-        let Some(old) = seen.object.as_ref().and_then(Object::file) else {
-            return Ok(seen.is_free.then_some(Onto::Nothing));
-        };
-        let is_shared = self.at_most & Access::READ != 0 && old.access.allows(user, Access::WRITE);
-        let keeps_file = old.link.is_none()
-            && old.access.mode & !self.at_most == 0
-            && (old.access.uid == user.uid || is_shared);
-        // The right to write the directory is checked only here, so not by a region that lags.
-        self.session.catch_up().await?;
-        match client.check_save(self.address.path(), true).await {
-            Err(Error::FsError(..)) => Ok(None),
-            allowed => allowed.map(|()| keeps_file.then(|| Onto::Follow(old.version()))).in_s3(),
-        }
-    }
-
-    /// Saves in place of what was `seen`, or unless it `is_strict` of anything. Returns false if the caller must look again.
-    pub async fn save(&mut self, seen: &Seen, is_strict: bool) -> S3Result<bool> {
+    /// Saves in place of what was `seen`. Returns false if the caller must look again.
+    pub async fn save(&mut self, seen: &Seen, race: &Race) -> S3Result<bool> {
         let Saving { session, address, at_most, .. } = *self;
+        let mut premises = race.premises(seen.unchanged.clone(), session);
+        let is_strict = !premises.is_empty();
+        premises.extend_from_slice(&self.premises);
+        self.writer.set_premises(session.while_awaited(premises));
         // Only an owner may choose the time.
         let user = session.client.user();
         let is_own = is_strict && seen.object.as_ref().is_none_or(|it| it.access.is_owned_by(user));
@@ -160,14 +148,13 @@ impl<'a> Saving<'a> {
                 Onto::Follow(old.version().expect("it is a file"))
             }
             Expected { if_none_match: Some(_), .. } => Onto::Nothing,
-            _ if is_strict => self.exactly_onto(seen).await?.unwrap_or(Onto::Supersede { at_most }),
+            _ if is_strict && seen.is_free => Onto::Nothing,
             _ => Onto::Supersede { at_most },
         };
         self.writer.set_onto(onto).set_change(Change { mode, mtime, ..Change::default() });
         let mut has_made_parents = false;
         let saving = async {
             for _ in 0..MAX_TRIES {
-                session.require_caller()?;
                 let Err(error) = self.writer.save().await else { return Ok(true) };
                 if error.is(FsError::Exists) && !seen.is_free {
                     return Err(match seen.object {

@@ -2,7 +2,7 @@
 
 use s3s::dto::Owner;
 use s3s::{S3Error, S3Result, s3_error};
-use tidewater_client::{Client, DirId};
+use tidewater_client::{Client, DirId, Premise};
 use tidewater_protocol::Entry;
 
 use crate::address::Address;
@@ -23,9 +23,15 @@ pub struct Session {
 }
 
 impl Session {
-    /// It comes between reading a key and writing it.
-    pub fn require_caller(&self) -> S3Result<()> {
-        self.caller.is_waiting().then_some(()).ok_or_else(|| s3_error!(RequestTimeout))
+    /// The `premises` of a write, and that its caller still waits.
+    pub fn while_awaited(&self, premises: impl IntoIterator<Item = Premise>) -> Vec<Premise> {
+        let caller = self.caller.clone();
+        premises.into_iter().chain([Premise::wanted(move || caller.is_waiting())]).collect()
+    }
+
+    /// The client for a write that relies on those.
+    pub fn provided(&self, premises: impl IntoIterator<Item = Premise>) -> Client {
+        self.client.provided(self.while_awaited(premises))
     }
 
     pub async fn require_bucket(&self, address: &Address) -> S3Result<DirId> {

@@ -12,8 +12,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use tidewater_client::{
-    Change, Client, DirId, Error, Excerpt, FsError, History, Id, Listed, Name, Onto, Quotas, Time,
-    Writer,
+    Change, Client, DirId, Error, Excerpt, FsError, History, Id, Listed, Name, Onto, Premise,
+    Quotas, Time, Writer,
 };
 use tidewater_protocol::quota::{PurgeScope, QuotaChange};
 use tidewater_protocol::{Entry, ShardId};
@@ -24,7 +24,6 @@ use crate::checksum::Algorithm;
 use crate::error::InS3;
 use crate::home::UPLOADS;
 use crate::object::Object;
-use crate::premises::{Observing, Unchanged};
 
 const MANIFEST: &str = "manifest";
 
@@ -302,18 +301,29 @@ impl Upload {
     }
 
     /// What a write relies on if it must not come after the upload's end.
-    pub async fn still_open(&self) -> S3Result<Unchanged> {
-        let (manifest, unchanged) =
-            self.root.observe(&format!("{}/{MANIFEST}", self.path)).await.in_s3()?;
+    pub async fn still_open(&self) -> S3Result<Premise> {
+        // It goes by id, since the user who saves the object may not pass along the path.
+        let dir = self.directory(&self.path).await?.ok_or_else(|| s3_error!(NoSuchUpload))?;
+        let (manifest, unchanged) = self.root.observe((dir, MANIFEST)).await.in_s3()?;
         manifest.map(|_| unchanged).ok_or_else(|| s3_error!(NoSuchUpload))
+    }
+
+    /// What the save of a part relies on, so that it cannot undo a later one of its number.
+    pub async fn part_unchanged(&self, number: i32) -> S3Result<Premise> {
+        Ok(self.root.observe(self.part_path(number)).await.in_s3()?.1)
     }
 
     /// The object that a completion has saved, even if that has been replaced or deleted since.
     pub async fn object(&self) -> S3Result<Option<Object>> {
+        self.object_since(Time::ZERO).await
+    }
+
+    /// The same, for a caller who has searched the versions that had ended by `searched`.
+    pub async fn object_since(&self, searched: Time) -> S3Result<Option<Object>> {
         let Some(history) = History::of(&self.root, &self.manifest.path).await.if_found()? else {
             return Ok(None);
         };
-        let versions = history.files_since(self.since).await.in_s3()?;
+        let versions = history.files_since(self.since.max(searched)).await.in_s3()?;
         let mut objects = versions.into_iter().filter_map(|it| Object::of_file(&self.root, it));
         Ok(objects.find(|it| it.upload.as_ref() == Some(&self.id)))
     }

@@ -40,6 +40,7 @@ pub fn is_locked(
         Effect::MakeDir(dir, ..) | Effect::SetParent(dir, _) | Effect::Label(dir, _) => {
             *dir == txn.new_dir || holds(Lock::PathsThrough(*dir))
         }
+        Effect::FirstXattrs(dir, _) => *dir == txn.new_dir,
         // Only a second name that a restore has left is dropped without that lock.
         Effect::BreakPaths(dir) => {
             holds(Lock::PathsThrough(*dir)) || matches!(effects, [Effect::MoveOut(..), _])

@@ -222,6 +222,7 @@ fn judge(
         op,
         user,
         bulk: txn.request.bulk,
+        terms: txn.request.terms.as_ref(),
         restoring: txn.request.restoring.as_ref().map(|it| &***it),
         level: level::of(state)?,
         grant: txn.request.grant.as_deref(),

@@ -331,6 +331,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             | Effect::Links(..)
             | Effect::Lease(..)
             | Effect::DirXattrs(..)
+            | Effect::FirstXattrs(..)
             | Effect::Reclaim(_)
             | Effect::HandOn(..)
             | Effect::HandOnDir(..)

@@ -86,6 +86,7 @@ pub fn shard_of_lock(shards: ShardCount, lock: &Lock) -> Option<ShardId> {
         Lock::Removed(removed) | Lock::Ask(Question::IsLastRemoved(removed, _)) => {
             Some(shards.of(removed.dir))
         }
+        Lock::Ask(Question::Holds(condition)) => Some(shards.of(condition.dir())),
         Lock::Record(file) => Some(file.home()),
         Lock::Lease(inode)
         | Lock::Ask(Question::Share(inode, _) | Question::ShareAgainst(inode, ..)) => {
@@ -103,6 +104,7 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::Amend(dir, ..)
         | Effect::Rewrite(dir, ..)
         | Effect::DirXattrs(dir, _)
+        | Effect::FirstXattrs(dir, _)
         | Effect::Remove(dir, ..)
         | Effect::MoveOut(dir, _)
         | Effect::MoveFile(dir, ..)

@@ -107,7 +107,9 @@ impl OpContext<'_> {
     }
 
     pub(super) fn require_unclaimed(&self, at: &Place) -> Result<(), FsError> {
+        let own_pause = self.terms.and_then(|it| it.pause);
         match self.claim_on(at) {
+            Some(Grant { id, unlisted: None, .. }) if Some(*id) == own_pause => Ok(()),
             Some(claim) if claim.excludes_at(self.now) => Err(FsError::Claimed),
             _ => Ok(()),
         }

@@ -12,12 +12,14 @@ mod save;
 mod snapshots;
 mod validate;
 
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::format::Level;
 use tidewater_protocol::heirs::Restoring;
 use tidewater_protocol::permissions::{
     changed_access, changed_times, check_sticky, check_xattr_change, of_new_dir,
 };
 use tidewater_protocol::quota::Charge;
+use tidewater_protocol::terms::Terms;
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{Bulk, Change, Made, Op};
 use tidewater_protocol::{
@@ -38,6 +40,8 @@ pub struct OpContext<'a> {
     pub user: &'a User,
     /// What a removed entry is marked with.
     pub bulk: Option<Bulk>,
+    /// What its request adds to it.
+    pub terms: Option<&'a Since<1, Box<Terms>>>,
     /// What it is to a restore.
     pub restoring: Option<&'a Restoring>,
     /// The format level of the group that decides it.
@@ -72,6 +76,10 @@ pub struct Plan {
 impl OpContext<'_> {
     pub fn plan(&self) -> Result<Plan, FsError> {
         let mut effects = self.ruling()?;
+        // A false condition tells of a name, so only to one who may change that.
+        if self.facts.contains(&Fact::FsError(FsError::Outdated)) {
+            return Err(FsError::Outdated);
+        }
         effects.extend(self.hand_on_to_copy(&effects));
         if !effects.is_empty() {
             self.require_grant()?;
@@ -101,7 +109,9 @@ impl OpContext<'_> {
             return Err(FsError::StalePath);
         }
         for fact in self.facts {
-            if let Fact::FsError(no) = fact {
+            if let Fact::FsError(no) = fact
+                && *no != FsError::Outdated
+            {
                 return Err(*no);
             }
         }
@@ -158,7 +168,9 @@ impl OpContext<'_> {
         let dir = self.new_dir.ok_or(FsError::NeedsCoordinator)?;
         let access = of_new_dir(self.access(at.dir.id)?, self.user, mode);
         let made = [Effect::MakeDir(dir, at.dir.id, access), put(at, Entry::Directory(dir))];
-        Ok(made.into_iter().chain(self.label(dir, at)).collect())
+        let xattrs =
+            self.terms.map(|it| Effect::FirstXattrs(dir, it.clone().map(|it| it.dir_xattrs)));
+        Ok(made.into_iter().chain(xattrs).chain(self.label(dir, at)).collect())
     }
 
     fn remove_dir(&self, at: &Place, emptied_after: Option<Time>) -> OpPlan {

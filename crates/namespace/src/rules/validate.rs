@@ -2,6 +2,7 @@
 
 use tidewater_protocol::block::MAX_SPAN_BYTES;
 use tidewater_protocol::lease::{Leased, MAX_RANGES};
+use tidewater_protocol::terms::{Condition, Terms};
 use tidewater_protocol::write::{Detour, Mutate, NewContents, NewFile, Onto, Op};
 use tidewater_protocol::{
     ClusterMap, FsError, MAX_DEPTH, MAX_INLINE_BYTES, MAX_SPANS, MAX_SYMLINK_BYTES, Xattrs,
@@ -17,6 +18,9 @@ const MAX_DETOURS: usize = 256;
 /// keeps the work of checking them bounded.
 const MAX_RELIED_ON: usize = 8 * MAX_DEPTH;
 
+/// No operation has a use for more.
+const MAX_CONDITIONS: usize = 2;
+
 /// Checks a request before it is logged. A repeat gets the same answer, so none need be stored.
 pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
     let Mutate { op, detours, .. } = request;
@@ -31,6 +35,7 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
         return Err(FsError::Invalid);
     }
     super::snapshots::validate(op)?;
+    request.terms.iter().try_for_each(|terms| validate_terms(op, terms))?;
     super::restore::validate(request)?;
     match op {
         Op::Save { file, onto, .. } if file.link_of.is_some() && *onto != Onto::Nothing => {
@@ -64,6 +69,19 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
 
 fn require(is_valid: bool) -> Result<(), FsError> {
     if is_valid { Ok(()) } else { Err(FsError::Invalid) }
+}
+
+fn validate_terms(op: &Op, terms: &Terms) -> Result<(), FsError> {
+    let is_locked = |condition: &Condition| match (condition, op) {
+        (Condition::Vacant(dir, name, _), Op::Save { at, .. } | Op::MakeDir { at, .. }) => {
+            (at.dir.id, &at.name) == (*dir, name)
+        }
+        (Condition::Untouched(id, _), Op::ChangeDirXattr { dir, .. }) => dir.id == *id,
+        (Condition::Untouched(..) | Condition::NoQuota(_), Op::RemoveDir { .. }) => true,
+        _ => false,
+    };
+    require(terms.conditions.len() <= MAX_CONDITIONS && terms.conditions.iter().all(is_locked))?;
+    terms.dir_xattrs.validate()
 }
 
 fn validate_file(file: &NewFile, map: &ClusterMap) -> Result<(), FsError> {

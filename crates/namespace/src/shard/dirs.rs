@@ -220,6 +220,14 @@ pub fn make(
     DIRS.insert(state, &dir, &empty(time, offset.date_of(time), parent, access));
 }
 
+/// Completes the first version of a directory that has just been made.
+pub fn set_first_xattrs(state: &mut dyn State, dir: DirId, xattrs: Xattrs) -> Result<(), KvError> {
+    let mut live = existing(state, dir)?;
+    live.version.value.xattrs = xattrs;
+    DIRS.put(state, &dir, &live);
+    Ok(())
+}
+
 /// Notes that `dir` has been moved into `parent`. If this shard has lost it, only its name moves.
 pub fn set_parent(
     state: &mut dyn State,

@@ -12,6 +12,7 @@
 
 mod breaks;
 pub mod changes;
+mod conditions;
 mod dirs;
 mod files;
 mod first_page;

@@ -12,7 +12,7 @@ use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Steps, Sweep, Vote};
 use tidewater_protocol::write::{Mutate, Op, Removed, RequestId};
 use tidewater_protocol::{Date, DateOffset, DirId, Entry, FsError, Time, Timed, TxnId, codec};
 
-use super::{Output, Shard, dirs, heirs, history, links, tails, unfinished, usage};
+use super::{Output, Shard, conditions, dirs, heirs, history, links, tails, unfinished, usage};
 use crate::coordinator::shard_of_lock;
 use crate::rules::{self, OpContext, Plan};
 use crate::{level, locks, tally};
@@ -102,6 +102,7 @@ impl Shard {
             op,
             user,
             bulk: request.bulk,
+            terms: request.terms.as_ref(),
             restoring: request.restoring.as_ref().map(|it| &***it),
             level,
             grant: request.grant.as_deref(),
@@ -223,6 +224,8 @@ impl Shard {
                     (!history::is_last_removed(state, removed, *time)?)
                         .then_some(Fact::FsError(FsError::StalePath))
                 }
+                Lock::Ask(Question::Holds(condition)) => (!conditions::holds(state, condition)?)
+                    .then_some(Fact::FsError(FsError::Outdated)),
                 Lock::Ask(Question::HasRoomForLease(_, uid)) => {
                     (!self.leases.has_room_for(*uid)).then_some(Fact::FsError(FsError::NoSpace))
                 }
@@ -309,6 +312,9 @@ impl Shard {
                 Ok(())
             }
             Effect::DirXattrs(dir, xattrs) => dirs::set_xattrs(state, time, offset, dir, xattrs),
+            Effect::FirstXattrs(dir, xattrs) => {
+                dirs::set_first_xattrs(state, dir, xattrs.into_inner())
+            }
             Effect::Reclaim(removed) => history::disown(state, time, &removed),
             Effect::HandOn(version, heir) => heirs::add(state, time, version, heir),
             Effect::HandOnDir(dir, heir) => heirs::set_for_dir(state, time, dir, heir),

@@ -7,6 +7,7 @@
 use hyper::HeaderMap;
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart, ETag};
 use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
+use tidewater_client::Time;
 
 use crate::address::Address;
 use crate::checksum::{Checksum, etag_of_parts};
@@ -90,17 +91,18 @@ async fn save(
     saving.finish(upload.manifest.attributes.with(&digests)?).await?;
     // The object takes the room of its parts.
     upload.count_against(None).await?;
-    let mut race = Race::new(session);
+    let (mut race, mut searched) = (Race::new(session), Time::ZERO);
     loop {
         let seen = saving.look().await?;
-        if let Some(made) = upload.object().await? {
+        if let Some(made) = upload.object_since(searched).await? {
             return Ok(digests_of(made));
         }
         upload.still_open().await?;
-        if saving.save(&seen, true).await? {
+        if saving.save(&seen, &race).await? {
             return Ok((digests.etag, digests.checksum));
         }
-        race.lost().await?;
+        searched = seen.object.and_then(|it| it.found).map_or(searched, |it| it.value.since);
+        race.lost_at(session, address.path()).await?;
     }
 }
 

@@ -12,7 +12,7 @@ use s3s::dto::{
     UploadPartInput, UploadPartOutput,
 };
 use s3s::{S3Request, S3Response, S3Result, s3_error};
-use tidewater_client::{Version, Writer};
+use tidewater_client::{FsError, Version, Writer};
 use tidewater_protocol::Access;
 
 use crate::address::Address;
@@ -21,6 +21,7 @@ use crate::checksum::{Algorithm, Checksum, Verifier};
 use crate::error::{InS3, conflict};
 use crate::object::Conditions;
 use crate::put::{address_of, digests_of_copy, open_source};
+use crate::race::Race;
 use crate::session::Session;
 use crate::transfer::{object_bytes, request_body};
 use crate::uploads::{Manifest, Upload};
@@ -117,7 +118,7 @@ pub async fn upload_part(
         session.transfers.receive(body, len, verifier, Some(&mut writer)).await?;
     let (etag, checksum) = verifier.finish()?;
     let digests = Digests::new(Version::first(writer.id(), size), etag, checksum);
-    save_part(session, writer, &digests).await?;
+    save_part(session, &upload, input.part_number, writer, &digests).await?;
     let Digests { etag, checksum, .. } = digests;
     let output = UploadPartOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() };
     Ok(S3Response::with_headers(output, checksum.map(|it| it.headers()).unwrap_or_default()))
@@ -168,7 +169,7 @@ pub async fn copy_part(
     );
     digests.source_mode = Some(source.access.mode);
     digests.copied = original.map(|original| Copied { original, range });
-    save_part(session, writer, &digests).await?;
+    save_part(session, &upload, input.part_number, writer, &digests).await?;
     let sums = Checksum::fields(digests.checksum.as_ref());
     let result = CopyPartResult {
         e_tag: Some(ETag::Strong(digests.etag)),
@@ -189,8 +190,20 @@ fn require_part_number(number: i32) -> S3Result<()> {
     }
 }
 
-async fn save_part(session: &Session, mut writer: Writer, digests: &Digests) -> S3Result<()> {
+async fn save_part(
+    session: &Session,
+    upload: &Upload,
+    number: i32,
+    mut writer: Writer,
+    digests: &Digests,
+) -> S3Result<()> {
     writer.set_xattrs(Attributes::default().with(digests)?).finish().await.in_s3()?;
-    session.require_caller()?;
-    writer.close().await.if_found()?.map(drop).ok_or_else(|| s3_error!(NoSuchUpload))
+    let mut race = Race::new(session);
+    loop {
+        let premises = [upload.still_open().await?, upload.part_unchanged(number).await?];
+        match writer.set_premises(session.while_awaited(premises)).save().await {
+            Err(error) if error.is(FsError::Outdated) => race.lost().await?,
+            saved => return saved.if_found()?.map(drop).ok_or_else(|| s3_error!(NoSuchUpload)),
+        }
+    }
 }

@@ -1,5 +1,7 @@
 //! The S3 gateway, driven by real clients. The tests are in the Python files here.
 
+mod premises;
+
 use std::process::Command;
 
 use futures::future::try_join_all;

@@ -83,6 +83,12 @@ class Races(Case):
         for key in "a/b/c", "d/e/f":
             self.put(key)
             tidewater("rm", f"/{self.bucket}/{key}")
+        self.put("g/h/i")
+        listed = self.s3.list_objects_v2(Bucket=self.bucket, Delimiter="/", MaxKeys=1)
+        self.assertEqual((listed["CommonPrefixes"], listed["IsTruncated"]), ([{"Prefix": "g/"}], False))
+        self.put("g/", b"", IfNoneMatch="*")
+        for key in "g/", "g/h/i":
+            self.s3.delete_object(**self.at(key))
         self.put("a")
         self.assertEqual(self.keys(), ["a"])
         self.s3.delete_object(**self.at("a"))

@@ -1,0 +1,165 @@
+//! Writes that take effect only if what their caller has read is still true: optimistic concurrency control.
+//!
+//! That also serves a client which writes for somebody else, who may give up and retry through another client. It reads
+//! the name, sees that its caller still waits, and writes on the premise that the name is unchanged. Whatever the
+//! caller does to the name after giving up makes that premise false, however late the write arrives.
+
+use std::sync::Arc;
+
+use tidewater_protocol::codec::Since;
+use tidewater_protocol::read::Found;
+use tidewater_protocol::terms::{Condition, Terms};
+use tidewater_protocol::write::{Detour, Op};
+use tidewater_protocol::{
+    DirId, FsError, LeaseId, Place, RpcError, Time, Timed, XattrChange, Xattrs,
+};
+
+use crate::path::Path;
+use crate::retry::Purpose;
+use crate::walk::Walk;
+use crate::{AsPath, Client, Error, Pause, Result};
+
+/// Something that a write relies on. See [`Client::provided`].
+#[derive(Clone)]
+pub struct Premise(Term);
+
+#[derive(Clone)]
+enum Term {
+    /// The entry has been as it is since that time.
+    Entry(Place, Time),
+    /// The name that the write is to has been free since that time.
+    FreeTarget(Time),
+    Condition(Condition),
+    OwnPause(LeaseId),
+    Wanted(Arc<dyn Fn() -> bool + Send + Sync>),
+    DirXattrs(Xattrs),
+}
+
+impl Premise {
+    /// The attributes of `dir` are as they were read at `time`. The write must remove it, or change an extended attribute.
+    pub fn untouched(dir: DirId, time: Time) -> Premise {
+        Premise(Term::Condition(Condition::Untouched(dir, time)))
+    }
+
+    /// The directory that the write removes has no quota.
+    pub fn no_quota(dir: DirId) -> Premise {
+        Premise(Term::Condition(Condition::NoQuota(dir)))
+    }
+
+    /// The pause of the name is the writer's own, so the write does not wait for it.
+    pub fn own_pause(pause: &Pause) -> Premise {
+        Premise(Term::OwnPause(pause.id()))
+    }
+
+    /// The client asks `is_wanted` just before it sends each new request, and refuses the write if not.
+    pub fn wanted(is_wanted: impl Fn() -> bool + Send + Sync + 'static) -> Premise {
+        Premise(Term::Wanted(Arc::new(is_wanted)))
+    }
+}
+
+impl Client {
+    /// What is at `path`, if anything, and the premise that this stays so. If the name is free, only a save or a new
+    /// directory of that name can rely on it.
+    pub async fn observe(&self, path: impl AsPath) -> Result<(Option<Timed<Found>>, Premise)> {
+        let path = Path::new(path)?;
+        let mut walk = Walk::new(self, &path, Purpose::Read);
+        loop {
+            let found = match walk.place(FsError::IsDirectory).await {
+                Ok(place) => walk.lookup(place, walk.path.before(walk.path.end())).await,
+                Err(error) => Err(error),
+            };
+            if !walk.stands(&found).await? {
+                continue;
+            }
+            return match found {
+                Ok((place, found)) => {
+                    let unchanged = Premise(Term::Entry(place, found.value.since));
+                    Ok((Some(found), unchanged))
+                }
+                Err(Error::FsError(FsError::NotFound | FsError::NotDirectory, time)) => {
+                    Ok((None, Premise(Term::FreeTarget(time))))
+                }
+                Err(error) => Err(error),
+            };
+        }
+    }
+
+    /// A view whose writes take effect only if the `premises` hold. They say [`FsError::Outdated`] if one may not, and the
+    /// caller then reads again.
+    pub fn provided(&self, premises: impl IntoIterator<Item = Premise>) -> Client {
+        Client { premises: Some(Arc::new(Vec::from_iter(premises))), ..self.clone() }
+    }
+
+    /// Whether the cluster heeds all premises. Until an upgrade from 0.2.0 is finalized, it checks only entries.
+    pub fn heeds_all_premises(&self) -> bool {
+        Since::<1, ()>::new(self.map().level, ()).is_ok()
+    }
+
+    /// Makes a directory with one extended attribute. Until an upgrade from 0.2.0 is finalized, that takes two steps.
+    pub async fn make_dir_with(
+        &self,
+        path: impl AsPath,
+        mode: u16,
+        xattr: XattrChange,
+    ) -> Result<()> {
+        if !self.heeds_all_premises() {
+            let dir = self.make_dir(path, mode).await?.value;
+            return self.provided([]).change_xattr(dir, None, xattr).await.map(drop);
+        }
+        let mut xattrs = Xattrs::default();
+        xattrs.apply(&xattr)?;
+        let all = self.terms().cloned().chain([Term::DirXattrs(xattrs)]);
+        let client = self.provided(all.map(Premise));
+        client.make_dir(path, mode).await.map(drop)
+    }
+
+    fn terms(&self) -> impl Iterator<Item = &Term> {
+        self.premises().iter().map(|it| &it.0)
+    }
+
+    fn premises(&self) -> &[Premise] {
+        self.premises.as_deref().map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn require_wanted(&self) -> Result<()> {
+        match self.terms().any(|it| matches!(it, Term::Wanted(is_wanted) if !is_wanted())) {
+            true => Err(Error::Refused(RpcError::Expired)),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Walk<'_> {
+    /// Has `op` rely on the view's premises. Entries become detours, and the rest its terms.
+    pub(crate) async fn rely_on_premises(
+        &mut self,
+        op: &Op,
+    ) -> Result<Option<Since<1, Box<Terms>>>> {
+        let (client, mut terms) = (self.client, Terms::default());
+        for Premise(term) in client.premises() {
+            match term.clone() {
+                Term::Entry(at, since) => {
+                    // A shard tells of a changed entry as it does of a stale path.
+                    if self.stale_tries > 0 {
+                        match self.since_of(at.clone()).await {
+                            Ok(now) if now == since => {}
+                            Ok(_) | Err(Error::FsError(..)) => return Err(FsError::Outdated.into()),
+                            Err(error) => return Err(error),
+                        }
+                    }
+                    self.note(Detour::Entry(at, since));
+                }
+                Term::FreeTarget(time) => {
+                    let at = op.places().last().ok_or(FsError::Invalid)?;
+                    terms.conditions.push(Condition::Vacant(at.dir.id, at.name.clone(), time));
+                }
+                Term::Condition(condition) => terms.conditions.push(condition),
+                Term::OwnPause(id) => terms.pause = Some(id),
+                Term::DirXattrs(xattrs) => terms.dir_xattrs = xattrs,
+                Term::Wanted(_) => {}
+            }
+        }
+        let terms = (terms != Terms::default()).then(|| Box::new(terms));
+        Ok(terms.and_then(|it| Since::new(client.map().level, it).ok()))
+    }
+}
