@@ -74,6 +74,8 @@ pub struct Shared<M> {
     pub bulletin: Arc<ReadVoteTable>,
     /// Whether this node or a partner has a diverged replica, as of the last pulse.
     pub knows_of_divergence: AtomicBool,
+    /// Whether a job has waited for the disk for many seconds, as of the last pulse.
+    pub is_disk_hung: AtomicBool,
     pub marks: watch::Sender<Marks>,
     /// The log time up to which states may be stored (see `node/held_flush.rs`).
     pub flush_limit_ns: AtomicU64,
@@ -94,6 +96,7 @@ impl<M> Shared<M> {
             sealed,
             bulletin,
             knows_of_divergence,
+            is_disk_hung: false.into(),
             marks,
             flush_limit_ns: AtomicU64::new(u64::MAX),
         }

@@ -84,6 +84,8 @@ pub struct Node<M: Machine> {
     /// The partners that are no voters, and how many of them were out of touch at the last pulse.
     learners: BTreeSet<NodeId>,
     missed_learners: u32,
+    /// Those who vote, and are to stay voters, in every group that this node votes in. Only they have all of its learners.
+    peers_in_all: BTreeSet<NodeId>,
     /// See [`Host::pause`](crate::Host::pause) and [`Host::fence`](crate::Host::fence).
     paused_until_pulse: u64,
     is_fenced: bool,
@@ -207,11 +209,12 @@ impl<M: Machine> Node<M> {
         let batch_began = awake.iter().filter_map(|it| self.replicas[it].applying_since).min();
         self.schedule.handle_pulse(batch_began.map_or(0, |began| self.cx.pulse - began));
         self.cx.is_disk_stalled = self.schedule.is_stalled(&self.cx, &self.voters);
+        self.cx.shared.is_disk_hung.store(self.schedule.is_hung(), Relaxed);
         if std::mem::take(&mut self.cx.members_changed) {
             self.find_partners();
         }
         self.missed_learners = self.cx.links.count_missed(&self.learners);
-        let is_outreached = self.cx.links.is_outreached(&self.voters, &self.learners);
+        let is_outreached = self.cx.links.is_outreached(&self.peers_in_all, &self.learners);
         self.cx.outreached_pulses = if is_outreached { self.cx.outreached_pulses + 1 } else { 0 };
         let lags = awake.iter().map(|group| self.replicas[group].lag());
         self.cx.handle_lag(lags.fold(0, u64::saturating_add));
@@ -341,6 +344,7 @@ impl<M: Machine> Node<M> {
             tracing::warn!(%group, ?placement, "ignored an impossible placement");
         } else if self.cx.wanted.get(&group).is_none_or(|old| old.version <= placement.version) {
             self.cx.wanted.insert(group, placement);
+            self.cx.members_changed = true;
             self.wake(group);
         }
     }
@@ -356,6 +360,15 @@ impl<M: Machine> Node<M> {
             }
         }
         self.learners = &self.partners - &self.voters;
+        self.peers_in_all.clone_from(&self.voters);
+        for replica in self.replicas.values() {
+            if let Some(members) =
+                replica.held_members().filter(|it| it.voters.contains(&self.cx.me))
+            {
+                let wanted = &replica.wanted(&self.cx).voters;
+                self.peers_in_all.retain(|it| members.voters.contains(it) && wanted.contains(it));
+            }
+        }
     }
 
     /// Shows the clock the voters of some group that has most of them in earshot.

@@ -115,6 +115,7 @@ impl<M: Machine> Node<M> {
             partners,
             learners: BTreeSet::new(),
             missed_learners: 0,
+            peers_in_all: Default::default(),
             paused_until_pulse: 0,
             is_fenced: config.epoch.is_fenced,
             farewells: Vec::new(),

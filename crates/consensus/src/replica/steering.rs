@@ -143,7 +143,7 @@ impl<M: Machine> Replica<M> {
         !self.is_blank() && self.wanted(cx).part(cx.me) == MemberRole::Outsider
     }
 
-    pub(super) fn wanted<'a>(&'a self, cx: &'a Context<M>) -> &'a Placement {
+    pub fn wanted<'a>(&'a self, cx: &'a Context<M>) -> &'a Placement {
         let wanted = cx.wanted.get(&self.group);
         wanted.filter(|wanted| wanted.version >= self.members().version).unwrap_or(self.members())
     }

@@ -215,6 +215,26 @@ fn a_voter_that_has_lost_its_learners_leads_nothing_until_they_are_back() {
 }
 
 #[test]
+fn a_leader_that_is_to_leave_hands_over_to_voters_who_miss_a_learner_of_another_group() {
+    let mut cluster = with_learners();
+    let (kept, groups) = (placement(2, &[1, 2, 3], &[4]), cluster.groups.clone());
+    let led = *groups.iter().find(|&&it| cluster.leader_of(it) == Some(1)).unwrap();
+    let place = |cluster: &mut Cluster, group, wanted: crate::Placement| {
+        (1..=6).for_each(|id| cluster.ask(id, crate::node::Request::Place(group, wanted.clone())));
+    };
+    for group in groups {
+        let wanted = if group == led { kept.clone() } else { placement(2, &[2, 3], &[5, 6]) };
+        place(&mut cluster, group, wanted);
+    }
+    cluster.run(10_000);
+    cluster.kill(6);
+    cluster.run(3000);
+    assert_eq!(cluster.leader_of(led), Some(1));
+    place(&mut cluster, led, placement(3, &[2, 3], &[4]));
+    cluster.wait(|cluster| cluster.statuses(1).is_empty());
+}
+
+#[test]
 fn learners_that_every_voter_loses_move_no_leader() {
     let mut cluster = with_learners();
     let before = cluster.statuses(1);
