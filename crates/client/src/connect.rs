@@ -219,28 +219,46 @@ impl Client {
 
     /// Looks for a newer map beyond this region's metadata nodes, which may all have been replaced.
     pub(crate) fn search_aside(&self) {
-        let Some(node) = self.shared.routing.next_outsider() else { return };
-        let client = self.clone();
-        self.env().spawn(async move {
-            // A storage node's word is good only for an address. The map must come from a metadata node.
-            let addresses = match node.kind {
-                NodeKind::Meta => vec![node.address],
-                NodeKind::Storage => {
-                    let asked = client.peers().at(&node.address);
-                    let told = asked.call_within(SEARCH_PATIENCE, &FindMetadata).await;
-                    // Nodes that are only overloaded must not be dialled once more.
-                    let map = client.map();
-                    let is_new = |it: &String| map.nodes.values().all(|node| node.address != *it);
-                    told.into_iter().flatten().filter(is_new).collect()
-                }
-            };
-            let Some(at) = (client.env().random() as usize).checked_rem(addresses.len()) else {
-                return;
-            };
-            let asked = client.peers().metadata_at(&addresses[at]);
-            let welcome = asked.call_within(SEARCH_PATIENCE, &client.hello()).await;
-            welcome.into_iter().flat_map(|it| it.map).for_each(|map| client.take_map(map));
-        });
+        if self.shared.routing.claim_search() {
+            let client = self.clone();
+            self.env().spawn(async move {
+                tokio::join!(client.search_cluster_file(), client.ask_outsider());
+            });
+        }
+    }
+
+    async fn ask_outsider(&self) {
+        let Some(node) = self.shared.routing.outsider() else { return };
+        if node.kind == NodeKind::Meta {
+            return self.ask_for_map(&node.address).await;
+        }
+        // A storage node's word is good only for an address. The map must come from a metadata node.
+        let told = self.peers().at(&node.address).call_within(SEARCH_PATIENCE, &FindMetadata).await;
+        self.ask_a_stranger(told.unwrap_or_default()).await;
+    }
+
+    async fn search_cluster_file(&self) {
+        // A file that hangs must not take one thread after another.
+        let Ok(_reading) = self.shared.routing.rereading.try_lock() else { return };
+        let env = self.env().clone();
+        let file = self.env().blocking(move || env.platform().reread_cluster_file()).await;
+        let regions = file.into_iter().flat_map(|it| it.regions);
+        self.ask_a_stranger(regions.flat_map(|it| it.metadata).collect()).await;
+    }
+
+    /// Nodes that are only overloaded must not be dialled once more.
+    async fn ask_a_stranger(&self, mut addresses: Vec<String>) {
+        let map = self.map();
+        addresses.retain(|it| map.nodes.values().all(|node| node.address != *it));
+        if !addresses.is_empty() {
+            self.ask_for_map(&addresses[self.env().random() as usize % addresses.len()]).await;
+        }
+    }
+
+    async fn ask_for_map(&self, address: &str) {
+        let asked = self.peers().metadata_at(address);
+        let welcome = asked.call_within(SEARCH_PATIENCE, &self.hello()).await;
+        welcome.into_iter().flat_map(|it| it.map).for_each(|map| self.take_map(map));
     }
 
     /// Asks `peer` for the map and the time, while the caller goes on. If it is the node `shunned`,

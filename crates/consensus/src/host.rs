@@ -237,6 +237,14 @@ impl<M: Machine> Host<M> {
         self.0.shared.knows_of_divergence.load(Relaxed)
     }
 
+    /// Whether the replica here hears a leader, and applies what that commits.
+    pub fn keeps_up(&self, group: GroupId) -> bool {
+        let shared = &self.0.shared;
+        self.leader(group).is_some()
+            && !shared.is_disk_hung.load(Relaxed)
+            && shared.group(group).is_ok_and(|it| it.standing.lock().admit_reader().is_ok())
+    }
+
     /// The group's leader, as far as this node knows.
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
         self.0.shared.seats.borrow().get(&group)?.leader

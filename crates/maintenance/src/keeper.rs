@@ -155,6 +155,7 @@ impl Maintenance {
             keeper().store_tide_mark().boxed(),
             keeper().forget_lost_tide_marks().boxed(),
             keeper().follow_registry().boxed(),
+            keeper().shun_laggards().boxed(),
             keeper().follow_generations().boxed(),
             keeper().follow_chores().boxed(),
             keeper().repair().boxed(),

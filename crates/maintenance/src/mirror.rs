@@ -127,6 +127,18 @@ impl Maintenance {
         }
     }
 
+    /// Looks at one replica set after another.
+    pub async fn shun_laggards(self: Arc<Self>) {
+        loop {
+            let map = self.client.map();
+            sleep(MAP_PERIOD).await;
+            for shard in map.shards.all().take(map.sets(self.region).len()) {
+                self.client.shun_laggards(shard.into()).await;
+                sleep(MAP_PERIOD).await;
+            }
+        }
+    }
+
     pub async fn follow_registry(self: Arc<Self>) {
         let mut map_read = Instant::now();
         loop {

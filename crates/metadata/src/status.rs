@@ -32,7 +32,11 @@ impl Node {
         let (map, seats) = (self.map(), self.host.seats());
         let leaders =
             seats.borrow().iter().filter_map(|(&group, it)| Some((group, it.leader?))).collect();
+        let lags = |&group: &_| {
+            !self.host.keeps_up(group) && map.replicas(group, self.region).contains(&self.id)
+        };
         Ok(Welcome {
+            lagging: self.shards.groups().filter(lags).count() as u32,
             map: (map.version > hello.map_version).then(|| (*map).clone()),
             clock: self.read_clock()?,
             mark: self.tide.borrow().mark(),

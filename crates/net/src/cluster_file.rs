@@ -1,7 +1,7 @@
 //! The file that tells a process how to reach a cluster, and who it is there.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{ClusterId, Role, Serial};
@@ -30,6 +30,9 @@ pub struct ClusterFile {
     /// Addresses that this process reaches by way of others.
     #[serde(default, skip_serializing_if = "Routes::is_empty")]
     pub routes: Routes,
+    /// Where it was read from, to be read again when no known node answers.
+    #[serde(skip)]
+    pub path: Option<PathBuf>,
 }
 
 /// Where a client of one region starts.
@@ -48,7 +51,7 @@ impl ClusterFile {
         let advice = "A client needs the cluster.toml from `tidewater init`, or a file from `tidewater issue`.";
         let file: ClusterFile = read_toml(path).map_err(|error| error.advise(advice))?;
         file.check().map_err(|error| ConfigError::file(path, error))?;
-        Ok(file)
+        Ok(ClusterFile { path: std::path::absolute(path).ok().filter(|it| it.is_file()), ..file })
     }
 
     /// The role that the credential proves.

@@ -9,8 +9,8 @@ use futures::future::BoxFuture;
 use tidewater_protocol::{Date, PrimaryEpoch, Role, RpcError, Serial};
 use tokio::time::Instant;
 
-use crate::JobTimes;
 use crate::datagram::DatagramSocket;
+use crate::{ClusterFile, JobTimes};
 
 /// The largest encoded call or reply.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -64,6 +64,11 @@ pub trait Platform: Send + Sync + 'static {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    /// What this process's cluster file holds now, if it has one that can be read. It may block.
+    fn reread_cluster_file(&self) -> Option<ClusterFile> {
+        None
+    }
+
     /// When the credentials that callers have shown expire, the soonest first, and for which roles.
     fn expiries(&self) -> Vec<(Date, String)> {
         Vec::new()
@@ -74,6 +79,11 @@ pub trait Platform: Send + Sync + 'static {
 pub trait Listener: Send {
     /// The address that it is bound to.
     fn address(&self) -> String;
+
+    /// How many clients may be connected at once.
+    fn max_clients(&self) -> usize {
+        crate::descriptors::MAX_CLIENTS
+    }
 
     /// Waits for the next connection.
     fn accept(&mut self) -> BoxFuture<'_, Connection>;

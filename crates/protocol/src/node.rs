@@ -32,6 +32,9 @@ pub struct Welcome {
     pub leaders: Vec<(GroupId, NodeId)>,
     /// It rises whenever one of the node's groups may have lost writes, as in a restore.
     pub leap: u64,
+    /// How many of the node's replicas stand still or are far behind, as when it is cut off from their leaders.
+    #[serde(default, with = "crate::codec::Added::<6000>")]
+    pub lagging: u32,
 }
 
 /// Asks a node of that region for the highest [`Welcome::mark`] among a majority of its replica set, each read after the call came.

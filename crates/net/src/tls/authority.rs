@@ -74,6 +74,7 @@ impl Authority {
         let certificate = params.signed_by(&key, &self.issuer).map_err(cannot_sign)?;
         Ok(ClusterFile {
             format: Format,
+            path: None,
             id: self.cluster,
             authority: self.certificate.clone(),
             credential: certificate.pem() + &key.serialize_pem(),

@@ -15,6 +15,7 @@ mod healing;
 mod heirs;
 mod hostile_writers;
 mod interrupted_checks;
+mod laggards;
 mod last_copies;
 mod lending;
 mod long_walks;
