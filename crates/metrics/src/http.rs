@@ -69,7 +69,7 @@ where
             oldest.abort();
             drop(oldest.await);
         }
-        match listener.accept().await {
+        match tidewater_net::accept_sparingly(&listener).await {
             Ok((stream, _)) => {
                 let talk = timeout(CONNECTION_PATIENCE, converse(stream, state.clone(), answer));
                 oldest_first.push_back(tokio::spawn(talk));

@@ -114,7 +114,7 @@ impl Gateway {
 
     async fn accept(&self, listener: TcpListener) {
         loop {
-            let Ok((socket, _)) = listener.accept().await else {
+            let Ok((socket, _)) = tidewater_net::accept_sparingly(&listener).await else {
                 sleep(ACCEPT_PAUSE).await;
                 continue;
             };
@@ -122,8 +122,8 @@ impl Gateway {
             // The kernel ends a connection whose caller takes nothing, which frees what was to be sent.
             _ = set_tcp_user_timeout(&socket, PATIENCE.as_millis() as u32);
             let (service, tls) = (self.service.clone(), self.settings.tls.clone());
+            let Ok(watched) = socket.as_fd().try_clone_to_owned().map(Arc::new) else { continue };
             tokio::spawn(contained(async move {
-                let Ok(watched) = socket.as_fd().try_clone_to_owned().map(Arc::new) else { return };
                 let caller = Caller::at(&watched);
                 let Some(Tls(tls)) = tls else { return converse(socket, caller, service).await };
                 if let Ok(Ok(stream)) = timeout(PATIENCE, tls.accept(socket)).await {

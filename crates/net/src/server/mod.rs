@@ -42,9 +42,6 @@ pub(crate) const USER_PARTS: usize = 2;
 /// What a server holds for one connection.
 const CONNECTION_BYTES: usize = 256 << 20;
 
-/// Leaves file descriptors for nodes and for disks under a limit of 20,000.
-pub(crate) const MAX_CLIENT_CONNECTIONS: usize = 18_000;
-
 /// A running server. Dropping it closes its port and all its connections.
 #[must_use = "the server stops when this is dropped"]
 pub struct Server {
@@ -83,7 +80,7 @@ pub fn serve_with_port<F: FastPath>(
 }
 
 async fn accept_forever(env: Env, mut listener: Box<dyn Listener>, router: Arc<Router>) {
-    let [mut nodes, mut clients] = [usize::MAX, MAX_CLIENT_CONNECTIONS].map(ConnectionLimiter::new);
+    let [mut nodes, mut clients] = [usize::MAX, listener.max_clients()].map(ConnectionLimiter::new);
     loop {
         let connection = listener.accept().await;
         let crowd = if connection.role.node().is_some() { &mut nodes } else { &mut clients };

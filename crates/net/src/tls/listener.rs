@@ -16,13 +16,10 @@ use tokio::task::JoinSet;
 
 use super::handshakes::{HandshakeQueue, Places, STEPS_AT_ONCE};
 use super::{Identity, framing};
-use crate::server::{FairScheduler, MAX_CLIENT_CONNECTIONS, USER_PARTS};
-use crate::{Connection, Listener};
+use crate::server::{FairScheduler, USER_PARTS};
+use crate::{Connection, Listener, descriptors};
 
 const BACKLOG: u32 = 4096;
-
-/// Dialers may take this many file descriptors, and all that the clients' connections leave of theirs.
-const MIN_DIALERS: usize = 1024;
 
 /// How long to wait after `accept` fails, as when there are no file descriptors left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -81,7 +78,8 @@ impl TlsListener {
     fn start_handshake(&mut self, tcp: TcpStream, from: SocketAddr) {
         let greeter = self.greeter.clone();
         let clients = Arc::strong_count(&greeter.room_for_clients);
-        let place = self.dialers.take(MIN_DIALERS + MAX_CLIENT_CONNECTIONS.saturating_sub(clients));
+        let unused = self.max_clients().saturating_sub(clients);
+        let place = self.dialers.take(descriptors::for_dialers() + unused);
         self.handshakes.spawn(async move {
             let greeted = place.keep_for(greeter.greet(tcp)).await;
             greeted.inspect_err(|error| tracing::debug!(%from, %error, "handshake failed")).ok()
@@ -114,6 +112,10 @@ impl Listener for TlsListener {
         self.address.to_string()
     }
 
+    fn max_clients(&self) -> usize {
+        descriptors::for_clients()
+    }
+
     fn accept(&mut self) -> BoxFuture<'_, Connection> {
         Box::pin(async move {
             loop {
@@ -124,7 +126,7 @@ impl Listener for TlsListener {
                             return connection;
                         }
                     }
-                    accepted = self.tcp.accept() => match accepted {
+                    accepted = descriptors::accept_sparingly(&self.tcp) => match accepted {
                         Ok((tcp, from)) => self.start_handshake(tcp, from),
                         Err(error) => {
                             tracing::warn!(%error, "cannot accept a connection");
