@@ -37,6 +37,9 @@ const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
 const NAMING_PATIENCE: Duration = Duration::from_secs(10);
 const NAMING_PAUSE: Duration = Duration::from_secs(1);
 
+/// The pause between starts that find too little room. A guess.
+const ROOM_PAUSE: Duration = Duration::from_secs(5);
+
 /// The task that serves the `http` address, if the node has one.
 type Monitoring = Result<Option<Task>>;
 
@@ -81,6 +84,10 @@ impl Node {
                 if error.is::<KvError>() && tidewater_consensus::is_damaged(data_dir) =>
             {
                 tracing::error!(%error, "starting again, to set the damage aside");
+                Err(start_again()?.into())
+            }
+            (Err(error), _) if error.downcast_ref().is_some_and(KvError::is_for_room) => {
+                tracing::error!(%error, "starting again, now that there is some room");
                 Err(start_again()?.into())
             }
             (ended, _) => ended.with_context(|| self.config.display().to_string()),
@@ -153,6 +160,10 @@ async fn serve_metadata(
         log_bytes,
     ) {
         Ok(disks) => disks,
+        Err(OpenError::KvError(fault)) if fault.is_for_room() => {
+            tokio::time::sleep(ROOM_PAUSE).await;
+            Err(fault)?
+        }
         Err(error @ OpenError::KvError(_)) => Err(error)?,
         Err(error @ OpenError::Io { .. }) => {
             Err(error).context("`data_dir` must be a directory that this user can write")?

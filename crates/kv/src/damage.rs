@@ -8,12 +8,16 @@
 //! Damage that is found while running leaves a note, which has the next start salvage the directory.
 //! An `EIO` may be a bad sector, or a disk that is away. It leaves another note, which has the next
 //! start read every file, and so find out which it was.
+//!
+//! A full disk is no damage, and strikes the replicas of a set together. So its error is held back until there is room again.
+//! Meanwhile the disk seems to hang, and all that it holds can be read.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
 use crate::KvError;
+use crate::scarcity::{is_lack_of_room, wait_for_room};
 use crate::sectors::find_bad_sector;
 
 /// The extension of what is set aside. A number follows it from the second time on.
@@ -30,8 +34,10 @@ pub struct Trouble {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Blame {
     Files,
-    /// A full disk, say. That is no reason to give up any data.
+    /// A lack of memory, say. That is no reason to give up any data.
     Machine,
+    /// Nor is a full disk.
+    Room,
     /// A bad sector under one file gives the same error as a disk that is away for a while.
     Either,
 }
@@ -47,13 +53,18 @@ impl Trouble {
         Trouble { blame: Blame::Machine, reason: reason.to_string() }
     }
 
+    /// The disk may have been full.
+    pub(crate) fn room(reason: impl fmt::Display) -> Trouble {
+        Trouble { blame: Blame::Room, reason: reason.to_string() }
+    }
+
     pub(crate) fn is_damage(&self) -> bool {
         self.blame == Blame::Files
     }
 
     /// The same, where it says nothing of the directory that is being judged.
     pub(crate) fn excused(self) -> Trouble {
-        Trouble::other(self.reason)
+        if self.blame == Blame::Room { self } else { Trouble::other(self.reason) }
     }
 }
 
@@ -68,6 +79,7 @@ impl From<io::Error> for Trouble {
                 Blame::Files
             }
             (_, Some(libc::EIO)) => Blame::Either,
+            _ if is_lack_of_room(&error) => Blame::Room,
             _ => Blame::Machine,
         };
         Trouble { blame, reason: error.to_string() }
@@ -127,9 +139,13 @@ impl CorruptionGuard {
         found
     }
 
-    /// Leaves a note if the trouble is damage, or may be.
+    /// Leaves a note if the trouble is damage, or may be. If it is a full disk, this blocks until there is room.
     pub fn report(&self, Trouble { blame, reason }: Trouble) -> KvError {
         let directory = self.0.display();
+        if blame == Blame::Room {
+            wait_for_room(self.parent());
+            return KvError::for_room(format!("{directory}: {reason}"));
+        }
         if blame == Blame::Either {
             // A disk that cannot take this is out of order, and then no file is to blame.
             _ = fs::write(self.suspicion(), &reason);
@@ -194,9 +210,9 @@ impl CorruptionGuard {
                     tracing::error!(directory = %self.0.display(), reason, "nothing is salvaged");
                     discard()?;
                 }
-                Err(Trouble { reason, .. }) => {
+                Err(Trouble { reason, blame }) => {
                     let reason = format!("it is damaged, and could not be copied: {reason}");
-                    return discard().and(Err(Trouble::other(reason)));
+                    return discard().and(Err(Trouble { reason, blame }.excused()));
                 }
             }
         }

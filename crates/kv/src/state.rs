@@ -10,6 +10,19 @@ use bytes::Bytes;
 #[error("the state store failed: {0}")]
 pub struct KvError(pub String);
 
+impl KvError {
+    const FOR_ROOM: &str = "; was the disk full?";
+
+    pub(crate) fn for_room(reason: String) -> KvError {
+        KvError(reason + KvError::FOR_ROOM)
+    }
+
+    /// Whether the disk seems to have been full. It has some room again, so a new process may succeed.
+    pub fn is_for_room(&self) -> bool {
+        self.0.ends_with(KvError::FOR_ROOM)
+    }
+}
+
 /// Keys and their values, in key order.
 pub type Scan<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes), KvError>> + 'a>;
 

@@ -1,6 +1,6 @@
 //! Refusing what makes metadata grow before the primary's disks are full.
 //!
-//! A node that cannot write its disk stops, and the voters of a set fill together. So each keeps a *reserve* for consensus,
+//! A node that cannot write its disk stands still, and the voters of a set fill together. So each keeps a *reserve* for consensus,
 //! removals, pruning and compaction. A voter that is down to it tells every metadata node, again and again. Once its set has
 //! no majority with room, growth is refused everywhere: one write can touch any set. One full disk alone refuses nothing,
 //! since the set can spare that voter. See journal/metadata-reserve.md.
@@ -45,6 +45,11 @@ const ALLOWANCE_AFTER: Duration = Duration::from_secs(5);
 /// It has one removal for so many free bytes, some thirty times what one takes. It is bounded, since other voters may have less.
 const FREE_BYTES_PER_REMOVAL: u64 = 16 << 10;
 const MAX_ALLOWANCE: u64 = 16_384;
+
+/// With less free than a segment of the log, the log has only what it holds already. Elections and reads need that, so a node
+/// logs no more than so many requests, of a few hundred bytes each. A guess.
+const FULL_BYTES: u64 = 8 << 20;
+const REQUESTS_WHILE_FULL: u64 = 1024;
 
 /// The least pause between compactions that are only meant to give room back. A guess.
 const RECLAIM_PAUSE: Duration = Duration::from_secs(2);
@@ -148,6 +153,8 @@ pub struct Reserve {
     reports: RwLock<BTreeMap<NodeId, (ShortOfRoom, Instant)>>,
     allowance: RwLock<Allowance>,
     refusals: Mutex<()>,
+    /// While the disk is quite full, how many more requests may be logged.
+    last_requests: RwLock<Option<u64>>,
 }
 
 /// Whether a request was made to fail for lack of room.
@@ -213,7 +220,18 @@ impl Reserve {
                 sleep(REFUSAL_PERIOD).await;
             }
         }
+        if level == Level::Exhausted
+            && let Some(left) = &mut *self.last_requests.write()
+        {
+            *left = left.checked_sub(1).ok_or(RpcError::Busy)?;
+        }
         Ok(Admission { is_refused })
+    }
+
+    fn handle_room(&self, room: &Room) {
+        self.allowance.write().update(self.level(), room, Instant::now());
+        let mut left = self.last_requests.write();
+        *left = (room.free_bytes < FULL_BYTES).then_some(left.unwrap_or(REQUESTS_WHILE_FULL));
     }
 
     fn hear(&self, from: NodeId, report: ShortOfRoom) {
@@ -248,8 +266,7 @@ async fn report(node: &Node, store: &dyn Store) {
                 map.members().filter(|(id, it)| it.kind == NodeKind::Meta && **id != node.id);
             others.for_each(|(&id, it)| _ = node.peers.node(id, &it.address).notify(&report));
         }
-        let level = node.reserve.level();
-        node.reserve.allowance.write().update(level, &room, Instant::now());
+        node.reserve.handle_room(&room);
         sleep(LOOK_PERIOD).await;
     }
 }

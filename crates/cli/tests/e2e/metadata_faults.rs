@@ -367,7 +367,7 @@ impl Drop for Tmpfs {
 }
 
 #[test]
-fn a_full_disk_stops_its_node_with_a_clear_error_and_loses_nothing() {
+fn a_node_with_a_full_disk_says_so_and_returns_with_the_room_having_lost_nothing() {
     let cluster = Cluster::small();
     cluster.kill(B);
     let Some(disk) = Tmpfs::mount(cluster.node(B).data_dir) else {
@@ -379,17 +379,20 @@ fn a_full_disk_stops_its_node_with_a_clear_error_and_loses_nothing() {
     std::io::copy(&mut std::io::repeat(1), &mut fs::File::create(&ballast).unwrap()).unwrap_err();
 
     let client = cluster.client("east");
-    eventually("the node stops", || {
+    let (pid, log) = (cluster.node(B).pid, cluster.local("tw/logs/east-meta-2.log"));
+    eventually("the node says that it waits", || {
         let churn = (0..256).map(|seed| client.replace("/churn", noise(seed, 1000)));
         cluster.block_on(try_join_all(churn)).unwrap();
-        cluster.node(B).pid.is_none()
+        fs::read_to_string(&log).unwrap().contains("No space left on device; waiting for room")
     });
-    let log = fs::read_to_string(cluster.local("tw/logs/east-meta-2.log")).unwrap();
-    let last_words = log.lines().last().unwrap();
-    assert!(last_words.starts_with("tidewater: ") && last_words.contains("No space left"), "{log}");
 
     cluster.ok("rm /churn");
     fs::remove_file(ballast).unwrap();
+    eventually("the node serves again", || {
+        let log = fs::read_to_string(&log).unwrap();
+        log.split_once("starting again").is_some_and(|(_, since)| since.contains("serving"))
+    });
+    assert_eq!(cluster.node(B).pid, pid);
     rely_on(&cluster, B, &["before"]);
 }
 

@@ -108,7 +108,16 @@ impl Compactor {
     }
 
     pub fn room(&self) -> Arc<Room> {
-        self.shared.room.lock().clone()
+        let room = self.shared.room.lock().clone();
+        match self.shared.has_ended.load(SeqCst) {
+            true => Arc::new(Room { size_bytes: room.size_bytes, ..Room::default() }),
+            false => room,
+        }
+    }
+
+    pub fn end(&self) {
+        self.shared.has_ended.store(true, SeqCst);
+        self.wake();
     }
 
     /// Returns once fjall will take one write without halting.
@@ -215,8 +224,7 @@ impl Compactor {
 
 impl Drop for Compactor {
     fn drop(&mut self) {
-        self.shared.has_ended.store(true, SeqCst);
-        self.wake();
+        self.end();
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }

@@ -92,6 +92,12 @@ impl DiskStore {
         }
     }
 
+    /// After a failed write fjall takes no other, so the store has no room from then on.
+    fn write_fault(&self, error: fjall::Error) -> KvError {
+        self.compactor.end();
+        self.tree.fault(error)
+    }
+
     fn sync(&self) -> fjall::Result<()> {
         self.database.persist(PersistMode::SyncData)?;
         // A worker's sync may have failed while this one waited for the journal, and Linux reports a failure only once.
@@ -140,7 +146,7 @@ fn trouble(error: fjall::Error) -> Trouble {
         }
         Io(error) | Storage(fjall::LsmError::Io(error)) => error.into(),
         Locked => Trouble::other("another process has it open"),
-        Poisoned => Trouble::other("a write in the background failed; is the disk full?"),
+        Poisoned => Trouble::room("a write in the background failed"),
         damage => Trouble::damage(damage),
     }
 }
@@ -187,9 +193,9 @@ impl Source for DiskStore {
 
 impl Store for DiskStore {
     fn write(&self, batch: Batch, sync: bool) -> Result<(), KvError> {
-        self.commit(&batch).map_err(|error| self.tree.fault(error))?;
+        self.commit(&batch).map_err(|error| self.write_fault(error))?;
         if sync {
-            self.sync().map_err(|error| self.tree.fault(error))?;
+            self.sync().map_err(|error| self.write_fault(error))?;
         }
         Ok(())
     }
@@ -205,7 +211,7 @@ impl Store for DiskStore {
     }
 
     fn settle(&self) -> Result<(), KvError> {
-        self.flush().map_err(|error| self.tree.fault(error))
+        self.flush().map_err(|error| self.write_fault(error))
     }
 
     fn room(&self) -> Option<Arc<Room>> {
@@ -213,7 +219,7 @@ impl Store for DiskStore {
     }
 
     fn write_bulk(&self, batch: Batch) -> Result<(), KvError> {
-        self.compactor.admit_bulk().map_err(|error| self.tree.fault(error))?;
+        self.compactor.admit_bulk().map_err(|error| self.write_fault(error))?;
         self.write(batch, false)
     }
 
@@ -226,17 +232,17 @@ impl Store for DiskStore {
         // Tables are dropped outside the journal. A store that lost that must not go back to a time at which
         // the keys were needed.
         self.settle()?;
-        self.compactor.drop_tables(keys).map_err(|error| self.tree.fault(error))
+        self.compactor.drop_tables(keys).map_err(|error| self.write_fault(error))
     }
 
     fn compact(&self) -> Result<(), KvError> {
         self.settle()?;
-        self.compactor.drop_removed(|| self.flush()).map_err(|error| self.tree.fault(error))
+        self.compactor.drop_removed(|| self.flush()).map_err(|error| self.write_fault(error))
     }
 
     fn reclaim(&self) -> Result<(), KvError> {
         self.settle()?;
-        self.compactor.reclaim().map_err(|error| self.tree.fault(error))
+        self.compactor.reclaim().map_err(|error| self.write_fault(error))
     }
 }
 

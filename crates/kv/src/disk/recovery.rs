@@ -12,12 +12,16 @@ use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistM
 use super::compactor::Compactor;
 use super::manifest::recover_manifest;
 use super::{SERIAL_PREFIX, journal, plan, rebuild, serial_key, trouble};
-use crate::{Trouble, write_again};
+use crate::{Trouble, max_open_files, write_again};
 
 /// Small enough that replaying the journal at start takes about a second. Each store draws its own size. Replicas take
 /// the same writes, so with one size they would all flush in the same second, and all compact.
 const MEMTABLE_BYTES: Range<u64> = 24 << 20..40 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
+
+/// The least that fjall allows, and its default.
+const MIN_OPEN_TABLES: usize = 10;
+const MAX_OPEN_TABLES: usize = 900;
 
 /// A journal begins as a file of zeros. No batch has this many in a row, since long values are compressed.
 const ZEROS: &[u8] = &[0; 128 << 10];
@@ -47,6 +51,8 @@ pub fn recover(directory: &Path, memory_bytes: u64, workers: Workers) -> Result<
     let open = || {
         // Few blocks are read again soon, since what was wanted of them is cached above the store.
         let builder = Database::builder(directory).cache_size(memory_bytes / 4);
+        let builder = builder
+            .max_cached_files(Some(max_open_files().clamp(MIN_OPEN_TABLES, MAX_OPEN_TABLES)));
         match workers {
             Workers::Usual => builder.max_journaling_size(JOURNAL_BYTES).open(),
             Workers::None => builder.worker_threads_unchecked(0).open(),

@@ -144,13 +144,7 @@ impl<'a> Nemesis<'a> {
                 drop(io::copy(&mut io::repeat(1), &mut File::create(&ballast)?));
                 self.wait(BRIEF_S).await;
                 while_full.await?;
-                // A metadata node that cannot write is meant to stop, and to say why.
-                match node.role == NodeKind::Meta
-                    && self.stage.last_words(node).contains("No space left")
-                {
-                    true => self.stage.dev.kill(&node.name).await?,
-                    false => self.stage.kill(node).await?,
-                }
+                self.stage.kill(node).await?;
                 fs::remove_file(ballast)?;
                 tool("cp", &["-aT"], &[dir, spare]).await?;
             }

@@ -26,7 +26,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_kv::{CorruptionGuard, KvError, Trouble, write_again};
+use tidewater_kv::{
+    CorruptionGuard, KvError, Trouble, is_lack_of_room, max_open_files, write_again,
+};
 use tidewater_protocol::GroupId;
 
 use crate::{Entry, Log, LogWrite, Recovered};
@@ -151,11 +153,18 @@ impl FileLog {
 
     fn append(&self, write: LogWrite) -> io::Result<()> {
         let mut kept = self.writer.lock();
-        let (mut writer, is_first) = match kept.take() {
-            Some(writer) if writer.offset < self.ring.segment_bytes => (writer, false),
-            _ => (self.next_writer()?, true),
-        };
-        let summary = self.state.lock().index.summary(&write, is_first);
+        let open = kept.take().filter(|writer| writer.offset < self.ring.segment_bytes);
+        *kept = Some(match open.map(|writer| self.append_by(writer, &write)) {
+            Some(Ok(writer)) => writer,
+            // A segment can have to grow, but a free one has its room already.
+            Some(Err(error)) if !is_lack_of_room(&error) => return Err(error),
+            _ => self.append_by(self.next_writer()?, &write)?,
+        });
+        Ok(())
+    }
+
+    fn append_by(&self, mut writer: Writer, write: &LogWrite) -> io::Result<Writer> {
+        let summary = self.state.lock().index.summary(write, writer.offset == 0);
         let (segment, sequence, offset) = (writer.segment.clone(), writer.sequence, writer.offset);
         let frame = writer.append(summary, write.groups.iter().flat_map(|it| &it.entries))?;
 
@@ -163,8 +172,7 @@ impl FileLog {
         state.written_bytes += frame.bytes.len() as u64;
         state.index.add(frame, offset).ok_or(io::ErrorKind::InvalidInput)?;
         state.used.entry(sequence).or_insert(segment);
-        *kept = Some(writer);
-        Ok(())
+        Ok(writer)
     }
 
     fn next_writer(&self) -> io::Result<Writer> {
@@ -181,7 +189,9 @@ impl FileLog {
         state.last_name += 1;
         let path = self.directory.join(state.last_name.to_string());
         drop(state);
-        Segment::create(path, zero_bytes).map(Arc::new)
+        Segment::create(path.clone(), zero_bytes)
+            .map(Arc::new)
+            .inspect_err(|_| _ = fs::remove_file(path))
     }
 
     /// Has enough free segments for writing at twice the recent pace, and gives back those that
@@ -191,8 +201,9 @@ impl FileLog {
         state.release();
         let recent_bytes = std::mem::take(&mut state.written_bytes);
         let wanted = MAX_SPARES.min((2 * recent_bytes).div_ceil(self.ring.segment_bytes)) as usize;
-        // The segment that takes the ring beyond what is `allowed` is the last that is worth its room.
-        let most = (allowed + 1).saturating_sub(state.used.len());
+        // The segment that takes the ring beyond what is `allowed` is the last that is worth its room. But one
+        // stays free, for elections and reads to go on with if another program fills the disk.
+        let most = allowed.saturating_sub(state.used.len()) + 1;
         let wanted = wanted.min(most);
         let room = wanted.max(self.standing_segments().saturating_sub(state.used.len()));
         let free = state.free.len();
@@ -200,8 +211,11 @@ impl FileLog {
         drop(state);
         surplus.iter().try_for_each(|segment| fs::remove_file(&segment.path))?;
         for _ in free..wanted {
-            let spare = self.create(self.ring.segment_bytes)?;
-            self.state.lock().free.push(spare);
+            match self.create(self.ring.segment_bytes) {
+                Ok(spare) => self.state.lock().free.push(spare),
+                Err(error) if is_lack_of_room(&error) => break,
+                Err(error) => return Err(error),
+            }
         }
         Ok(())
     }
@@ -228,6 +242,7 @@ impl FileLog {
         let room = state.used.len() + state.free.len() + in_segments(disk.f_bavail * disk.f_frsize);
         let wanted = self.ring.segments + in_segments(extra_bytes);
         Ok(wanted
+            .min(max_open_files())
             .min(room.saturating_sub(SEGMENTS_FOR_STORE) / 2)
             .max(self.ring.segments.min(MIN_SEGMENTS)))
     }
