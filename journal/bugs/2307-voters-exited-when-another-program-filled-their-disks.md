@@ -11,7 +11,7 @@
 - The log keeps one free segment however short the room is, and goes on in that when its present one cannot grow. So leaders stay, and reads are confirmed.
 - While the disks are that full, a node logs 1,024 more requests and then says that it is busy. Refusals would otherwise use up that segment.
 
-**Options that lost.** None was built. A ballast file: a program that goes on writing takes its room too. Asking `statvfs` before each write: fjall flushes in its own threads, and the disk can fill meanwhile. Reopening the store within the process: snapshots hold it open.
+**Options that lost.** Going on after a failed sync too. That was built first, and the tests of power cuts rightly demand that no such failure is passed over. The rest were not built. A ballast file: a program that goes on writing takes its room too. Asking `statvfs` before each write: fjall flushes in its own threads, and the disk can fill meanwhile. Reopening the store within the process: snapshots hold it open.
 
 **Cost.** One restart once there is room. Any failure of fjall's workers now gets such a restart too, since fjall does not say what it was. A node that is started on a full disk waits.
 

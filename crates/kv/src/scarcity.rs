@@ -1,10 +1,11 @@
 //! What a store and a log may run out of through no fault of theirs: room on the disk, and file descriptors.
 
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::process::{Resource, getrlimit};
 
 /// A disk has room once it takes this much: two segments of the log, or a few small tables. A guess.
@@ -21,10 +22,11 @@ pub fn is_lack_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
-/// Blocks while `directory` can take no more. It tries a write, since `statvfs` knows nothing of quotas.
+/// Blocks while `directory` can take no more. It tries to take some, since `statvfs` knows nothing of quotas.
 pub fn wait_for_room(directory: &Path) {
-    let probe =
-        || io::copy(&mut io::repeat(1).take(PROBE_BYTES), &mut tempfile::tempfile_in(directory)?);
+    let probe = || -> io::Result<()> {
+        Ok(fallocate(tempfile::tempfile_in(directory)?, FallocateFlags::empty(), 0, PROBE_BYTES)?)
+    };
     let is_full = || probe().is_err_and(|error| is_lack_of_room(&error));
     if is_full() {
         tracing::error!(directory = %directory.display(), "No space left on device; waiting for room");

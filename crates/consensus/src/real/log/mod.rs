@@ -26,15 +26,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_kv::{
-    CorruptionGuard, KvError, Trouble, is_lack_of_room, max_open_files, write_again,
-};
+use tidewater_kv::{CorruptionGuard, KvError, Trouble, max_open_files, write_again};
 use tidewater_protocol::GroupId;
 
 use crate::{Entry, Log, LogWrite, Recovered};
 use frame::{Frame, Secret, Sequence};
 use index::Index;
-use segment::{Segment, Writer};
+use segment::{NoRoom, Segment, Writer};
 
 /// The sizes of a log.
 #[derive(Debug, Clone, Copy)]
@@ -157,7 +155,7 @@ impl FileLog {
         *kept = Some(match open.map(|writer| self.append_by(writer, &write)) {
             Some(Ok(writer)) => writer,
             // A segment can have to grow, but a free one has its room already.
-            Some(Err(error)) if !is_lack_of_room(&error) => return Err(error),
+            Some(Err(error)) if !NoRoom::is(&error) => return Err(error),
             _ => self.append_by(self.next_writer()?, &write)?,
         });
         Ok(())
@@ -213,7 +211,7 @@ impl FileLog {
         for _ in free..wanted {
             match self.create(self.ring.segment_bytes) {
                 Ok(spare) => self.state.lock().free.push(spare),
-                Err(error) if is_lack_of_room(&error) => break,
+                Err(error) if NoRoom::is(&error) => break,
                 Err(error) => return Err(error),
             }
         }

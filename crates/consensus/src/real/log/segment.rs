@@ -6,6 +6,8 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use tidewater_kv::is_lack_of_room;
+
 use super::frame::{self, Frame, Secret, Sequence, Summary};
 use crate::Entry;
 
@@ -14,6 +16,21 @@ const ZEROS: &[u8] = &[0; 64 << 10];
 
 /// They are synced after so many pieces, since the log's own syncs queue behind them.
 const PIECES_PER_SYNC: u64 = 16;
+
+/// A file could not grow. Unlike a failed sync, that leaves no doubt about what it holds.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct NoRoom(io::Error);
+
+impl NoRoom {
+    fn mark(error: io::Error) -> io::Error {
+        if is_lack_of_room(&error) { io::Error::new(error.kind(), NoRoom(error)) } else { error }
+    }
+
+    pub fn is(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|inner| inner.is::<NoRoom>())
+    }
+}
 
 pub struct Segment {
     pub path: PathBuf,
@@ -29,7 +46,7 @@ impl Segment {
     pub fn create(path: PathBuf, zero_bytes: u64) -> io::Result<Segment> {
         let mut file = File::create_new(&path)?;
         for piece in 1..=zero_bytes.div_ceil(ZEROS.len() as u64) {
-            file.write_all(ZEROS)?;
+            file.write_all(ZEROS).map_err(NoRoom::mark)?;
             if piece.is_multiple_of(PIECES_PER_SYNC) {
                 file.sync_data()?;
             }
@@ -85,7 +102,7 @@ impl Writer {
             summary,
             entries,
         );
-        self.segment.file.write_all_at(frame.bytes, self.offset)?;
+        self.segment.file.write_all_at(frame.bytes, self.offset).map_err(NoRoom::mark)?;
         self.segment.file.sync_data()?;
         (self.offset, self.checksum) = (self.offset + frame.bytes.len() as u64, frame.checksum);
         Ok(frame)
