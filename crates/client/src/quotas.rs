@@ -1,5 +1,6 @@
 //! Setting and listing quotas, asking what they leave, and getting room back.
 
+use std::cmp::Reverse;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::quota::{
     Amount, GetRoom, ListOwners, ListQuotas, OwnerPage, PurgeCursor, PurgeHistory, PurgeKind,
-    PurgeScope, Quota, QuotaChange, Room,
+    PurgeScope, Quota, QuotaChange, Room, UnsavedAmount,
 };
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{DirId, FsError, GroupId, HashMap, Name, ShardId, Time};
@@ -24,17 +25,21 @@ use crate::{AsPath, Client, Result};
 pub const ROOM_ANSWER_LIFE: Duration = Duration::from_millis(250);
 const FAR_ANSWER_LIFE: Duration = Duration::from_secs(2);
 
-/// How long a writer waits for that answer before it goes on without. A guess.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// How long a writer waits for that answer before it goes on without, and how long if the last question got none. The
+/// first outlasts a failover, and the ledger's own wait for history that may yet give way. The second is a guess.
+const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE_IN_SILENCE: Duration = Duration::from_secs(2);
 
-/// How many directories' answers are kept, and how many shards purge at once. Guesses.
+/// How many answers are kept, and how many shards purge at once. Guesses.
 const MAX_ANSWERS: usize = 4096;
 const PARALLEL_PURGES: usize = 64;
 
 /// What a client has lately been told about room.
 #[derive(Default)]
 pub(crate) struct KnownRooms {
-    answers: Mutex<HashMap<DirId, KnownRoom>>,
+    answers: Mutex<HashMap<(DirId, Audience), KnownRoom>>,
+    /// Whether the last question got no answer.
+    is_silent: AtomicBool,
     /// Whether it has saved a file, and no quota has refused one since.
     pub has_had_room: AtomicBool,
     /// What all its saves may have added.
@@ -53,9 +58,20 @@ impl KnownRooms {
     }
 }
 
+/// The writes in a directory that an answer holds for.
+#[derive(PartialEq, Eq, Hash)]
+enum Audience {
+    /// It counts no history as room.
+    All,
+    /// Which history gives way depends on the user and the file.
+    One { uid: u32, name: Option<Name>, is_beside_others: bool },
+}
+
 #[derive(Clone, Copy)]
 struct KnownRoom {
     left: Amount,
+    /// The sum of the other files that it leaves room for.
+    others: Amount,
     expires: Instant,
     /// What the client had saved by then.
     saved: Amount,
@@ -118,13 +134,7 @@ impl<'a> Quotas<'a> {
 
     /// The quotas that `dir` is under, and about what they leave.
     pub async fn room(self, dir: DirId) -> Result<Room> {
-        let call = GetRoom {
-            dir,
-            wanted: Amount::default(),
-            purges_for: None,
-            asked: Time::ZERO,
-            name: None,
-        };
+        let call = GetRoom::of(dir);
         self.0.call_replica(self.0.shared.routing.shards.of(dir).into(), &call).await
     }
 
@@ -142,29 +152,71 @@ impl<'a> Quotas<'a> {
         wanted: Amount,
         may_purge: bool,
     ) -> Result<()> {
-        let shared = &self.0.shared;
+        self.ask_for_room(self.question(dir, name, wanted, may_purge), Amount::default(), Vec::new)
+            .await
+            .map(drop)
+    }
+
+    /// The same for a file that must fit beside the user's other unsaved files. `list` names those, and is called only if
+    /// their sum, `others`, may be in its way. Returns whether any limit is known to apply to `dir`.
+    pub async fn require_room_beside(
+        self,
+        (dir, name): (DirId, Name),
+        wanted: Amount,
+        others: Amount,
+        list: impl FnOnce() -> Vec<UnsavedAmount>,
+    ) -> Result<bool> {
+        let (call, others) =
+            (self.question(dir, Some(name), wanted, true), others.competing_with(wanted));
+        let left = self.ask_for_room(call.clone(), Amount::default(), Vec::new).await?;
+        if !wanted.plus(others).fits_in(left) {
+            Box::pin(self.ask_for_room(call, others, list)).await?;
+        }
+        Ok(left != Amount::UNLIMITED)
+    }
+
+    fn question(self, dir: DirId, name: Option<Name>, wanted: Amount, may_purge: bool) -> GetRoom {
+        let purges_for = may_purge.then(|| self.0.user().clone());
+        let asked = self.0.now().max(self.0.seen());
+        GetRoom { wanted, purges_for, asked, name, ..GetRoom::of(dir) }
+    }
+
+    /// What is left beside `others`, if that is enough for the `call`. An earlier answer can say yes, but never no.
+    async fn ask_for_room(
+        self,
+        mut call: GetRoom,
+        others: Amount,
+        list: impl FnOnce() -> Vec<UnsavedAmount>,
+    ) -> Result<Amount> {
+        let (shared, dir, wanted) = (&self.0.shared, call.dir, call.wanted);
         if !self.are_in_use() {
-            return Ok(());
+            return Ok(Amount::UNLIMITED);
         }
         let (writes, saved) = (shared.sequence.load(Relaxed), *shared.rooms.saved.lock());
-        let stands = |it: &KnownRoom| {
-            Instant::now() < it.expires
-                && it.writes.is_none_or(|then| then == writes)
-                && wanted.fits_in(it.left.less(saved.less(it.saved)))
+        let recall = |key| {
+            let it = *shared.rooms.answers.lock().get(key)?;
+            let left = match it.left {
+                Amount::UNLIMITED => it.left,
+                left => left.less(saved.less(it.saved)).less(others.less(it.others)),
+            };
+            let stands = Instant::now() < it.expires && it.writes.is_none_or(|then| then == writes);
+            (stands && wanted.fits_in(left)).then_some(left)
         };
-        if shared.rooms.answers.lock().get(&dir).is_some_and(stands) {
-            return Ok(());
+        let (uid, is_beside_others) = (self.0.user().uid, others != Amount::default());
+        let common = (dir, Audience::All);
+        let own = (dir, Audience::One { uid, name: call.name.clone(), is_beside_others });
+        if let Some(left) = recall(&common).or_else(|| recall(&own)) {
+            return Ok(left);
         }
-        let call = GetRoom {
-            dir,
-            wanted,
-            purges_for: may_purge.then(|| self.0.user().clone()),
-            asked: self.0.now().max(self.0.seen()),
-            name,
-        };
-        let hasty = self.0.with_timeout(PATIENCE.min(self.0.timeout));
+        call.beside = list();
+        call.beside.sort_by_key(|it| Reverse(it.amount.bytes));
+        call.beside.truncate(GetRoom::MAX_BESIDE);
+        let is_silent = shared.rooms.is_silent.load(Relaxed);
+        let patience = if is_silent { PATIENCE_IN_SILENCE } else { PATIENCE };
+        let hasty = self.0.with_timeout(patience.min(self.0.timeout));
         let answer =
             Box::pin(hasty.call_replica(shared.routing.shards.of(dir).into(), &call)).await;
+        shared.rooms.is_silent.store(answer.is_err(), Relaxed);
         // With no answer nothing is known, and the save decides.
         let left = answer.as_ref().map_or(Amount::UNLIMITED, |room| room.left);
         let is_tight = !wanted.is_ample(left);
@@ -174,11 +226,11 @@ impl<'a> Quotas<'a> {
         if answers.len() == MAX_ANSWERS {
             answers.clear();
         }
-        answers.insert(
-            dir,
-            KnownRoom { left, expires, saved, writes: (is_tight && !was_slow).then_some(writes) },
-        );
-        if wanted.fits_in(left) { Ok(()) } else { Err(FsError::QuotaExceeded.into()) }
+        let is_common = call.purges_for.is_none() || left == Amount::UNLIMITED;
+        let writes = (is_tight && !was_slow).then_some(writes);
+        let known = KnownRoom { left, others, expires, saved, writes };
+        answers.insert(if is_common { common } else { own }, known);
+        if wanted.fits_in(left) { Ok(left) } else { Err(FsError::QuotaExceeded.into()) }
     }
 
     /// Purges for good the history of the files of `owner`, or of everybody, that had ended by that time. Returns how many

@@ -4,7 +4,7 @@ use std::ops::{AddAssign, Neg};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DirId, FsError, Name, ShardId, Time, User, call};
+use crate::{DirId, FileId, FsError, Name, ShardId, Time, User, call};
 
 /// What a quota limits. A directory counts as a file.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,11 @@ impl Amount {
     /// Whether `room` has so much to spare that it need not be up to date. The margin is a guess at a second of one job's writes.
     pub fn is_ample(self, room: Amount) -> bool {
         self.plus(Amount { bytes: 4 << 30, files: 10_000 }).fits_in(room)
+    }
+
+    /// The part of it that can take the room of `wanted`: files do not stand in the way of bytes, nor bytes of files.
+    pub fn competing_with(self, wanted: Amount) -> Amount {
+        self.combine(wanted, |own, wanted| if wanted > 0 { own } else { 0 })
     }
 
     /// The sum.
@@ -143,8 +148,32 @@ pub struct GetRoom {
     /// The file that would be written.
     #[serde(default, with = "crate::codec::Added::<5101>")]
     pub name: Option<Name>,
+    /// What else that user is about to save. Each takes room in the quotas that its directory shares with `dir`.
+    #[serde(default, with = "crate::codec::Added::<6200>")]
+    pub beside: Vec<UnsavedAmount>,
 }
 call!(GetRoom => Room);
+
+impl GetRoom {
+    /// How many of [`GetRoom::beside`] count. A guess: they take under 200 KiB.
+    pub const MAX_BESIDE: usize = 4096;
+
+    /// Asks only which quotas `dir` is under, and about what they leave.
+    pub fn of(dir: DirId) -> GetRoom {
+        let (wanted, purges_for, name, beside) = Default::default();
+        GetRoom { dir, wanted, purges_for, asked: Time::ZERO, name, beside }
+    }
+}
+
+/// What saves that are yet to come will add to a directory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "described above")]
+pub struct UnsavedAmount {
+    pub dir: DirId,
+    /// The veiled id of the version that they replace or add to. Nothing for new files.
+    pub onto: Option<FileId>,
+    pub amount: Amount,
+}
 
 /// What the quotas of a directory leave.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

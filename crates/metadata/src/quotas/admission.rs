@@ -1,4 +1,4 @@
-//! Getting a write the room that it needs, and telling a mount beforehand whether there is any.
+//! Getting a write the room that it needs.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -9,14 +9,13 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
-use tidewater_namespace::shard::usage;
 use tidewater_namespace::{Shard, charge, chargeable};
-use tidewater_net::{Context, Router};
+use tidewater_net::Router;
 use tidewater_protocol::format::Level;
-use tidewater_protocol::quota::{Amount, Charge, GetRoom, Room};
+use tidewater_protocol::quota::{Amount, Charge};
 use tidewater_protocol::txn::{Fact, Lock};
 use tidewater_protocol::write::{Mutate, Onto, Op, Outcome, RequestId};
-use tidewater_protocol::{DirId, Entry, FsError, Name, Resolved, Role, RpcError, Time, call};
+use tidewater_protocol::{DirId, Entry, FsError, Name, Resolved, RpcError, Time, call};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -27,7 +26,7 @@ use super::ledger::{
 use super::loans::SettleWrite;
 use super::readers::Silences;
 use super::{LEDGER, ask, subtrees};
-use crate::node::{Node, authorize, permit};
+use crate::node::Node;
 use crate::reads::PATIENCE;
 
 /// For how long a write may use its grant. If its node dies, the room stays reserved for that long at most.
@@ -60,6 +59,11 @@ pub struct QuotaNews {
 impl QuotaNews {
     pub fn has_quotas(&self) -> bool {
         !self.posted.read().is_empty()
+    }
+
+    /// The room that the ledger has last posted for `quota`.
+    pub(super) fn posted(&self, quota: DirId) -> Amount {
+        self.posted.read().get(&quota).copied().unwrap_or_default()
     }
 
     pub(super) fn hear(&self, rooms: BTreeMap<DirId, Amount>) {
@@ -101,7 +105,7 @@ impl Drop for Settling {
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, async |node: Arc<Node>, _, call: GetFacts| facts(&node, &call).await);
-    router.on(node, room);
+    router.on(node, super::forecast::room);
     let node = node.clone();
     router.on_notice(move |_, PostRooms(rooms)| node.quotas.hear(rooms));
 }
@@ -171,6 +175,7 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
         onto: listed_at(&found, to.dir.id, &to.name),
         copies: None,
         restores,
+        bytes_onto: BTreeMap::new(),
     };
     node.quotas.under_way.begin(&call, node.now());
     let answer = call_ledger(node, &call).await;
@@ -208,7 +213,7 @@ fn listed_at(facts: &[Fact], dir: DirId, name: &Name) -> Target {
 }
 
 /// The failure is of the ledger. The client must not take it for one of its own request, or of that one's leader.
-async fn call_ledger(node: &Node, call: &ReserveRoom) -> Result<Answer, RpcError> {
+pub(super) async fn call_ledger(node: &Node, call: &ReserveRoom) -> Result<Answer, RpcError> {
     node.call_leader_or_successor(LEDGER, call).await.or(Err(RpcError::Behind))
 }
 
@@ -281,7 +286,7 @@ async fn facts(node: &Node, GetFacts(dir, lock): &GetFacts) -> Result<Vec<Fact>,
 }
 
 /// A directory's making or moving is answered before it is settled, and only then does it have its label.
-async fn read_when_made<R>(
+pub(super) async fn read_when_made<R>(
     node: &Node,
     dir: DirId,
     read: impl Fn(&Shard, &dyn State, Time) -> Result<R, KvError>,
@@ -292,34 +297,7 @@ async fn read_when_made<R>(
     node.read_or_fetch(shard, read).await
 }
 
-async fn room(node: Arc<Node>, context: Context, call: GetRoom) -> Result<Room, RpcError> {
-    let GetRoom { dir, wanted, purges_for, asked, name } = call;
-    if let Some(user) = &purges_for {
-        authorize(&context, user).and(permit(!matches!(*context.role, Role::ReadOnly(_))))?;
-    }
-    let quotas = read_when_made(&node, dir, |_, state, _| usage::account(state, dir)).await?.quotas;
-    let posted = |quota| node.quotas.posted.read().get(quota).copied().unwrap_or_default();
-    let left = quotas.iter().map(posted).fold(Amount::UNLIMITED, Amount::least);
-    if wanted == Amount::default() || wanted.is_ample(left) {
-        return Ok(Room { quotas, left });
-    }
-    let amounts = quotas.iter().map(|&quota| (quota, wanted)).collect();
-    let mut onto = Target::AnyIn(dir);
-    if let Some(name) = name {
-        let found = facts(&node, &GetFacts(dir, Lock::Name(dir, name.clone()))).await?;
-        onto = listed_at(&found, dir, &name);
-    }
-    let call = ReserveRoom {
-        amounts,
-        purges_for: purges_for.map(|it| it.uid),
-        asked: asked.min(node.now()),
-        onto,
-        ..ReserveRoom::default()
-    };
-    let left = match node.is_primary() || node.require_primary().is_ok() {
-        true => call_ledger(&node, &call).await?.1,
-        // Nothing can be saved now, for another reason.
-        false => Amount::UNLIMITED,
-    };
-    Ok(Room { quotas, left })
+/// What a write to `name` would replace or add to. This node holds the shard of `dir`.
+pub(super) async fn target_at(node: &Node, dir: DirId, name: &Name) -> Result<Target, RpcError> {
+    Ok(listed_at(&facts(node, &GetFacts(dir, Lock::Name(dir, name.clone()))).await?, dir, name))
 }

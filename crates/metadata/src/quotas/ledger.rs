@@ -53,6 +53,10 @@ pub struct ReserveRoom {
     /// The contents that the write takes back from the history.
     #[serde(default, with = "Added::<5104>")]
     pub restores: Option<FileId>,
+    /// If the `amounts` are a forecast of several saves: how many of those bytes go onto each file, by its veiled id. The
+    /// last earlier version of a file makes room only for its own.
+    #[serde(default, with = "Added::<6201>")]
+    pub bytes_onto: BTreeMap<FileId, u64>,
 }
 call!(ReserveRoom => Answer);
 

@@ -8,6 +8,7 @@
 
 mod admission;
 mod collector;
+mod forecast;
 mod handover;
 mod labelling;
 mod ledger;

@@ -112,6 +112,9 @@ impl Survey {
                 asked_until = self.ask_readers_from(node, at).await?;
             }
             let Offer { candidate, is_closed, .. } = &self.offers[at];
+            let at_most = finding.last_before.and_then(|id| write.bytes_onto.get(&id.veiled()));
+            let bytes = at_most.map_or(candidate.bytes, |&it| it.min(candidate.bytes));
+            let candidate = Candidate { bytes, ..candidate.clone() };
             let waits_for = finding.waits_for.filter(|&id| chosen.iter().all(|it| it.file != id));
             if !is_closed {
                 patience = patience.max(CLOSE_PATIENCE);
@@ -119,9 +122,9 @@ impl Survey {
                 patience = COPY_PATIENCE;
             } else if let Some(replacement) = waits_for {
                 patience = COPY_PATIENCE;
-                waiting.insert(replacement, candidate.clone());
+                waiting.insert(replacement, candidate);
             } else {
-                let mut next = Some(candidate.clone());
+                let mut next = Some(candidate);
                 while let Some(it) = next.take_if(|_| lacking > 0) {
                     (lacking, next) = (lacking.saturating_sub(it.bytes), waiting.remove(&it.file));
                     chosen.extend((it.bytes > 0 || next.is_some()).then_some(it));
@@ -208,6 +211,7 @@ impl Offer {
         let is_anothers_last = |it: &Finding| {
             it.last_before.is_some_and(|id| {
                 ![Target::File(id), Target::AnyIn(self.candidate.version.dir)].contains(&write.onto)
+                    && !write.bytes_onto.contains_key(&id.veiled())
             })
         };
         self.vetted?.1.filter(|it| !is_source && !is_anothers_last(it))

@@ -1,88 +1,91 @@
 //! What a mount's drafts have yet to save, so that a write is judged by all that needs the same room.
+//!
+//! The mount knows only where each draft goes. Which quotas that is under, and what gives way to it, is for the cluster to say.
 
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quick_cache::sync::Cache;
 use rangemap::RangeSet;
-use tidewater_client::{Client, DirId, Quotas};
-use tidewater_protocol::quota::Amount;
+use tidewater_protocol::quota::{Amount, UnsavedAmount};
 
-/// For how many directories their quotas are kept, for how long, and how long a write waits to learn them. Guesses.
-const MAX_DIRECTORIES: usize = 4096;
-const KEEP_QUOTAS_FOR: Duration = Duration::from_secs(10);
-const PATIENCE: Duration = Duration::from_secs(1);
+use crate::inodes::Ino;
 
-/// What can run out of room.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Pool {
-    Region,
-    /// For one user, since each user's history gives way only to that user.
-    Quota(DirId, u32),
+#[derive(Default)]
+pub struct Demands {
+    region_bytes: u64,
+    /// By user, since each user's history gives way only to that user.
+    in_quotas: HashMap<u32, Charges>,
 }
 
-pub struct Demands {
-    sums: Mutex<HashMap<Pool, Amount>>,
-    quotas: Cache<DirId, (Instant, Arc<[DirId]>)>,
+#[derive(Default)]
+struct Charges {
+    sum: Amount,
+    of_draft: HashMap<Ino, UnsavedAmount>,
 }
 
 /// One draft's part of those.
 pub struct Demand {
-    all: Arc<Demands>,
-    own: Vec<(Pool, Amount)>,
+    all: Arc<Mutex<Demands>>,
+    draft: Ino,
+    uid: u32,
+    region_bytes: u64,
     /// What has been written since the last save began, and how many bytes that is.
     written: RangeSet<u64>,
     written_bytes: u64,
 }
 
-impl Demands {
-    pub fn new() -> Demands {
-        Demands { sums: Mutex::default(), quotas: Cache::new(MAX_DIRECTORIES) }
-    }
-
-    /// The quotas that `dir` is known to be under.
-    pub async fn quotas_of(&self, client: &Client, dir: DirId) -> Arc<[DirId]> {
-        if let Some((_, quotas)) =
-            self.quotas.get(&dir).filter(|it| it.0.elapsed() < KEEP_QUOTAS_FOR)
-        {
-            return quotas;
-        }
-        let room = Box::pin(Quotas::of(&client.with_timeout(PATIENCE)).room(dir)).await;
-        let quotas: Arc<[DirId]> = room.map(|it| it.quotas).unwrap_or_default().into();
-        self.quotas.insert(dir, (Instant::now(), quotas.clone()));
-        quotas
-    }
-}
-
 impl Demand {
-    pub fn new(all: Arc<Demands>) -> Demand {
-        Demand { all, own: Vec::new(), written: RangeSet::new(), written_bytes: 0 }
+    pub fn new(all: Arc<Mutex<Demands>>, draft: Ino, uid: u32) -> Demand {
+        Demand { all, draft, uid, region_bytes: 0, written: RangeSet::new(), written_bytes: 0 }
     }
 
-    /// What the other drafts need of `pool`.
-    pub fn of_others(&self, pool: Pool) -> Amount {
-        let own = self.own.iter().find(|it| it.0 == pool).map(|it| it.1);
-        self.all.sums.lock().get(&pool).copied().unwrap_or_default().less(own.unwrap_or_default())
+    /// What the other drafts have yet to store in the region.
+    pub fn others_region_bytes(&self) -> u64 {
+        self.all.lock().region_bytes.saturating_sub(self.region_bytes)
     }
 
-    pub fn set(&mut self, own: Vec<(Pool, Amount)>) {
-        let mut sums = self.all.sums.lock();
-        for (pool, amount) in std::mem::replace(&mut self.own, own) {
-            let left = sums.remove(&pool).unwrap_or_default().less(amount);
-            sums.extend((left != Amount::default()).then_some((pool, left)));
+    /// What its user's other drafts will add to any quotas.
+    pub fn others_charge(&self) -> Amount {
+        let all = self.all.lock();
+        let Some(charges) = all.in_quotas.get(&self.uid) else { return Amount::default() };
+        charges.sum.less(charges.of_draft.get(&self.draft).map(|it| it.amount).unwrap_or_default())
+    }
+
+    /// The parts of that.
+    pub fn others(&self) -> Vec<UnsavedAmount> {
+        let (all, mut sums) = (self.all.lock(), HashMap::<_, Amount>::new());
+        let charges = all.in_quotas.get(&self.uid).into_iter().flat_map(|it| &it.of_draft);
+        for (_, it) in charges.filter(|(draft, _)| **draft != self.draft) {
+            let sum = sums.entry((it.dir, it.onto)).or_default();
+            *sum = sum.plus(it.amount);
         }
-        for &(pool, amount) in &self.own {
-            let sum = sums.entry(pool).or_default();
-            *sum = sum.plus(amount);
+        sums.into_iter().map(|((dir, onto), amount)| UnsavedAmount { dir, onto, amount }).collect()
+    }
+
+    pub fn set(&mut self, region_bytes: u64, charge: Option<UnsavedAmount>) {
+        let mut all = self.all.lock();
+        let others = all.region_bytes.saturating_sub(self.region_bytes);
+        (all.region_bytes, self.region_bytes) = (others.saturating_add(region_bytes), region_bytes);
+        let Charges { sum, of_draft } = all.in_quotas.entry(self.uid).or_default();
+        let [old, new] = [of_draft.remove(&self.draft), charge]
+            .map(|it| it.map(|it| it.amount).unwrap_or_default());
+        *sum = sum.less(old).plus(new);
+        of_draft.extend(charge.map(|it| (self.draft, it)));
+        if of_draft.is_empty() {
+            all.in_quotas.remove(&self.uid);
         }
+    }
+
+    /// It stands in no other draft's way until its next write.
+    pub fn withdraw(&mut self) {
+        self.set(0, None);
     }
 
     /// Its bytes have been dropped, or are being saved, so that the cluster counts them.
     pub fn clear(&mut self) {
-        self.set(Vec::new());
+        self.withdraw();
         (self.written, self.written_bytes) = Default::default();
     }
 

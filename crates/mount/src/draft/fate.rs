@@ -104,6 +104,7 @@ impl Draft {
             return self.fail(work, write.error);
         }
         work.fate.state = State::Incomplete(write);
+        work.demand.withdraw();
         write.error
     }
 

@@ -5,16 +5,17 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_client::{DirId, Quotas};
-use tidewater_protocol::quota::Amount;
+use tidewater_client::Quotas;
+use tidewater_protocol::quota::{Amount, UnsavedAmount};
 use tokio::time::{sleep, timeout};
 
-use super::demands::{Demand, Pool};
+use super::demands::Demand;
 use super::fate::RefusedWrite;
 use super::{Draft, Work};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::fs::Handle;
+use crate::inodes::Place;
 use crate::procfs::Pid;
 
 /// How often a write that waits looks for the primary, and for a signal to its caller. A guess.
@@ -72,7 +73,7 @@ impl Draft {
         charge.bytes = charge.bytes.max(earlier.map_or(0, |it| it.quota_bytes));
         let forecast = &self.desk.forecast;
         let mut outcome = match is_stream || forecast.require_primary(place.dir).await.is_ok() {
-            true => self.require_room(&mut work.demand, place.dir, room_bytes, charge).await,
+            true => self.require_room(&mut work.demand, room_bytes, charge).await,
             // A file that has waited in vain does not wait again.
             false if may_wait && earlier.is_none_or(|it| it.error != Error(libc::EROFS)) => {
                 return Err(CUT_OFF);
@@ -83,16 +84,15 @@ impl Draft {
             && work.unsettled.is_none()
             && self.follows_away(error).await == Ok(true)
         {
-            let dir = self.place().map_or(place.dir, |it| it.dir);
-            outcome = self.require_room(&mut work.demand, dir, room_bytes, charge).await;
+            outcome = self.require_room(&mut work.demand, room_bytes, charge).await;
         }
         self.note_forecast(work, outcome, room_bytes, charge)
     }
 
     /// The same before it becomes a copy of `size` shared bytes. Those take no room, but count against quotas.
-    pub(super) async fn foresee_copy(&self, work: &mut Work, dir: DirId, size: u64) -> Result<()> {
+    pub(super) async fn foresee_copy(&self, work: &mut Work, size: u64) -> Result<()> {
         let charge = Amount { bytes: size, files: (!self.is_listed()).into() };
-        let outcome = self.require_room(&mut work.demand, dir, 0, charge).await;
+        let outcome = self.require_room(&mut work.demand, 0, charge).await;
         self.note_forecast(work, outcome, 0, charge)
     }
 
@@ -113,26 +113,25 @@ impl Draft {
     async fn require_room(
         &self,
         demand: &mut Demand,
-        dir: DirId,
         room_bytes: u64,
         charge: Amount,
     ) -> Result<()> {
-        let mut own = vec![(Pool::Region, Amount { bytes: room_bytes, files: 0 })];
-        if Quotas::of(&self.desk.client).are_in_use() {
-            let client = self.outline.lock().client.clone();
-            let (name, uid) = (self.place().map(|it| it.name), client.user().uid);
-            Quotas::of(&client).require_room_for(dir, name, charge, true).await?;
-            for &quota in self.desk.demands.quotas_of(&client, dir).await.iter() {
-                let others = demand.of_others(Pool::Quota(quota, uid));
-                if others != Amount::default() {
-                    Quotas::of(&client).require_room(quota, charge.plus(others), true).await?;
-                }
-                own.push((Pool::Quota(quota, uid), charge));
-            }
+        let mut unsaved = None;
+        if Quotas::of(&self.desk.client).are_in_use()
+            && let Some(Place { dir, name }) = self.place()
+        {
+            let (client, onto) = {
+                let outline = self.outline.lock();
+                (outline.client.clone(), outline.seen.map(|it| it.id))
+            };
+            let (quotas, others) = (Quotas::of(&client), demand.others_charge());
+            let is_limited =
+                quotas.require_room_beside((dir, name), charge, others, || demand.others()).await?;
+            unsaved = is_limited.then_some(UnsavedAmount { dir, onto, amount: charge });
         }
-        let others = if room_bytes > 0 { demand.of_others(Pool::Region).bytes } else { 0 };
+        let others = if room_bytes > 0 { demand.others_region_bytes() } else { 0 };
         self.desk.forecast.require_room(room_bytes.saturating_add(others)).await?;
-        demand.set(own);
+        demand.set(room_bytes, unsaved);
         Ok(())
     }
 

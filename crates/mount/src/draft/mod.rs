@@ -188,7 +188,7 @@ impl Draft {
             claim,
             unsettled,
             undo: None,
-            demand: Demand::new(desk.demands.clone()),
+            demand: Demand::new(desk.demands.clone(), ino, outline.client.user().uid),
             unchecked: BTreeMap::new(),
             guards: Guards::default(),
             fate,

@@ -239,6 +239,7 @@ impl Frozen<'_> {
 
     /// Goes along with its file. In doubt it goes too, since the old name holds no file now.
     pub fn move_if_taken(&mut self, moved: Taken, to: &Place) {
+        self.work.demand.withdraw();
         match moved {
             Taken::Known(file) if self.is_of(file) => self.draft.move_to(to),
             Taken::Linked(file) if self.is_of(Some(file)) => self.draft.move_to(to),

@@ -69,7 +69,7 @@ impl Draft {
         // A write knows what to do in an outage.
         self.desk.forecast.require_primary(target.dir).await.map_err(|_| Error::COPY_BY_HAND)?;
         self.admit_write(&mut work, thread, handle).await?;
-        self.foresee_copy(&mut work, target.dir, range.end).await?;
+        self.foresee_copy(&mut work, range.end).await?;
         if range.start == 0 {
             work.body.begin_copy(Base::found(version, place, found));
         }

@@ -60,7 +60,7 @@ pub struct Desk {
     pub(super) runtime: Runtime,
     pub(super) turns: Turns,
     pub(super) forecast: Forecast,
-    pub(super) demands: Arc<Demands>,
+    pub(super) demands: Arc<Mutex<Demands>>,
 }
 
 /// What a name held when a save failed to replace or complete that.
@@ -116,7 +116,7 @@ impl Desk {
             stats,
             runtime: Runtime::current(),
             turns: Turns::new(),
-            demands: Demands::new().into(),
+            demands: Arc::default(),
         }
     }
 
