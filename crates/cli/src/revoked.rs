@@ -51,7 +51,7 @@ async fn ask_around(env: &Env, config: &NodeConfig, mut wanted: usize) {
     let (peers, mut answers) = (Peers::new(env.clone()), FuturesUnordered::new());
     for region in &config.cluster.regions {
         for address in &region.metadata {
-            let answer = peers.at(address).call(&ListRevoked);
+            let answer = peers.metadata_at(address).call(&ListRevoked);
             answers.push(async move { (region.name == config.region, answer.await) });
         }
     }

@@ -213,7 +213,7 @@ impl Client {
     /// Asks the next node in turn for the map and the time, while the caller goes on.
     pub(crate) fn refresh_aside(&self) {
         if self.shared.routing.claim_refresh() {
-            self.greet_aside(self.peers().at(&self.shared.routing.next_informant()), None);
+            self.greet_aside(self.peers().metadata_at(&self.shared.routing.next_informant()), None);
         }
     }
 
@@ -326,7 +326,7 @@ impl Client {
             let map = self.map();
             let sets = map.sets(self.region());
             let set = &sets[(self.shared.routing.affinity() + retry.failures()) % sets.len()];
-            let members = set.iter().map(|node| self.peers().at(&map.nodes[node].address));
+            let members = set.iter().map(|node| self.peers().metadata_at(&map.nodes[node].address));
             let (hello, asking) = (&self.hello(), &retry);
             let mark_of = |member| async move { Ok(asking.attempt(&member, hello).await?.mark) };
             let marks = members.map(mark_of).collect();

@@ -94,6 +94,6 @@ impl Client {
     }
 
     fn node_at(&self, address: &str) -> Peer {
-        self.peers().at(address).near()
+        self.peers().metadata_at(address).near()
     }
 }

@@ -41,7 +41,7 @@ pub(crate) async fn first_welcome(
     }
     let seed = |turn: usize| &seeds[(affinity + turn) % seeds.len()];
     let greet = |turn| async move {
-        let (peer, asked) = (peers.at(seed(turn)).near(), Instant::now());
+        let (peer, asked) = (peers.metadata_at(seed(turn)).near(), Instant::now());
         let welcome = peer.call(&Hello { map_version: 0 }).await?;
         let reading = Reading { node: welcome.clock, asked, heard: Instant::now() };
         Ok((turn, (peer, welcome, reading)))

@@ -41,7 +41,7 @@ impl Client {
         }
         let (client, map) = (self.clone(), self.map());
         let counter = map.replicas(GroupId::Coordinator, self.region())[0];
-        let peer = self.peers().at(&map.nodes[&counter].address);
+        let peer = self.peers().metadata_at(&map.nodes[&counter].address);
         self.env().spawn(async move {
             if let Ok(number) = peer.call_within(client.timeout, &TakeNumber).await {
                 client.shared.routing.set_affinity(number.into());

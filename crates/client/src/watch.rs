@@ -35,7 +35,7 @@ async fn poll(client: &Client, files: &[Watched]) -> Vec<Watched> {
         let replicas = map.replicas(group, client.region());
         let Some(node) = replicas.get(turn % replicas.len().max(1)) else { return Vec::new() };
         client.count_request();
-        match client.peers().at(&map.nodes[node].address).near().call(&call).await {
+        match client.peers().metadata_at(&map.nodes[node].address).near().call(&call).await {
             Ok(places) => {
                 return places
                     .iter()

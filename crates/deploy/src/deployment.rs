@@ -1,6 +1,6 @@
 //! The directory that holds a cluster's authority and the files that it has issued.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -85,7 +85,9 @@ impl Deployment {
 
     /// Writes the configuration of a node that `map` has just gained.
     pub fn add_node(&self, id: NodeId, host: &Host, map: &ClusterMap) -> Result<(), ConfigError> {
-        let cluster = self.issue(&map.nodes[&id].role(id), &host.name, None)?;
+        let mut cluster = self.issue(&map.nodes[&id].role(id), &host.name, None)?;
+        // The map in its file has them.
+        cluster.revoked.clear();
         let config = NodeConfig::new(host, map.nodes[&id].region, map, cluster);
         write_toml(&self.node_config(&host.name), &config)
     }
@@ -136,7 +138,26 @@ impl Deployment {
         }
         let mut admin = ClusterFile::load(&self.cluster_file())?;
         admin.regions = entries(map);
-        write_toml(&self.cluster_file(), &admin)
+        write_toml(&self.cluster_file(), &admin)?;
+        self.note_revoked(&map.revoked).map(drop)
+    }
+
+    /// Has the administrator's cluster file, and each that is issued from now on, refuse those of `serials` that
+    /// could pose as a metadata node. Returns all that they refuse.
+    pub fn note_revoked(
+        &self,
+        serials: &BTreeSet<Serial>,
+    ) -> Result<BTreeSet<Serial>, ConfigError> {
+        let (mut admin, issued) = (ClusterFile::load(&self.cluster_file())?, self.issued()?);
+        let could_pose = |serial: &&Serial| {
+            issued.get(serial).is_none_or(|it| matches!(it.role.parse(), Ok(Role::Meta(_))))
+        };
+        let before = admin.revoked.len();
+        admin.revoked.extend(serials.iter().filter(could_pose));
+        if admin.revoked.len() > before {
+            write_toml(&self.cluster_file(), &admin)?;
+        }
+        Ok(admin.revoked)
     }
 
     /// The configuration files of all nodes.
@@ -182,7 +203,8 @@ impl Deployment {
         let key =
             std::fs::read_to_string(&path).map_err(|error| ConfigError::file(&path, error))?;
         let file = Authority::with_key(&admin, &key)?.issue(role, expires, admin.regions)?;
-        self.record(&file, holder, expires).map(|()| file)
+        self.record(&file, holder, expires)?;
+        Ok(ClusterFile { revoked: admin.revoked, ..file })
     }
 }
 

@@ -1,6 +1,6 @@
 //! The file that tells a process how to reach a cluster, and who it is there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,9 @@ pub struct ClusterFile {
     pub authority: String,
     /// This process's certificate and private key, in PEM.
     pub credential: String,
+    /// Revoked credentials of metadata nodes. The map lists them too, but the first map comes from such a node.
+    #[serde(default, with = "as_texts", skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked: BTreeSet<Serial>,
     /// The regions. A client that names none uses the first.
     pub regions: Vec<RegionEntry>,
     /// Addresses that this process reaches by way of others.
@@ -107,5 +110,23 @@ mod as_text {
         T: FromStr<Err: Display>,
     {
         String::deserialize(from)?.parse().map_err(D::Error::custom)
+    }
+}
+
+/// Likewise for a set of serials.
+mod as_texts {
+    use std::collections::BTreeSet;
+
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+    use tidewater_protocol::Serial;
+
+    pub fn serialize<S: Serializer>(serials: &BTreeSet<Serial>, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(serials.iter().map(Serial::to_string))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeSet<Serial>, D::Error> {
+        let texts = Vec::<String>::deserialize(from)?;
+        texts.iter().map(|text| text.parse().map_err(D::Error::custom)).collect()
     }
 }

@@ -147,7 +147,16 @@ impl Revoke {
                 "Revoked. These did not answer, and will hear of it when they are back: {names}.\n\
                  If they are only cut off from here, they serve it until then. Run this again where they can be reached."
             ),
-        }])
+        }])?;
+        let Some(deployment) = cluster.options.deployment() else { return Ok(()) };
+        let of_nodes = deployment.note_revoked(&map.revoked)?;
+        output::lines((!of_nodes.is_disjoint(&serials)).then(|| {
+            format!(
+                "A client that starts knows only what its cluster file says. Put this first in each that was issued before, \
+                 in place of any such line:\nrevoked = {:?}",
+                Vec::from_iter(of_nodes.iter().map(Serial::to_string))
+            )
+        }))
     }
 
     fn serial_of(&self, cluster: &Cluster<'_>, given: &str) -> Result<Serial> {

@@ -1,12 +1,14 @@
 //! A revoked credential opens nothing, on any node, from then on.
 
 use std::fs;
+use std::time::Duration;
 
 use tidewater_client::{Client, ClusterFile, Error};
 use tidewater_deploy::NodeConfig;
 use tidewater_net::{Env, Peer, Peers, Router, serve};
-use tidewater_protocol::node::{ListRevoked, Revoke, SetMap};
+use tidewater_protocol::node::{Hello, ListRevoked, Revoke, SetMap};
 use tidewater_protocol::{ClusterMap, GroupId, RpcError};
+use tokio::sync::mpsc;
 
 use crate::harness::{Cluster, PATIENCE, eventually};
 
@@ -192,4 +194,37 @@ fn a_voter_whose_machine_is_stolen_is_shut_out_while_it_runs() {
     cluster.ok("admin revoke --force tw/nodes/east-meta-1.toml --timeout 2m");
     cluster.put("/after", "the other two go on");
     cluster.fails("admin wait-healthy --timeout 3s", 75, "east-meta-1 does not answer");
+}
+
+/// Whether a client that starts from `file` makes any call to a listener that has the credential of `node`.
+fn is_taken_in(cluster: &Cluster, file: &ClusterFile, node: &ClusterFile) -> bool {
+    cluster.block_on(async {
+        let (mut router, (called, mut calls)) = (Router::new(), mpsc::unbounded_channel());
+        router.on(&called, async |called, _, Hello { .. }| {
+            _ = called.send(());
+            Err(RpcError::Forbidden)
+        });
+        let impostor = serve(&Env::real(node).unwrap(), "127.0.0.1:0", router).unwrap();
+        let mut diverted = file.clone();
+        diverted.regions[0].metadata = vec![impostor.address().into()];
+        assert!(Client::from_file(&diverted, None, Duration::from_secs(5)).await.is_err());
+        calls.try_recv().is_ok()
+    })
+}
+
+#[test]
+fn a_new_client_believes_no_storage_node_and_no_revoked_metadata_node() {
+    let cluster = Cluster::small();
+    let [meta, storage] = ["east-meta-2", "east-storage-1"].map(|name| {
+        NodeConfig::load(&cluster.local(&format!("tw/nodes/{name}.toml"))).unwrap().cluster
+    });
+    let earlier = issue(&cluster, "host", "earlier");
+    assert!(is_taken_in(&cluster, &earlier, &meta));
+    assert!(!is_taken_in(&cluster, &earlier, &storage));
+
+    let told = cluster.ok("admin revoke --force tw/nodes/east-meta-2.toml");
+    assert!(!is_taken_in(&cluster, &issue(&cluster, "host", "later"), &meta));
+    let (path, line) = (cluster.local("earlier"), told.lines().last().unwrap());
+    fs::write(&path, format!("{line}\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    assert!(!is_taken_in(&cluster, &ClusterFile::load(&path).unwrap(), &meta));
 }

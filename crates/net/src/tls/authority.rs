@@ -78,6 +78,7 @@ impl Authority {
             id: self.cluster,
             authority: self.certificate.clone(),
             credential: certificate.pem() + &key.serialize_pem(),
+            revoked: Default::default(),
             regions,
             routes: Routes::new(),
         })
