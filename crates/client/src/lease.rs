@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_net::Task;
-use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::lease::{
     LIST_CLAIM_AFTER, LastKnownLock, Lease, Leased, LockRequest, Ranges, TERM,
 };
@@ -21,7 +20,7 @@ use crate::path::Path;
 use crate::retrace::without_doubt;
 use crate::retry::deadline_after;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Guard, Result};
+use crate::{AsPath, Client, Error, FileSecret, Guard, Result};
 
 /// A lock is renewed so often that its holder can lose most of a term to faults.
 const RENEWALS_IN_A_TERM: u32 = 6;
@@ -129,15 +128,20 @@ impl Client {
     /// holder shows that it lives, as it does each second, this lists that file, empty, and says
     /// [`FsError::Exists`]. The claim of one that is silent is waited out.
     pub async fn claim(&self, path: impl AsPath, mode: u16) -> Result<Claim> {
-        self.claim_with(path, mode, self.new_key()).await
+        self.claim_with(path, mode, self.new_secret()).await
     }
 
-    /// Like [`Client::claim`], for a file that is to have the inode number of `key`.
-    pub async fn claim_with(&self, path: impl AsPath, mode: u16, key: WriteKey) -> Result<Claim> {
+    /// Like [`Client::claim`], for a file that is to have the inode number of `secret`.
+    pub async fn claim_with(
+        &self,
+        path: impl AsPath,
+        mode: u16,
+        secret: FileSecret,
+    ) -> Result<Claim> {
         let path = Path::new(path)?;
         let mut walk = self.walk_to_write(&path)?;
         loop {
-            let claim = walk.claim(mode, key).await;
+            let claim = walk.claim(mode, secret).await;
             if walk.stands(&claim).await? {
                 return claim;
             }
@@ -210,14 +214,15 @@ impl Walk<'_> {
         paused.map(|_| Pause(held)).map_err(without_doubt)
     }
 
-    async fn claim(&mut self, mode: u16, key: WriteKey) -> Result<Claim> {
+    async fn claim(&mut self, mode: u16, FileSecret { key, salt }: FileSecret) -> Result<Claim> {
         let (client, at) = (self.client, self.file_place(FsError::IsDirectory).await?);
         let home = client.shared.routing.shards.of(at.dir.id);
         let first = FileId::new(home, client.checked_now(self.deadline).await?, key.id_part());
-        let file = NewFile { key: Some(key), mode, ..NewFile::new(first, NewContents::EMPTY) };
+        let file =
+            NewFile { key: Some(key), salt, mode, ..NewFile::new(first, NewContents::EMPTY) };
         let id = LeaseId(client.env().random());
         let lease = Lease { on: Leased::Name(at.dir.id, at.name.clone()), id };
-        let version = Version::first(first, 0);
+        let version = Version::first(first, salt, 0);
         let mut held = Held::new(client, lease, Some(version.inode));
         held.take(async { Ok(self.mutate(Op::Claim { at, file, id }).await?.time) }).await?;
         Ok(Claim { held, version })

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use tidewater_protocol::block::WriteKey;
 use tidewater_protocol::lease::Lease;
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::{Found, GetExtents};
@@ -24,7 +23,7 @@ use crate::patch::{Base, Part, Patch};
 use crate::path::Path;
 use crate::read::LastLink;
 use crate::retry::{Purpose, deadline_after};
-use crate::{AsPath, Client, Error, Excerpt, FileLock, Guard, Premise, Quotas, Result, join};
+use crate::{AsPath, Client, Error, Excerpt, FileLock, FileSecret, Guard, Premise, Quotas, Result, join};
 
 const DEFAULT_MODE: u16 = 0o644;
 const SYMLINK_MODE: u16 = 0o777;
@@ -40,7 +39,7 @@ const UNASKED_BYTES: u64 = 2 << 20;
 pub struct Writer {
     client: Client,
     id: FileId,
-    key: WriteKey,
+    secret: FileSecret,
     path: Path,
     mode: u16,
     onto: Onto,
@@ -72,25 +71,20 @@ impl Client {
 
     /// Like [`Client::create`], for bytes that may also be the next version of a file.
     pub async fn writer(&self, path: impl AsPath, onto: Onto) -> Result<Writer> {
-        self.begin_writer(path, onto, self.new_key(), Time::ZERO).await
-    }
-
-    /// Draws the secret of a new file.
-    pub fn new_key(&self) -> WriteKey {
-        WriteKey([self.env().random(), self.env().random()])
+        self.begin_writer(path, onto, self.new_secret(), Time::ZERO).await
     }
 
     /// Like [`Client::writer`], for a file that may be begun several times before it is saved. With the
-    /// same key its id has the same random part, so it keeps its inode number. It must be born later
+    /// same secret its id has the same random part, so it keeps its inode number. It must be born later
     /// each time, for the ids to differ. No quota refuses it before the save.
     pub async fn writer_with(
         &self,
         path: impl AsPath,
         onto: Onto,
-        key: WriteKey,
+        secret: FileSecret,
         not_before: Time,
     ) -> Result<Writer> {
-        let writer = self.begin_writer(path, onto, key, not_before).await?;
+        let writer = self.begin_writer(path, onto, secret, not_before).await?;
         Ok(Writer { asks_quotas_of: None, ..writer })
     }
 
@@ -98,7 +92,7 @@ impl Client {
         &self,
         path: impl AsPath,
         onto: Onto,
-        key: WriteKey,
+        secret: FileSecret,
         not_before: Time,
     ) -> Result<Writer> {
         let path = Path::new(path)?;
@@ -119,12 +113,12 @@ impl Client {
         let id = FileId::new(
             home,
             self.checked_now(walk.deadline).await?.max(not_before),
-            key.id_part(),
+            secret.key.id_part(),
         );
         Ok(Writer {
             client: self.clone(),
             id,
-            key,
+            secret,
             path,
             mode: DEFAULT_MODE,
             onto,
@@ -133,7 +127,7 @@ impl Client {
             opened: None,
             continues_overwrite: onto == Onto::Nothing,
             lock: None,
-            upload: Upload::new(self.clone(), id, key),
+            upload: Upload::new(self.clone(), id, secret.key),
             patch: None,
             sources: Vec::new(),
             link_of: None,
@@ -151,7 +145,7 @@ impl Client {
         Some(Writer {
             client: self.clone(),
             id: file.id,
-            key: file.key?,
+            secret: FileSecret { key: file.key?, salt: file.salt },
             path: Path::new((at.dir.id, &at.name)).ok()?,
             mode: file.mode,
             onto,
@@ -448,8 +442,8 @@ impl Writer {
         if self.upload.len() > 0 {
             return Err(FsError::Invalid.into());
         }
-        self.id = FileId::new(home, self.id.born(), self.key.id_part());
-        self.upload = Upload::new(self.client.clone(), self.id, self.key);
+        self.id = FileId::new(home, self.id.born(), self.secret.key.id_part());
+        self.upload = Upload::new(self.client.clone(), self.id, self.secret.key);
         Ok(self)
     }
 
@@ -553,11 +547,16 @@ impl Writer {
         self.version_of(made, contents.size().unwrap_or_default())
     }
 
+    /// The version that it makes with so many bytes, if it is saved as a new file.
+    pub fn first_version(&self, size: u64) -> Version {
+        Version::first(self.id, self.secret.salt, size)
+    }
+
     fn version_of(&self, made: Timed<Option<Made>>, size: u64) -> Result<Timed<Version>> {
         let Timed { time, value } = made;
         let value = match value {
             Some(Made::Version(version)) => version,
-            None if self.onto.is_new_file() => Version::first(self.id, size),
+            None if self.onto.is_new_file() => self.first_version(size),
             _ => {
                 let unreadable = RpcError::Malformed("a save came without its version".into());
                 return Err(Error::OutcomeUnknown(unreadable));
@@ -660,13 +659,14 @@ impl Writer {
             .as_deref()
             .map(|(path, version)| SourceWalk::new(&self.client, path, *version));
         let mut source = source.transpose()?;
-        let Writer { id, key, mode, change, onto, opened, continues_overwrite, .. } = *self;
+        let Writer { id, secret, mode, change, onto, opened, continues_overwrite, .. } = *self;
         loop {
             let (xattrs, contents) = (self.xattrs.clone(), contents.clone());
             let epochs = self.upload.whereabouts.epochs();
             let mut file = NewFile {
                 id,
-                key: Some(key),
+                key: Some(secret.key),
+                salt: secret.salt,
                 mode,
                 change,
                 xattrs,

@@ -147,6 +147,11 @@ impl WriteKey {
         hash(self.0.map(u64::to_le_bytes).as_flattened())
     }
 
+    /// For the [inode](crate::InodeSalt) of a file that it writes. The id tells nothing of it.
+    pub fn salt(self) -> u64 {
+        hash([self.0[0], self.0[1], 0].map(u64::to_le_bytes).as_flattened())
+    }
+
     /// Whether this is the key of `file`.
     pub fn fits(self, file: FileId) -> bool {
         self.id_part() == file.random()

@@ -68,7 +68,7 @@ pub struct Times {
 pub struct File {
     /// The id of its contents, which it keeps wherever it moves.
     pub id: FileId,
-    /// Its inode, unless it is a first version, whose inode follows from its id.
+    /// Its inode, unless it is a first version with no [salt](crate::InodeSalt), whose inode follows from its id.
     pub inherited: Option<Inode>,
     /// Set while other entries are [hard links](crate::link) of it.
     #[serde(default, with = "Added::<4100>")]

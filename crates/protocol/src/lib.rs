@@ -90,7 +90,7 @@ pub use name::{MAX_DEPTH, MAX_NAME_BYTES, Name, Place, Resolved};
 pub use role::Role;
 pub use time::{Time, Timed};
 pub use veil::{Redact, is_closed_to};
-pub use version::{Branch, Extent, Fork, Inode, InodeNumber, Tail, Version};
+pub use version::{Branch, Extent, Fork, Inode, InodeNumber, InodeSalt, Tail, Version};
 pub use xattrs::{MAX_XATTR_BYTES, XattrChange, Xattrs};
 
 /// A hash map that iterates in the same order on every run, as the simulator needs.

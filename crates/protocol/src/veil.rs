@@ -2,13 +2,21 @@
 //!
 //! Storage nodes know nothing of owners: to know a file's id is to be allowed to read it. So such a user
 //! gets neither the contents nor the id, but a *veiled* id, from which the real one cannot be worked out.
+//! A user who may not write the file either gets only a few bits of that: see [`FileId::masked`].
 
 use crate::block::hash;
-use crate::read::{Found, Listed, Page, RemovedPage, Whereabouts};
-use crate::{Access, Contents, DirId, Directory, Entry, FileId, Kind, Stored, Time, User, Xattrs};
+use crate::read::{FileStat, Found, Listed, Page, RemovedPage, Whereabouts};
+use crate::{
+    Access, Contents, DirId, Directory, Entry, FileId, InodeNumber, Kind, Stored, Time, User,
+    Xattrs,
+};
 
 /// It is the top bit of an id's birth, so no real id has it.
 const VEILED: u128 = 1 << 127;
+
+/// The bits of a veiled id's hash that masking keeps: the two that an inode number lacks, and 18 more. So two versions
+/// of a file look alike once in a million times, and 2^44 ids fit each, which can be tried only by asking a node.
+const UNMASKED: u64 = 0b11 << 62 | ((1 << 18) - 1);
 
 impl FileId {
     /// Tells this file from others, and opens nothing. It keeps the home, which a user who may only
@@ -24,10 +32,32 @@ impl FileId {
         }
     }
 
+    /// A veiled id that only tells the versions of `inode` apart. With whole hashes of *n* ids, one of
+    /// those could be found by 2^64 / *n* guesses that no node sees.
+    pub fn masked(self, inode: InodeNumber) -> FileId {
+        let (veiled, mask) = (u128::from_be_bytes(self.veiled().0), u128::from(!UNMASKED));
+        FileId((veiled & !mask | u128::from(inode.0) & mask).to_be_bytes())
+    }
+
+    /// For a `user` who may not read the file. A writer needs the whole hash, to name the version that a save follows.
+    fn hidden_from(self, user: &User, access: Access, inode: InodeNumber) -> FileId {
+        match is_closed_to(user, Kind::File, access) && !access.allows(user, Access::WRITE) {
+            true => self.masked(inode),
+            false => self.veiled(),
+        }
+    }
+
     /// What the reader of a [slice](crate::slice) knows this record by. It is veiled too, but unlike a veiled id it
     /// differs between the attempts that a writer makes with one key.
     pub fn alias(self) -> FileId {
         FileId::new(self.home(), Time::ZERO, hash(&self.0)).veiled()
+    }
+}
+
+impl FileStat {
+    /// Takes out the id, whatever the file's permissions say.
+    pub fn veil_anyway(&mut self, user: &User) {
+        self.id = self.id.hidden_from(user, self.access, self.inode());
     }
 }
 
@@ -68,7 +98,7 @@ impl Found {
         if let Entry::File(file) = &mut self.entry {
             let (inode, may_lock) = (file.inode(), file.access.allows(user, Access::WRITE));
             file.inherited = Some(if may_lock { inode } else { inode.without_secret() });
-            file.id = file.id.veiled();
+            file.id = file.id.hidden_from(user, file.access, inode.number());
             file.contents = Contents::Stored(Stored { size: file.contents.size(), layout: None });
             if let Some(tail) = &mut file.tail {
                 (tail.id, tail.key) = (FileId::new(tail.id.home(), Time::ZERO, 0), 0);
@@ -97,7 +127,7 @@ impl Redact for Listed {
         if let Listed::File(file) = self
             && is_closed_to(user, file.kind, file.access)
         {
-            file.id = file.id.veiled();
+            file.veil_anyway(user);
         }
     }
 }
@@ -110,10 +140,10 @@ impl Redact for Page {
 
 /// A version is restored by its name and time, so nobody needs its id.
 impl Redact for RemovedPage {
-    fn veil(&mut self, _: &User) {
+    fn veil(&mut self, user: &User) {
         for (.., listed) in &mut self.entries {
             if let Listed::File(file) = listed {
-                file.id = file.id.veiled();
+                file.veil_anyway(user);
             }
         }
     }
@@ -129,16 +159,29 @@ impl Redact for Directory {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
-    use crate::ShardId;
+    use crate::codec::Since;
+    use crate::format::Level;
+    use crate::{Inode, ShardId};
 
-    /// If the veil depends on nothing but the 64 random bits, one hash tries a guess against every file at once.
+    fn id(random: u64) -> FileId {
+        FileId::new(ShardId(3), Time::ZERO, random)
+    }
+
     #[test]
-    #[should_panic = "bug 2207"]
-    fn a_guess_at_an_id_must_be_tried_for_each_file_apart() {
-        let born = |second| FileId::new(ShardId(0), Time::ZERO + Duration::from_secs(second), 7);
-        assert_ne!(born(1).veiled(), born(2).veiled(), "bug 2207");
+    fn wrong_guesses_fit_a_masked_id_as_well_as_the_true_one() {
+        let inode = Inode::salted(id(0), Since::new(Level::NEWEST, 9).ok()).number();
+        assert_ne!(inode, InodeNumber::of(id(0)));
+        let shown = id(0).masked(inode);
+        assert!((1..1 << 24).any(|guess| id(guess).masked(inode) == shown));
+    }
+
+    #[test]
+    fn masking_changes_nothing_that_an_inode_number_gives_away() {
+        for id in (0..100).map(id) {
+            assert_eq!(id.masked(InodeNumber::of(id)), id.veiled());
+            let shown = id.masked(InodeNumber(5));
+            assert_eq!([shown.masked(InodeNumber(5)), shown.veiled()], [shown; 2]);
+        }
     }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::block::WriteKey;
+use crate::codec::Since;
 use crate::{Contents, File, FileId, ShardId, Stored};
 
 /// The identity of a file across its versions and moves. Its lock is named by this.
@@ -33,16 +33,26 @@ impl InodeNumber {
         InodeNumber((hash % (1 << 62)).max(2))
     }
 
-    /// The number of the file whose first version is `first`, which may be a veiled id.
+    /// The number of a file whose first version is `first`, which may be a veiled id, and has no salt.
     pub fn of(first: FileId) -> InodeNumber {
         InodeNumber::from_hash(first.veiled().random())
     }
 }
 
 impl Inode {
-    /// The inode of the file whose first version is `first`. The id cannot be worked out from it.
+    /// The inode of a file whose first version is `first`, and has no salt.
     pub fn of(first: FileId) -> Inode {
-        let [number, secret] = hash_twice(first.random());
+        Inode::salted(first, None)
+    }
+
+    /// The inode of the file whose first version is `first`. The id cannot be worked out from it.
+    pub fn salted(first: FileId, salt: Option<InodeSalt>) -> Inode {
+        // With no salt, the first word is that of the veiled id.
+        let mut hasher = Sha256::new_with_prefix(first.random().to_le_bytes());
+        salt.inspect(|salt| hasher.update(salt.to_le_bytes()));
+        let digest = hasher.finalize();
+        let (words, _) = digest.as_chunks();
+        let [number, secret] = [words[0], words[1]].map(u64::from_le_bytes);
         Inode { number: InodeNumber::from_hash(number), home: first.home(), secret }
     }
 
@@ -62,19 +72,9 @@ impl Inode {
     }
 }
 
-impl WriteKey {
-    /// The inode number of a new file that is written with this key.
-    pub fn inode(self) -> InodeNumber {
-        InodeNumber::from_hash(hash_twice(self.id_part())[0])
-    }
-}
-
-/// Two independent one-way hashes. The first is that of a veiled id.
-fn hash_twice(random: u64) -> [u64; 2] {
-    let digest = Sha256::digest(random.to_le_bytes());
-    let (words, _) = digest.as_chunks();
-    [words[0], words[1]].map(u64::from_le_bytes)
-}
+/// Goes into a new file's inode, and is then forgotten. Inode numbers are public, so without it one hash
+/// would try a guess at an id against every file.
+pub type InodeSalt = Since<1, u64>;
 
 /// Names one version of a file, so that a save can say which it follows. It opens nothing.
 #[derive(Debug, Clone, Copy, Eq, Serialize, Deserialize)]
@@ -107,8 +107,9 @@ impl PartialEq for Version {
 
 impl Version {
     /// The first version of a new file.
-    pub fn first(id: FileId, size: u64) -> Version {
-        Version { inode: Inode::of(id), id: id.veiled(), size, home: id.home(), fork: None }
+    pub fn first(id: FileId, salt: Option<InodeSalt>, size: u64) -> Version {
+        let inode = Inode::salted(id, salt);
+        Version { inode, id: id.veiled(), size, home: id.home(), fork: None }
     }
 }
 
@@ -279,9 +280,14 @@ impl File {
 }
 
 #[test]
-fn a_key_an_id_and_a_veiled_id_give_the_same_inode_number() {
-    let key = WriteKey([7, 11]);
-    let id = FileId::new(ShardId(3), crate::Time::ZERO, key.id_part());
-    let numbers = [Inode::of(id).number(), InodeNumber::of(id), InodeNumber::of(id.veiled())];
-    assert_eq!(numbers, [key.inode(); 3]);
+fn an_id_and_its_veil_give_the_same_inode_number() {
+    let id = FileId::new(ShardId(3), crate::Time::ZERO, 7);
+    assert_eq!([id, id.veiled()].map(InodeNumber::of), [Inode::of(id).number(); 2]);
+}
+
+#[test]
+#[should_panic = "bug 2850"]
+fn the_inode_number_of_a_file_without_a_salt_confirms_no_guess_at_its_id() {
+    let [file, guess] = [3, 0].map(|home| FileId::new(ShardId(home), crate::Time::ZERO, 7));
+    assert_ne!(Inode::of(file).number(), InodeNumber::of(guess), "bug 2850");
 }

@@ -16,8 +16,8 @@ use crate::snapshot::{CATALOG, SnapshotOp};
 use crate::terms::Terms;
 use crate::volume::Epoch;
 use crate::{
-    Access, ClientId, DirId, Extent, FileId, FsError, GroupId, InodeNumber, Layout, LeaseId, Name,
-    Place, Resolved, ShardCount, Special, Time, Timed, User, Version, VolumeId, XattrChange,
+    Access, ClientId, DirId, Extent, FileId, FsError, GroupId, Inode, InodeNumber, Layout, LeaseId,
+    Name, Place, Resolved, ShardCount, Special, Time, Timed, User, Version, VolumeId, XattrChange,
     Xattrs, call,
 };
 
@@ -413,6 +413,9 @@ pub struct NewFile {
     pub id: FileId,
     /// The proof that the id is the writer's own. The first node takes it out, so it is never logged.
     pub key: Option<WriteKey>,
+    /// For its inode, if it is a first version.
+    #[serde(default, with = "crate::codec::Added::<6100>")]
+    pub salt: Option<crate::InodeSalt>,
     /// The permission bits of a new file. It belongs to the user, and is modified at the time of the save.
     pub mode: u16,
     /// What its writer did to those attributes before closing it.
@@ -526,6 +529,7 @@ impl NewFile {
         NewFile {
             id,
             key,
+            salt: None,
             mode: 0o644,
             change,
             xattrs,
@@ -537,6 +541,11 @@ impl NewFile {
             link_of: None,
             epochs,
         }
+    }
+
+    /// Its inode as a first version, unless that follows from its id.
+    pub fn salted_inode(&self) -> Option<Inode> {
+        self.salt.map(|salt| Inode::salted(self.id, Some(salt)))
     }
 
     /// Whether saving it `onto` that writes a row at its id's home: a record, or an extent.

@@ -9,7 +9,7 @@ use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE, Engine};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater_client::{
-    Change, Client, ClusterFile, Entry, Error, FsError, Inode, InodeNumber, Kind, Result, User,
+    Change, Client, ClusterFile, Entry, Error, FsError, InodeNumber, Kind, Result, User,
 };
 use tidewater_net::Signed;
 use tidewater_protocol::Role;
@@ -80,7 +80,7 @@ impl Keys {
         let mut writer = self.client.create(path_of(&access_key)?).await?;
         let key = Key {
             access_key,
-            inode: Some(Inode::of(writer.id()).number()),
+            inode: Some(writer.first_version(0).inode.number()),
             secret_key: BASE64_URL_SAFE.encode(rand::random::<[u8; 30]>()).replace('-', "x"),
             user,
             read_only,

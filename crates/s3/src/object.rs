@@ -53,11 +53,14 @@ impl Object {
 
     pub fn of_file(client: &Client, found: Timed<Found>) -> Option<Object> {
         let Entry::File(file) = &found.value.entry else { return None };
-        // A hash would let a user test guesses at bytes that they may not read.
+        // A hash would let a user test guesses at bytes that they may not read, or at their id.
         let Digests { etag, checksum, upload, .. } =
             match file.access.allows(client.user(), Access::READ) {
                 true => Digests::of_file(file.version(), &file.xattrs),
-                false => Digests::unknown(file.version()),
+                false => {
+                    let id = file.id.masked(file.inode().number());
+                    Digests::unknown(Version { id, fork: None, ..file.version() })
+                }
             };
         let (size, access, modified) = (file.size(), file.access, timestamp(file.times.mtime_ns));
         (file.contents.kind() == Kind::File).then(|| Object {

@@ -4,7 +4,7 @@
 use s3s::dto::ETagCondition;
 use s3s::{S3Result, s3_error};
 use tidewater_client::{
-    Change, FsError, Onto, Premise, SetTime, Version, Writer, Xattrs, bits_for_copy,
+    Change, FsError, Onto, Premise, SetTime, Writer, Xattrs, bits_for_copy,
 };
 
 use crate::address::Address;
@@ -98,7 +98,7 @@ impl<'a> Saving<'a> {
     /// The digests of the version that it will be. This fixes its time of modification.
     pub fn digests(&mut self, size: u64, etag: String, checksum: Option<Checksum>) -> Digests {
         self.mtime_ns = self.session.client.date().0;
-        let mut digests = Digests::new(Version::first(self.writer.id(), size), etag, checksum);
+        let mut digests = Digests::new(self.writer.first_version(size), etag, checksum);
         digests.stamp = Some((size, self.mtime_ns));
         digests
     }

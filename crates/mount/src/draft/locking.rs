@@ -20,9 +20,14 @@ impl Draft {
         let mut work = self.work.lock().await;
         work.require_sound()?;
         loop {
-            let (version, client, mode, key) = {
+            let (version, client, mode, secret) = {
                 let outline = self.outline.lock();
-                (outline.version(), outline.client.clone(), outline.stat.access.mode, outline.key)
+                (
+                    outline.version(),
+                    outline.client.clone(),
+                    outline.stat.access.mode,
+                    outline.secret,
+                )
             };
             let (None, Some(place)) = (version, self.place()) else {
                 return Ok(version.map(|version| version.inode));
@@ -31,7 +36,7 @@ impl Draft {
                 self.save(&mut work).await?;
                 continue;
             }
-            match client.claim_with(&place, mode, key).await {
+            match client.claim_with(&place, mode, secret).await {
                 Ok(claim) => {
                     self.outline.lock().follow(Origin::Claimed(claim.version()));
                     work.claim = Some(claim);

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_client::{
-    Change, Client, Date, FileId, FileStat, Id, Kind, Onto, Opened, SetTime, Stat, Time, Version,
-    WriteKey, Writer, Xattrs,
+    Change, Client, Date, FileId, FileSecret, FileStat, Id, Kind, ListedInode, Onto, Opened,
+    SetTime, Stat, Time, Version, Writer, Xattrs,
 };
 use tidewater_protocol::permissions::{after_write, changed_access, changed_times};
 use tidewater_protocol::{Access, File, ShardId, Times};
@@ -124,15 +124,15 @@ pub struct Outline {
     /// of its opens has then been checked against that file's permissions.
     pub is_write_only: bool,
     /// Gives a new file its inode number.
-    pub key: WriteKey,
+    pub secret: FileSecret,
 }
 
 impl Outline {
     pub fn of_new_file(caller: &Caller, place: Place, access: Access) -> Outline {
-        let (now, key) = (caller.client().date(), caller.client().new_key());
+        let (now, secret) = (caller.client().date(), caller.client().new_secret());
         let file = FileStat {
-            id: FileId::new(ShardId(0), Time::ZERO, key.id_part()),
-            inherited: None,
+            id: FileId::new(ShardId(0), Time::ZERO, secret.key.id_part()),
+            inherited: Some(ListedInode::new(secret.inode(), false)),
             kind: Kind::File,
             size: 0,
             access,
@@ -140,7 +140,7 @@ impl Outline {
             ctime: now,
         };
         let unsaved = Some(Unsaved::new(0, true));
-        Outline { unsaved, key, ..Outline::new(caller, place, Stat::of_file(file, Time::ZERO)) }
+        Outline { unsaved, secret, ..Outline::new(caller, place, Stat::of_file(file, Time::ZERO)) }
     }
 
     pub fn of_saved_file(caller: &Caller, place: Place, stat: Stat, file: &File) -> Outline {
@@ -182,7 +182,7 @@ impl Outline {
             access_as_of: Some(stat.as_of),
             is_write_only: false,
             is_discarded: false,
-            key: caller.client().new_key(),
+            secret: caller.client().new_secret(),
         }
     }
 
@@ -510,9 +510,9 @@ impl Outline {
         matches!(self.origin, Origin::Claimed(_)) && self.overwrites() && !self.is_exclusive
     }
 
-    /// The claim's file may have been listed and moved, and it keeps the inode number that the old key gives.
+    /// The claim's file may have been listed and moved, and it keeps the inode number that the old secret gives.
     pub fn give_up_claim(&mut self) {
-        (self.origin, self.key) = (Origin::Free, self.client.new_key());
+        (self.origin, self.secret) = (Origin::Free, self.client.new_secret());
     }
 
     /// Makes it a draft of `file` as that was while still empty. Another has created it, so this need not.

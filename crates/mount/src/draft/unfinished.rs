@@ -245,8 +245,9 @@ impl Desk {
 /// writer. If the cluster or the spool has lost any others, the version ends before those.
 async fn upload(client: &Client, note: &Note, body: &Body, from: u64) -> Result<bool> {
     let (dir, name) = &note.place;
-    let mut writer =
-        client.writer_with((*dir, name), Onto::Unfinished, note.key, Time::ZERO).await?;
+    let mut writer = client
+        .writer_with((*dir, name), Onto::Unfinished, client.secret_with(note.key), Time::ZERO)
+        .await?;
     writer.set_mode(note.mode).set_opened(note.opened);
     let size = note.spooled().end;
     let mut offset = from;

@@ -239,15 +239,15 @@ impl Upload {
     }
 
     async fn begin(&mut self, draft: &Draft, body: &Body, plan: (Onto, u64)) -> Result<Stream> {
-        let (client, place, key) = {
+        let (client, place, secret) = {
             let outline = draft.outline.lock();
-            let key = Some(outline.key).filter(|_| outline.origin == Origin::Free);
-            (outline.client.clone(), outline.place.clone(), key)
+            let secret = Some(outline.secret).filter(|_| outline.origin == Origin::Free);
+            (outline.client.clone(), outline.place.clone(), secret)
         };
         let (place, (onto, from)) = (place.ok_or(Error::GONE)?, plan);
-        let mut writer = match key {
-            Some(key) => client.writer_with(&place, onto, key, self.not_before).await?,
-            None => client.writer_with(&place, onto, client.new_key(), Time::ZERO).await?,
+        let mut writer = match secret {
+            Some(secret) => client.writer_with(&place, onto, secret, self.not_before).await?,
+            None => client.writer_with(&place, onto, client.new_secret(), Time::ZERO).await?,
         };
         if let Some(base) = body.base_to_share().filter(|_| !onto.appends()) {
             writer.set_home(base.home)?;

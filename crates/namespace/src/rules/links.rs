@@ -61,7 +61,12 @@ impl OpContext<'_> {
     }
 
     /// Refuses the `effects` of a save that change a linked file. One that may replace the file makes a new one instead.
-    pub(super) fn unless_linked(&self, onto: Onto, mut effects: Vec<Effect>) -> OpPlan {
+    pub(super) fn unless_linked(
+        &self,
+        new: &NewFile,
+        onto: Onto,
+        mut effects: Vec<Effect>,
+    ) -> OpPlan {
         let mut superseded = None;
         for effect in &mut effects {
             if let Effect::Amend(dir, name, Entry::File(file))
@@ -69,7 +74,7 @@ impl OpContext<'_> {
                 && file.link.is_some()
             {
                 let Onto::Supersede { .. } = onto else { return Err(FsError::Linked) };
-                let file = File { inherited: None, link: None, ..file.clone() };
+                let file = File { inherited: new.salted_inode(), link: None, ..file.clone() };
                 superseded = Some(Removed { dir: *dir, name: name.clone(), until: self.now });
                 *effect = Effect::Put(*dir, name.clone(), Entry::File(file));
             }

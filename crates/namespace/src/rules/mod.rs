@@ -123,7 +123,7 @@ impl OpContext<'_> {
                 self.require_held(lock.as_deref())?;
                 match &file.link_of {
                     Some(source) => self.link(at, file, source),
-                    None => self.unless_linked(*onto, self.save(at, file, *onto)?),
+                    None => self.unless_linked(file, *onto, self.save(at, file, *onto)?),
                 }
             }
             Op::Remove { at } => self.remove(at),

@@ -99,7 +99,7 @@ impl OpContext<'_> {
         let mut effects = self.record(new)?;
         // A restore tells by the inode whether the name still holds the file that the bytes were written for.
         let is_meant = |inode: &Inode| new.opened.is_some_and(|it| it.inode == inode.number());
-        let inherited = writable.map(File::inode).filter(is_meant);
+        let inherited = writable.map(File::inode).filter(is_meant).or(new.salted_inode());
         let mut file = File { inherited, ..self.new_file(at, new)? };
         if let Some(Opened { access, .. }) = new.opened {
             // If it is restored as a new file, nobody must gain a right to the bytes.
@@ -189,7 +189,7 @@ impl OpContext<'_> {
     pub(super) fn new_file(&self, at: &Place, new: &NewFile) -> Result<File, FsError> {
         Ok(File {
             id: new.id,
-            inherited: None,
+            inherited: new.salted_inode(),
             link: None,
             contents: self.contents(new)?,
             access: of_new_file(self.access(at.dir.id)?, self.user, new.mode),

@@ -12,7 +12,7 @@ use s3s::dto::{
     UploadPartInput, UploadPartOutput,
 };
 use s3s::{S3Request, S3Response, S3Result, s3_error};
-use tidewater_client::{FsError, Version, Writer};
+use tidewater_client::{FsError, Writer};
 use tidewater_protocol::Access;
 
 use crate::address::Address;
@@ -117,7 +117,7 @@ pub async fn upload_part(
     let (size, verifier) =
         session.transfers.receive(body, len, verifier, Some(&mut writer)).await?;
     let (etag, checksum) = verifier.finish()?;
-    let digests = Digests::new(Version::first(writer.id(), size), etag, checksum);
+    let digests = Digests::new(writer.first_version(size), etag, checksum);
     save_part(session, &upload, input.part_number, writer, &digests).await?;
     let Digests { etag, checksum, .. } = digests;
     let output = UploadPartOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() };
@@ -162,11 +162,8 @@ pub async fn copy_part(
         );
         (len, received.await?.1.finish()?)
     };
-    let mut digests = Digests::new(
-        Version::first(writer.id(), size),
-        etag,
-        checksum.filter(|_| algorithm.is_some()),
-    );
+    let mut digests =
+        Digests::new(writer.first_version(size), etag, checksum.filter(|_| algorithm.is_some()));
     digests.source_mode = Some(source.access.mode);
     digests.copied = original.map(|original| Copied { original, range });
     save_part(session, &upload, input.part_number, writer, &digests).await?;

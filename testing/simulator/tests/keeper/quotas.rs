@@ -59,7 +59,7 @@ pub async fn usage(client: &Client, path: &str) -> Usage {
 }
 
 async fn save(client: &Client, path: &str, onto: Onto, len: u64) -> Result {
-    let mut writer = client.writer_with(path, onto, client.new_key(), Time::ZERO).await?;
+    let mut writer = client.writer_with(path, onto, client.new_secret(), Time::ZERO).await?;
     writer.write(vec![7; len as usize]).await?;
     writer.close().await.map(drop)
 }

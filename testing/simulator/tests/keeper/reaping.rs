@@ -198,7 +198,7 @@ fn blocks_that_are_dated_in_the_future_go_but_not_before_their_time() {
         shelf.world.afflict(route, Trouble::Censorship(Method::Mutate));
         let (client, future) = (&writer.client, Time(YEAR_NS as u64));
         let mut file = client
-            .writer_with("/0/f", Onto::Nothing, client.new_key(), future)
+            .writer_with("/0/f", Onto::Nothing, client.new_secret(), future)
             .await
             .map_err(violation)?;
         file.write(vec![7; 5000]).await.map_err(violation)?;

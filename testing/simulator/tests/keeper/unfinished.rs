@@ -27,7 +27,8 @@ async fn user(shelf: &Shelf<'_>, region: RegionId, uid: u32) -> Client {
 }
 
 async fn keep_with(client: &Client, path: &str, key: WriteKey, bytes: Bytes) -> Result<()> {
-    let mut writer = client.writer_with(path, Onto::Unfinished, key, Time::ZERO).await?;
+    let mut writer =
+        client.writer_with(path, Onto::Unfinished, client.secret_with(key), Time::ZERO).await?;
     writer.write(bytes).await?;
     writer.close().await.map(drop)
 }

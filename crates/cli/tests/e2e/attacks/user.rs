@@ -116,6 +116,7 @@ fn a_file_that_may_not_be_read_gives_away_neither_its_bytes_nor_its_id() {
             }));
             assert_eq!(told.len(), 7);
             assert!(told.iter().all(|told| ids.iter().all(|id| id.random() != told.random())));
+            assert!(ids.iter().all(|id| !told.contains(&id.veiled())), "it would confirm a guess");
 
             let (file, seen) = (told[0], mallory.client.seen());
             assert_eq!(mallory.ask(&GetLayout { file, seen }).await, Ok(Err(FsError::NotFound)));
@@ -124,9 +125,12 @@ fn a_file_that_may_not_be_read_gives_away_neither_its_bytes_nor_its_id() {
             assert_eq!(holder.call(&read).await, Ok(Err(BlockServiceError::Missing)));
 
             // It is still one file to her, and she may do with it what its permissions say.
-            assert_eq!(mallory.client.stat("/a/long").await.unwrap().id, Id::File(ids[0].veiled()));
+            let stat = mallory.client.stat("/a/long").await.unwrap();
+            let inode = stat.inode().unwrap();
+            assert_eq!(stat.id, Id::File(ids[0].masked(inode)));
+            assert_ne!(inode, InodeNumber::of(ids[0]), "it would confirm a guess at the id");
             let touch = Change { mtime: Some(SetTime::Now), ..Change::default() };
-            mallory.client.change_file("/a/long", InodeNumber::of(file), touch).await.unwrap();
+            mallory.client.change_file("/a/long", inode, touch).await.unwrap();
             let opened = mallory.client.get("/a/long").await;
             assert!(matches!(opened, Err(Error::FsError(FsError::AccessDenied, _))), "{opened:?}");
         });

@@ -1,0 +1,39 @@
+//! What a writer draws for a new file.
+
+use tidewater_protocol::block::WriteKey;
+use tidewater_protocol::codec::Since;
+use tidewater_protocol::{FileId, Inode, InodeNumber, InodeSalt, ShardId, Time};
+
+use crate::Client;
+
+/// Gives a new file its ids and its inode number, however often it is begun.
+#[derive(Debug, Clone, Copy)]
+pub struct FileSecret {
+    /// The proof that an id is the writer's own.
+    pub key: WriteKey,
+    pub(crate) salt: Option<InodeSalt>,
+}
+
+impl FileSecret {
+    /// The inode number that the file will have.
+    pub fn inode(self) -> InodeNumber {
+        Inode::salted(FileId::new(ShardId(0), Time::ZERO, self.key.id_part()), self.salt).number()
+    }
+}
+
+impl Client {
+    /// Draws the key of a new file.
+    pub fn new_key(&self) -> WriteKey {
+        WriteKey([self.env().random(), self.env().random()])
+    }
+
+    /// Draws the secret of a new file.
+    pub fn new_secret(&self) -> FileSecret {
+        self.secret_with(self.new_key())
+    }
+
+    /// The secret of a new file that has this `key`. Its inode number depends on the cluster's format level now.
+    pub fn secret_with(&self, key: WriteKey) -> FileSecret {
+        FileSecret { key, salt: Since::new(self.map().level, key.salt()).ok() }
+    }
+}
