@@ -21,4 +21,4 @@
 
 **What is left** is 2850: a file that was first saved without a salt keeps its inode number, and whoever has listed it has that number already. No fix can take it back. A rewrite gives the bytes a new id.
 
-**Test.** `wrong_guesses_fit_a_masked_id_as_well_as_the_true_one`, and in `attacks/user.rs` the two assertions that nothing which a user is told would confirm a guess. They replace a test that demanded the second option above.
+**Test.** `wrong_guesses_fit_a_masked_id_as_well_as_the_true_one`, and in `attacks/user.rs` the assertions that nothing which a user is told would confirm a guess. They replace a test that demanded the second option above.

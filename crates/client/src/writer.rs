@@ -23,7 +23,9 @@ use crate::patch::{Base, Part, Patch};
 use crate::path::Path;
 use crate::read::LastLink;
 use crate::retry::{Purpose, deadline_after};
-use crate::{AsPath, Client, Error, Excerpt, FileLock, FileSecret, Guard, Premise, Quotas, Result, join};
+use crate::{
+    AsPath, Client, Error, Excerpt, FileLock, FileSecret, Guard, Premise, Quotas, Result, join,
+};
 
 const DEFAULT_MODE: u16 = 0o644;
 const SYMLINK_MODE: u16 = 0o777;

@@ -3,9 +3,7 @@
 
 use s3s::dto::ETagCondition;
 use s3s::{S3Result, s3_error};
-use tidewater_client::{
-    Change, FsError, Onto, Premise, SetTime, Writer, Xattrs, bits_for_copy,
-};
+use tidewater_client::{Change, FsError, Onto, Premise, SetTime, Writer, Xattrs, bits_for_copy};
 
 use crate::address::Address;
 use crate::attributes::Digests;

@@ -214,7 +214,7 @@ fn is_taken_in(cluster: &Cluster, file: &ClusterFile, node: &ClusterFile) -> boo
 
 #[test]
 fn a_new_client_believes_no_storage_node_and_no_revoked_metadata_node() {
-    let cluster = Cluster::small();
+    let cluster = Cluster::up("--regions 1 --storage-nodes 1 --disks 1 --shards 2");
     let [meta, storage] = ["east-meta-2", "east-storage-1"].map(|name| {
         NodeConfig::load(&cluster.local(&format!("tw/nodes/{name}.toml"))).unwrap().cluster
     });

@@ -155,7 +155,7 @@ fn a_read_that_has_left_one_node_waits_for_a_slow_answer_from_the_next() {
         let (caller, nodes) = (cluster.caller(WEST).await?, cluster.nodes(WEST, NodeKind::Meta));
         caller.must("put /file 1").await?;
         for node in &nodes {
-            caller.client.peers().at(node.machine.name()).near().prepare_datagrams().await;
+            caller.client.peers().metadata_at(node.machine.name()).near().prepare_datagrams().await;
         }
         for node in &nodes {
             // The client forgets its slow answers meanwhile.

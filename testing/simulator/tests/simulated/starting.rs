@@ -18,7 +18,10 @@ fn shape() -> Shape {
 
 fn connections(cluster: &Cluster, client: &Client) -> usize {
     let nodes = cluster.nodes(client.region(), NodeKind::Meta);
-    nodes.iter().filter(|node| client.peers().at(node.machine.name()).is_connected()).count()
+    nodes
+        .iter()
+        .filter(|node| client.peers().metadata_at(node.machine.name()).is_connected())
+        .count()
 }
 
 #[test]
@@ -93,7 +96,7 @@ fn no_read_dials_a_node_that_has_restarted_and_all_its_clients_come_back() {
     check(0..2, shape(), async |cluster| {
         let (clients, node) =
             (readers(cluster, 90).await?, &cluster.nodes(WEST, NodeKind::Meta)[0]);
-        let is_back = |it: &&Client| it.peers().at(node.machine.name()).is_connected();
+        let is_back = |it: &&Client| it.peers().metadata_at(node.machine.name()).is_connected();
         read_for(&clients, 15).await;
         let before = clients.iter().filter(is_back).count();
         node.machine.stop(Death::Kill);

@@ -92,6 +92,7 @@ fn a_file_that_may_not_be_read_gives_away_neither_its_bytes_nor_its_id() {
 
     for mallory in Mallory::in_each_region(&cluster) {
         cluster.block_on(async {
+            mallory.client.sync().await.unwrap();
             let mut told = Vec::new();
             for (name, size) in [("long", 5000), ("short", 9)] {
                 let read = mallory.lookup(place(dir, name));
@@ -116,7 +117,6 @@ fn a_file_that_may_not_be_read_gives_away_neither_its_bytes_nor_its_id() {
             }));
             assert_eq!(told.len(), 7);
             assert!(told.iter().all(|told| ids.iter().all(|id| id.random() != told.random())));
-            assert!(ids.iter().all(|id| !told.contains(&id.veiled())), "it would confirm a guess");
 
             let (file, seen) = (told[0], mallory.client.seen());
             assert_eq!(mallory.ask(&GetLayout { file, seen }).await, Ok(Err(FsError::NotFound)));
@@ -127,12 +127,22 @@ fn a_file_that_may_not_be_read_gives_away_neither_its_bytes_nor_its_id() {
             // It is still one file to her, and she may do with it what its permissions say.
             let stat = mallory.client.stat("/a/long").await.unwrap();
             let inode = stat.inode().unwrap();
-            assert_eq!(stat.id, Id::File(ids[0].masked(inode)));
+            assert_eq!(stat.id, Id::File(ids[0].veiled()));
             assert_ne!(inode, InodeNumber::of(ids[0]), "it would confirm a guess at the id");
             let touch = Change { mtime: Some(SetTime::Now), ..Change::default() };
             mallory.client.change_file("/a/long", inode, touch).await.unwrap();
             let opened = mallory.client.get("/a/long").await;
             assert!(matches!(opened, Err(Error::FsError(FsError::AccessDenied, _))), "{opened:?}");
+
+            // Once she may not write it either, she is told nothing that would confirm one.
+            alice.chmod("/a/long", 0o600).await.unwrap();
+            mallory.client.sync().await.unwrap();
+            let listed = mallory.client.list("/a").await.unwrap().entries;
+            let masked = ids[0].masked(inode);
+            assert!(listed.iter().any(|it| matches!(it.1, Listed::File(it) if it.id == masked)));
+            assert_eq!(mallory.client.stat("/a/long").await.unwrap().id, Id::File(masked));
+            assert_ne!(masked, ids[0].veiled());
+            alice.chmod("/a/long", 0o622).await.unwrap();
         });
     }
 }
