@@ -15,10 +15,12 @@ use tidewater_protocol::busiest::{GetAncestors, GetBusiest};
 use tidewater_protocol::by_path::ByPath;
 use tidewater_protocol::calendar::GetCalendar;
 use tidewater_protocol::lease::LastKnownLock;
+use tidewater_protocol::link::CountLinks;
 use tidewater_protocol::losses::ListDoubts;
 use tidewater_protocol::node::{
-    CatchUp, FindMetadata, Hello, Instant, ReadClock, Status, TakeNumber,
+    AwaitLeader, CatchUp, FindMetadata, GetSetMark, Hello, Instant, ReadClock, Status, TakeNumber,
 };
+use tidewater_protocol::quota::{GetRoom, ListOwners, ListQuotas, PurgeHistory};
 use tidewater_protocol::read::{
     AwaitChange, GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup,
     NameOpenFiles, Pin, Resolve, StatDir,
@@ -28,7 +30,8 @@ use tidewater_protocol::slice::{GetSlice, IsSliceReplicated, ReadSlice, ReportSl
 use tidewater_protocol::snapshot::manifest::ReadSnapshot;
 use tidewater_protocol::snapshot::{AwaitSnapshot, FindSnapshot, ListSnapshots};
 use tidewater_protocol::unfinished::ListUnfinished;
-use tidewater_protocol::upkeep::AreReplicated;
+use tidewater_protocol::upgrade::GetRelease;
+use tidewater_protocol::upkeep::{AreReplicated, LookForLost};
 use tidewater_protocol::volume::{
     ChangedSites, GetVolume, GetVolumes, Health, OpenVolumes, ProbedHealth,
 };
@@ -127,6 +130,15 @@ impl Attacker<'_> {
             Method::IsSliceReplicated => self.call::<IsSliceReplicated>(Meta).await,
             Method::ReadSlice => self.call::<ReadSlice>(Storage).await,
             Method::ReportSliceDamage => self.call::<ReportSliceDamage>(Storage).await,
+            Method::GetRelease => self.call::<GetRelease>(Meta).await,
+            Method::AwaitLeader => self.call::<AwaitLeader>(Meta).await,
+            Method::GetSetMark => self.call::<GetSetMark>(Meta).await,
+            Method::CountLinks => self.call::<CountLinks>(Meta).await,
+            Method::GetRoom => self.call::<GetRoom>(Meta).await,
+            Method::ListQuotas => self.call::<ListQuotas>(Meta).await,
+            Method::ListOwners => self.call::<ListOwners>(Meta).await,
+            Method::PurgeHistory => self.call::<PurgeHistory>(Meta).await,
+            Method::LookForLost => self.call::<LookForLost>(Meta).await,
             other => panic!("clients may call {other:?}, so it belongs here"),
         }
     }

@@ -33,7 +33,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(250);
 pub(crate) const MIN_LIFETIME: Duration = Duration::from_secs(2);
 
 /// Takes a request, and answers whether it may be sent. See [`Writer::save_recorded`](crate::Writer::save_recorded).
-pub(crate) type Recorder = mpsc::Sender<(Box<Mutate>, oneshot::Sender<bool>)>;
+pub type Recorder = mpsc::Sender<(Box<Mutate>, oneshot::Sender<bool>)>;
 
 async fn record(recorder: &Recorder, request: &Mutate) -> Result<()> {
     let (answer, answered) = oneshot::channel();
@@ -142,12 +142,13 @@ impl Client {
         self.send_request(&mut self.request(op, deadline).await?, self.era(), deadline).await
     }
 
+    /// A view that shows `recorder` each write before it is sent, so that its outcome can be [asked for](Client::resend) later.
+    pub fn recording(&self, recorder: Recorder) -> Client {
+        Client { recorder: Some(recorder), ..self.clone() }
+    }
+
     /// Sends a request again whose outcome was unknown. Nothing but its outcome ends that doubt.
-    pub(crate) async fn resend(
-        &self,
-        request: &Mutate,
-        deadline: Instant,
-    ) -> Result<Timed<Option<Made>>> {
+    pub async fn resend(&self, request: &Mutate, deadline: Instant) -> Result<Timed<Option<Made>>> {
         let mut retry = self.retry(Purpose::Write, deadline);
         let outcome = async {
             loop {
@@ -177,8 +178,8 @@ impl Client {
         deadline: Instant,
     ) -> Result<Timed<Option<Made>>> {
         let (began, mut retry) = (Instant::now(), self.retry(Purpose::Write, deadline));
-        let is_guarded = self.guards.is_some()
-            && !matches!(request.op, Op::Renew(_) | Op::Release(_) | Op::CheckPath { .. });
+        let is_upkeep = matches!(request.op, Op::Renew(_) | Op::Release(_) | Op::CheckPath { .. });
+        let is_guarded = self.guards.is_some() && !is_upkeep;
         let is_walked = matches!(request.op, Op::Save { .. })
             || !request.detours.is_empty()
             || request.dirs().any(|dir| !dir.via.is_empty());
@@ -191,7 +192,7 @@ impl Client {
             let held_until =
                 if is_guarded { self.renew_guards(deadline).await? } else { Time::MAX };
             request.seen = self.fence_abandoned(&request.op, deadline).await?;
-            if let (Some(recorder), Op::Save { .. }) = (&self.recorder, &request.op) {
+            if let Some(recorder) = self.recorder.as_ref().filter(|_| !is_upkeep) {
                 Box::pin(record(recorder, request)).await?;
             }
             let slowest =

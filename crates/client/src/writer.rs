@@ -534,7 +534,7 @@ impl Writer {
                 biased;
                 saved = &mut saving => return saved,
                 Some((request, answer)) = requests.recv() => {
-                    _ = answer.send(record(*request).await);
+                    _ = answer.send(!matches!(request.op, Op::Save { .. }) || record(*request).await);
                 }
             }
         }

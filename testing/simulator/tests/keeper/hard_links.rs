@@ -16,12 +16,14 @@ use tidewater_client::{
 use tidewater_protocol::link::MAX_LINKS;
 use tidewater_protocol::planted::Bug;
 use tidewater_protocol::read::GetExtents;
+use tidewater_protocol::write::Mutate;
 use tidewater_protocol::{DirId, File, GroupId, RegionId, Role, RpcError, User};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::Shape;
 use tidewater_simulator::faults::{Fault, Nemesis};
 use tidewater_simulator::sim::Death;
-use tokio::time::sleep;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
 
 use crate::appending::append;
 use crate::lost_records::{FIRST, SECOND, back_up_at_rest, prepare};
@@ -31,7 +33,7 @@ use crate::snapshot_races::seeds;
 use crate::snapshots::{fails_with, forgetful, until_no_block_is_left};
 use crate::{EAST, Outcome, Shelf, WEST, check, pass_s, run};
 
-/// A writer waits this long, so that it always learns its outcome.
+/// A writer waits this long for its outcome.
 const OUTLASTS_FAULTS: Duration = Duration::from_secs(300);
 
 #[derive(Debug, Clone)]
@@ -226,7 +228,7 @@ impl Race<'_> {
     }
 
     async fn send(&self, client: &Client, call: Call) -> Result<bool, Violation> {
-        let answer = async {
+        let answer = async |client: &Client| {
             match &call {
                 &Call::Save(ref path, onto, (value, len)) => loop {
                     let mut writer = client.writer(path, onto).await?;
@@ -245,7 +247,7 @@ impl Race<'_> {
                 Call::Find(..) | Call::Copy(..) => unreachable!("a copy has two answers"),
             }
         };
-        self.note(call.clone(), answer.await)
+        self.note(call.clone(), settled(client, answer).await)
     }
 
     async fn copy(&self, client: &Client, number: u64) -> Result<bool, Violation> {
@@ -254,12 +256,12 @@ impl Race<'_> {
         self.note(Call::Find(from, number), Ok(found.time))?;
         // Some outwait the retention.
         sleep(self.shelf.world.pick(&[0, 0, 1, 2, 3].map(Duration::from_secs))).await;
-        let copied = async {
+        let copied = async |client: &Client| {
             let mut writer = client.writer(&to, Onto::Replace).await?;
             writer.join(&[Excerpt::whole(found)]).await?;
             Ok(writer.close().await?.time)
         };
-        self.note(Call::Copy(number, to.clone()), copied.await)
+        self.note(Call::Copy(number, to.clone()), settled(client, copied).await)
     }
 
     async fn write(&self, client: Client) -> Outcome {
@@ -301,6 +303,35 @@ impl Race<'_> {
             sleep(world.draw_ms(0..300)).await;
         }
         Ok(())
+    }
+}
+
+/// Makes a `write`. If a cut leaves that in doubt, asks until the cluster tells whether it took effect.
+async fn settled(
+    client: &Client,
+    write: impl AsyncFnOnce(&Client) -> tidewater_client::Result<Time>,
+) -> tidewater_client::Result<Time> {
+    let (recorder, mut requests) = mpsc::channel(1);
+    let (recording, mut last) = (client.recording(recorder), None);
+    let mut writing = Box::pin(write(&recording));
+    let answer = loop {
+        tokio::select! {
+            biased;
+            answer = &mut writing => break answer,
+            Some((request, may_go)) = requests.recv() => (last, _) = (Some(request), may_go.send(true)),
+        }
+    };
+    let (Err(Error::OutcomeUnknown(_)), Some(last)) = (&answer, last) else { return answer };
+    // So dated, it can no longer run.
+    let (question, deadline) =
+        (Mutate { not_after: Time::ZERO, ..*last }, Instant::now() + OUTLASTS_FAULTS);
+    loop {
+        match client.resend(&question, deadline).await {
+            Err(Error::OutcomeUnknown(_)) if Instant::now() < deadline => pass_s(1).await,
+            // Such a no may be one that the client would have answered with another request.
+            Err(Error::FsError(..)) => return Err(Error::Refused(RpcError::Expired)),
+            answer => return answer.map(|it| it.time),
+        }
     }
 }
 
@@ -355,19 +386,27 @@ fn shape(regions: usize) -> Shape {
 
 #[test]
 fn every_answer_is_that_of_true_hard_links_whatever_fails() {
+    race_under_any_faults(EAST, Fault::Kill);
+}
+
+#[test]
+fn so_is_every_answer_in_another_region_that_is_cut_off_now_and_then() {
+    race_under_any_faults(WEST, Fault::CutRegion);
+}
+
+fn race_under_any_faults(other: RegionId, always: Fault) {
     check(seeds("LINK_SEEDS", 0..6), shape(2), async |shelf| {
         let mut kinds = Fault::value_variants().to_vec();
         kinds.retain(|kind| !Fault::OF_BLOCKS.contains(kind));
-        let kinds = [shelf.world.pick(&kinds), shelf.world.pick(&kinds), Fault::Kill];
+        let kinds = [shelf.world.pick(&kinds), shelf.world.pick(&kinds), always];
         let faults = async {
             Nemesis::new(shelf.cluster).rage(&kinds, 6, Duration::from_secs(8)).await?;
             calm(20).await
         };
-        race(shelf, EAST, faults).await
+        race(shelf, other, faults).await
     });
 }
 
-/// A writer that is cut off from the primary never learns its outcome, so these faults leave a majority.
 #[test]
 fn so_is_every_answer_in_another_region_while_leaders_are_killed() {
     check(seeds("LINK_SEEDS", 0..4), shape(2), async |shelf| {

@@ -9,7 +9,7 @@ use tidewater_protocol::node::{SetTrust, Trust, Vouch};
 use tidewater_protocol::{GroupId, NodeKind, User};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Node, Shape};
-use tidewater_simulator::history::Outcome;
+use tidewater_simulator::history::{Outcome, Record};
 use tidewater_simulator::sim::{Death, Machine, Route, Side, Trouble, TroubleId};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -481,19 +481,34 @@ fn a_region_reads_after_a_cut_and_a_power_cut_in_the_midst_of_writes() {
         check(0..12, Shape { learner_sets, ..shape(2, 3) }, async |cluster| {
             let (west, other) = (cluster.caller(WEST).await?, cluster.caller(WEST).await?);
             let nodes = [NodeKind::Meta, NodeKind::Storage].map(|it| cluster.nodes(WEST, it));
+            let raced = std::cell::OnceCell::new();
             let crash = async {
                 sleep(Duration::from_millis(17 * cluster.world.seed())).await;
                 west.must("mkdir /saved").await?;
-                let cut = cut_off(cluster);
+                let (cut, early) =
+                    (cut_off(cluster), raced.get().map(|it: &Record| it.result().cloned()));
                 nodes.iter().flatten().for_each(|node| node.machine.stop(Death::PowerCut));
                 nodes.iter().flatten().for_each(Node::start);
                 cluster.caller(WEST).await?.must("stat /saved").await?;
+                if let Some(result) = early {
+                    assert!(matches!(result, Some(Ok(_))), "it failed before any fault");
+                    cluster.caller(WEST).await?.must("stat /other").await?;
+                }
                 cluster.world.mend(cut);
                 Ok(())
             };
-            // The power may go before its answer, so the model judges whatever came of it.
-            futures::future::join(crash, other.call("mkdir /other")).await.0?;
-            other.insist("mkdir /afterwards").await.map(drop)
+            let race = async { raced.set(other.call("mkdir /other").await) };
+            futures::future::join(crash, race).await.0?;
+            other.insist("mkdir /afterwards").await?;
+            let is_there = other.must("stat /other").await.is_ok();
+            // The power may go before its answer.
+            match raced.get().expect("it has ended").outcome {
+                Outcome::Answered(_, Ok(_)) => assert!(is_there),
+                Outcome::Refused => assert!(!is_there),
+                Outcome::Unknown => {}
+                ref other => panic!("a mkdir of a free name ended as {other:?}"),
+            }
+            Ok(())
         });
     }
 }

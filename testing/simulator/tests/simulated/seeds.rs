@@ -75,6 +75,7 @@ tests! {
     those_that_roll_back_data_and_marks_pass: all_pass(ROLLBACK_SEEDS),
     those_that_restore_whole_machines_pass: all_pass(FIRST_IMAGE..FIRST_IMAGE + 60),
     catches_trust_mark_unasked: assert!(first_failure(ROLLBACK_SEEDS, Some(Bug::TrustMarkUnasked)).is_some()),
+    whole_machines_catch_trust_mark_unasked: assert!(first_failure(FIRST_IMAGE..FIRST_IMAGE + 100, Some(Bug::TrustMarkUnasked)).is_some()),
     catches_trust_old_log: assert!(first_failure(ROLLBACK_SEEDS, Some(Bug::TrustOldLog)).is_some()),
     every_call_is_served_while_one_node_is_in_trouble: all_pass(FIRST_SERVICE..FIRST_SERVICE + SERVICE_SEEDS),
     and_while_one_node_has_lost_its_clients: all_pass(FIRST_WITHOUT_CLIENTS..FIRST_WITHOUT_CLIENTS + SERVICE_SEEDS / 4),
