@@ -94,6 +94,11 @@ impl Client {
         Client { past: Some(time), is_past_named: true, hold: None, ..self.clone() }
     }
 
+    /// Whether it reads at the instant of a [`Client::snapshot`] that its user did not name.
+    pub(crate) fn is_in_walk(&self) -> bool {
+        self.hold.is_some() && !self.is_past_named
+    }
+
     /// A view that follows no link among the last `names` names of a path, and says `NotDirectory` instead.
     /// So work that far below a directory cannot be led out of it.
     pub fn without_links_in_last(&self, names: usize) -> Client {

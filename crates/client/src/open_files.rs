@@ -47,6 +47,7 @@ impl Client {
                 it.list == list
                     && it.when.elapsed() < MAP_PERIOD
                     && self.node_at(&it.address).is_connected()
+                    && self.possible_holders().contains(&it.address)
             };
             if list == nothing {
                 named = None;
@@ -72,16 +73,20 @@ impl Client {
         }
     }
 
+    /// Nobody asks a node that has left the map, even if it runs on.
+    fn possible_holders(&self) -> Vec<String> {
+        self.map().nodes_in(self.region(), NodeKind::Meta).map(|it| it.1.address.clone()).collect()
+    }
+
     /// The node that took the `last` list, or else one that needs no dial, or after `failures` the next in turn.
     fn holder_after(&self, last: Option<String>, failures: usize) -> String {
-        let map = self.map();
-        let nodes = map.nodes_in(self.region(), NodeKind::Meta).map(|(_, node)| &node.address);
-        let mut nodes: Vec<_> = nodes.collect();
+        let mut nodes = self.possible_holders();
+        let last = last.filter(|it| nodes.contains(it));
         let first = (self.shared.routing.affinity() + failures) % nodes.len();
         nodes.rotate_left(first);
         let is_ready = |address: &String| failures == 0 && self.node_at(address).is_connected();
-        let ready = last.iter().chain(nodes.iter().copied()).find(|it| is_ready(it));
-        ready.unwrap_or(nodes[0]).clone()
+        let ready = last.iter().chain(&nodes).find(|it| is_ready(it));
+        ready.unwrap_or(&nodes[0]).clone()
     }
 
     async fn send_list(&self, address: &str, list: &NameOpenFiles) -> Result<(), RpcError> {

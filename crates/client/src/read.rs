@@ -187,8 +187,8 @@ impl Walk<'_> {
         if self.path.ending != Ending::Name {
             return Ok(None);
         }
-        let last = self.path.last();
-        let lookup = |scope, path: &Path| Ok(Lookup { scope, name: path.name(&last)? });
+        let (last, is_of_walk) = (self.path.last(), self.client.is_in_walk());
+        let lookup = |scope, path: &Path| Ok(Lookup { scope, name: path.name(&last)?, is_of_walk });
         let Some((dir, found)) = self.read_by_path(last.start, lookup).await? else {
             return Ok(None);
         };

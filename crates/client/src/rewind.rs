@@ -133,7 +133,8 @@ impl Walk<'_> {
         if version.fork.is_none() {
             return Ok(false);
         }
-        let call = Lookup { scope: self.scope(at.dir.clone()), name: at.name.clone() };
+        let call =
+            Lookup { scope: self.scope(at.dir.clone()), name: at.name.clone(), is_of_walk: false };
         match self.ask(&call.scope, &call).await.map(|found| found.value.entry) {
             Ok(Entry::File(file)) => {
                 let now = file.version();

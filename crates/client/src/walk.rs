@@ -263,7 +263,11 @@ impl<'a> Walk<'a> {
             let found = Box::pin(self.snapshots().lookup(&place)).await?;
             return Ok((place, found));
         }
-        let call = Lookup { scope: self.scope(place.dir), name: place.name };
+        let call = Lookup {
+            scope: self.scope(place.dir),
+            name: place.name,
+            is_of_walk: self.client.is_in_walk(),
+        };
         let found = self.ask(&call.scope, &call).await?;
         self.redate(&call.scope.dir, end, found.time);
         Ok((Place { dir: call.scope.dir, name: call.name }, found))
@@ -271,7 +275,7 @@ impl<'a> Walk<'a> {
 
     /// Since when the entry at a place off the path has been as it is.
     pub async fn since_of(&self, Place { dir, name }: Place) -> Result<Time> {
-        let call = Lookup { scope: self.scope(dir), name };
+        let call = Lookup { scope: self.scope(dir), name, is_of_walk: self.client.is_in_walk() };
         Ok(self.ask(&call.scope, &call).await?.value.since)
     }
 

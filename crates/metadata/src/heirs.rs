@@ -135,7 +135,7 @@ impl Node {
     /// The file that had the name of `version` just before its time, unless that can no longer be read.
     pub async fn file_of(&self, version: &Removed) -> Result<Option<File>, RpcError> {
         let scope = as_root(version.dir, When::At(version.until.previous()));
-        let lookup = Lookup { scope, name: version.name.clone() };
+        let lookup = Lookup { scope, name: version.name.clone(), is_of_walk: false };
         Ok(match self.ask_shard_of(version.dir, &lookup).await?.value {
             Ok(Found { entry: Entry::File(file), .. }) => Some(file),
             _ => None,

@@ -180,6 +180,7 @@ methods! {
     221 SumAccounts: Meta,
     222 ListSubdirectories: Meta,
     223 FindOpen: Meta,
+    226 FindOpenAt: Meta,
     151 ListHistory: Meta,
     152 GetLineage: Meta,
     153 GetWhereabouts: Meta,

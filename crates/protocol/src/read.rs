@@ -62,6 +62,9 @@ pub struct Lookup {
     pub scope: Scope,
     /// Its name.
     pub name: Name,
+    /// Whether its instant is held for a walk. A version that has been purged since is then given while its bytes are kept.
+    #[serde(default, with = "crate::codec::Added::<6101>")]
+    pub is_of_walk: bool,
 }
 call!(Lookup => Answer<Found>);
 

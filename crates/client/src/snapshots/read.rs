@@ -130,7 +130,11 @@ impl<'a> SnapshotWalk<'a> {
         if self.cache.is_name_free_at(self.time()) {
             return Ok(None);
         }
-        let call = Lookup { scope: self.walk.scope(place.dir.clone()), name: place.name.clone() };
+        let call = Lookup {
+            scope: self.walk.scope(place.dir.clone()),
+            name: place.name.clone(),
+            is_of_walk: false,
+        };
         match Box::pin(self.walk.ask(&call.scope, &call)).await {
             Err(Error::FsError(FsError::NotFound, time)) => {
                 self.cache.note_name_free_at(time);

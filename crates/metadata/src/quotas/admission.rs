@@ -54,6 +54,7 @@ pub struct QuotaNews {
     unsettled: Arc<Mutex<HashSet<RequestId>>>,
     pub(super) under_way: UnderWay,
     pub(super) silences: Silences,
+    pub(super) members: super::readers::Members,
 }
 
 impl QuotaNews {
@@ -189,6 +190,8 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
     };
     let is_lent = charge.amounts.iter().any(|it| it.1.bytes > room.bytes);
     request.grant = Some(Box::new(charge));
+    // A write that has borrowed nothing owes nothing, however far its quota is exceeded.
+    let call = ReserveRoom { purges_for: purges_for.filter(|_| is_lent), ..call };
     Ok(match is_lent || is_subtree {
         true => Admission::Unsettled(id, Box::new(call), Settling::new(node, request.id)),
         false => Admission::Reserved(id, Box::new(call)),

@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use tidewater_namespace::shard::usage::{self, PURGE_BATCH, UsageStep};
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::{RpcError, ShardId, Time};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::labelling::{led, log};
 use super::readers::{self, Doubt, MAX_LAG, OPEN_IS_KNOWN};
@@ -32,8 +32,10 @@ struct Marks {
 }
 
 impl Marks {
-    fn of(node: &Node) -> Marks {
+    fn of(node: &Node, started: Instant) -> Marks {
         let (marks, now) = (node.marks(), node.now());
+        // Of a region that has never reported to this process, all that is known is that it left before that started.
+        let at_most = |mark| if mark == Time::ZERO { now - started.elapsed() } else { mark };
         let (away, present): (Vec<_>, Vec<_>) = node
             .map()
             .region_ids()
@@ -42,16 +44,18 @@ impl Marks {
         Marks {
             lowest: node.lowest_mark(),
             lowest_present: present.into_iter().min().unwrap_or_default(),
-            unheard_after: away.into_iter().max().map_or(Time::MAX, |it| it + MAX_LAG),
+            unheard_after: away.into_iter().map(at_most).max().map_or(Time::MAX, |it| it + MAX_LAG),
         }
     }
 }
 
 /// What fails is found again in the next round.
 pub async fn run(node: Arc<Node>) {
+    let started = Instant::now();
     loop {
+        node.quotas.members.note(&node.map());
         // Until its region has passed a version's end, a client can open it.
-        let marks = Marks::of(&node);
+        let marks = Marks::of(&node, started);
         sleep(OPEN_IS_KNOWN).await;
         if !node.quotas.silences.is_empty() {
             // A node that has come back must not pass for one that has been silent all along.

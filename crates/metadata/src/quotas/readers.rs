@@ -9,10 +9,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_net::Router;
 use tidewater_protocol::codec::Added;
-use tidewater_protocol::{FileId, NodeId, NodeKind, call};
+use tidewater_protocol::{ClusterMap, FileId, NodeId, NodeKind, RpcError, call};
 use tokio::time::Instant;
 
 use crate::node::Node;
+use crate::routing::MAX_SILENCE;
 
 /// By this long after a version's end, the nodes know who has it open: another region lags by a quarter of a second, and a
 /// client names its files within half a second. The rest is slack.
@@ -27,10 +28,18 @@ const CLIENTS_HAVE_COME: Duration = Duration::from_secs(5);
 /// A region whose tide mark is further behind is away, and its clients may have no other node to turn to. A guess.
 pub const MAX_LAG: Duration = Duration::from_secs(5);
 
+/// How many others ask a node that does not answer. A guess, which is the rest of a set of five.
+const GO_BETWEENS: usize = 4;
+
 /// Asks a metadata node which of these files, in order, its clients have open.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct FindOpen(Vec<FileId>);
 call!(FindOpen => OpenHere);
+
+/// Has a node put that question to another, which the caller cannot reach.
+#[derive(Serialize, Deserialize)]
+struct FindOpenAt(NodeId, FindOpen);
+call!(FindOpenAt => OpenHere);
 
 #[derive(Serialize, Deserialize)]
 struct OpenHere {
@@ -50,6 +59,23 @@ impl Silences {
     }
 }
 
+/// The metadata nodes of the map as it was last seen, and when one last left it.
+#[derive(Default)]
+pub struct Members(Mutex<(BTreeSet<NodeId>, Option<Instant>)>);
+
+impl Members {
+    /// Gives a doubt while the clients of a node that has left may have yet to tell another.
+    pub fn note(&self, map: &ClusterMap) -> Option<Doubt> {
+        let (known, left) = &mut *self.0.lock();
+        let now = map.members().filter(|it| it.1.kind == NodeKind::Meta).map(|it| *it.0).collect();
+        if !known.is_subset(&now) {
+            *left = Some(Instant::now());
+        }
+        *known = now;
+        left.filter(|it| it.elapsed() < CLIENTS_HAVE_LEFT).map(|_| Doubt::Node)
+    }
+}
+
 /// What the nodes have said of some files.
 pub struct Readers {
     /// Those that are known to be open.
@@ -62,7 +88,7 @@ pub struct Readers {
 pub enum Doubt {
     /// A region is away, and the others have answered.
     Region,
-    /// A node has just started or fallen silent. That passes within seconds.
+    /// A node has just started, left or fallen silent. That passes within seconds.
     Node,
 }
 
@@ -72,14 +98,37 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         let is_starting = started.elapsed() < CLIENTS_HAVE_COME;
         Ok(OpenHere { files: node.open_files.among(&files), is_starting })
     });
+    router
+        .on(node, async |node: Arc<Node>, _, FindOpenAt(id, call)| node.call_node(id, &call).await);
+}
+
+/// A node that this one cannot reach may still have its clients, so then others of its region ask it.
+async fn ask(
+    node: &Node,
+    map: &ClusterMap,
+    id: NodeId,
+    call: &FindOpen,
+) -> Result<OpenHere, RpcError> {
+    if let Ok(answer) = node.call_node(id, call).await {
+        return Ok(answer);
+    }
+    let call = &FindOpenAt(id, call.clone());
+    let is_in_touch = |it: &NodeId| {
+        node.peer(*it).is_ok_and(|it| it.is_connected() && it.silence() < MAX_SILENCE)
+    };
+    let neighbours = map.nodes_in(map.nodes[&id].region, NodeKind::Meta).map(|it| it.0);
+    let others = neighbours.filter(|it| ![id, node.id].contains(it) && is_in_touch(it));
+    let answers = join_all(others.take(GO_BETWEENS).map(|it| node.call_node(it, call))).await;
+    answers.into_iter().flatten().next().ok_or(RpcError::Unreachable)
 }
 
 pub async fn of(node: &Node, mut files: Vec<FileId>) -> Readers {
     files.sort_unstable();
     let (map, call) = (node.map(), FindOpen(files));
     let nodes: Vec<_> = map.members().filter(|it| it.1.kind == NodeKind::Meta).collect();
-    let answers = join_all(nodes.iter().map(|it| node.call_node(*it.0, &call))).await;
-    let mut readers = Readers { open: BTreeSet::new(), doubt: None };
+    let answers = join_all(nodes.iter().map(|it| ask(node, &map, *it.0, &call))).await;
+    let mut readers =
+        Readers { open: BTreeSet::new(), doubt: node.quotas.members.note(&node.map()) };
     let (marks, mut silences) = (node.marks(), node.quotas.silences.0.lock());
     let earlier = std::mem::take(&mut *silences);
     for ((&id, asked), answer) in nodes.into_iter().zip(answers) {

@@ -167,7 +167,7 @@ impl Attempt<'_> {
     }
 
     async fn lookup(&self, dir: DirId, name: Name) -> Result<Found, FsError> {
-        self.read(dir, |scope| Lookup { scope, name }).await
+        self.read(dir, |scope| Lookup { scope, name, is_of_walk: false }).await
     }
 
     async fn read_page(&self, dir: DirId, after: Option<Name>) -> Result<CopiedPage, FsError> {

@@ -353,10 +353,17 @@ pub fn note_purged(state: &mut dyn State, version: &Removed, past: Past) -> Resu
     note_pruned(state, version, &past)
 }
 
-/// Whether the version that `name` had at `time` has been purged early.
-pub fn was_purged(state: &dyn State, dir: DirId, name: &Name, time: Time) -> Result<bool, KvError> {
+/// When the version that `name` had at `time` ended, if it has been purged early.
+pub fn end_if_purged(
+    state: &dyn State,
+    dir: DirId,
+    name: &Name,
+    time: Time,
+) -> Result<Option<Time>, KvError> {
     let first = versions(state, dir, Some(name), Some((name.clone(), time))).next().transpose()?;
-    Ok(first.is_some_and(|(.., past)| past.found.since <= time && past.ending == Ending::Purged))
+    let purged =
+        first.filter(|(.., past)| past.found.since <= time && past.ending == Ending::Purged);
+    Ok(purged.map(|(.., until, _)| until))
 }
 
 fn uncount(state: &mut dyn State, version: &Removed, past: &Past) -> Result<(), KvError> {

@@ -140,10 +140,21 @@ impl<'a> View<'a> {
             || dirs::entry_in(self.state, self.id, name, self.has_many_tombstones)?.is_some())
     }
 
-    fn was_purged(&self, name: &Name) -> Result<bool, KvError> {
+    fn was_purged(
+        &self,
+        Lookup { name, is_of_walk, .. }: &Lookup,
+        found: &Found,
+    ) -> Result<bool, KvError> {
         let live = dirs::entry_in(self.state, self.id, name, self.has_many_tombstones)?;
-        Ok(live.is_none_or(|live| live.since > self.time)
-            && history::was_purged(self.state, self.id, name, self.time)?)
+        if live.is_some_and(|live| live.since <= self.time) {
+            return Ok(false);
+        }
+        Ok(match history::end_if_purged(self.state, self.id, name, self.time)? {
+            Some(until) => {
+                !(*is_of_walk && super::usage::are_remains_whole(self.state, until, found)?)
+            }
+            None => false,
+        })
     }
 
     pub(super) fn entry(&self, name: &Name) -> Result<Option<Found>, KvError> {
@@ -172,7 +183,9 @@ impl Query for Lookup {
     fn read(&self, view: &View, (): &mut ()) -> Result<Option<Result<Found, FsError>>, KvError> {
         Ok(Some(match view.entry(&self.name)? {
             None if view.is_pruned() && view.may_have_changed(&self.name)? => Err(FsError::Pruned),
-            Some(_) if matches!(self.scope.when, When::At(_)) && view.was_purged(&self.name)? => {
+            Some(found)
+                if matches!(self.scope.when, When::At(_)) && view.was_purged(self, &found)? =>
+            {
                 Err(FsError::Purged)
             }
             found => found.ok_or(FsError::NotFound),

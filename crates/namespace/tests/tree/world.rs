@@ -358,7 +358,7 @@ pub fn scope(dir: Resolved, when: When) -> Scope {
 }
 
 pub fn lookup(place: Place, when: When) -> Lookup {
-    Lookup { scope: scope(place.dir, when), name: place.name }
+    Lookup { scope: scope(place.dir, when), name: place.name, is_of_walk: false }
 }
 
 /// A file with blocks, whose home is shard 0.

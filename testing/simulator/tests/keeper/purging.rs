@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use tidewater_client::{Client, Onto, Quotas, Snapshots, Time};
+use tidewater_client::{Client, FsError, Onto, Quotas, Snapshots, Time};
 use tidewater_protocol::NodeKind;
 use tidewater_protocol::format::Level;
 use tidewater_protocol::quota::PurgeScope;
 use tidewater_protocol::registry::StoragePolicy;
 use tidewater_protocol::write::Change;
 use tidewater_simulator::cluster::Shape;
-use tidewater_simulator::sim::Death;
+use tidewater_simulator::sim::{Death, Route, Side, Trouble};
 
 use crate::quotas::{KB, check, limit, put, refused, two_sets, usage, user};
 use crate::shelf::violation;
@@ -262,4 +262,73 @@ fn a_job_that_rewrites_a_file_while_a_node_is_down_takes_no_more_room() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_reader_in_a_region_that_is_away_keeps_its_file_while_the_primary_restarts() {
+    check(0..2, shape(2, 3), async |shelf| {
+        pass_s(10).await;
+        put(shelf.client(EAST), "/f", 100 * KB).await.unwrap();
+        shelf.until_copied(WEST).await?;
+        shelf.client(WEST).sync().await.unwrap();
+        let mut reader = shelf.client(WEST).open("/f").await.unwrap();
+        set_west_paused(shelf, true);
+        for node in shelf.cluster.nodes(EAST, NodeKind::Meta) {
+            node.machine.stop(Death::Kill);
+            node.start();
+            pass_s(5).await;
+        }
+        shelf.client(EAST).remove("/f").await.unwrap();
+        assert_eq!(purge(shelf.client(EAST)).await, 0);
+        pass_s(20).await;
+        set_west_paused(shelf, false);
+        pass_s(30).await;
+        assert_eq!(reader.read_to_end().await.map(|it| it.len()), Ok(100_000));
+        Ok(())
+    });
+}
+
+#[test]
+fn readers_keep_their_files_while_two_voters_have_lost_their_link() {
+    check(0..3, shape(1, 3), async |shelf| {
+        let (root, mut readers) = (shelf.client(EAST), Vec::new());
+        let paths = Vec::from_iter((0..24).map(|it| format!("/{}/{it}", it % Shelf::DIRS)));
+        for path in &paths {
+            put(root, path, 10 * KB).await.unwrap();
+            let caller = shelf.cluster.caller(EAST).await?;
+            readers.push((caller.client.open(path).await.unwrap(), caller));
+        }
+        let nodes = shelf.cluster.nodes(EAST, NodeKind::Meta);
+        let [one, other] =
+            [0, 1].map(|it| Side::Machines(vec![nodes[it].machine.name().to_string()]));
+        let cut = shelf.cluster.world.afflict(Route::between(one, other), Trouble::Cut);
+        pass_s(10).await;
+        for path in &paths {
+            root.remove(path).await.unwrap();
+        }
+        purge(root).await;
+        pass_s(60).await;
+        shelf.cluster.world.mend(cut);
+        for (reader, _) in &mut readers {
+            assert_eq!(reader.read_to_end().await.map(|it| it.len()), Ok(10_000));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_walk_reads_what_has_been_purged_since_it_began_and_nobody_else_does() {
+    check(0..2, shape(1, 3), async |shelf| {
+        let root = shelf.client(EAST);
+        put(root, "/f", 10 * KB).await.unwrap();
+        let (walk, then) = (root.snapshot().await.unwrap(), root.seen());
+        root.remove("/f").await.unwrap();
+        pass_s(2).await;
+        assert_eq!(purge(root).await, 0);
+        pass_s(20).await;
+        assert_eq!(walk.get("/f").await.map(|it| it.len()), Ok(10_000));
+        assert!(root.at(then).get("/f").await.is_err_and(|it| it.is(FsError::Purged)));
+        drop(walk);
+        until_no_block_is_left(shelf).await
+    });
 }

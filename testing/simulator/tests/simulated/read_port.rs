@@ -30,7 +30,11 @@ fn scope(user: &User, when: When, dir: DirId) -> Scope {
 }
 
 async fn stat(caller: &mut PortCaller, entry: &str) -> Result<Result<Found, FsError>, RpcError> {
-    let lookup = Lookup { scope: scope(&User::ROOT, LATEST, DirId::ROOT), name: name(entry) };
+    let lookup = Lookup {
+        scope: scope(&User::ROOT, LATEST, DirId::ROOT),
+        name: name(entry),
+        is_of_walk: false,
+    };
     Ok(caller.call(&lookup).await?.value)
 }
 
@@ -95,7 +99,11 @@ fn permissions_and_veils_are_the_same_as_over_a_connection() {
                 let mut alice = cluster.port_caller(&node, Role::User(ALICE)).await?;
                 let by_path = |user: &User| ByPath {
                     names: names.clone(),
-                    read: Lookup { scope: scope(user, LATEST, DirId::ROOT), name: name("secret") },
+                    read: Lookup {
+                        scope: scope(user, LATEST, DirId::ROOT),
+                        name: name("secret"),
+                        is_of_walk: false,
+                    },
                 };
                 let walked = root.call(&by_path(&User::ROOT)).await.unwrap();
                 let (dir, unveiled) = (walked.dirs.value[1], walked.answer.unwrap());
@@ -110,7 +118,8 @@ fn permissions_and_veils_are_the_same_as_over_a_connection() {
                 assert_eq!(found, Ok((!is_closed).then(|| Ok(veiled.clone()))));
                 for when in [LATEST, When::At(earlier)] {
                     let scope = scope(&ALICE, when, dir);
-                    let lookup = Lookup { scope: scope.clone(), name: name("secret") };
+                    let lookup =
+                        Lookup { scope: scope.clone(), name: name("secret"), is_of_walk: false };
                     let found = both_ways(&mut alice, &lookup, |it| it.value).await.unwrap();
                     assert_eq!(
                         found,
@@ -207,7 +216,11 @@ fn a_path_that_ends_early_needs_no_handler() {
         sleep(Duration::from_secs(2)).await;
         let node = &cluster.voters(GroupId::Coordinator)[0];
         let mut caller = warm_caller(cluster, node).await?;
-        let read = Lookup { scope: scope(&User::ROOT, LATEST, DirId::ROOT), name: name("file") };
+        let read = Lookup {
+            scope: scope(&User::ROOT, LATEST, DirId::ROOT),
+            name: name("file"),
+            is_of_walk: false,
+        };
         let call = ByPath { names: vec![name("a"), name("missing")], read };
         let walked = both_ways(&mut caller, &call, |it| (it.dirs.value.len(), it.answer)).await;
         assert_eq!(walked, Ok((1, None)));

@@ -21,7 +21,7 @@ impl Mallory {
     /// What a lookup of `f`, a listing and a stat of `dir` come to.
     async fn reads(&self, dir: DirId, when: When) -> [Result<(), FsError>; 3] {
         let scope = || Scope { when, ..self.scope(Resolved::handle(dir)) };
-        let lookup = self.ask(&Lookup { scope: scope(), name: name("f") }).await;
+        let lookup = self.ask(&Lookup { scope: scope(), name: name("f"), is_of_walk: false }).await;
         let list = self.ask(&List { scope: scope(), after: None, limit: 9 }).await;
         let stat = self.ask(&StatDir { scope: scope() }).await;
         [

@@ -36,7 +36,7 @@ fn a_storage_node_touches_neither_the_tree_nor_another_regions_blocks() {
         let finished = Finished { chores: vec![(0, file)], ..Finished::default() };
         let refusals = cluster.block_on(async {
             [
-                meta.call(&Lookup { scope, name }).await.err(),
+                meta.call(&Lookup { scope, name, is_of_walk: false }).await.err(),
                 meta.call(&remove).await.err(),
                 meta.call(&Wave(Vec::new())).await.err(),
                 meta.call(&SetMap((*admin.map()).clone())).await.err(),

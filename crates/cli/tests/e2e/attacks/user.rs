@@ -37,7 +37,7 @@ impl Mallory {
     }
 
     fn lookup(&self, Place { dir, name }: Place) -> Lookup {
-        Lookup { scope: self.scope(dir), name }
+        Lookup { scope: self.scope(dir), name, is_of_walk: false }
     }
 
     pub fn request(&self, op: Op) -> Mutate {

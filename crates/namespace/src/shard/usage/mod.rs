@@ -26,7 +26,7 @@ pub use self::labels::{Label, Unspread, Whereabouts, unspread, whereabouts};
 pub use self::lineage::{Fate, Lineage, Stage, lineage};
 pub use self::purging::{Candidate, Candidates, HistoryCount, PURGE_BATCH, histories};
 pub use self::purging::{past_candidates, unfinished_candidates};
-pub use self::remains::{RemainsKey, has_remains, remains};
+pub use self::remains::{RemainsKey, are_remains_whole, has_remains, remains};
 use super::history::{Ending, Past};
 use super::{Shard, dirs};
 use crate::table::Table;

@@ -38,6 +38,13 @@ pub fn has_remains(state: &dyn State) -> Result<bool, KvError> {
     Ok(REMAINS.scan(state, &ONE_RUN, &()).next().transpose()?.is_some())
 }
 
+/// Whether all the bytes of a purged version that lasted `until` then are still kept.
+pub fn are_remains_whole(state: &dyn State, until: Time, found: &Found) -> Result<bool, KvError> {
+    let Entry::File(file) = &found.entry else { return Ok(false) };
+    file.records()
+        .try_fold(true, |all, id| Ok(all && REMAINS.get(state, &(ONE_RUN, (until, id)))?.is_some()))
+}
+
 impl Shard {
     /// Takes over the file of a version that is being purged. Before format level 1 that is let go at once.
     pub(super) fn keep_remains(
