@@ -19,7 +19,7 @@ impl Client {
                 || self.call_replica(group, &hello).await.is_ok_and(|it| it.lagging > 0)
         };
         let ask = async |node: NodeId| {
-            let peer = self.peers().at(&map.nodes[&node].address).near();
+            let peer = self.peers().metadata_at(&map.nodes[&node].address).near();
             let retry = self.retry(Purpose::Read, deadline_after(self.timeout));
             let welcome = retry.attempt(&peer, &hello).await.inspect(|_| routing.pardon(node));
             routing.set_lagging(node, welcome.map_or(0, |it| it.lagging));
