@@ -19,11 +19,14 @@ After failing runs, sixteen checks had been loosened, and real bugs then passed.
 | Read-ahead | A script counts the bytes that storage nodes read. It is listed under 1940, which is open, so it cannot fail CI yet |
 | A power cut during a paced rebuild | It has a test again. Our first try cut the power first, and banned all unpaced reads. That failed, and by reading rightly so: a volume with no redundancy to spare does not wait for users |
 | Unseen calls | Only a local disk's outcome: [1921](bugs/1921-unseen-write-was-told-no.md) |
+| The race of links | It has writers from afar under cuts. One whose write is in doubt asks the cluster what became of that request |
+| `a_region_reads_after_a_cut…` | The racing write may fail only once the fault has begun. If it was confirmed, it is there in the cut, and if refused, never |
+| `TrustMarkUnasked` | The 100 seeds that restore whole machines must catch it, and do, since the bug is planted wholly |
 | The scripts of the limits | They assert the promise, and are expected to fail. What does hold in them exits with 3 if it breaks, which fails CI |
 
 An *outage* is a cut, a stopped mount, or a fault in which another call of that region failed. A second reader noted that one false error can thus excuse another.
 
-**Still loose:** the fault runner's `EIO` after a long cut, which waits for 1943; the mount's model; the race of links, which has no writers from afar; `a_region_reads_after_a_cut…`; and the seeds that miss `TrustMarkUnasked`.
+**Still loose:** the fault runner's `EIO` after a long cut, which waits for 1943; and the mount's model.
 
 ## The runs
 
