@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Damage, Depth, Problem, Scope};
 
-const SPANS_AT_ONCE: usize = 512;
+pub const SPANS_AT_ONCE: usize = 512;
 
 /// The most bytes of spans that are being read whole. Their parity comes on top.
 const BYTES_AT_ONCE: usize = 128 << 20;
@@ -24,6 +24,14 @@ const BYTES_AT_ONCE: usize = 128 << 20;
 /// How long a storage node has for one block, and the pause when it says that it is busy.
 const PATIENCE: Duration = Duration::from_secs(10);
 const BUSY_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Presence {
+    Readable,
+    /// It depends on nodes that do not answer.
+    Unknown,
+    Gone,
+}
 
 pub struct Visitor<'a> {
     client: &'a Client,
@@ -104,6 +112,20 @@ impl<'a> Visitor<'a> {
             }
         }
         Ok(false)
+    }
+
+    /// Whether this region's disks have enough blocks of `span`.
+    pub async fn presence(&self, file: FileId, number: usize, span: Span) -> Result<Presence> {
+        let Some((geometry, site)) = self.site(self.client.region(), span.volume).await? else {
+            return Ok(Presence::Gone);
+        };
+        let damage = self.span(SpanId::new(file, number, span, geometry), &site).await;
+        let gone = damage.iter().filter(|it| !matches!(it, Damage::Silent(_))).count();
+        Ok(match geometry.width() - geometry.data() {
+            spare if damage.len() <= spare => Presence::Readable,
+            spare if gone <= spare => Presence::Unknown,
+            _ => Presence::Gone,
+        })
     }
 
     async fn site(&self, region: RegionId, id: VolumeId) -> Result<Option<(Geometry, Site)>> {

@@ -9,6 +9,7 @@
 
 mod blocks;
 mod dirs;
+mod doubts;
 mod links;
 mod pass;
 mod piles;

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::try_join_all;
 use tidewater_client::{Client, Error, Result};
 use tidewater_protocol::inspect::Row;
-use tidewater_protocol::{FileId, RpcError, Time};
+use tidewater_protocol::{FileId, RpcError, Time, Timed};
 
+use crate::doubts::Doubted;
 use crate::sieve::Suspects;
 use crate::stages::State;
 use crate::survey::read_rows;
@@ -28,11 +29,17 @@ impl SoleCopies {
     }
 }
 
-/// What is whole in none of the regions of `clients`, by its names in the first. Without visiting blocks, this goes
-/// only by what each region has copied.
+/// What is whole in none of the regions of `clients`, by its names in the first. At [`Depth::Tree`] this goes by what
+/// each region has copied, and visits only the blocks of files whose every copy the registry doubts.
 pub async fn whole_in_none(clients: &[Client], depth: Depth) -> Result<SoleCopies> {
     let lacking = try_join_all(clients.iter().map(|client| lacking(client, depth))).await?;
-    let files = lacking.into_iter().reduce(|all, here| &all & &here).unwrap_or_default();
+    let (files, doubted): (Vec<_>, Vec<_>) = lacking.into_iter().unzip();
+    let mut files = files.into_iter().reduce(|all, here| &all & &here).unwrap_or_default();
+    for Timed { time, value: doubted } in doubted.into_iter().flatten() {
+        if !files.is_empty() {
+            doubted.acquit(time, &mut files).await?;
+        }
+    }
     let Some(client) = clients.first().filter(|_| !files.is_empty()) else {
         return Ok(SoleCopies::default());
     };
@@ -47,13 +54,18 @@ pub async fn whole_in_none(clients: &[Client], depth: Depth) -> Result<SoleCopie
     Ok(SoleCopies { time, records: records.collect() })
 }
 
-/// The files that the client's region has not copied, or has not every block of.
-async fn lacking(client: &Client, depth: Depth) -> Result<Suspects> {
+/// The files that the client's region has not copied, or has not every block of. If some are there only for
+/// the registry's doubts, those are returned too.
+async fn lacking(client: &Client, depth: Depth) -> Result<(Suspects, Option<Timed<Doubted<'_>>>)> {
     let time = client.sync().await?;
+    let (doubted, mut is_any_doubted) = (Doubted::in_region_of(client).await?, false);
     // This comes first. A file that is copied meanwhile is then in this list, or has its blocks visited.
     let mut files = Suspects::default();
     let take = |row| {
-        if let Row::Record { file, is_here: false, .. } = row {
+        if let Row::Record { file, layout, is_here, .. } = row
+            && (!is_here || depth == Depth::Tree && doubted.covers(file, &layout))
+        {
+            is_any_doubted |= is_here;
             files.insert(file);
         }
         Ok(())
@@ -69,5 +81,5 @@ async fn lacking(client: &Client, depth: Depth) -> Result<Suspects> {
         }
         files.extend(problems.iter().filter_map(Problem::damaged_file));
     }
-    Ok(files)
+    Ok((files, is_any_doubted.then_some(Timed { time, value: doubted })))
 }

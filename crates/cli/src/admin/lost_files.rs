@@ -12,15 +12,14 @@ use tidewater_check::{Depth, Named, Place, SoleCopies, Survey, survey, whole_in_
 use tidewater_client::{Client, Error, User};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::{GetExtents, GetTailAt};
-use tidewater_protocol::{Entry, Extent, File, FileId, HashMap, HashSet, Inode, Time, Timed};
+use tidewater_protocol::{Entry, Extent, File, FileId, HashMap, HashSet, Inode, Tail, Time, Timed};
 
 use super::Cluster;
 use crate::output::{self, ExactPath, or_dash};
 use crate::times::rfc3339;
 
-/// How many files are looked into at once, and how far back in each. Both are guesses.
+/// How many files are looked into at once. A guess.
 const FILES_AT_ONCE: usize = 32;
-const MAX_VERSIONS: usize = 64;
 
 /// A version that gives no bytes for this long counts as unreadable. A guess, well above a fetch from another continent.
 const READ_PATIENCE: Duration = Duration::from_secs(3);
@@ -51,10 +50,8 @@ struct LostFile {
 }
 
 impl LostFiles {
-    pub async fn run(self, Cluster { client, options }: &Cluster<'_>) -> Result<()> {
-        let (map, file) = (client.map(), options.cluster_file()?);
-        let connect = |it| Client::from_file(&file, Some(map.region_name(it)), options.timeout);
-        let regions = try_join_all(map.region_ids().map(connect)).await?;
+    pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
+        let regions = survivors(cluster).await?;
         // A region may have all of a file, and not have logged that yet. The wait fails if any file is lost.
         join_all(regions.iter().map(Client::sync_contents)).await;
         let _keeps_history = regions[0].snapshot().await?;
@@ -74,6 +71,19 @@ impl LostFiles {
             ]
         };
         output::table_of_bytes(["UID", "SIZE", "LAST READABLE", "PATH"], files.into_iter().map(row))
+    }
+}
+
+/// A client of each region that takes part, the primary's first. A lost region's own map still counts that region.
+async fn survivors(Cluster { client, options }: &Cluster<'_>) -> Result<Vec<Client>> {
+    let (mut map, file) = (client.map(), options.cluster_file()?);
+    loop {
+        let connect = |it| Client::from_file(&file, Some(map.region_name(it)), options.timeout);
+        let regions = try_join_all(map.region_ids().map(connect)).await?;
+        match regions.iter().map(Client::map).find(|it| it.version > map.version) {
+            Some(newer) => map = newer,
+            None => return Ok(regions),
+        }
     }
 }
 
@@ -129,19 +139,7 @@ async fn before_lost_append(
         return Ok(None);
     };
     let (home, seen) = (tail.id.home().into(), lost.time);
-    let (mut readable, mut next) = (0, Some(0));
-    while let Some(offset) = next {
-        let page = client
-            .call_replica(home, &GetExtents { tail, offset, seen })
-            .await?
-            .unwrap_or_default();
-        let is_whole = |(_, extent): &&(u64, Extent)| match extent {
-            Extent::Slice { id, .. } => lost.records.keys().all(|it| it.alias() != *id),
-            _ => extent.record().is_none_or(|(id, _)| !is_gone(id)),
-        };
-        readable = page.iter().take_while(is_whole).last().map_or(readable, |(end, _)| *end);
-        next = tail.goes_on_at(&page).filter(|&next| next == readable);
-    }
+    let readable = whole_len(client, lost, tail).await?;
     let first_time_with = async |len: u64| {
         let mut times = file.id.born().0..seen.0;
         while !times.is_empty() {
@@ -158,6 +156,26 @@ async fn before_lost_append(
     };
     let lived = first_time_with(readable).await?..first_time_with(readable + 1).await?;
     Ok((readable < tail.len && !lived.is_empty()).then_some(lived))
+}
+
+/// How many bytes of `tail` come before the first that is lost.
+async fn whole_len(client: &Client, lost: &SoleCopies, tail: Tail) -> Result<u64> {
+    let is_gone = |id: FileId| lost.records.contains_key(&id);
+    let (home, seen) = (tail.id.home().into(), lost.time);
+    let (mut readable, mut next) = (0, Some(0));
+    while let Some(offset) = next {
+        let page = client
+            .call_replica(home, &GetExtents { tail, offset, seen })
+            .await?
+            .unwrap_or_default();
+        let is_whole = |(_, extent): &&(u64, Extent)| match extent {
+            Extent::Slice { id, .. } => lost.records.keys().all(|it| it.alias() != *id),
+            _ => extent.record().is_none_or(|(id, _)| !is_gone(id)),
+        };
+        readable = page.iter().take_while(is_whole).last().map_or(readable, |(end, _)| *end);
+        next = tail.goes_on_at(&page).filter(|&next| next == readable);
+    }
+    Ok(readable)
 }
 
 /// The way back from the lost files. A name's history says where a file went, but not where it came from.
@@ -195,8 +213,9 @@ impl<'a> Past<'a> {
     ) -> Result<Option<Timed<Place>>> {
         // By when they ended. A move ends two: the file under its old name, and the one that it replaces.
         let mut earlier = BTreeSet::from_iter(self.before(place, since, file));
-        for _ in 0..MAX_VERSIONS {
-            let Some((until, place)) = earlier.pop_last() else { break };
+        // A read that fails takes all its patience, so none is tried that is known to fail.
+        let (mut measured, mut readable) = (None, 0);
+        while let Some((until, place)) = earlier.pop_last() {
             let past = self.client.at(until.previous());
             let found = match past.lookup((place.0, &place.1)).await {
                 Err(Error::FsError(..)) => continue,
@@ -213,7 +232,16 @@ impl<'a> Past<'a> {
             // A snapshot shows the same version at every time.
             if since >= until {
                 continue;
-            } else if !is_lost(self.lost, file) && read.await.is_ok() {
+            }
+            let mut is_whole = !is_lost(self.lost, file);
+            if let Some(tail) = file.tail.filter(|_| is_whole) {
+                let branch = (tail.id, tail.branch);
+                if measured.replace(branch) != Some(branch) {
+                    readable = whole_len(self.client, self.lost, tail).await?;
+                }
+                is_whole = tail.len <= readable;
+            }
+            if is_whole && read.await.is_ok() {
                 return Ok(Some(Timed { time: Time(since.0.midpoint(until.0)), value: place }));
             }
             earlier.extend(self.before(place, since, file));
