@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_namespace::registry::Command;
 use tidewater_net::gossip_revocations;
-use tidewater_protocol::{ClusterMap, GroupId};
+use tidewater_protocol::{ClusterMap, GroupId, RegionState};
 use tokio::time::{sleep, timeout};
 
 use crate::machine::TheRegistry;
@@ -17,7 +17,21 @@ const RETRY_PERIOD: Duration = Duration::from_millis(250);
 
 pub async fn spread(node: Arc<Node>) {
     let gossip = gossip_revocations(node.env.clone(), node.peers.clone(), node.id, || node.map());
-    tokio::join!(gossip, put_in_map(&node));
+    let across =
+        gossip_revocations(node.env.clone(), node.peers.clone(), node.id, || estranged(&node));
+    tokio::join!(gossip, across, put_in_map(&node));
+}
+
+/// No map passes between a lost region and the survivors. This is the map of the nodes that ours
+/// does not reach, so it has no revocation, and they are told every record.
+fn estranged(node: &Node) -> Arc<ClusterMap> {
+    let (own, is_deposed) = (node.map(), node.transition.is_deposed());
+    let mut map = ClusterMap::clone(&own);
+    map.revoked.clear();
+    map.nodes.retain(|&id, it| {
+        id == node.id || is_deposed || own.region_state(it.region) == RegionState::Lost
+    });
+    Arc::new(map)
 }
 
 async fn put_in_map(node: &Node) {
