@@ -58,5 +58,5 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8) as c:
     for _ in range(2):
         done = rejoin("--export", out, "--yes")
         promise(done.returncode == 0, f"it fails: {done.stderr}")
-    saved = sorted(it.read_bytes() for it in out.rglob("*") if it.is_file())
+    saved = sorted(it.read_bytes() for it in out.rglob("*") if it.is_file() and it.suffix != ".jsonl")
     promise(saved == sorted([b"first", b"half", large]), f"it exported {[it[:10] for it in saved]}")

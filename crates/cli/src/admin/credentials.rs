@@ -44,7 +44,7 @@ struct Credential<'a> {
 impl Credentials {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
         let issued = super::deployment(cluster.options)?.issued()?;
-        let revoked = cluster.next_map().await?.revoked;
+        let revoked = cluster.newest_heard_map().await?.revoked;
         let serials: BTreeSet<_> = issued.keys().chain(&revoked).collect();
         let describe = |serial: &Serial| {
             Credential::new(*serial, issued.get(serial), revoked.contains(serial))

@@ -1,5 +1,6 @@
 //! `admin disks`, `add-disk`, `accept-disks` and `drain`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use tidewater_deploy::{Deployment, Disk};
 use tidewater_protocol::registry::{self, ConfirmDisks, DiskStatus, ListDisks};
 use tidewater_protocol::vitals::{RoleStats, Vitals};
 use tidewater_protocol::volume::DiskAt;
-use tidewater_protocol::{ClusterMap, DiskId, GroupId, NodeKind};
+use tidewater_protocol::{ClusterMap, DiskId, GroupId, NodeKind, RegionId};
 use tokio::time::{Instant, sleep};
 
 use super::{CALL_PATIENCE, Cluster, POLL_PERIOD, node_named, require_not_lost, wait};
@@ -154,16 +155,27 @@ pub struct Drain {
 
 impl Drain {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
-        let (map, mut named) = (cluster.client.map(), Vec::new());
+        let mut found = Vec::new();
         for what in &self.what {
-            named.extend(cluster.disks_named(what).await?);
+            found.extend(cluster.disks_named(what).await?);
+        }
+        let (map, mut named) =
+            (cluster.client.map(), Vec::from_iter(found.iter().map(|it| it.disk)));
+        let nodes = map.nodes.values().filter(|it| self.what.contains(&it.name));
+        let mut regions = BTreeSet::from_iter(nodes.map(|it| it.region));
+        for DiskAt { node, disk } in found {
+            let stray = || Exit::no(format!("disk {disk} is in no node of the cluster"));
+            regions.insert(map.nodes.get(&node).ok_or_else(stray)?.region);
         }
         self.mark(cluster, named.clone()).await?;
         if self.cancel || self.no_wait {
             return Ok(());
         }
         wait(async || {
-            let mut disks = cluster.confirmed_disks().await?;
+            let mut disks = Vec::new();
+            for &region in &regions {
+                disks.extend(cluster.confirmed_disks(region).await?);
+            }
             let is_named = |it: &DiskStatus| self.what.contains(&describe(&map, it).node);
             disks.retain(|it| named.contains(&it.at.disk) || is_named(it) && !it.is_unaccepted);
             let in_service = disks.iter().filter(|it| !it.draining && it.owed_blocks.is_some());
@@ -199,7 +211,7 @@ impl Drain {
 impl Cluster<'_> {
     /// The disk with the id `what`, or the disks of the storage node with that name. A node that was away for longer
     /// than the repair grace has none. If it answers, it is about to report them again.
-    async fn disks_named(&self, what: &str) -> Result<Vec<DiskId>> {
+    async fn disks_named(&self, what: &str) -> Result<Vec<DiskAt>> {
         let (map, asked) = (self.client.map(), Instant::now());
         let node = map.nodes.iter().find(|(_, it)| it.name == what && it.kind == NodeKind::Storage);
         node.map_or(Ok(()), |(&id, _)| require_not_lost(&map, id))?;
@@ -208,7 +220,7 @@ impl Cluster<'_> {
             disks.retain(|it| {
                 it.at.disk.to_string() == what || node.is_some_and(|(&id, _)| id == it.at.node)
             });
-            let accepted = disks.iter().filter(|it| !it.is_unaccepted).map(|it| it.at.disk);
+            let accepted = disks.iter().filter(|it| !it.is_unaccepted).map(|it| it.at);
             let accepted: Vec<_> = accepted.collect();
             match node {
                 None if accepted.is_empty() => {
@@ -234,11 +246,17 @@ impl Cluster<'_> {
         Ok(disks)
     }
 
-    /// The disks as they are now, for telling whether one can be switched off.
-    pub(super) async fn confirmed_disks(&self) -> Result<Vec<DiskStatus>> {
-        let mut disks = Vec::new();
-        for region in self.client.map().region_ids() {
-            disks.extend(self.client.call_replica(GroupId::Registry, &ConfirmDisks(region)).await?);
+    /// A region's disks as they are now, for telling whether one can be switched off. Nobody can
+    /// tell that once the region has been given up.
+    pub(super) async fn confirmed_disks(&self, region: RegionId) -> Result<Vec<DiskStatus>> {
+        let disks = self.client.call_replica(GroupId::Registry, &ConfirmDisks(region)).await?;
+        self.client.refresh_map().await?;
+        let map = self.client.map();
+        if !map.region_state(region).takes_part() {
+            bail!(Exit::no(format!(
+                "{} has been given up meanwhile, and its disks may have what no others have",
+                map.region_name(region)
+            )));
         }
         Ok(disks)
     }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
-use tidewater_client::Client;
+use tidewater_client::{Client, Error};
 use tidewater_deploy::Deployment;
 use tidewater_protocol::node::{BadMap, ListRevoked, SetMap};
 use tidewater_protocol::{ClusterMap, GroupId, NodeId, RegionId, RegionState, Serial};
@@ -74,12 +74,17 @@ impl Admin {
     pub async fn run(self, options: &Options) -> Result<()> {
         for _ in 1..MAX_STARTS {
             match self.command.clone().run(options).await {
-                Err(error) if matches!(error.downcast_ref(), Some(BadMap::Outdated(_))) => {}
+                Err(error) if is_overtaken(&error) => {}
                 ended => return ended,
             }
         }
         self.command.run(options).await
     }
+}
+
+/// Whether another change to the map got in first.
+fn is_overtaken(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(BadMap::Outdated(_)))
 }
 
 impl Command {
@@ -133,11 +138,27 @@ struct Cluster<'a> {
 }
 
 impl Cluster<'_> {
-    /// The newest map that any node has, to be changed and given to [`Cluster::set_map`].
+    /// The map that is in force, to be changed and given to [`Cluster::set_map`].
+    ///
+    /// The primary confirms it, since a command that finds its work done sets no map. The registry
+    /// takes its own map for a repeated call, which changes nothing.
     async fn next_map(&self) -> Result<ClusterMap> {
+        let heard = self.newest_heard_map().await?;
+        let (next, call) = (heard.successor().map_err(Exit::no)?, SetMap(heard));
+        let verdict = self.client.call_leader(GroupId::Registry, &call).await;
+        match verdict.map_err(Error::before_write)? {
+            Ok(()) => Ok(next),
+            Err(BadMap::Outdated(newer)) => {
+                Ok(self.map_of_version(newer).await?.successor().map_err(Exit::no)?)
+            }
+            Err(BadMap::Invalid(reason)) => bail!(Exit::no(reason)),
+        }
+    }
+
+    /// The newest map of the nodes that answer, which may all be behind.
+    async fn newest_heard_map(&self) -> Result<ClusterMap> {
         let versions = self.client.status().await?.nodes.into_values().map(|node| node.map_version);
-        let map = self.map_of_version(versions.max().unwrap_or(0)).await?;
-        Ok(map.successor().map_err(Exit::no)?)
+        self.map_of_version(versions.max().unwrap_or(0)).await
     }
 
     /// Returns once the change is in force, or the one that got in first, so that the next command

@@ -119,6 +119,12 @@ impl Replace {
         let region = map.nodes[&new].region;
         let mut sets = map.sets(region).to_vec();
         let old = match node_named(&map, &self.old) {
+            Err(typo)
+                if cluster.options.deployment().is_some()
+                    && !cluster.has_had_node(&self.old)? =>
+            {
+                bail!(typo)
+            }
             // An earlier run changed the map for the last time, but may not have got to the files.
             Err(_) if sets.concat().contains(&new) => {
                 cluster.update_files(&map)?;
@@ -256,7 +262,7 @@ impl Cluster<'_> {
             bail!(Exit::no("most of a replica set would be nodes that do not answer"));
         }
         let index = usize::from(region.0);
-        map.regions[index].next_sets = sets;
+        map.regions[index].next_sets = sets.clone();
         if map.shards.groups().any(|group| newcomers(&map, group, region).next().is_some()) {
             self.set_map(map.clone()).await?;
             map = self.until_next_sets_are_ready(map, region).await?;
@@ -265,6 +271,12 @@ impl Cluster<'_> {
         self.set_map(map).await?;
         wait(async || {
             let status = self.client.status().await?;
+            let name = status.map.region_name(region);
+            if !status.map.region_state(region).takes_part() || status.map.sets(region) != sets {
+                bail!(Exit::no(format!(
+                    "another command has changed or given up {name} meanwhile"
+                )));
+            }
             let moving =
                 status.map.shards.groups().filter(|&it| !has_moved(&status, it, region)).count();
             Ok((moving > 0).then(|| format!("{moving} groups are left to move")))
@@ -306,7 +318,7 @@ impl Cluster<'_> {
     async fn use_of(&self, map: &ClusterMap, id: NodeId) -> Result<Option<Use>> {
         let Node { kind, region, .. } = map.nodes[&id];
         if kind == NodeKind::Storage {
-            let mut disks = self.confirmed_disks().await?;
+            let mut disks = self.confirmed_disks(region).await?;
             disks.retain(|disk| disk.at.node == id);
             let owes = "may have blocks that no other disk has; drain it first, or if it is dead, see to the losses that `status` reports";
             return Ok(if disks.iter().any(|disk| disk.volumes > 0) {

@@ -7,9 +7,9 @@ use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use tidewater_check::{Depth, whole_in_none};
 use tidewater_client::{Client, Error, OVERDUE_COPY};
-use tidewater_protocol::{ClusterMap, RegionId, RegionState};
+use tidewater_protocol::{ClusterMap, PrimaryEpoch, RegionId, RegionState};
 
-use super::{Cluster, region_named, wait};
+use super::{Cluster, is_overtaken, region_named, wait};
 use crate::exit::Exit;
 use crate::output::{self, count};
 
@@ -35,20 +35,18 @@ impl RetireRegion {
         let (map, name) = (cluster.next_map().await?, &self.name);
         let region = region_named(&map, name)?;
         // One that is lost takes no writes anyway, and must not rejoin by accident.
-        let (leaving, staying) = match map.region_state(region) {
-            RegionState::Lost => (RegionState::Lost, RegionState::Lost),
-            _ => (RegionState::Retiring, RegionState::Active),
-        };
+        let state = map.region_state(region);
+        let leaving = if state == RegionState::Lost { state } else { RegionState::Retiring };
         if self.cancel {
-            return cluster.set_state(region, staying).await;
+            return cluster.cancel_retirement(region).await;
         }
         if region != map.primary && region == cluster.client.region() {
             bail!(Exit::usage("run this with the --region of one that stays"));
         }
-        if map.region_state(region) != RegionState::Retired {
-            cluster.set_state(region, leaving).await?;
+        if state != RegionState::Retired {
+            cluster.change_state(region, map.epoch, state, leaving).await?;
             if let Err(refusal) = self.hand_over_files(cluster, region).await {
-                cluster.set_state(region, staying).await?;
+                cluster.cancel_retirement(region).await?;
                 let refusal = refusal.context(format!("{name} stays in the cluster"));
                 // All has been undone, so a check that could not be made leaves no outcome unknown.
                 return Err(match refusal.downcast_ref() {
@@ -56,7 +54,7 @@ impl RetireRegion {
                     _ => refusal,
                 });
             }
-            cluster.set_state(region, RegionState::Retired).await?;
+            cluster.change_state(region, map.epoch, leaving, RegionState::Retired).await?;
         }
         cluster.update_files(&cluster.client.map())?;
         // A save that was under way when writes were stopped may have got past the first look.
@@ -101,21 +99,60 @@ async fn list_lacking(regions: &[Client], depth: Depth) -> Result<usize> {
 }
 
 impl Cluster<'_> {
-    /// Returns once every node of the primary that answers goes by the new state.
-    pub(super) async fn set_state(&self, region: RegionId, state: RegionState) -> Result<()> {
-        let mut map = self.next_map().await?;
-        let before = std::mem::replace(&mut map.regions[usize::from(region.0)].state, state);
-        if state == RegionState::Retired {
-            // It has taken writes again, which no check has seen.
-            if before == RegionState::Active {
-                bail!(Exit::no("another command has cancelled the retirement meanwhile"));
+    /// Takes a step that was decided in `epoch`, on a region in the state `from`. Once either has
+    /// changed, the region may have writes or last copies that the command has not seen.
+    pub(super) async fn change_state(
+        &self,
+        region: RegionId,
+        epoch: PrimaryEpoch,
+        from: RegionState,
+        to: RegionState,
+    ) -> Result<()> {
+        let decide = |map: &ClusterMap| {
+            let overtaken = match map.region_state(region) {
+                _ if map.epoch != epoch => "changed the primary",
+                state if state == from || state == to => return Ok(to),
+                RegionState::Active if from == RegionState::Retiring => "cancelled the retirement",
+                _ => "rejoined or retired the region",
+            };
+            Err(Exit::no(format!(
+                "another command has {overtaken} meanwhile; see `tidewater status` before you run this again"
+            )))
+        };
+        self.set_state(region, decide).await
+    }
+
+    /// A region that is lost by now stays so.
+    async fn cancel_retirement(&self, region: RegionId) -> Result<()> {
+        let decide = |map: &ClusterMap| match map.region_state(region) {
+            RegionState::Lost => Ok(RegionState::Lost),
+            _ => Ok(RegionState::Active),
+        };
+        self.set_state(region, decide).await
+    }
+
+    /// Gives `region` the state that is decided from the very map that this replaces. Returns once
+    /// every node of the primary that answers goes by it.
+    async fn set_state(
+        &self,
+        region: RegionId,
+        decide: impl Fn(&ClusterMap) -> Result<RegionState, Exit>,
+    ) -> Result<()> {
+        let version = loop {
+            let (mut map, index) = (self.next_map().await?, usize::from(region.0));
+            map.regions[index].state = decide(&map)?;
+            if map.regions[index].state == RegionState::Retired {
+                map.regions[index].sets.clear();
+                map.regions[index].next_sets.clear();
+                map.nodes.retain(|_, node| node.region != region);
             }
-            map.regions[usize::from(region.0)].sets.clear();
-            map.regions[usize::from(region.0)].next_sets.clear();
-            map.nodes.retain(|_, node| node.region != region);
-        }
-        let version = map.version;
-        self.set_map(map).await?;
+            let version = map.version;
+            match self.set_map(map).await {
+                // A command that started over would forget what it had decided on.
+                Err(error) if is_overtaken(&error) => {}
+                set => break set.map(|()| version)?,
+            }
+        };
         wait(async || {
             let status = self.client.status().await?;
             let voters = status.map.sets(status.map.primary).concat();

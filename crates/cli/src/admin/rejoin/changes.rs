@@ -3,15 +3,19 @@
 //! Its tree is compared with that of the cut, directory by directory. Its snapshots are compared by their ids. What no
 //! listing shows, which is replaced and unfinished versions and directories' attributes, comes from its rows.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_check::{Reached, survey, walk};
-use tidewater_client::{Client, Found, FsError, Kind, Listed, Name, Snapshot, Snapshots, Timed};
+use tidewater_client::{
+    Client, Found, FsError, Kind, Listed, Name, Quotas, Snapshot, Snapshots, Timed,
+};
 use tidewater_protocol::inspect::Row;
-use tidewater_protocol::{DirId, Entry, Time};
+use tidewater_protocol::quota::{Amount, Quota};
+use tidewater_protocol::{DirId, Entry, HashSet, Time};
 
 use crate::transfer::PARALLEL_FILES;
 
@@ -20,7 +24,12 @@ pub struct Change {
     pub kind: ChangeKind,
     pub path: Vec<u8>,
     /// What there is to copy, and who can read it.
-    pub contents: Option<(Client, Timed<Found>)>,
+    pub subject: Option<(Client, Subject)>,
+}
+
+pub enum Subject {
+    File(Box<Timed<Found>>),
+    Directory(DirId),
 }
 
 #[derive(Clone, Copy)]
@@ -30,6 +39,10 @@ pub enum ChangeKind {
     /// The same for a pipe, a socket or a device.
     Special,
     Removed,
+    /// A directory that has entries was made or moved. Their lines show it.
+    Parent,
+    /// A directory has these limits, or none, and has others among the survivors.
+    Quota(Option<Amount>),
     /// A directory's own attributes were set.
     Attributes,
     /// A version was saved at that time, and later replaced or removed.
@@ -39,15 +52,24 @@ pub enum ChangeKind {
 }
 
 impl Change {
+    pub fn is_listed(&self) -> bool {
+        !matches!(self.kind, ChangeKind::Parent)
+    }
+
+    pub fn label(&self) -> Option<String> {
+        Some(match self.kind {
+            ChangeKind::Present | ChangeKind::Parent => return None,
+            ChangeKind::Special => "special".into(),
+            ChangeKind::Removed => "removed".into(),
+            ChangeKind::Attributes => "attributes".into(),
+            ChangeKind::Quota(_) => "quota".into(),
+            ChangeKind::Replaced(time) => format!("replaced {}", time.0),
+            ChangeKind::Unfinished(time) => format!("unfinished {}", time.0),
+        })
+    }
+
     pub fn line(&self) -> Vec<u8> {
-        let label = match self.kind {
-            ChangeKind::Present => String::new(),
-            ChangeKind::Special => "special: ".into(),
-            ChangeKind::Removed => "removed: ".into(),
-            ChangeKind::Attributes => "attributes: ".into(),
-            ChangeKind::Replaced(time) => format!("replaced {}: ", time.0),
-            ChangeKind::Unfinished(time) => format!("unfinished {}: ", time.0),
-        };
+        let label = self.label().map_or(String::new(), |it| it + ": ");
         [label.as_bytes(), &self.path].concat()
     }
 }
@@ -59,6 +81,8 @@ pub struct Histories {
     snapshots: Vec<Arc<Snapshot>>,
     survivors: Client,
     cut: Time,
+    /// The directories of the lost tree that have the path which they had at the cut.
+    unmoved: RefCell<HashSet<DirId>>,
 }
 
 impl Histories {
@@ -66,7 +90,14 @@ impl Histories {
     pub async fn new(lost: &Client, survivors: &Client, cut: Time) -> Result<Histories> {
         let lost = lost.snapshot().await?;
         let (end, snapshots) = (lost.seen(), Snapshots::of(&lost).list().await?.value);
-        Ok(Histories { lost, end, snapshots, survivors: survivors.clone(), cut })
+        Ok(Histories {
+            lost,
+            end,
+            snapshots,
+            survivors: survivors.clone(),
+            cut,
+            unmoved: RefCell::default(),
+        })
     }
 
     /// Gives each change to `take`, several at a time.
@@ -78,6 +109,7 @@ impl Histories {
         let root = Reached { dir: DirId::ROOT, path: Vec::new(), inherited: false };
         walk(root, |it| self.directory(it, take)).await?;
         self.rows(take).await?;
+        self.quotas(take).await?;
         self.snapshots(take).await
     }
 
@@ -88,13 +120,16 @@ impl Histories {
         take: &impl AsyncFn(Change) -> Result<()>,
     ) -> Result<Vec<Reached<bool>>> {
         let entries = BTreeMap::from_iter(self.lost.list(here.dir).await?.entries);
+        if !here.inherited {
+            self.unmoved.borrow_mut().insert(here.dir);
+        }
         let (before, earlier) = self.at_cut(here.dir).await?;
         for name in earlier.keys().filter(|it| !entries.contains_key(it)) {
             if before.lookup((here.dir, name)).await?.value.since <= self.cut {
                 take(Change {
                     kind: ChangeKind::Removed,
                     path: here.entry(name).path,
-                    contents: None,
+                    subject: None,
                 })
                 .await?;
             }
@@ -108,7 +143,7 @@ impl Histories {
                 _ if !is_new => None,
                 Listed::Directory(dir) => {
                     let is_empty = self.lost.list_page(dir, None).await?.entries.is_empty();
-                    is_empty.then_some(ChangeKind::Present)
+                    Some(if is_empty { ChangeKind::Present } else { ChangeKind::Parent })
                 }
                 Listed::File(file) if matches!(file.kind, Kind::Special(_)) => {
                     Some(ChangeKind::Special)
@@ -116,10 +151,14 @@ impl Histories {
                 Listed::File(_) => Some(ChangeKind::Present),
             };
             if let Some(kind) = kind {
+                let subject = match *listed {
+                    Listed::Directory(dir) => Subject::Directory(dir),
+                    Listed::File(_) => Subject::File(found.into()),
+                };
                 take(Change {
                     kind,
                     path: path.clone(),
-                    contents: Some((self.lost.clone(), found)),
+                    subject: Some((self.lost.clone(), subject)),
                 })
                 .await?;
             }
@@ -157,18 +196,42 @@ impl Histories {
                 take(Change {
                     kind: ChangeKind::Removed,
                     path: path_of(&kept.name),
-                    contents: None,
+                    subject: None,
                 })
                 .await?;
             }
         }
         for snapshot in self.snapshots.iter().filter(|it| it.published > self.cut) {
             let path = path_of(&snapshot.name);
-            take(Change { kind: ChangeKind::Present, path: path.clone(), contents: None }).await?;
+            take(Change { kind: ChangeKind::Present, path: path.clone(), subject: None }).await?;
             walk(Reached { dir: snapshot.top(), path, inherited: true }, |it| {
                 self.directory(it, take)
             })
             .await?;
+        }
+        Ok(())
+    }
+
+    /// Quotas have no history, so this cannot tell which side has changed one.
+    async fn quotas(&self, take: &impl AsyncFn(Change) -> Result<()>) -> Result<()> {
+        let kept = Quotas::of(&self.survivors).list().await?;
+        let mut kept = BTreeMap::from_iter(kept.into_iter().map(|it| (it.dir, it)));
+        let change = |quota: &Quota, limits| {
+            let names = Vec::from_iter(quota.path.iter().map(Name::as_bytes));
+            let path = [&b"/"[..], &names.join(&b'/')].concat();
+            Change { kind: ChangeKind::Quota(limits), path, subject: None }
+        };
+        for own in Quotas::of(&self.lost).list().await? {
+            if kept.remove(&own.dir).is_none_or(|it| it.limits != own.limits) {
+                take(change(&own, Some(own.limits))).await?;
+            }
+        }
+        for quota in kept.values() {
+            match self.lost.stat(quota.dir).await {
+                Ok(_) => take(change(quota, None)).await?,
+                Err(error) if error.is(FsError::NotFound) => {}
+                Err(error) => return Err(error.into()),
+            }
         }
         Ok(())
     }
@@ -205,13 +268,16 @@ impl Histories {
                 _ => {}
             }
         }
+        // The row that a directory had at the cut may have been pruned.
+        let was_there = |dir, since| since <= self.cut || self.unmoved.borrow().contains(&dir);
         let set = lives
             .into_iter()
-            .filter(|&(_, (since, until))| since <= self.cut && until == Time::MAX);
+            .filter(|&(dir, (since, until))| was_there(dir, since) && until == Time::MAX);
         let set = set.map(|(dir, _)| {
             let path =
                 survey.place_of(dir, self.end).map_or(b"/".into(), |it| survey.path(it, self.end));
-            Change { kind: ChangeKind::Attributes, path, contents: None }
+            let subject = Some((self.lost.clone(), Subject::Directory(dir)));
+            Change { kind: ChangeKind::Attributes, path, subject }
         });
         let ended =
             last.into_values().filter(|it| it.0 < Time::MAX).map(|(until, place, found)| {
@@ -220,9 +286,9 @@ impl Histories {
                 } else {
                     ChangeKind::Replaced
                 };
-                let contents =
-                    Some((self.lost.clone(), Timed { time: self.end, value: found.clone() }));
-                Change { kind: kind(found.since), path: survey.path(&place, found.since), contents }
+                let version = Timed { time: self.end, value: found.clone() };
+                let subject = Some((self.lost.clone(), Subject::File(version.into())));
+                Change { kind: kind(found.since), path: survey.path(&place, found.since), subject }
             });
         stream::iter(set.chain(ended))
             .map(|it| take(it))

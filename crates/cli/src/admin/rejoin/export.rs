@@ -1,69 +1,115 @@
 //! Copying a lost region's changes into a local directory.
+//!
+//! Nothing that is there is ever replaced, since an earlier export's files are the only copies.
 
 use std::ffi::OsStr;
-use std::io::Write;
+use std::fs;
+use std::io::{Read, Write};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::symlink;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{Mode, OFlags, mkdirat, openat};
+use rustix::io::Errno;
+use tidewater_client::Reader;
 use tidewater_deploy::create_private_dir;
-use tidewater_protocol::{Contents, Entry, File};
+use tidewater_protocol::{Contents, Entry, File, Time};
 use tokio::sync::Semaphore;
 
-use super::changes::{Change, ChangeKind};
+use super::changes::{Change, ChangeKind, Subject};
+use super::manifest::Manifest;
 use crate::transfer::PARALLEL_FILES;
 
-pub struct Export<'a> {
-    into: &'a Path,
+const TAKEN: &str = "the export's directory has another file of that name; name a new directory";
+
+pub struct Export {
+    top: OwnedFd,
+    manifest: Manifest,
     turns: Semaphore,
 }
 
-impl<'a> Export<'a> {
-    pub fn new(into: &'a Path) -> Result<Export<'a>> {
+impl Export {
+    pub fn new(into: &Path, cut: Time) -> Result<Export> {
         create_private_dir(into)?;
-        Ok(Export { into, turns: Semaphore::new(PARALLEL_FILES) })
+        let (top, manifest) = (fs::File::open(into)?.into(), Manifest::open(into, cut)?);
+        Ok(Export { top, manifest, turns: Semaphore::new(PARALLEL_FILES) })
     }
 
     /// It fails with the client's error if the cluster cannot be read, and with another if the copy cannot be written.
     pub async fn copy(&self, change: &Change) -> Result<()> {
-        let Some((client, found)) = &change.contents else { return Ok(()) };
         let _turn = self.turns.acquire().await?;
+        self.manifest.add(change).await?;
+        let Some((client, subject)) = &change.subject else { return Ok(()) };
         let top = match change.kind {
-            ChangeKind::Replaced(time) => self.into.join(format!(".replaced/{}", time.0)),
-            ChangeKind::Unfinished(time) => self.into.join(format!(".unfinished/{}", time.0)),
-            _ => self.into.into(),
+            ChangeKind::Present => String::new(),
+            ChangeKind::Replaced(time) => format!(".replaced/{}", time.0),
+            ChangeKind::Unfinished(time) => format!(".unfinished/{}", time.0),
+            _ => return Ok(()),
         };
-        let local =
-            top.join(OsStr::from_bytes(change.path.strip_prefix(b"/").unwrap_or(&change.path)));
-        let parent = local.parent().expect("it has a name");
-        // An earlier export may have left a user's link there, which leads wherever that user likes.
-        let mut above = parent.ancestors().take_while(|&it| it != self.into);
-        if let Some(link) = above.find(|it| it.is_symlink()) {
-            bail!("{} is a symbolic link", link.display());
-        }
-        create_private_dir(parent)?;
-        match &found.value.entry {
-            Entry::Directory(_) => create_private_dir(&local)?,
-            Entry::File(File { contents: Contents::Special(_), .. }) => {}
-            Entry::File(File { contents: Contents::Symlink(target), .. }) => {
-                let link = |draft: &Path| symlink(OsStr::from_bytes(target), draft);
-                tempfile::Builder::new().make_in(parent, link)?.persist(&local)?;
+        let below = OsStr::from_bytes(change.path.strip_prefix(b"/").unwrap_or(&change.path));
+        let path = Path::new(&top).join(below);
+        let Subject::File(found) = subject else { return self.make_dirs(&path).map(drop) };
+        let (above, name) = path.parent().zip(path.file_name()).context("it has no name")?;
+        let dir = self.make_dirs(above)?;
+        let parent = PathBuf::from(format!("/proc/self/fd/{}", dir.as_raw_fd()));
+        let local = parent.join(name);
+        match (&found.value.entry, local.symlink_metadata().ok()) {
+            (Entry::File(File { contents: Contents::Symlink(target), .. }), there) => {
+                let target = OsStr::from_bytes(target);
+                match there {
+                    None => symlink(target, &local)?,
+                    Some(_) => {
+                        ensure!(local.read_link().is_ok_and(|it| it.as_os_str() == target), TAKEN)
+                    }
+                }
             }
-            Entry::File(_) => {
-                let mut reader = client.open_found(found.clone()).await?;
-                let mut draft = tempfile::NamedTempFile::new_in(parent)?;
+            (_, None) => {
+                let mut reader = client.open_found((**found).clone()).await?;
+                let mut draft = tempfile::NamedTempFile::new_in(&parent)?;
                 while let Some(bytes) = reader.read().await? {
                     draft.write_all(&bytes)?;
                 }
-                draft.persist(&local)?.sync_all()?;
+                draft.as_file().sync_all()?;
+                // The draft's path is good only while `dir` is open, so no error may carry it out.
+                draft.persist_noclobber(&local).map_err(|it| it.error)?;
+            }
+            (_, Some(there)) => {
+                let reader = client.open_found((**found).clone()).await?;
+                ensure!(there.is_file() && is_copy_of(reader, &local).await?, TAKEN);
             }
         }
         Ok(())
     }
 
+    /// Goes down a name at a time, since a whole path may be too long for the kernel. It follows no
+    /// link: an earlier export may have left a user's there, which leads wherever that user likes.
+    fn make_dirs(&self, path: &Path) -> Result<OwnedFd> {
+        path.iter().try_fold(self.top.try_clone()?, |dir, name| {
+            let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            let opened = match mkdirat(&dir, name, Mode::RWXU) {
+                Ok(()) | Err(Errno::EXIST) => openat(&dir, name, flags, Mode::empty()),
+                Err(error) => Err(error),
+            };
+            opened.with_context(|| format!("cannot make the directory {}", name.display()))
+        })
+    }
+
     /// The names too must be on the disk before the region gives up its own.
     pub fn sync(&self) -> Result<()> {
-        Ok(rustix::fs::syncfs(std::fs::File::open(self.into)?)?)
+        Ok(rustix::fs::syncfs(&self.top)?)
     }
+}
+
+async fn is_copy_of(mut reader: Reader, local: &Path) -> Result<bool> {
+    let (mut file, mut there) = (fs::File::open(local)?, Vec::new());
+    while let Some(bytes) = reader.read().await? {
+        there.clear();
+        (&file).take(bytes.len() as u64).read_to_end(&mut there)?;
+        if there != bytes {
+            return Ok(false);
+        }
+    }
+    Ok(file.read(&mut [0])? == 0)
 }

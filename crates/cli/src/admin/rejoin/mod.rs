@@ -5,6 +5,7 @@
 
 mod changes;
 mod export;
+mod manifest;
 
 use std::cell::Cell;
 use std::path::PathBuf;
@@ -17,6 +18,7 @@ use tidewater_protocol::{RegionId, RegionState, Time};
 
 use self::changes::{Change, Histories};
 use self::export::Export;
+use self::manifest::Manifest;
 use super::{CALL_PATIENCE, Cluster, region_named, update_files, wait};
 use crate::exit::Exit;
 use crate::output::{self, count};
@@ -61,7 +63,11 @@ impl Rejoin {
             let shown = self.show_changes(cluster, region, &record, cut).await;
             shown.with_context(|| format!("{name} stays as it is"))?;
             match (self.yes, &self.export) {
-                (true, _) => cluster.set_state(region, RegionState::Active).await?,
+                (true, _) => {
+                    cluster
+                        .change_state(region, map.epoch, RegionState::Lost, RegionState::Active)
+                        .await?
+                }
                 (false, Some(_)) => return Ok(()),
                 (false, None) => bail!(Exit::no(format!(
                     "this gives up what was written in {name} after {}, as listed. Save that with --export, and add --yes",
@@ -73,12 +79,18 @@ impl Rejoin {
         } else if let Some(dir) = &self.export {
             let said = format!("{name} has rejoined already, and has nothing more to export");
             // This same command may have been interrupted after its export.
-            if !self.yes || !dir.is_dir() {
+            if !self.yes || !Manifest::path(dir, cut).exists() {
                 bail!(Exit::no(said));
             }
             eprintln!("{said}");
         }
         wait(async || {
+            // The survivors do not answer while their primary changes.
+            _ = cluster.client.with_timeout(CALL_PATIENCE).refresh_map().await;
+            let map = cluster.client.map();
+            if !map.region_state(region).takes_part() {
+                bail!(Exit::no(format!("{name} has been given up again meanwhile")));
+            }
             let synced = async {
                 let client = connect(CALL_PATIENCE).await?;
                 client.sync().await.map(|_| client.map())
@@ -104,10 +116,10 @@ impl Rejoin {
         record: &EpochRecord,
         cut: Time,
     ) -> Result<()> {
-        let export = self.export.as_deref().map(Export::new).transpose()?;
+        let export = self.export.as_deref().map(|it| Export::new(it, cut)).transpose()?;
         let (unread, unwritten) = (Cell::new(0), Cell::new(0));
         let take = async |change: Change| {
-            output::lines([change.line()])?;
+            output::lines(change.is_listed().then(|| change.line()))?;
             if let Some(export) = &export
                 && let Err(error) = export.copy(&change).await
             {
