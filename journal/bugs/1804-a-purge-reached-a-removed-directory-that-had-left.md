@@ -6,7 +6,7 @@
 
 **Cause.** Labels spread by the coordinator's tree, which has no removed directories. The purge went by the stale label.
 
-**Fix.** Vetting climbs from a removed directory to the nearest listed one, and goes by that one's label. If that has left the quota, the version is spared, and from format level 1 the directory stops counting there, so the write gets its room. [1801](1801-a-quota-purged-before-the-write-was-decided.md) has the refused writes.
+**Fix.** Vetting climbs from a removed directory to the nearest listed one, and goes by that one's label. If that has left the quota, the version is spared, and from format level 1 the directory stops counting there, so the write gets its room. [1801](1801-a-quota-purged-before-the-write-was-decided.md) has the refused writes, and [2800](2800-a-restore-purged-its-own-source.md) the restore that purged its source.
 
 **Options that lost.** Spreading labels to removed directories would make each move read the history of every directory below it. It was not built.
 

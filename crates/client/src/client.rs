@@ -8,6 +8,7 @@ use tidewater_buffers::prefetch;
 use tidewater_net::{Env, Peers};
 use tidewater_protocol::heirs::Original;
 use tidewater_protocol::node::{CatchUp, Instant};
+use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::When;
 use tidewater_protocol::write::Bulk;
 use tidewater_protocol::{ClientId, ClusterMap, GroupId, RegionId, Time, User};
@@ -57,6 +58,8 @@ pub struct Client {
     pub(crate) bulk: Option<Bulk>,
     /// What its one write restores a copy of.
     pub(crate) original: Option<Arc<Original>>,
+    /// What the restore that it works for reads from.
+    pub(crate) sources: Option<Arc<Sources>>,
     /// Whether its paths can go through `/.snapshots`.
     pub(crate) shows_snapshots: bool,
 }

@@ -120,6 +120,7 @@ impl Client {
             plain_names: 0,
             bulk: None,
             original: None,
+            sources: None,
             shows_snapshots: true,
             past: None,
             tally: None,

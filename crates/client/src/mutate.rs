@@ -90,6 +90,9 @@ impl Walk<'_> {
         request.detours.clone_from(&self.detours);
         request.bulk = self.client.bulk;
         request.restoring = self.client.restoring();
+        if let (Op::Save { .. }, Some(sources)) = (&request.op, &self.client.sources) {
+            request.sources.clone_from(sources);
+        }
         self.has_written = true;
         let mut occupant = None;
         loop {

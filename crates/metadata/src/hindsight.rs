@@ -7,9 +7,10 @@
 //! "Now" is what a read of the present would see in this region, so a cut stops none of this. As in
 //! [`ancestry`](crate::ancestry), only a credential that is bound to one user is checked.
 
+use std::collections::BTreeSet;
+
 use tidewater_namespace::shard::Query;
-use tidewater_protocol::heirs::{Descendant, Heir, Original, Restoring};
-use tidewater_protocol::permissions::within;
+use tidewater_protocol::heirs::{Heir, Original, Restoring};
 use tidewater_protocol::read::{
     Answer, Found, List, ListRemoved, Listed, Locate, Lookup, Page, StatDir, When, Whereabouts,
 };
@@ -20,7 +21,7 @@ use tidewater_protocol::{
     User, Xattrs, is_closed_to,
 };
 
-use crate::heirs::{GetRemovedDir, RemovedDir};
+use crate::heirs::{DirState, FileEnd, FileEnds};
 use crate::node::Node;
 
 /// What a kind of read can give away of the past.
@@ -159,7 +160,8 @@ impl Node {
             (from.dir, *last_as_of) = (from.dir.nonexistent_twin(), None);
         }
         // An heir decides who reads the past. So anybody's copy is saved, but only the owner's is an heir.
-        if let Some(Restoring::CopyOf(original)) = request.restoring.as_mut().map(|it| &mut ***it)
+        if let Some(Restoring::CopyOf(original, _)) =
+            request.restoring.as_mut().map(|it| &mut ***it)
             && !(self.has_way_to(user, original, seen).await?
                 && self
                     .present_access(original, seen)
@@ -180,10 +182,10 @@ impl Node {
             return Ok(true);
         }
         let Some(file) = self.file_of(from).await? else { return Ok(false) };
-        let (all, kind) = (self.descendants(from, &file, time).await?, file.contents.kind());
-        let restored = within(file.access, all.value.iter().map(|it| it.access), false);
+        let (ends, kind) = (self.file_ends(from, &file, time).await?, file.contents.kind());
+        let restored = ends.restored_access(file.access);
         Ok((is_closed_to(user, kind, file.access) && !is_closed_to(user, kind, restored))
-            || self.has_lost(user, Access::READ | Access::WRITE, (from.dir, &file), all).await?)
+            || self.has_lost(user, Access::READ | Access::WRITE, (from.dir, &file), &ends).await?)
     }
 
     /// Whether `user` could reach `original`, and has not been shut out since.
@@ -212,8 +214,8 @@ impl Node {
     async fn require_still_open(
         &self,
         user: &User,
-        mut dir: DirId,
-        mut wanted: u16,
+        dir: DirId,
+        wanted: u16,
         seen: Time,
     ) -> Result<Result<(), FsError>, RpcError> {
         let verdict = |is_open: bool| Ok(if is_open { Ok(()) } else { Err(FsError::AccessDenied) });
@@ -225,27 +227,36 @@ impl Node {
                 None => self.newest_time().await?,
             },
         };
-        for _ in 0..=MAX_DEPTH + Heir::MAX_FOLLOWED {
+        let (mut ahead, mut checked) = (vec![(dir, wanted)], BTreeSet::new());
+        while let Some((dir, wanted)) = ahead.pop() {
+            if !checked.insert((dir, wanted)) {
+                continue;
+            }
             match self.chain_at(dir, time).await? {
-                Ok(chain) => return verdict(chain.allows(user, wanted)),
+                _ if checked.len() > MAX_DEPTH + Heir::MAX_FOLLOWED => return verdict(false),
+                Ok(chain) if chain.allows(user, wanted) => continue,
+                Ok(_) => return verdict(false),
                 Err(FsError::NotFound) => {}
                 Err(_) => return Err(RpcError::Behind),
             }
-            let last = self.ask_shard_of(dir, &GetRemovedDir { dir, time }).await?;
-            let Some(RemovedDir { parent, access, heir }) = last else {
+            let ends = Box::pin(self.dir_ends(dir, When::At(time))).await?.all;
+            // A directory is listed and has no way to it only if writes have been lost.
+            if ends.iter().all(|it| (it.dir, it.state) == (dir, DirState::Listed)) {
                 return Ok(Err(FsError::Pruned));
-            };
-            if let Some(heir) = heir {
-                dir = heir;
-                continue;
             }
-            // Its owner can no longer open it.
-            if !access.is_owned_by(user) && !access.allows(user, wanted) {
-                return verdict(false);
+            for end in ends {
+                // Its owner can no longer open one that has been removed.
+                let is_open = end.access.is_owned_by(user) || end.access.allows(user, wanted);
+                ahead.push(match end.state {
+                    DirState::Listed => (end.dir, wanted),
+                    DirState::Removed { .. } if !is_open => return verdict(false),
+                    DirState::Removed { parent, .. } | DirState::Superseded { parent } => {
+                        (parent, Access::SEARCH)
+                    }
+                });
             }
-            (dir, wanted) = (parent, Access::SEARCH);
         }
-        verdict(false)
+        verdict(true)
     }
 
     /// Whether `user` could read the file that was `found` at `time`, and no longer can.
@@ -261,29 +272,45 @@ impl Node {
             _ => return Ok(false),
         };
         let version = Removed { dir, name: name.clone(), until: found.since.next() };
-        let all = self.descendants(&version, file, time).await?;
-        self.has_lost(user, Access::READ, (dir, file), all).await
+        let ends = self.file_ends(&version, file, time).await?;
+        self.has_lost(user, Access::READ, (dir, file), &ends).await
     }
 
-    /// Whether `user` had any of the `rights` to a `file` in `dir`, and lacks it on one of its `descendants`, or the way there.
+    /// Whether `user` had any of the `rights` to a `file` in `dir`, and lacks it on one of its `ends`, or the way there.
     async fn has_lost(
         &self,
         user: &User,
         rights: u16,
         (dir, file): (DirId, &File),
-        Timed { time, value: descendants }: Timed<Vec<Descendant>>,
+        ends: &FileEnds,
     ) -> Result<bool, RpcError> {
         let kind = file.contents.kind();
         let had = rights_under(file.access, kind, user) & rights;
-        for it in descendants.iter().filter(|_| had != 0) {
-            if had & !rights_under(it.access, kind, user) != 0
-                || (it.dir != dir
-                    && self.require_still_open(user, it.dir, Access::SEARCH, time).await?.is_err())
+        for end in ends.all.iter().filter(|_| had != 0) {
+            if (!end.is_superseded && had & !rights_under(end.file.access, kind, user) != 0)
+                || (end.file.dir != dir && self.has_lost_way(user, end, ends.seen).await?)
             {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Whether `user` cannot reach `end`. Its owner loses nothing by a hard link that was out of their reach when their own
+    /// name for it ended, as one in a backup is. For others that cannot be told from a move by `ln` and `rm`.
+    async fn has_lost_way(&self, user: &User, end: &FileEnd, seen: Time) -> Result<bool, RpcError> {
+        if self.require_still_open(user, end.file.dir, Access::SEARCH, seen).await?.is_ok() {
+            return Ok(false);
+        }
+        for link in end.links.iter().filter(|_| end.file.access.is_owned_by(user)) {
+            if !self.could_search(user, link.to, link.time).await? {
+                return Ok(self
+                    .require_still_open(user, link.from, Access::SEARCH, seen)
+                    .await?
+                    .is_err());
+            }
+        }
+        Ok(true)
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::heirs::Original;
 use tidewater_protocol::lease::{Leased, LockRequest};
 use tidewater_protocol::txn::{Lock, Question};
-use tidewater_protocol::write::{Detour, Mutate, Op};
+use tidewater_protocol::write::{Detour, Mutate, Op, Removed};
 use tidewater_protocol::{DirId, Extent, FileId, HashMap, HashSet, Name, ShardCount, Time};
 
 /// The locks that a request needs whatever it finds. The coordinator adds those for directories.
@@ -17,6 +17,10 @@ pub fn needed_by(request: &Mutate, shards: ShardCount) -> Vec<Lock> {
     let original = request.original().map(|original| match original {
         Original::File(version) => Lock::Removed(version.clone()),
         // That it is not on its shard is no sign of lost writes.
+        Original::Directory(dir) => Lock::NewDirectory(*dir),
+    });
+    let succeeded = request.succeeded().iter().map(|ended| match ended {
+        Original::File(version) => on_history_of(version),
         Original::Directory(dir) => Lock::NewDirectory(*dir),
     });
     let passed = detours.iter().filter_map(|detour| match detour {
@@ -77,10 +81,16 @@ pub fn needed_by(request: &Mutate, shards: ShardCount) -> Vec<Lock> {
         .chain(names)
         .chain(other)
         .chain(original)
+        .chain(succeeded)
         .chain(descendants)
         .chain(shared)
         .chain(lease)
         .collect()
+}
+
+/// The lock under which any version of a name gets an heir. It yields no version that could pass for the one to restore.
+pub fn on_history_of(version: &Removed) -> Lock {
+    Lock::Removed(Removed { until: Time::MAX, ..version.clone() })
 }
 
 /// The times of an intent, or the earliest of those of several.

@@ -3,9 +3,14 @@
 //! A file goes on through its rewrites and moves. When a name of it ends, it also goes on in its *heirs*: another hard
 //! link, or what a restore brings back. A removed directory goes on in the one that a restore makes for it. The
 //! permissions at the end of those ways limit who reads the old version, and what a restore of it gives.
+//!
+//! Heirs lead only forward. So that all versions of a file lead to what is restored, whichever of them it is, a restore
+//! also becomes the heir of each such end that has been removed or that it replaces.
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Added;
+use crate::quota::Amount;
 use crate::write::Removed;
 use crate::{Access, DirId, Inode, InodeNumber, Name, Time, call};
 
@@ -20,11 +25,57 @@ pub struct Heir {
     pub time: Time,
     /// Its inode.
     pub inode: Inode,
+    /// How it took over.
+    #[serde(default, with = "Added::<5600>")]
+    pub descent: Descent,
 }
 
 impl Heir {
     /// A file that has gone on in more moves and heirs than this since the time that is read counts as closed. A guess.
     pub const MAX_FOLLOWED: usize = 1024;
+
+    /// One with the usual descent.
+    pub fn new(dir: DirId, name: Name, time: Time, inode: Inode) -> Heir {
+        Heir { dir, name, time, inode, descent: Descent::default() }
+    }
+}
+
+/// A directory that was restored for a removed one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirHeir {
+    /// When it took over.
+    pub time: Time,
+    /// Its id.
+    pub dir: DirId,
+    /// How it took over.
+    #[serde(default, with = "Added::<5601>")]
+    pub descent: Descent,
+}
+
+/// How what a restore has made differs from a plain continuation.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Descent {
+    /// Whether it was restored from another version. It then opens no way to this one that was closed.
+    pub is_indirect: bool,
+    /// Whether it could not keep the group.
+    pub regrouped: Option<Regrouped>,
+}
+
+/// A user who is not in its original's group has made a copy. That closes the past to the group, but it is nobody's
+/// `chown` or `chmod`, so another restore may undo it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Regrouped {
+    /// The permissions that the copy could have had.
+    pub meant: Access,
+    /// Those that it got.
+    pub given: Access,
+}
+
+impl Regrouped {
+    /// What a restore takes the `present` permissions of such a copy for.
+    pub fn undo(copy: Option<Regrouped>, present: Access) -> Access {
+        copy.filter(|it| it.given == present).map_or(present, |it| it.meant)
+    }
 }
 
 /// A file that an old version belongs to, as it is now or as it last was.
@@ -38,6 +89,9 @@ pub struct Descendant {
     pub inode: InodeNumber,
     /// Its owner and permissions.
     pub access: Access,
+    /// The last copy on the way to it that could not keep its group.
+    #[serde(default, with = "Added::<5602>")]
+    pub regrouped: Option<Regrouped>,
 }
 
 /// What a restore brings back.
@@ -62,9 +116,30 @@ impl Original {
 pub enum Restoring {
     /// An [`Op::Restore`](crate::write::Op::Restore) gives no right that these files lack. The leader puts it in.
     /// If one has lost its name by the decision, the outcome is [`StalePath`](crate::FsError::StalePath).
-    Within(Vec<Descendant>),
+    Within(Vec<Descendant>, #[serde(default, with = "Added::<5603>")] Option<Succession>),
     /// The file that is saved, or the directory whose permissions are set, becomes the heir of this one.
-    CopyOf(Original),
+    CopyOf(Original, #[serde(default, with = "Added::<5604>")] Option<Succession>),
+}
+
+impl Restoring {
+    /// What the leader has found, if it knew the original.
+    pub fn succession(&self) -> Option<&Succession> {
+        let (Restoring::Within(_, succession) | Restoring::CopyOf(_, succession)) = self;
+        succession.as_ref()
+    }
+}
+
+/// What a restore takes over from the files or directories that its original belongs to. The leader puts it in.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    /// The permissions that those allow.
+    pub access: Access,
+    /// Those that have been removed, other than the original. It becomes their indirect heir.
+    pub ended: Vec<Original>,
+    /// The files that are listed. It becomes the indirect heir of one that it replaces.
+    pub listed: Vec<InodeNumber>,
+    /// The limits that a directory had when it was removed.
+    pub quota: Option<Amount>,
 }
 
 /// Asks a replica of its shard for the permissions that a copy of `original` must stay
@@ -77,3 +152,6 @@ pub struct GetPresentAccess {
     pub seen: Time,
 }
 call!(GetPresentAccess => Option<Access>);
+
+#[cfg(test)]
+tidewater_formats::pin!(Wire: |samples| _ = samples.of::<DirHeir>());

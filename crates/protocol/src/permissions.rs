@@ -122,6 +122,15 @@ pub fn within(old: Access, present: impl IntoIterator<Item = Access>, is_dir: bo
     Access { mode: if changes_hands { without_privileges(new.mode) } else { new.mode }, ..new }
 }
 
+/// Only its owner and root bring back a program that runs with the rights of its owner or its group.
+pub fn restored_by(user: &User, access: Access) -> Access {
+    if access.is_owned_by(user) {
+        access
+    } else {
+        Access { mode: without_privileges(access.mode), ..access }
+    }
+}
+
 /// `mode` without the bits that let a program run as its owner or its group.
 fn without_privileges(mode: u16) -> u16 {
     mode & !(if mode & GROUP_RUNS == 0 { SET_UID } else { SET_UID | SET_GID })

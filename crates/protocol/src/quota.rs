@@ -1,10 +1,43 @@
 //! Quotas on directories, and what is counted against them. A quota is known by its directory's id.
 
+use std::collections::BTreeSet;
 use std::ops::{AddAssign, Neg};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{DirId, FileId, FsError, Name, ShardId, Time, User, call};
+
+/// The versions that a restore reads from. None of them gives way to its writes.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sources {
+    /// The write is no part of a restore.
+    #[default]
+    None,
+    /// Those with these veiled ids.
+    These(BTreeSet<FileId>),
+    /// Too many to name, so no version gives way.
+    Many,
+}
+
+impl Sources {
+    /// The most that each write names. A guess: they take 16 KiB.
+    const MAX_NAMED: usize = 1024;
+
+    /// The versions that have these contents.
+    pub fn of(files: impl IntoIterator<Item = FileId>) -> Sources {
+        let all: BTreeSet<_> = files.into_iter().map(|it| it.veiled()).collect();
+        if all.len() > Sources::MAX_NAMED { Sources::Many } else { Sources::These(all) }
+    }
+
+    /// Whether a version with these contents may be among them.
+    pub fn may_have(&self, file: FileId) -> bool {
+        match self {
+            Sources::None => false,
+            Sources::These(all) => all.contains(&file.veiled()),
+            Sources::Many => true,
+        }
+    }
+}
 
 /// What a quota limits. A directory counts as a file.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::Added;
+use crate::codec::{Added, Since};
 use crate::heirs::Heir;
+use crate::quota::Amount;
 use crate::write::Bulk;
 use crate::{
     Access, ClientId, Date, DirId, Directory, Entry, Extent, FileId, FsError, Inode, InodeNumber,
@@ -253,6 +254,9 @@ pub struct Emptied {
     pub after: Option<Time>,
     /// If entries that were removed from it have been pruned since: when the last went, and the surest of their marks.
     pub pruned: Option<(Time, Option<Bulk>)>,
+    /// The limits of the quota that ended with it.
+    #[serde(default, with = "Added::<5613>")]
+    pub quota: Option<Since<1, Amount>>,
 }
 
 impl RemovedPage {

@@ -11,7 +11,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Since;
-use crate::heirs::Heir;
+use crate::heirs::{Descent, Heir};
 use crate::lease::{Grant, Leased, Ranges};
 use crate::link::{LinkId, LinkedNames};
 use crate::quota::QuotaChange;
@@ -232,7 +232,12 @@ pub enum Effect {
     /// Gives a version that has ended an heir, unless it has been pruned. A time after this effect's own stands for that.
     HandOn(Removed, Since<1, Heir>),
     /// Makes the second directory the heir of the first, if that has been removed and not yet pruned.
-    HandOnDir(DirId, Since<1, DirId>),
+    /// Without a descent it is the only heir.
+    HandOnDir(
+        DirId,
+        Since<1, DirId>,
+        #[serde(default, with = "crate::codec::Added::<5605>")] Option<Since<1, Descent>>,
+    ),
     /// Gives a directory that the same step has made the extended attributes that it begins with.
     FirstXattrs(DirId, Since<1, Xattrs>),
 }

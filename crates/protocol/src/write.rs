@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::WriteKey;
 use crate::codec::Since;
-use crate::heirs::{Original, Restoring};
+use crate::heirs::{Original, Restoring, Succession};
 use crate::lease::{Lease, Leased, LockRequest};
 use crate::link::LinkSource;
-use crate::quota::{Charge, QuotaChange};
+use crate::quota::{Charge, QuotaChange, Sources};
 use crate::snapshot::{CATALOG, SnapshotOp};
 use crate::terms::Terms;
 use crate::volume::Epoch;
@@ -54,6 +54,9 @@ pub struct Mutate {
     /// What else it depends on, or does in the same step.
     #[serde(default, with = "crate::codec::Required::<5700>")]
     pub terms: Option<Since<1, Box<Terms>>>,
+    /// What its restore reads from, if it saves a copy for one.
+    #[serde(default, with = "crate::codec::Unstored::<5606>")]
+    pub sources: Sources,
     /// The room in quotas that the leader has reserved for it. What a client puts here is dropped.
     #[serde(default, with = "crate::codec::Added::<4000>")]
     pub grant: Option<Box<Charge>>,
@@ -107,6 +110,7 @@ impl Mutate {
             bulk: None,
             restoring: None,
             terms: None,
+            sources: Sources::default(),
             grant: None,
             leap: None,
         }
@@ -117,7 +121,8 @@ impl Mutate {
         let group = self.op.group(shards);
         let passed = self.detours.iter().map(|detour| detour.dir().id);
         let passed = passed.chain(self.descendants().map(|(dir, _)| dir));
-        let mut others = passed.chain(self.original().map(Original::dir));
+        let mut others =
+            passed.chain(self.original().into_iter().chain(self.succeeded()).map(Original::dir));
         match !self.to_coordinator && others.all(|dir| group == shards.of(dir).into()) {
             true => group,
             false => GroupId::Coordinator,
@@ -127,17 +132,27 @@ impl Mutate {
     /// The names of the files that the version which it restores belongs to.
     pub fn descendants(&self) -> impl Iterator<Item = (DirId, &Name)> {
         let all = match self.restoring.as_ref().map(|it| &***it) {
-            Some(Restoring::Within(all)) => &all[..],
+            Some(Restoring::Within(all, _)) => &all[..],
             _ => &[],
         };
         all.iter().filter_map(|it| Some((it.dir, it.name.as_ref()?)))
     }
 
+    /// What it takes over, if it is a step of a restore.
+    pub fn succession(&self) -> Option<&Succession> {
+        self.restoring.as_ref()?.succession()
+    }
+
+    /// The removed files or directories whose indirect heir it makes.
+    pub fn succeeded(&self) -> &[Original] {
+        self.succession().map_or(&[], |it| &it.ended)
+    }
+
     /// What it restores a copy of, if it does.
     pub fn original(&self) -> Option<&Original> {
         match &***self.restoring.as_ref()? {
-            Restoring::CopyOf(original) => Some(original),
-            Restoring::Within(_) => None,
+            Restoring::CopyOf(original, _) => Some(original),
+            Restoring::Within(..) => None,
         }
     }
 

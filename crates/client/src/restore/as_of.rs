@@ -68,12 +68,20 @@ impl Client {
             Some(_) => Onto::Replace,
             None => self.remake_parents(&path, time).await.map(|()| Onto::Replace)?,
         };
-        let removed = self.removed_after(self, &path, time).await?;
+        let mut removed = self.removed_after(self, &path, time).await?;
         let origin = match self.at(old.time).place_of(&path).await {
             Err(Error::FsError(..)) => self.place_of(&path).await,
             place => place,
         };
         let origin = origin.map(|(dir, name)| Removed { dir, name, until: old.time.next() })?;
+        if onto.is_new_file() && self.is_removed(origin.dir).await? {
+            match self.removed_after(self, (origin.dir, &origin.name), time).await {
+                Err(Error::FsError(..)) => {}
+                // Only its owner may take a file to another directory.
+                former => removed
+                    .extend(former?.into_iter().filter(|it| it.1.access.is_owned_by(self.user()))),
+            }
+        }
         self.put_back((origin, old), &removed, path, onto).await
     }
 

@@ -9,6 +9,8 @@ use std::cmp::Reverse;
 
 use tidewater_protocol::format::Level;
 use tidewater_protocol::heirs::Original;
+use tidewater_protocol::permissions::restored_by;
+use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::{FileStat, ListRemoved, Listed, RemovedPage};
 use tidewater_protocol::write::{Op, Removed};
 use tidewater_protocol::{Date, DirId, Entry, FsError, Name, Resolved, Time, Timed};
@@ -153,7 +155,8 @@ impl Client {
         let (as_of, mut left_out) = (survey.began.previous(), Vec::new());
         survey.list_left_out(b"", &mut left_out);
         left_out.sort_by_key(|(began, _)| Reverse(*began));
-        let remade = self.remake(at, survey).await;
+        let sources = Some(Sources::of(survey.files()).into());
+        let remade = Client { sources, ..self.clone() }.remake(at, survey).await;
         let (dir, differences) = remade.map_err(|error| self.after_steps(error.before_write()))?;
         Ok(RestoredDir { dir, as_of, left_out, differences })
     }
@@ -201,8 +204,10 @@ impl Walk<'_> {
         let from = Removed { dir, name: to.name.clone(), until: *until };
         let access = self.client.restored_access(Original::File(from.clone()), file.access).await?;
         // Until an upgrade is finalized, a shard can hand a file over only with its old permissions.
-        let needs_copy = access != file.access && self.client.map().level == Level::FIRST;
-        let file = FileStat { access, ..file };
+        let is_finalized = self.client.map().level > Level::FIRST;
+        let needs_copy = access != file.access && !is_finalized;
+        let given = if is_finalized { restored_by(self.client.user(), access) } else { access };
+        let file = FileStat { access: given, ..file };
         if needs_copy && access.is_owned_by(self.client.user()) {
             return Ok(Last::ToCopy(Timed { time: until.previous(), value: file }));
         }

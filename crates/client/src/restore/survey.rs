@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use tidewater_protocol::read::{Emptied, FileStat, Listed, RemovedPage};
 use tidewater_protocol::write::{Bulk, Removed};
-use tidewater_protocol::{Access, DirId, Directory, FsError, Name, Resolved, Time, Timed, Xattrs};
+use tidewater_protocol::{
+    Access, DirId, Directory, FileId, FsError, Name, Resolved, Time, Timed, Xattrs,
+};
 
 use super::Difference;
 use super::directory::is_unfinished;
@@ -72,6 +74,16 @@ impl Survey {
                 child.list_left_out(&[above, name.as_bytes(), b"/"].concat(), all);
             }
         }
+    }
+
+    /// The contents of all its files, at any depth.
+    pub fn files(&self) -> Vec<FileId> {
+        let of = |part: &Part| match part {
+            Part::File(wanted) => vec![wanted.stat.id],
+            Part::Directory(child) => child.files(),
+            Part::Missing(_) => Vec::new(),
+        };
+        self.entries.values().flat_map(of).collect()
     }
 
     /// Adds what an unfinished restore had yet to take from the directory that it was restoring.

@@ -1,14 +1,16 @@
 //! Bringing back one version, alone or as a part of a directory, with no right that has been taken since.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::format::Level;
 use tidewater_protocol::heirs::{GetPresentAccess, Original, Restoring};
 use tidewater_protocol::permissions::{of_new_file, within};
+use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::{FileStat, Found};
 use tidewater_protocol::write::{Change, NewContents, Op, Removed, SetTime};
-use tidewater_protocol::{Access, Contents, DirId, Entry, File, FsError, Time, Timed};
+use tidewater_protocol::{Access, Contents, DirId, Entry, File, FsError, Time, Timed, XattrChange};
 
 use crate::error::IsNo;
 use crate::path::Path;
@@ -28,12 +30,16 @@ impl Client {
     ) -> Result<Time> {
         let file = file_of(&old)?;
         let has_its_bytes =
-            |it: &FileStat| (it.id.veiled(), it.size) == (file.id.veiled(), file.size());
-        if let Some((from, last)) = removed.iter().find(|(_, it)| has_its_bytes(it))
-            && (last.ctime == old.value.ctime || self.will_do_for(file, from, last, onto).await?)
-            && let Some(time) = self.reclaim(from, &to, onto != Onto::Nothing).await?
-        {
-            return Ok(time);
+            |it: &FileStat| it.id.veiled() == file.id.veiled() && it.size >= file.size();
+        if let Some((from, last)) = removed.iter().find(|(_, it)| has_its_bytes(it)) {
+            let will_do = last.size == file.size()
+                && (last.ctime == old.value.ctime
+                    || self.will_do_for(file, from, last, onto).await?);
+            if (will_do || (onto.is_new_file() && self.beats_a_copy(file, last, &to).await?))
+                && let Some(time) = self.reclaim(from, &to, onto != Onto::Nothing).await?
+            {
+                return if will_do { Ok(time) } else { Box::pin(self.turn_back(to, old)).await };
+            }
         }
         let mut writer = self.clone();
         if let Entry::File(file) = &mut old.value.entry
@@ -61,6 +67,38 @@ impl Client {
                 Err(Error::FsError(..)) => true,
                 found => file_of(&found?)?.xattrs == file.xattrs,
             })
+    }
+
+    /// Whether the user owns the `last` version of `file`, and could make no copy of it, or none with its group.
+    async fn beats_a_copy(&self, file: &File, last: &FileStat, to: impl AsPath) -> Result<bool> {
+        Ok(last.access.is_owned_by(self.user())
+            && match file.access.allows(self.user(), Access::READ) {
+                true => !self.can_have_group(to, last.access.gid).await?,
+                false => last.size == file.size(),
+            })
+    }
+
+    /// Undoes what was done to the file at `path` since it was the `old` version, and gives no permission back.
+    async fn turn_back(&self, path: impl AsPath, old: Timed<Found>) -> Result<Time> {
+        let (then, found) = (file_of(&old)?.clone(), self.lookup(&path).await?);
+        let now = file_of(&found)?;
+        if now.id.veiled() != then.id.veiled() {
+            return Err(Error::FsError(FsError::Outdated, found.time));
+        } else if now.size() != then.size() {
+            self.copy_version(old, &path, Onto::Follow(now.version())).await?;
+        }
+        let only = Some(now.inode().number());
+        for name in BTreeSet::from_iter(now.xattrs.names().chain(then.xattrs.names())) {
+            let value = then.xattrs.get(&name);
+            if value != now.xattrs.get(&name) {
+                self.change_xattr(&path, only, XattrChange { name, value, expect: None }).await?;
+            }
+        }
+        let mode = Some(now.access.mode & then.access.mode).filter(|&it| it != now.access.mode);
+        let change =
+            Change { mode, mtime: Some(SetTime::To(then.times.mtime_ns)), ..Change::default() };
+        let change = |at| Op::ChangeFile { at, only, change, unless_symlink: None };
+        self.write_file_at(&Path::new(path)?, FsError::Invalid, change).await
     }
 
     /// What the name of `version` led to just before its time.
@@ -108,7 +146,7 @@ impl Client {
     /// What this view's write is to a restore.
     pub(crate) fn restoring(&self) -> Option<Since<1, Box<Restoring>>> {
         let original = self.original.as_deref()?.clone();
-        Since::new(self.map().level, Box::new(Restoring::CopyOf(original))).ok()
+        Since::new(self.map().level, Box::new(Restoring::CopyOf(original, None))).ok()
     }
 
     /// Saves a copy of a version that was found in the past, with its attributes unless it follows another.
@@ -121,13 +159,14 @@ impl Client {
         let Entry::File(file) = old.value.entry.clone() else {
             return Err(Error::FsError(FsError::IsDirectory, old.time));
         };
-        let mut writer = self.writer(&to, onto).await?;
+        let sources = self.sources.clone().or_else(|| Some(Sources::of([file.id]).into()));
+        let mut writer = Client { sources, ..self.clone() }.writer(&to, onto).await?;
         // It is a whole file and no update, so a writer that has truncated the file may replace it.
         writer.set_continues_overwrite(true);
         if onto.is_new_file() {
             let (Access { mut mode, uid, gid }, user) = (file.access, self.user());
             let may_set_group = user.is_root() || user.is_in(gid);
-            if !may_set_group && self.group_of_new_file(&to).await? != gid {
+            if !self.can_have_group(&to, gid).await? {
                 mode = under_another_group(mode);
             }
             let is_owner = file.access.is_owned_by(user);
@@ -156,11 +195,15 @@ impl Client {
         Ok(writer.close().await?.time)
     }
 
-    async fn group_of_new_file(&self, path: impl AsPath) -> Result<u32> {
+    /// Whether a file that this user makes at `path` can have that group.
+    async fn can_have_group(&self, path: impl AsPath, gid: u32) -> Result<bool> {
+        if self.user().is_root() || self.user().is_in(gid) {
+            return Ok(true);
+        }
         let path = Path::new(path)?;
         let above = [path.prefix(path.last().start), b"."].concat();
         let above = self.stat((path.base, &above[..])).await.map_err(Error::before_write)?;
-        Ok(of_new_file(above.access, self.user(), 0).gid)
+        Ok(of_new_file(above.access, self.user(), 0).gid == gid)
     }
 
     /// Gives `dir`, which was made for `original`, as much of that one's `old` permissions as this user may, and `at_least` these bits.

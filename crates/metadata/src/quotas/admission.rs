@@ -12,7 +12,7 @@ use tidewater_kv::{KvError, State};
 use tidewater_namespace::{Shard, charge, chargeable};
 use tidewater_net::Router;
 use tidewater_protocol::format::Level;
-use tidewater_protocol::quota::{Amount, Charge};
+use tidewater_protocol::quota::{Amount, Charge, Sources};
 use tidewater_protocol::txn::{Fact, Lock};
 use tidewater_protocol::write::{Mutate, Onto, Op, Outcome, RequestId};
 use tidewater_protocol::{DirId, Entry, FsError, Name, Resolved, RpcError, Time, call};
@@ -25,7 +25,7 @@ use super::ledger::{
 };
 use super::loans::SettleWrite;
 use super::readers::Silences;
-use super::{LEDGER, ask, subtrees};
+use super::{LEDGER, ask, mixed, subtrees};
 use crate::node::Node;
 use crate::reads::PATIENCE;
 
@@ -117,6 +117,7 @@ pub async fn admit(node: &Node, request: &mut Mutate) -> Result<Admission, RpcEr
     match request.op {
         Op::Snapshot(_) => Ok(Admission::Exempt),
         Op::SetQuota { .. } => Ok(Admission::SetsQuota),
+        _ if request.succession().is_some_and(|it| it.quota.is_some()) => Ok(Admission::SetsQuota),
         _ if node.quotas.has_met_any.load(Relaxed) && node.now() <= request.not_after => {
             Box::pin(reserve(node, request)).await
         }
@@ -143,8 +144,9 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
     // A restore that needs no room may still take back a version whose room has been lent.
     let is_under_quota = found.iter().any(|it| matches!(it, Fact::Quotas(..)));
     let nothing = (restores.is_some() && is_under_quota).then(Charge::default);
+    let restoring = request.restoring.as_ref().map(|it| &***it);
     let (Some(mut charge), Some(to)) =
-        (charge(&request.op, &found).or(nothing), request.op.places().last())
+        (charge(&request.op, restoring, &found).or(nothing), request.op.places().last())
     else {
         return Ok(Admission::NeedsNothing);
     };
@@ -157,8 +159,12 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
     request.not_after = request.not_after.min(node.now() + GRANT_LIFE);
     let (id, shard) = (node.env.random(), node.shards.of(to.dir.id));
     let is_subtree = charge.subtree.is_some();
+    let has_sources = restores.is_some() || request.sources != Sources::None;
     let purges_for = match &request.op {
-        Op::Save { onto: Onto::Unfinished, .. } | Op::Restore { .. } => None,
+        Op::Save { onto: Onto::Unfinished, .. } => None,
+        Op::Restore { .. } if charge.amounts.iter().all(|it| it.1.bytes == 0) => None,
+        // Release 0.2 cannot spare them.
+        _ if has_sources && mixed::has_old_nodes(node).await => None,
         Op::Save { file, .. }
             if request.user.is_root()
                 && file.change.uid.is_some()
@@ -174,7 +180,8 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
         asked: request.id.first_sent.max(request.seen).min(node.now()),
         reservation: Some((id, Reservation { shard, until: request.not_after, is_subtree })),
         onto: listed_at(&found, to.dir.id, &to.name),
-        copies: None,
+        copies: restores.map(|it| it.veiled()),
+        sources: request.sources.clone(),
         restores,
         bytes_onto: BTreeMap::new(),
     };

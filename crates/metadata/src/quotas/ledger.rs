@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::codec::Added;
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::quota::{Amount, Usage};
+use tidewater_protocol::quota::{Amount, Sources, Usage};
 use tidewater_protocol::{DirId, FileId, NodeKind, RpcError, ShardId, Time, call};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -47,9 +47,12 @@ pub struct ReserveRoom {
     /// Of the files that are listed, only this one's last earlier version may give way.
     #[serde(default, with = "Added::<5102>")]
     pub onto: Target,
-    /// The veiled id of a version that the write is a copy of, which does not give way to it.
+    /// The veiled id of a version that the write brings back, which does not give way to it.
     #[serde(default, with = "Added::<5103>")]
     pub copies: Option<FileId>,
+    /// Nor do these.
+    #[serde(default, with = "Added::<5612>")]
+    pub sources: Sources,
     /// The contents that the write takes back from the history.
     #[serde(default, with = "Added::<5104>")]
     pub restores: Option<FileId>,

@@ -374,7 +374,8 @@ impl Book {
     fn join_loan(&mut self, call: &ReserveRoom) -> Option<Answer> {
         let suits = |Loan { first, can_be_joined, .. }: &Loan| {
             *can_be_joined
-                && (first.purges_for, first.copies) == (call.purges_for, call.copies)
+                && (first.purges_for, first.copies, &first.sources)
+                    == (call.purges_for, call.copies, &call.sources)
                 && [Target::New, call.onto].contains(&first.onto)
                 && first.amounts.iter().map(|it| it.0).eq(call.amounts.iter().map(|it| it.0))
         };

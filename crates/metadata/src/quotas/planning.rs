@@ -207,7 +207,8 @@ impl Survey {
 impl Offer {
     /// Its finding, unless that rules it out for `write`.
     fn finding_for(&self, write: &ReserveRoom) -> Option<Finding> {
-        let is_source = write.copies == Some(self.candidate.file.veiled());
+        let is_source = write.copies == Some(self.candidate.file.veiled())
+            || write.sources.may_have(self.candidate.file);
         let is_anothers_last = |it: &Finding| {
             it.last_before.is_some_and(|id| {
                 ![Target::File(id), Target::AnyIn(self.candidate.version.dir)].contains(&write.onto)

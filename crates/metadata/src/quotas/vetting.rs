@@ -5,26 +5,18 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tidewater_namespace::shard::usage::{
-    self, Candidate, Fate, Lineage, Stage, UsageStep, Whereabouts,
-};
+use tidewater_namespace::shard::usage::{self, Candidate, UsageStep, Whereabouts};
 use tidewater_namespace::shard::{Awaited, HeldVersion};
 use tidewater_net::Router;
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::format::Level;
 use tidewater_protocol::inspect::FindUnheld;
 use tidewater_protocol::quota::PurgeScope;
-use tidewater_protocol::write::Removed;
 use tidewater_protocol::{DirId, FileId, MAX_DEPTH, RpcError, Time, call};
 
 use super::readers::{self, Doubt, OPEN_IS_KNOWN};
-use super::{ask, catch_up, purging};
+use super::{ask, catch_up, ownership, purging};
 use crate::node::Node;
-
-/// Asks a replica of its shard for a [`Lineage`], and for the time after which no version that has ended may be purged now.
-#[derive(Serialize, Deserialize)]
-struct GetLineage(Removed);
-call!(GetLineage => (Lineage, Time));
 
 /// Asks a replica of its shard where a directory is.
 #[derive(Serialize, Deserialize)]
@@ -43,14 +35,7 @@ pub struct Finding {
 }
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    router.on(node, async |node: Arc<Node>, _, GetLineage(from)| {
-        let shard = node.shards.of(from.dir);
-        catch_up(&node, shard).await?;
-        node.read_or_fetch(shard, |it, state, now| {
-            Ok((usage::lineage(state, &from)?, it.purgeable_until(now)))
-        })
-        .await
-    });
+    ownership::routes(node, router);
     router.on(node, async |node: Arc<Node>, _, GetWhereabouts(dir)| {
         let shard = node.shards.of(dir);
         catch_up(&node, shard).await?;
@@ -70,21 +55,13 @@ pub async fn vet(
         PurgeScope::Quota(quota) => having_left(node, quota, batch).await?,
         PurgeScope::Everywhere | PurgeScope::Directory(_) => BTreeSet::new(),
     };
-    let mut by_name = BTreeMap::<_, BTreeSet<_>>::new();
-    for Candidate { version, .. } in batch.iter().filter(|it| !it.is_unfinished) {
-        by_name.entry((version.dir, &version.name)).or_default().insert(version.until);
-    }
-    let mut tracing = Vec::new();
-    for ((dir, name), ends) in by_name {
-        tracing.push(trace(node, Removed { dir, name: name.clone(), until: Time::ZERO }, ends));
-    }
-    let traced: BTreeMap<_, _> = try_join_all(tracing).await?.into_iter().flatten().collect();
+    let traced = ownership::trace(node, batch).await?;
     // This comes second, so that a snapshot is found either while it is being built or by its holds.
     let held = held_by_snapshots(node, batch).await?;
     let find = |it: &Candidate| {
         let (uid, finding) = match it.is_unfinished {
             true => (it.uid, Finding::default()),
-            false => *traced.get(&(it.version.until, it.file))?,
+            false => traced.get(&(it.version.until, it.file)).map(|(now, it)| (now.owner, *it))?,
         };
         let is_spared = left.contains(&it.version.dir)
             || owner.is_some_and(|owner| owner != uid)
@@ -125,56 +102,6 @@ pub async fn being_read(node: &Node, batch: &[Candidate]) -> Result<BTreeSet<Fil
     let doubtful = batch.iter().filter(|it| !it.is_unfinished && it.version.until > unread);
     readers.open.extend(doubtful.map(|it| it.file));
     Ok(readers.open)
-}
-
-/// Follows the versions of one name that had those `ends` up to the present. Gives the present owner and the finding of
-/// each that can be restored, by its end and its contents.
-async fn trace(
-    node: &Node,
-    name: Removed,
-    mut ends: BTreeSet<Time>,
-) -> Result<Vec<((Time, FileId), (u32, Finding))>, RpcError> {
-    let mut traced = Vec::new();
-    while let Some(&oldest) = ends.first() {
-        let (stages, purgeable) =
-            follow(node, Removed { until: oldest.previous(), ..name.clone() }).await?;
-        let mut last_before = stages.last().filter(|it| it.fate == Fate::Listed).map(|it| it.file);
-        let (mut owner, mut later, mut is_later_purged) = (0, None::<&Stage>, false);
-        for stage in stages.iter().rev() {
-            // `chown` hands a file over with its history. Another user's file that takes its name does not.
-            if later.is_none_or(|it| it.file != stage.file && it.uid != stage.uid) {
-                owner = stage.uid;
-            }
-            if stage.fate == Fate::Restorable {
-                let finding = Finding {
-                    last_before: last_before.take(),
-                    waits_for: later.filter(|_| !is_later_purged).map(|it| it.file),
-                    is_needed: stage.until > purgeable,
-                };
-                let is_wanted = ends.remove(&stage.until);
-                traced.extend(is_wanted.then_some(((stage.until, stage.file), (owner, finding))));
-            }
-            if stage.fate != Fate::HandedOn || later.is_none_or(|it| it.file != stage.file) {
-                is_later_purged = stage.fate == Fate::Purged;
-            }
-            later = Some(stage);
-        }
-        ends.remove(&oldest);
-    }
-    Ok(traced)
-}
-
-/// Joins the lineages of a file across its moves. The time is that of the first reply.
-async fn follow(node: &Node, from: Removed) -> Result<(Vec<Stage>, Time), RpcError> {
-    let get =
-        async |from: Removed| ask(node, node.shards.of(from.dir).into(), &GetLineage(from)).await;
-    let (Lineage { mut stages, mut next }, purgeable) = get(from).await?;
-    while let Some(from) = next {
-        let (more, _) = get(from).await?;
-        stages.extend(more.stages);
-        next = more.next;
-    }
-    Ok((stages, purgeable))
 }
 
 /// The records and tails of `batch` that snapshots hold.

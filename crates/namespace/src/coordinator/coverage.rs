@@ -48,9 +48,10 @@ pub fn is_locked(
         Effect::Reclaim(removed) => holds(Lock::Removed(removed.clone())),
         Effect::HandOn(version, _) => {
             holds(Lock::Removed(version.clone()))
+                || holds(locks::on_history_of(version))
                 || holds(Lock::Name(version.dir, version.name.clone()))
         }
-        Effect::HandOnDir(dir, _) => holds(Lock::NewDirectory(*dir)),
+        Effect::HandOnDir(dir, ..) => holds(Lock::NewDirectory(*dir)),
         Effect::Record(file, _) | Effect::Join(file, ..) => holds(Lock::Record(*file)),
         // The driver's outbox holds the lock of a new list.
         Effect::Links(id, _) => holds(Lock::Links(*id)) || is_link,

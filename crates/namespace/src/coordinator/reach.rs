@@ -113,7 +113,7 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::SetParent(dir, _)
         | Effect::Label(dir, _)
         | Effect::SetQuota(dir, _)
-        | Effect::HandOnDir(dir, _)
+        | Effect::HandOnDir(dir, ..)
         | Effect::ChangeDir(dir, ..)
         | Effect::RemoveDir(dir, _) => Some(shards.of(*dir)),
         Effect::Reclaim(removed) | Effect::HandOn(removed, _) => Some(shards.of(removed.dir)),

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::format::Level;
-use tidewater_protocol::heirs::Heir;
+use tidewater_protocol::heirs::{Descent, Heir};
 use tidewater_protocol::link::{LinkId, LinkSource, MAX_LINKS};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact, Lock};
@@ -79,7 +79,9 @@ impl OpContext<'_> {
                 *effect = Effect::Put(*dir, name.clone(), Entry::File(file));
             }
         }
-        effects.extend(superseded.and_then(|it| self.hand_on_to_new_file(it, &effects)));
+        effects.extend(
+            superseded.and_then(|it| self.hand_on_to_new_file(it, Descent::default(), &effects)),
+        );
         Ok(effects)
     }
 
@@ -162,7 +164,7 @@ fn update(
         let inode = found.get(&(*dir, name)).filter(|it| it.link == Some(id))?.inode();
         // Whoever could reach the name can reach one beside it. `rm -r` takes the last name last.
         let &(to_dir, to_name) = all.iter().max_by_key(|(other, _)| other == dir)?;
-        let heir = Heir { dir: to_dir, name: to_name.clone(), time: now, inode };
+        let heir = Heir::new(to_dir, to_name.clone(), now, inode);
         hand_on(level, Removed { dir: *dir, name: name.clone(), until: now }, heir)
     });
     effects.extend(to_survivor);

@@ -80,7 +80,7 @@ impl OpContext<'_> {
         if self.facts.contains(&Fact::FsError(FsError::Outdated)) {
             return Err(FsError::Outdated);
         }
-        effects.extend(self.hand_on_to_copy(&effects));
+        effects.extend(self.take_over(&effects));
         if !effects.is_empty() {
             self.require_grant()?;
         }

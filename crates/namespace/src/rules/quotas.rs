@@ -3,6 +3,7 @@
 //! No shard knows how full a quota is. So the leader works the charge out beforehand, reserves that much, and logs its
 //! *grant* with the request. The rules work it out again from the facts of the decision, and refuse what is not covered.
 
+use tidewater_protocol::heirs::Restoring;
 use tidewater_protocol::quota::{Amount, Charge, QuotaChange};
 use tidewater_protocol::txn::{Effect, Fact, Lock};
 use tidewater_protocol::write::{NewContents, NewFile, Onto, Op};
@@ -23,7 +24,7 @@ pub fn chargeable(op: &Op) -> Vec<(DirId, Lock)> {
 }
 
 /// What `op` adds if it succeeds, unless that is nothing. A file that it replaces goes on counting, as history.
-pub fn charge(op: &Op, facts: &[Fact]) -> Option<Charge> {
+pub fn charge(op: &Op, restoring: Option<&Restoring>, facts: &[Fact]) -> Option<Charge> {
     let to = op.places().last()?;
     let quotas = quotas_of(facts, to.dir.id)?;
     let files = entry_among(facts, to).is_none().into();
@@ -64,6 +65,7 @@ pub fn charge(op: &Op, facts: &[Fact]) -> Option<Charge> {
                     _ => {}
                 }
             }
+            shared -= kept_share(op, restoring, facts);
             (Amount { bytes, files }, Some((from.dir, Amount { bytes: shared, files })))
         }
         _ => return None,
@@ -91,6 +93,24 @@ pub(super) fn shared_bytes(old: &File, new: &NewFile, onto: Onto) -> u64 {
     if is_patch { not_stored().min(old.size()) } else { 0 }
 }
 
+/// If `op` undoes an update in place, the two versions swap: the one that it replaces shares this many bytes with the other.
+pub(super) fn kept_share(op: &Op, restoring: Option<&Restoring>, facts: &[Fact]) -> u64 {
+    let (Op::Restore { from, to, .. }, Some(Restoring::Within(_, Some(_)))) = (op, restoring)
+    else {
+        return 0;
+    };
+    let Some(Entry::File(now)) = entry_among(facts, to) else { return 0 };
+    let is_its_version =
+        |it: &Fact| matches!(it, Fact::Restorable(old) if old.inode() == now.inode());
+    let is_in_place =
+        from.dir == to.dir.id && now.link.is_none() && facts.iter().any(is_its_version);
+    let shared = facts.iter().find_map(|fact| match fact {
+        Fact::SharedBytes(bytes) if is_in_place => Some(*bytes),
+        _ => None,
+    });
+    shared.unwrap_or(0).min(now.size())
+}
+
 fn quotas_of(facts: &[Fact], dir: DirId) -> Option<&[DirId]> {
     facts.iter().find_map(|fact| match fact {
         Fact::Quotas(of, quotas) if *of == dir => Some(&quotas[..]),
@@ -101,7 +121,7 @@ fn quotas_of(facts: &[Fact], dir: DirId) -> Option<&[DirId]> {
 impl OpContext<'_> {
     pub(super) fn require_grant(&self) -> Result<(), FsError> {
         let is_covered = |needed| self.grant.is_some_and(|grant| grant.covers(&needed));
-        let may_go_on = charge(self.op, self.facts).is_none_or(is_covered);
+        let may_go_on = charge(self.op, self.restoring, self.facts).is_none_or(is_covered);
         may_go_on.then_some(()).ok_or(FsError::QuotaExceeded)
     }
 

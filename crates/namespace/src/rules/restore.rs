@@ -2,13 +2,15 @@
 
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::format::Level;
-use tidewater_protocol::heirs::{Heir, Original, Restoring};
-use tidewater_protocol::permissions::within;
+use tidewater_protocol::heirs::{Descent, Heir, Original, Regrouped, Restoring, Succession};
+use tidewater_protocol::permissions::{restored_by, within};
+use tidewater_protocol::quota::QuotaChange;
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{Mutate, Onto, Op, Removed};
-use tidewater_protocol::{Access, Entry, File, FileId, FsError, Inode, Place};
+use tidewater_protocol::{Access, DirId, Entry, File, FileId, FsError, Inode, Name, Place, Time};
 
 use super::links::files;
+use super::quotas::kept_share;
 use super::{OpContext, OpPlan, put};
 
 impl OpContext<'_> {
@@ -45,53 +47,102 @@ impl OpContext<'_> {
             moved_size,
             ..file.clone()
         };
-        let mut effects = vec![Effect::Reclaim(from.clone()), put(to, Entry::File(file))];
-        if (from.dir, &from.name) != (to.dir.id, &to.name) {
-            effects.extend(self.hand_on_to_new_file(from.clone(), &effects));
-        }
-        Ok(effects)
+        let listing = match kept_share(self.op, self.restoring, self.facts) {
+            0 => put(to, Entry::File(file)),
+            shared => Effect::Rewrite(to.dir.id, to.name.clone(), Entry::File(file), shared),
+        };
+        Ok(vec![Effect::Reclaim(from.clone()), listing])
     }
 
     /// The leader has found what the version belongs to. Those that are listed may have changed since.
     fn restored_access(&self, file: &File) -> Result<Access, FsError> {
-        let Some(Restoring::Within(found)) = self.restoring else { return Ok(file.access) };
-        let present = found.iter().map(|it| match &it.name {
-            None => Some(it.access),
-            Some(name) => files(self.facts)
-                .find(|now| (now.0, now.1, now.2.inode().number()) == (it.dir, name, it.inode))
-                .map(|(.., now)| now.access),
+        let Some(Restoring::Within(found, succession)) = self.restoring else {
+            return Ok(file.access);
+        };
+        let present = found.iter().map(|it| {
+            let is_it = |now: &(_, &_, &File)| {
+                (now.0, Some(now.1), now.2.inode().number()) == (it.dir, it.name.as_ref(), it.inode)
+            };
+            let access =
+                if it.name.is_some() { files(self.facts).find(is_it)?.2.access } else { it.access };
+            Some(Regrouped::undo(it.regrouped, access))
         });
         let present: Option<Vec<_>> = present.collect();
-        Ok(within(file.access, present.ok_or(FsError::StalePath)?, false))
+        let access = within(file.access, present.ok_or(FsError::StalePath)?, false);
+        Ok(if succession.is_some() { restored_by(self.user, access) } else { access })
     }
 
-    /// What makes a copy the heir of its original, if `effects` restore one.
-    pub(super) fn hand_on_to_copy(&self, effects: &[Effect]) -> Option<Effect> {
-        match (self.restoring?, self.op) {
-            (Restoring::CopyOf(Original::File(version)), _) => {
-                self.hand_on_to_new_file(version.clone(), effects)
-            }
-            (Restoring::CopyOf(Original::Directory(old)), Op::ChangeDir { dir, .. }) => {
-                Some(Effect::HandOnDir(*old, Since::new(self.level, dir.id).ok()?))
-            }
+    /// If `effects` restore a file or a directory, makes it the heir of its original and of all else that it succeeds.
+    pub(super) fn take_over(&self, effects: &[Effect]) -> Vec<Effect> {
+        let original = match (self.op, self.restoring) {
+            // A restore under the same name needs no pointer.
+            (Op::Restore { from, to, .. }, _) => ((from.dir, &from.name) != (to.dir.id, &to.name))
+                .then(|| Original::File(from.clone())),
+            (_, Some(Restoring::CopyOf(original, _))) => Some(original.clone()),
+            _ => return Vec::new(),
+        };
+        let succession = self.restoring.and_then(Restoring::succession);
+        let given = effects.iter().find_map(|effect| match (effect, self.op) {
+            (Effect::Put(.., Entry::File(file)), Op::Save { .. }) => Some(file.access),
+            (Effect::ChangeDir(_, access, _), _) => Some(*access),
             _ => None,
+        });
+        let regrouped =
+            succession.zip(given).map(|(it, given)| Regrouped { meant: it.access, given });
+        let regrouped = regrouped.filter(|it| it.meant.gid != it.given.gid);
+        let others = succession
+            .into_iter()
+            .flat_map(|it| it.ended.iter().cloned().chain(self.replaced(it, effects)));
+        let others = others.filter(|it| Some(it) != original.as_ref()).map(|it| (it, true));
+        let hand_on = |(ended, is_indirect)| {
+            let descent = Descent { is_indirect, regrouped };
+            match (ended, self.op) {
+                (Original::File(version), _) => self.hand_on_to_new_file(version, descent, effects),
+                (Original::Directory(old), Op::ChangeDir { dir, .. }) => {
+                    let descent = succession.and(Since::new(self.level, descent).ok());
+                    Some(Effect::HandOnDir(old, Since::new(self.level, dir.id).ok()?, descent))
+                }
+                _ => None,
+            }
+        };
+        let all = original.clone().map(|it| (it, false)).into_iter().chain(others);
+        let mut more: Vec<_> = all.filter_map(hand_on).collect();
+        if let (Op::ChangeDir { dir, .. }, Some(limits)) =
+            (self.op, succession.and_then(|it| it.quota))
+        {
+            let change = QuotaChange::Set { bytes: Some(limits.bytes), files: Some(limits.files) };
+            more.push(Effect::SetQuota(dir.id, change));
         }
+        more
+    }
+
+    /// The version that `effects` end, if its file is in the `succession` and does not simply go on.
+    fn replaced(&self, succession: &Succession, effects: &[Effect]) -> Option<Original> {
+        let (dir, name, new) = new_file_in(effects)?;
+        let old = self.file(self.op.places().next()?, None).ok()?.inode();
+        (old != new.inode() && succession.listed.contains(&old.number()))
+            .then(|| Original::File(Removed { dir, name: name.clone(), until: Time::MAX }))
     }
 
     /// What makes the file that `effects` put under a name the heir of `version`.
     pub(super) fn hand_on_to_new_file(
         &self,
         version: Removed,
+        descent: Descent,
         effects: &[Effect],
     ) -> Option<Effect> {
-        let heir = effects.iter().find_map(|effect| match effect {
-            Effect::Put(dir, name, Entry::File(file)) => {
-                Some(Heir { dir: *dir, name: name.clone(), time: self.now, inode: file.inode() })
-            }
-            _ => None,
-        });
-        hand_on(self.level, version, heir?)
+        let (dir, name, file) = new_file_in(effects)?;
+        let heir = Heir { descent, ..Heir::new(dir, name.clone(), self.now, file.inode()) };
+        hand_on(self.level, version, heir)
     }
+}
+
+fn new_file_in(effects: &[Effect]) -> Option<(DirId, &Name, &File)> {
+    effects.iter().find_map(|effect| match effect {
+        Effect::Put(dir, name, Entry::File(file))
+        | Effect::Rewrite(dir, name, Entry::File(file), _) => Some((*dir, name, file)),
+        _ => None,
+    })
 }
 
 /// Nothing at the first format level, which cannot store it.

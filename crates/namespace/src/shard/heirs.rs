@@ -1,18 +1,27 @@
 //! The pointers from what has ended to its [heirs](tidewater_protocol::heirs). They are pruned with it.
 
+use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
-use tidewater_protocol::codec::Since;
-use tidewater_protocol::heirs::Heir;
+use tidewater_protocol::codec::{Added, Since};
+use tidewater_protocol::heirs::{Descent, DirHeir, Heir};
+use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{DirId, Entry, Name, Time, Timed};
+use tidewater_protocol::{DirId, Entry, Name, Time};
 
 use super::history::{self, Ending, Past};
 use super::{Shard, dirs};
 use crate::table::Table;
 
-/// The directory that was last restored for one that was removed, and when.
-const DIR_HEIRS: Table<DirId, Since<1, Timed<DirId>>> = Table::new(b'^');
+/// The directories that were restored for one that was removed.
+const DIR_HEIRS: Table<DirId, Since<1, DirHeirs>> = Table::new(b'^');
+
+#[derive(Serialize, Deserialize)]
+struct DirHeirs {
+    last: DirHeir,
+    #[serde(default, with = "Added::<5607>")]
+    earlier: Vec<DirHeir>,
+}
 
 /// How many heirs one version keeps: its first, which may be another link, and the copies that were last restored. A guess.
 const MAX_HEIRS: usize = 16;
@@ -25,13 +34,17 @@ pub fn add(
 ) -> Result<(), KvError> {
     let version = Removed { until: version.until.min(now), ..version };
     let Some(mut past) = history::get(state, &version)? else { return Ok(()) };
-    let mut earlier = past.heirs.map(Since::into_inner).unwrap_or_default();
-    if earlier.len() == MAX_HEIRS {
-        earlier.remove(1);
-    }
+    let earlier = with_room(past.heirs.map(Since::into_inner).unwrap_or_default());
     past.heirs = Some(heir.map(|heir| earlier.into_iter().chain([heir]).collect()));
     history::update(state, &version, &past);
     Ok(())
+}
+
+fn with_room<T>(mut heirs: Vec<T>) -> Vec<T> {
+    if heirs.len() == MAX_HEIRS {
+        heirs.remove(1);
+    }
+    heirs
 }
 
 /// The heirs of a version of `name`.
@@ -47,22 +60,30 @@ pub fn of(state: &dyn State, dir: DirId, name: &Name, past: &Past) -> Result<Vec
             && new.id == old.id
             && new.inode() != old.inode()
         {
-            heirs.push(Heir { dir, name: name.clone(), time, inode: new.inode() });
+            heirs.push(Heir::new(dir, name.clone(), time, new.inode()));
         }
     }
     Ok(heirs)
 }
 
-pub fn set_for_dir(
+pub fn add_for_dir(
     state: &mut dyn State,
     time: Time,
     dir: DirId,
     heir: Since<1, DirId>,
+    descent: Option<Descent>,
 ) -> Result<(), KvError> {
     if history::removed_dir(state, dir)?.is_some() {
-        DIR_HEIRS.put(state, &dir, &heir.map(|value| Timed { time, value }));
+        let earlier = if descent.is_some() { with_room(of_dir(state, dir)?) } else { Vec::new() };
+        let last = DirHeir { time, dir: *heir, descent: descent.unwrap_or_default() };
+        DIR_HEIRS.put(state, &dir, &heir.map(|_| DirHeirs { last, earlier }));
     }
     Ok(())
+}
+
+fn of_dir(state: &dyn State, dir: DirId) -> Result<Vec<DirHeir>, KvError> {
+    let heirs = DIR_HEIRS.get(state, &dir)?.map(Since::into_inner);
+    Ok(heirs.map_or(Vec::new(), |it| [it.earlier, vec![it.last]].concat()))
 }
 
 pub fn forget_dir(state: &mut dyn State, dir: DirId) -> Result<(), KvError> {
@@ -73,14 +94,19 @@ pub fn forget_dir(state: &mut dyn State, dir: DirId) -> Result<(), KvError> {
 }
 
 impl Shard {
-    /// The directory that was last restored for `dir`, if that was by `time`.
-    pub fn heir_of_dir(
+    /// The directories that were restored for `dir` by `time`.
+    pub fn heirs_of_dir(
         &self,
         state: &dyn State,
         dir: DirId,
         time: Time,
-    ) -> Result<Option<DirId>, KvError> {
-        Ok(DIR_HEIRS.get(state, &dir)?.filter(|it| it.time <= time).map(|it| it.value))
+    ) -> Result<Vec<DirHeir>, KvError> {
+        Ok(of_dir(state, dir)?.into_iter().filter(|it| it.time <= time).collect())
+    }
+
+    /// The limits that `dir` had when it was removed, which its heir gets.
+    pub fn last_quota(&self, state: &dyn State, dir: DirId) -> Result<Option<Amount>, KvError> {
+        Ok(history::emptied(state, dir)?.quota.map(Since::into_inner))
     }
 }
 

@@ -12,6 +12,7 @@ use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::heirs::Heir;
 use tidewater_protocol::inspect::Row;
+use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::{Emptied, Found, Listed};
 use tidewater_protocol::write::{Bulk, Removed};
 use tidewater_protocol::{DirId, Directory, Entry, File, FileId, Name, Time, Timed};
@@ -159,8 +160,21 @@ pub fn note_bulk(
 /// A removal that has lasted for longer than the retention period is taken to have lost entries.
 pub fn note_emptied(state: &mut dyn State, dir: DirId, after: Time) -> Result<(), KvError> {
     let pruned = Some((begins(state)?, None)).filter(|(begins, _)| *begins > after);
-    let pruned = pruned.max(emptied(state, dir)?.pruned);
-    EMPTIED.put(state, &dir, &Emptied { after: Some(after), pruned });
+    let old = emptied(state, dir)?;
+    EMPTIED.put(
+        state,
+        &dir,
+        &Emptied { after: Some(after), pruned: pruned.max(old.pruned), ..old },
+    );
+    Ok(())
+}
+
+/// Keeps the `limits` of a directory that has been removed. The first format level cannot.
+pub fn note_quota(state: &mut dyn State, dir: DirId, limits: Amount) -> Result<(), KvError> {
+    if let Ok(limits) = Since::new(crate::level::of(state)?, limits) {
+        let old = emptied(state, dir)?;
+        EMPTIED.put(state, &dir, &Emptied { quota: Some(limits), ..old });
+    }
     Ok(())
 }
 

@@ -317,7 +317,9 @@ impl Shard {
             }
             Effect::Reclaim(removed) => history::disown(state, time, &removed),
             Effect::HandOn(version, heir) => heirs::add(state, time, version, heir),
-            Effect::HandOnDir(dir, heir) => heirs::set_for_dir(state, time, dir, heir),
+            Effect::HandOnDir(dir, heir, descent) => {
+                heirs::add_for_dir(state, time, dir, heir, descent.map(|it| *it))
+            }
             Effect::Record(file, layout) => self.files.record(state, time, file, layout),
             Effect::MakeDir(dir, parent, access) => {
                 dirs::make(state, time, offset, dir, parent, access);

@@ -33,6 +33,7 @@ mod relays;
 mod replacements;
 mod restored_directories;
 mod restored_primary;
+mod restores_in_quotas;
 mod returning_disks;
 mod shelf;
 mod snapshot_races;

@@ -12,12 +12,13 @@ use tidewater_protocol::write::Change;
 use tidewater_simulator::cluster::Shape;
 use tidewater_simulator::sim::{Death, Route, Side, Trouble};
 
+use crate::heirs::{begin, play};
 use crate::quotas::{KB, check, limit, put, refused, two_sets, usage, user};
 use crate::shelf::violation;
 use crate::snapshots::until_no_block_is_left;
 use crate::{EAST, Shelf, WEST, pass_s, shape};
 
-async fn put_and_remove(client: &Client, path: &str, len: u64) {
+pub async fn put_and_remove(client: &Client, path: &str, len: u64) {
     put(client, path, len).await.unwrap();
     client.remove(path).await.unwrap();
 }
@@ -28,12 +29,12 @@ async fn purge(client: &Client) -> u64 {
 }
 
 /// Gives `/q` a quota of 100 kB, and returns root's client.
-async fn rationed<'a>(shelf: &'a Shelf<'_>) -> &'a Client {
+pub async fn rationed<'a>(shelf: &'a Shelf<'_>) -> &'a Client {
     limit(shelf.client(EAST), "/q", 100 * KB, 10_000).await;
     shelf.client(EAST)
 }
 
-fn at_both_levels(shape: Shape) -> [Shape; 2] {
+pub fn at_both_levels(shape: Shape) -> [Shape; 2] {
     [Level::FIRST, Level::NEWEST].map(|level| Shape { level, ..shape.clone() })
 }
 
@@ -146,6 +147,52 @@ fn a_former_owner_purges_nothing_of_a_file() {
         assert_eq!(usage(root, "/q").await.history_bytes, 60 * KB);
         Ok(())
     });
+}
+
+#[test]
+fn a_version_is_handed_over_with_whatever_it_belongs_to() {
+    let cases = [
+        ("write d/f; rm d; restore d", "d/f", true),
+        ("write d/f; rm d; restore d; write g; mv g d/f", "d/f", true),
+        ("write d/f; rm d/f; back d/f", "d/f", true),
+        ("write d/f; ln d/f g; rm d/f", "g", true),
+        ("rm d/f; write d/f; rm d/f; write d/f", "d/f", true),
+        ("rm d/f; write d/f; rm d; restore d", "d/f", true),
+        ("rm d/f", "d", true),
+        ("rm d/f; rm d; restore d", "d", true),
+        ("rm d", ".", true),
+        ("write d/f", "d", false),
+        ("rm d/f; write g", "g", false),
+    ];
+    check(0..1, two_sets(), async |shelf| {
+        let (root, bob) = (shelf.client(EAST), &user(shelf, EAST, 2).await);
+        for (number, (script, given, is_kept)) in cases.into_iter().enumerate() {
+            let top = &format!("/q{number}");
+            limit(root, top, KB, 100).await;
+            play(bob, top, begin(bob, top).await, script).await;
+            root.chown(&format!("{top}/{given}"), Some(1), None).await.unwrap();
+            let before = usage(root, top).await.history_bytes;
+            assert_eq!(purge(bob).await, 0);
+            let after = usage(root, top).await.history_bytes;
+            assert_eq!((before > 0, after), (true, if is_kept { before } else { 0 }), "{script}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_last_earlier_version_stays_when_its_file_goes_on_in_an_heir() {
+    for script in ["rm d; restore d", "ln d/f g; rm d/f"] {
+        check(0..1, two_sets(), async |shelf| {
+            let root = rationed(shelf).await;
+            root.make_dir("/q/d", 0o755).await.unwrap();
+            put(root, "/q/d/f", 60 * KB).await.and(put(root, "/q/d/f", 1).await).unwrap();
+            play(root, "/q", root.now(), script).await;
+            refused(put(root, "/q/other", 60 * KB).await);
+            assert_eq!(purge(root).await, 0);
+            put(root, "/q/other", 60 * KB).await.map_err(violation)
+        });
+    }
 }
 
 #[test]

@@ -340,7 +340,10 @@ fn a_patch_is_charged_for_what_it_stores() {
             writer.close().await.unwrap();
         }
         assert_eq!(usage(root, "/q").await.charged().bytes, 100 * KB + stored);
-        refused(root.restore("/q/db").await);
+        for _ in 0..2 {
+            root.restore("/q/db").await.unwrap();
+            assert_eq!(usage(root, "/q").await.charged().bytes, 100 * KB + stored);
+        }
         Ok(())
     });
 }

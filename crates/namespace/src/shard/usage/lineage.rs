@@ -2,12 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::Added;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{Entry, FileId, Time};
 
-use crate::shard::dirs;
 use crate::shard::history::{self, Ending};
+use crate::shard::{dirs, heirs};
 
 /// The most rows that are read at once. A shard is read under its lock.
 const MAX_ROWS: usize = 1024;
@@ -32,6 +33,26 @@ pub struct Stage {
     pub uid: u32,
     /// What has become of it.
     pub fate: Fate,
+    /// Where the lineages of its heirs begin, other than one that this lineage goes on in.
+    #[serde(default, with = "Added::<5608>")]
+    pub heirs: Vec<Removed>,
+    /// Whether the name was free before it.
+    #[serde(default, with = "Added::<5609>")]
+    pub is_after_gap: bool,
+}
+
+impl Stage {
+    /// The stage of a file that follows a version which ended at the time `last`.
+    fn of(found: &Found, last: Time, until: Time, fate: Fate) -> Option<Stage> {
+        let Entry::File(file) = &found.entry else { return None };
+        let (uid, is_after_gap) = (file.access.uid, found.since > last);
+        Some(Stage { until, file: file.id, uid, fate, heirs: Vec::new(), is_after_gap })
+    }
+
+    /// Whether a `chown` of this hands over the stage before it too. Another user's file that takes a name does not.
+    pub fn inherits_from(&self, earlier: &Stage) -> bool {
+        self.file == earlier.file || self.uid == earlier.uid
+    }
 }
 
 /// What has become of a version.
@@ -49,35 +70,46 @@ pub enum Fate {
 
 /// The lineage that begins with the first version of a name to end after the time in `from`.
 pub fn lineage(state: &dyn State, from: &Removed) -> Result<Lineage, KvError> {
-    let Removed { dir, name, until: after } = from;
-    let stage = |found: Found, until, fate| match found.entry {
-        Entry::File(file) => Some(Stage { until, file: file.id, uid: file.access.uid, fate }),
-        Entry::Directory(_) => None,
+    let (dir, name) = (from.dir, &from.name);
+    let live = dirs::entry(state, dir, name)?;
+    let listed_after = |last| Stage::of(live.as_ref()?, last, Time::MAX, Fate::Listed);
+    // Later files matter only if one may have been given away. A name can have had very many, as a lock file has.
+    let (is_removed, owner) =
+        (dirs::get(state, dir)?.is_none(), listed_after(Time::MAX).map(|it| it.uid));
+    let goes_on = |stages: &[Stage], next: &Stage| {
+        !next.is_after_gap
+            || stages.last().is_some_and(|it| is_removed || owner.is_some_and(|uid| uid != it.uid))
     };
-    let (mut stages, mut last) = (Vec::new(), *after);
-    for row in history::versions(state, *dir, Some(name), Some((name.clone(), last))) {
+    let (mut stages, mut last) = (Vec::new(), from.until);
+    for row in history::versions(state, dir, Some(name), Some((name.clone(), last))) {
         let (name, until, past) = row?;
-        if past.found.since > last {
-            return Ok(Lineage { stages, next: None });
-        }
         let fate = match past.ending {
             Ending::Removed => Fate::Restorable,
             Ending::Purged => Fate::Purged,
             _ => Fate::HandedOn,
         };
-        stages.extend(stage(past.found, until, fate));
-        last = until;
+        let stage = Stage::of(&past.found, last, until, fate).filter(|it| goes_on(&stages, it));
+        let Some(stage) = stage else { return Ok(Lineage { stages, next: None }) };
+        let heirs = heirs::of(state, dir, &name, &past)?.into_iter();
+        let mut heirs: Vec<_> =
+            heirs.map(|it| Removed { dir: it.dir, name: it.name, until: it.time }).collect();
         let stays = past.ending == Ending::LivesOn || past.replaced_by.is_some();
         let next = match past.ending {
-            _ if stays && stages.len() < MAX_ROWS => continue,
-            _ if stays => Some(Removed { dir: *dir, name, until }),
+            _ if stays => Some(Removed { dir, name, until }),
             Ending::MovedTo(dir, name) => Some(Removed { dir, name, until }),
-            Ending::Restored(until) => Some(Removed { dir: *dir, name, until }),
+            Ending::Restored(time) => {
+                let elsewhere = heirs.iter().find(|it| it.until == time).cloned();
+                elsewhere.or(Some(Removed { dir, name, until: time }))
+            }
             _ => None,
         };
-        return Ok(Lineage { stages, next });
+        heirs.retain(|it| Some(it) != next.as_ref());
+        stages.push(Stage { heirs, ..stage });
+        last = until;
+        if stages.len() == MAX_ROWS || (next.is_some() && !stays) {
+            return Ok(Lineage { stages, next });
+        }
     }
-    let live = dirs::entry(state, *dir, name)?.filter(|it| it.since <= last);
-    stages.extend(live.and_then(|it| stage(it, Time::MAX, Fate::Listed)));
+    stages.extend(listed_after(last).filter(|it| goes_on(&stages, it)));
     Ok(Lineage { stages, next: None })
 }

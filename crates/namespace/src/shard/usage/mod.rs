@@ -196,7 +196,9 @@ pub(super) fn open_account(state: &mut dyn State, dir: DirId) -> Result<(), KvEr
 pub(super) fn close_account(state: &mut dyn State, dir: DirId) -> Result<(), KvError> {
     let Some(account) = ACCOUNTS.get(state, &dir)? else { return Ok(()) };
     if account.quotas.contains(&dir) {
-        change_total(state, dir, |total| total.limits = None)?;
+        let mut limits = None;
+        change_total(state, dir, |total| limits = total.limits.take())?;
+        limits.map_or(Ok(()), |it| super::history::note_quota(state, dir, it))?;
     }
     store(state, dir, &account)
 }

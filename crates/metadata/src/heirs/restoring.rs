@@ -1,0 +1,123 @@
+//! What a restore takes from the files or directories that its original belongs to, and what it leaves to them.
+
+use std::sync::Arc;
+
+use tidewater_net::Context;
+use tidewater_protocol::codec::Since;
+use tidewater_protocol::format::Level;
+use tidewater_protocol::heirs::{GetPresentAccess, Original, Restoring, Succession};
+use tidewater_protocol::read::When;
+use tidewater_protocol::write::{Mutate, Op, Removed};
+use tidewater_protocol::{Access, DirId, RpcError, Time};
+
+use super::{DirState, FileEnds};
+use crate::ancestry::checked_user;
+use crate::node::Node;
+
+pub async fn get_present_access(
+    node: Arc<Node>,
+    context: Context,
+    GetPresentAccess { original, seen }: GetPresentAccess,
+) -> Result<Option<Access>, RpcError> {
+    match checked_user(&context) {
+        Some(user) if !node.has_way_to(user, &original, seen).await? => Ok(None),
+        _ => node.present_access(&original, seen).await,
+    }
+}
+
+impl Node {
+    /// See [`GetPresentAccess`].
+    pub async fn present_access(
+        &self,
+        original: &Original,
+        seen: Time,
+    ) -> Result<Option<Access>, RpcError> {
+        match original {
+            Original::File(version) => {
+                let Some(file) = self.file_of(version).await? else { return Ok(None) };
+                Ok(Some(self.file_ends(version, &file, seen).await?.restored_access(file.access)))
+            }
+            Original::Directory(dir) => {
+                Ok(self.dir_ends(*dir, When::Latest { seen }).await?.present_access())
+            }
+        }
+    }
+
+    /// On the leader that is about to log `request`, adds what the rules of a restore need from the history, in place of
+    /// anything that the client has put there.
+    pub async fn complete_restore(&self, request: &mut Mutate) -> Result<(), RpcError> {
+        let restoring = match (&request.op, request.original()) {
+            (Op::Restore { from, .. }, _) | (_, Some(Original::File(from))) => {
+                Box::pin(self.restoring_file(from.clone(), request)).await?
+            }
+            (_, Some(&Original::Directory(dir))) => {
+                Box::pin(self.restoring_dir(dir, request.seen)).await?
+            }
+            (_, None) => return Ok(()),
+        };
+        request.restoring = match request.restoring.take() {
+            // The client may know of a level that this node has yet to hear of.
+            Some(given) => Some(given.map(|_| Box::new(restoring))),
+            None => Since::new(self.map().level, Box::new(restoring)).ok(),
+        };
+        Ok(())
+    }
+
+    async fn restoring_file(
+        &self,
+        version: Removed,
+        request: &mut Mutate,
+    ) -> Result<Restoring, RpcError> {
+        // A read of a time that has not come would wait for it.
+        let has_come = version.until.previous() <= self.now().max(request.seen);
+        let Some(file) = (if has_come { self.file_of(&version).await? } else { None }) else {
+            return Ok(match request.op {
+                Op::Restore { .. } => Restoring::Within(Vec::new(), None),
+                _ => Restoring::CopyOf(Original::File(version), None),
+            });
+        };
+        let ends = self.file_ends(&version, &file, request.seen).await?;
+        let access = ends.restored_access(file.access);
+        if let Op::Restore { from, last_as_of, .. } = &mut request.op {
+            // Replicas of the first level would give the old permissions back. The client saves a copy instead.
+            if access != file.access && self.map().level == Level::FIRST {
+                (from.dir, *last_as_of) = (from.dir.nonexistent_twin(), None);
+            }
+            let all = ends.in_force().map(|it| it.file.clone()).collect();
+            return Ok(Restoring::Within(all, Some(succession(&ends, &version, access))));
+        }
+        // A copy can take long, and a `chmod` may have come meanwhile.
+        if let Op::Save { file: copy, .. } = &mut request.op {
+            copy.change.mode = copy.change.mode.map(|mode| mode & access.mode);
+        }
+        // The file's last version under that name gets the heir, since all earlier ones lead there.
+        let original = Removed { until: ends.left_name.unwrap_or(version.until), ..version };
+        let succession = succession(&ends, &original, access);
+        Ok(Restoring::CopyOf(Original::File(original), Some(succession)))
+    }
+
+    async fn restoring_dir(&self, dir: DirId, seen: Time) -> Result<Restoring, RpcError> {
+        let ends = self.dir_ends(dir, When::Latest { seen }).await?;
+        let succession = ends.present_access().map(|access| {
+            let mut all = Succession { access, ended: Vec::new(), listed: Vec::new(), quota: None };
+            for end in ends.all.iter().filter(|it| it.access.uid == access.uid) {
+                if let DirState::Removed { quota, .. } = end.state {
+                    all.quota = all.quota.or(quota);
+                    all.ended.extend((end.dir != dir).then_some(Original::Directory(end.dir)));
+                }
+            }
+            all
+        });
+        Ok(Restoring::CopyOf(Original::Directory(dir), succession))
+    }
+}
+
+/// What a restore of `original` succeeds besides. Another owner's file is left out, since an heir would pass for its `chown`.
+fn succession(ends: &FileEnds, original: &Removed, access: Access) -> Succession {
+    let mut all = Succession { access, ended: Vec::new(), listed: Vec::new(), quota: None };
+    for end in ends.in_force().filter(|it| it.file.access.uid == access.uid) {
+        all.ended.extend(end.last.clone().filter(|it| it != original).map(Original::File));
+        all.listed.extend(end.file.name.is_some().then_some(end.file.inode));
+    }
+    all
+}
