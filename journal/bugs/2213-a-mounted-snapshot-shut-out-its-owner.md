@@ -6,10 +6,10 @@
 
 **Cause.** The kernel checks such a mount, so all directories above the source are folded into the top's permissions. That always took the owner and group of the nearest.
 
-**Fix.** Each owner and group on the path is tried, and the pair that keeps most is taken. Permissions alone cannot show that Alice is in the team, but the snapshot's maker is known to have passed all those directories.
+**Fix.** Permissions are folded only where the result is exact. Otherwise the top shows its own, the kernel keeps no name in it, and the mount checks each caller there against the directories above. The kernel still checks all the rest.
 
-**Options that lost.** Checking each caller in the mount would be exact, but a mounted snapshot has nothing that learns a caller's groups, and each `open` would leave the kernel. It was not built.
+**Options that lost.** A first fix tried each owner and group on the path, took the pair that kept most, and trusted that the snapshot's maker had passed all those directories. Alice stayed shut out of a snapshot that root had made: no mode can say "she, if she is in the team". Checking every `open` in the mount, as a mount of the whole tree does, costs more and gains nothing. It was not built.
 
-**Cost.** If root has made the snapshot, Alice is still shut out of such a mount. She can read it at `/.snapshots` on a mount of the whole tree. `folded_permissions_admit_the_owner_of_what_root_has_made_a_snapshot_of` is expected to fail.
+**Cost.** On such a mount each path and each `opendir` makes one request to the mount's process. Anybody whom the top's own mode admits can `cd` to it, and sees nothing there.
 
-**Test.** `folded_permissions_give_nobody_more_than_the_whole_path_did`, `mounted-snapshot-shuts-out-its-own-owner.py`.
+**Test.** `folded_permissions_give_everybody_just_what_the_whole_path_did`, `a_mounted_snapshot_lets_in_just_those_who_passed_every_directory_above_its_source`, `mounted-snapshot-shuts-out-its-own-owner.py`.

@@ -27,6 +27,7 @@ use crate::draft::Desk;
 use crate::error::Error;
 use crate::fs::permissions_for;
 use crate::fuse::{MAX_BACKGROUND_REQUESTS, MAX_REQUEST_BYTES};
+use crate::inodes::ROOT;
 use crate::reply::Reply;
 
 /// The pause before a read that could not be served is tried again. A guess.
@@ -49,6 +50,11 @@ impl Fuse {
             desk.client.clone(),
             request.uid().zip(request.gid()),
         ))
+    }
+
+    /// Fails if `ino` is the top, and the caller could not reach the snapshot's source.
+    fn pass_gate(&self, request: &Request, ino: INodeNo) -> Result<(), Error> {
+        self.tree.gate.as_ref().filter(|_| ino.0 == ROOT).map_or(Ok(()), |it| it.admit(request))
     }
 
     /// Gives the `answer` to a caller who has the `wanted` permissions.
@@ -92,6 +98,9 @@ impl Filesystem for Fuse {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if let Err(error) = self.pass_gate(request, parent) {
+            return reply.error(error.into());
+        }
         let (caller, name) = (self.caller(request), Name::new(name.as_bytes()));
         self.run(async move |tree| {
             reply.send(async { tree.lookup(caller.as_ref(), parent.0, name?).await }.await);
@@ -127,7 +136,10 @@ impl Filesystem for Fuse {
     }
 
     fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        if self.desk.is_none() {
+        if let Err(error) = self.pass_gate(request, ino) {
+            return reply.error(error.into());
+        }
+        if self.desk.is_none() && self.tree.gate.is_none() {
             return reply.error(Errno::ENOSYS);
         }
         let mut flags = FopenFlags::empty();
@@ -225,6 +237,9 @@ impl Filesystem for Fuse {
         if !name.as_bytes().starts_with(b"user.") {
             return reply.error(Errno::EOPNOTSUPP);
         }
+        if let Err(error) = self.pass_gate(request, ino) {
+            return reply.error(error.into());
+        }
         let (caller, name) = (self.caller(request), name.to_owned());
         self.run(async move |tree| {
             let value =
@@ -236,6 +251,9 @@ impl Filesystem for Fuse {
     }
 
     fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
+        if let Err(error) = self.pass_gate(request, ino) {
+            return reply.error(error.into());
+        }
         let caller = self.caller(request);
         self.run(async move |tree| {
             let xattrs = tree.xattrs(caller.as_ref(), ino.0).await;

@@ -8,6 +8,7 @@
 //! so there each open is asked about, and so is each name in a directory that is closed to anybody.
 
 mod fuse;
+mod gate;
 mod inodes;
 mod tree;
 
@@ -24,6 +25,7 @@ use tokio::runtime::Handle as Runtime;
 use tokio::time::{sleep, timeout};
 
 pub use self::fuse::Fuse;
+use self::gate::Gate;
 pub use self::inodes::{SNAPSHOTS, is_in_snapshots};
 pub use self::tree::{Checker, Tree};
 use crate::guard::Guard;
@@ -63,7 +65,12 @@ impl SnapshotMount {
         let mut config = Options { read_only: true, ..options }.config();
         config.mount_options.extend(kernel_checks.then_some(MountOption::DefaultPermissions));
         let checker = if kernel_checks { Checker::Kernel } else { Checker::Client };
-        let tree = Arc::new(Tree::new(client, Some(snapshot), checker));
+        let mut tree = Tree::new(client, Some(snapshot.clone()), checker);
+        if kernel_checks && snapshot.ancestors.restrictions() > 0 {
+            let top = tree.client.stat(snapshot.top()).await.map_err(io::Error::other)?.access;
+            tree.gate = snapshot.ancestors.folded_into(top).is_none().then(|| Gate::new(snapshot));
+        }
+        let tree = Arc::new(tree);
         let (fuse, at) = (
             Fuse { tree: tree.clone(), runtime: Runtime::current(), desk: None },
             directory.clone(),

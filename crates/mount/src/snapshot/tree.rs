@@ -15,6 +15,7 @@ use tidewater_protocol::snapshot::MAX_ENTRIES;
 use tidewater_protocol::{Access, HashMap, RpcError};
 use tokio::sync::OnceCell;
 
+use super::gate::Gate;
 use super::inodes::{Inodes, Node};
 use crate::attributes::{Attributes, Lifetimes};
 use crate::caller::Caller;
@@ -39,6 +40,7 @@ pub struct Tree {
     /// Nothing if it is all of `/.snapshots`.
     pub snapshot: Option<Arc<Snapshot>>,
     pub checker: Checker,
+    pub gate: Option<Gate>,
     pub inodes: Mutex<Inodes>,
     /// Pages of listings by their numbers. The kernel goes by offsets, and the client by names.
     pages: Cache<(DirId, usize), Arc<Listing>>,
@@ -71,7 +73,7 @@ impl Tree {
         let client = if checker == Checker::Client { client } else { client.as_user(User::ROOT) };
         let top = snapshot.as_ref().map_or(DirId::SNAPSHOTS, |it| it.top());
         let (inodes, pages) = (Inodes::new(top).into(), Cache::new(CACHED_PAGES));
-        Tree { client, snapshot, checker, inodes, pages, open: Mutex::default() }
+        Tree { client, snapshot, checker, gate: None, inodes, pages, open: Mutex::default() }
     }
 
     /// Acts for the `caller`, if the tree has to check that.
@@ -89,7 +91,7 @@ impl Tree {
     pub async fn attributes(&self, ino: Ino) -> Result<Attributes> {
         let mut stat = self.client.lstat(self.path(ino)?).await?;
         if let (ROOT, Checker::Kernel, Some(snapshot)) = (ino, self.checker, &self.snapshot) {
-            stat.access = snapshot.ancestors.folded_into(stat.access, snapshot.owner);
+            stat.access = snapshot.ancestors.folded_into(stat.access).unwrap_or(stat.access);
         }
         Ok(Attributes { lifetimes: FOR_GOOD, ..self.shown(ino, stat) })
     }
@@ -106,7 +108,8 @@ impl Tree {
     fn name_lifetime(&self, directory: &Stat) -> Duration {
         let is_closed =
             self.checker == Checker::Tree && !directory.access.allows_all(Access::SEARCH);
-        if is_closed || directory.id == Id::Directory(DirId::SNAPSHOTS) {
+        let is_gated = self.gate.as_ref().is_some_and(|it| directory.id == Id::Directory(it.top()));
+        if is_closed || is_gated || directory.id == Id::Directory(DirId::SNAPSHOTS) {
             Duration::ZERO
         } else {
             LONGEST

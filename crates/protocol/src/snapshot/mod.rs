@@ -172,28 +172,15 @@ impl Ancestors {
         self.0.iter().all(|access| access.allows(user, Access::SEARCH))
     }
 
-    /// Permissions for a directory that stands for `top` and all above it. They give nobody a right that
-    /// those did not, and may give fewer, since they can name only one owner and one group. The snapshot's `maker` has passed them all.
-    pub fn folded_into(&self, top: Access, maker: u32) -> Access {
-        let named = || [&top].into_iter().chain(&self.0);
-        let choices = named().flat_map(|one| named().map(|other| (one.uid, other.gid)));
-        let folded = choices.map(|ids| self.folded_under(ids, top, maker));
-        // Root needs no bits. Of equals the last is taken, which has the ids of the nearest directory.
-        let given = |it: &Access| (it.mode & if it.uid == 0 { 0o055 } else { 0o555 }).count_ones();
-        folded.max_by_key(given).filter(|_| !self.0.is_empty()).unwrap_or(top)
-    }
-
-    fn folded_under(&self, (uid, gid): (u32, u32), top: Access, maker: u32) -> Access {
-        // The bits that `other` gives to every member of each class of the result.
-        let assured = |other: &Access| {
-            let [owner, group, rest] = [6, 3, 0].map(|shift| other.mode >> shift & 0o7);
-            let (own, others) = if other.uid == uid { (owner, 0o7) } else { (group & rest, owner) };
-            let [group, rest] = if other.gid == gid { [group, rest] } else { [group & rest; 2] };
-            own << 6 | (group & others) << 3 | rest & others
-        };
-        let may_search = self.0.iter().map(assured).fold(0o111, |all, bits| all & bits);
-        let may_search = may_search | if uid == maker { 0o100 } else { 0 };
-        Access { uid, gid, mode: assured(&top) & (may_search * 0o7) }
+    /// Permissions for a directory that stands for `top` and all above it, if they can plainly let in the very same users.
+    /// They name only one owner and one group, so all that stop anybody must have those.
+    pub fn folded_into(&self, top: Access) -> Option<Access> {
+        let Some(&Access { uid, gid, .. }) = self.0.first() else { return Some(top) };
+        let is_alike = |it: &Access| (it.uid, it.gid) == (uid, gid);
+        let is_exact = self.0.iter().all(is_alike)
+            && (is_alike(&top) || top.allows_all(Access::READ | Access::SEARCH));
+        let may_search = self.0.iter().fold(0o111, |all, it| all & it.mode);
+        is_exact.then_some(Access { uid, gid, mode: top.mode & (may_search * 0o7) })
     }
 
     /// How many of them may stop somebody.
@@ -287,7 +274,7 @@ fn the_ids_of_new_directories_and_of_snapshots_never_meet() {
 }
 
 #[test]
-fn folded_permissions_give_nobody_more_than_the_whole_path_did() {
+fn folded_permissions_give_everybody_just_what_the_whole_path_did() {
     let modes = [0o700, 0o750, 0o705, 0o055, 0o711, 0o755];
     let ids = [(1, 1), (1, 2), (2, 1), (2, 2)];
     let all: Vec<_> =
@@ -304,37 +291,14 @@ fn folded_permissions_give_nobody_more_than_the_whole_path_did() {
         for (user, wanted) in users.iter().flat_map(|it| [(it, Access::READ), (it, Access::SEARCH)])
         {
             let was_allowed = ancestors.admit(user) && top.allows(user, wanted);
-            assert!(
-                was_allowed || !ancestors.folded_into(top, 0).allows(user, wanted),
-                "{ancestors:?} {top:?} {user:?}"
-            );
+            let is_allowed = ancestors.folded_into(top).map(|it| it.allows(user, wanted));
+            assert_ne!(is_allowed, Some(!was_allowed), "{ancestors:?} {top:?} {user:?}");
         }
     }
     let (home, top) =
         (Access { mode: 0o750, uid: 1, gid: 1 }, Access { mode: 0o755, uid: 1, gid: 1 });
-    assert_eq!(Ancestors(vec![home]).folded_into(top, 0), home);
+    assert_eq!(Ancestors(vec![home]).folded_into(top), Some(home));
     let (team, private) = (Access { mode: 0o750, uid: 0, gid: 5 }, Access { mode: 0o700, ..top });
-    assert_eq!(Ancestors(vec![team]).folded_into(private, 1).mode, 0o700);
-    assert_eq!(Ancestors(vec![team]).folded_into(top, 1), Access { uid: 1, ..team });
-    assert_eq!(Ancestors(vec![team]).folded_into(top, 0), Access { mode: 0o550, ..team });
-}
-
-/// Whether the top's owner is in the team cannot be told from permissions, and the kernel checks only those.
-#[test]
-#[should_panic = "bug 2213"]
-fn folded_permissions_admit_the_owner_of_what_root_has_made_a_snapshot_of() {
-    let (team, private) =
-        (Access { mode: 0o750, uid: 0, gid: 5 }, Access { mode: 0o700, uid: 1, gid: 1 });
-    let owner = User { uid: 1, gid: 1, groups: vec![5] };
-    assert!(Ancestors(vec![team]).folded_into(private, 0).allows(&owner, Access::READ), "bug 2213");
-}
-
-#[test]
-fn a_source_is_hidden_from_those_who_neither_can_list_their_way_to_it_nor_work_there() {
-    let (home, open) =
-        (Access { mode: 0o751, uid: 0, gid: 5 }, Access { mode: 0o775, uid: 1, gid: 6 });
-    assert_eq!(Hidden::of(vec![open], open), None);
-    let hidden = Hidden::of(vec![open, home], open).unwrap();
-    let is_from = |(uid, gid)| hidden.is_from(&User { uid, gid, groups: Vec::new() });
-    assert_eq!([(1, 1), (2, 5), (2, 6), (2, 2)].map(is_from), [false, false, false, true]);
+    assert_eq!(Ancestors(vec![team]).folded_into(top), Some(team));
+    assert_eq!(Ancestors(vec![team]).folded_into(private), None);
 }

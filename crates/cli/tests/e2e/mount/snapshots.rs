@@ -127,3 +127,31 @@ fn a_mounted_snapshot_lets_nobody_past_a_closed_directory_in_it_or_above_it() {
         "#,
     );
 }
+
+#[test]
+fn a_mounted_snapshot_lets_in_just_those_who_passed_every_directory_above_its_source() {
+    let mut machine = Machine::up(ONE_REGION, &["a"]);
+    machine.bash(
+        r#"
+        mkdir -p a/team/hers/sub; echo secret > a/team/hers/sub/f
+        chown 0:500 a/team; chown -R 1001:600 a/team/hers; chmod 750 a/team a/team/hers
+        "#,
+    );
+    machine.cluster.ok("snapshot create /team/hers s");
+    machine.mount("s --snapshot s");
+    machine.bash(
+        r#"
+        as() { setpriv --reuid $1 --regid $1 --groups $2 "${@:3}"; }
+        for admitted in '1001 500' '1002 500,600'; do
+          for stopped in '1001 600' '1002 600' '1002 500'; do
+            [ "$(as $admitted ls s)" = sub ]
+            [ "$(as $admitted cat s/sub/f)" = secret ]
+            fails 'No such file' as $admitted stat s/absent
+            for command in 'cat s/sub/f' 'ls s' 'stat s/sub' 'stat s/absent'; do
+              fails 'Permission denied' as $stopped $command
+            done
+          done
+        done
+        "#,
+    );
+}
