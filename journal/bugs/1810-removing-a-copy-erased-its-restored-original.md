@@ -8,8 +8,10 @@
 
 **Fix.** `Files::has_been_let_go` looks in all four. The home's leader asks it for each listed file, and logs a yes as a further owner, which every release understands. So the fix needs no `finalize`.
 
-**Options that lost.** Adding the fourth test where the step is applied is shorter, but old and new replicas would then differ. It was not built.
+A cluster that 0.2.0 had restored stayed in that state. So once the upgrade is finalized, each shard that has ever lost writes asks for one more pass. Until then `check` names such a file, as `bad-record`.
 
-**Cost.** Such a file is never purged, like any other that has had two owners. `check` still does not report a listed file whose purge is due. A cluster that 0.2.0 left in this state is mended by its next pass, which a `vouch` of the restored nodes begins.
+**Options that lost.** Neither was built. Adding the fourth test where the step is applied is shorter, but old and new replicas would then differ. Logging a vouch at the upgrade would begin that pass before `finalize`, but a vouch also lets a pass drop the names of files whose blocks it cannot find, which is the operator's to allow.
 
-**Test.** `removing-a-copy-erases-an-original-that-a-backup-brought-back.py`; `an_original_that_comes_back_outlasts_the_copy_that_kept_its_bytes` in `keeper/branches.rs`.
+**Cost.** Such a file is never purged, like any other that has had two owners. Nothing is purged during the added pass.
+
+**Test.** `removing-a-copy-erases-an-original-that-a-backup-brought-back.py`; `an_original_that_comes_back_outlasts_the_copy_that_kept_its_bytes` and `and_so_does_one_that_came_back_before_an_upgrade` in `keeper/branches.rs`.

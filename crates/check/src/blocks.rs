@@ -51,7 +51,7 @@ impl<'a> Visitor<'a> {
     pub async fn visit(&self, rows: Vec<&Row>) -> Result<(u64, Vec<Problem>)> {
         let (mut spans, map) = (Vec::new(), self.client.map());
         for row in rows.into_iter().filter(|_| self.scope.depth != Depth::Tree) {
-            let Row::Record { file, layout, is_here, elsewhere } = row else { continue };
+            let Row::Record { file, layout, is_here, elsewhere, .. } = row else { continue };
             let holders = map.region_ids().filter(|region| !is_here && elsewhere.contains(region));
             let holders = Vec::from_iter(holders);
             if !holders.iter().any(|region| self.scope.also_checked.contains(region)) {

@@ -26,7 +26,9 @@ pub enum Problem {
     Orphan { path: String },
     #[error("the coordinator and the shards disagree about directory {dir}")]
     Disagreement { dir: DirId },
-    #[error("{path} has blocks but no record, or one that differs from its entry")]
+    #[error(
+        "{path} has blocks but no record, or one that differs from its entry or is due to be purged"
+    )]
     BadRecord { path: String },
     #[error("file {file} has a record, but no entry now or in the history")]
     Unlisted { file: FileId },

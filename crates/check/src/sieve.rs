@@ -28,7 +28,8 @@ enum Note {
     Stored(Digest),
     /// An extent that needs a record. Any number may share one.
     Extent(Digest),
-    Record(Digest),
+    /// A record, and whether its owner has let go.
+    Record(Digest, bool),
     /// Something that may own a record, at another time.
     Owner,
 }
@@ -74,9 +75,9 @@ fn note_of(row: &Row, time: Time) -> Option<(FileId, Note)> {
         }
         // The entry of so young a file may be on a shard that was read before it was saved.
         Row::Record { file, .. } if file.born() > time => None,
-        Row::Record { file, layout, .. } => {
+        Row::Record { file, layout, is_let_go, .. } => {
             let repeated = Some(layout).filter(|it| it.spans.len() <= MAX_REPEATED_SPANS);
-            Some((*file, Note::Record(digest(layout.size(), repeated))))
+            Some((*file, Note::Record(digest(layout.size(), repeated), *is_let_go)))
         }
         Row::Unrelayed(file) => Some((*file, Note::Owner)),
         Row::Extent { extent, .. } => {
@@ -102,14 +103,14 @@ fn add_up(notes: &[(FileId, Note)]) -> bool {
     match notes[..notes.len() - owners] {
         [] | [(_, Note::Whole)] => true,
         // A patched file's entry has the id of its own record.
-        [(_, Note::Stored(wanted) | Note::Extent(wanted)), (_, Note::Record(recorded))]
-        | [(_, Note::Whole), (_, Note::Extent(wanted)), (_, Note::Record(recorded))] => {
+        [(_, Note::Stored(wanted) | Note::Extent(wanted)), (_, Note::Record(recorded, _))]
+        | [(_, Note::Whole), (_, Note::Extent(wanted)), (_, Note::Record(recorded, _))] => {
             wanted == recorded
         }
-        [(_, Note::Stored(own)), (_, Note::Extent(shared)), (_, Note::Record(recorded))] => {
+        [(_, Note::Stored(own)), (_, Note::Extent(shared)), (_, Note::Record(recorded, false))] => {
             [own, shared] == [recorded; 2]
         }
-        [(_, Note::Record(_))] => owners > 0,
+        [(_, Note::Record(..))] => owners > 0,
         _ => false,
     }
 }

@@ -205,6 +205,9 @@ impl Tree {
                     Contents::Inline { bytes, crc } if crc32c(&bytes) != crc => {
                         flaws.push(Flaw::At(at, |path| Problem::Garbled { path }))
                     }
+                    Contents::Stored(_) if rows.let_go.contains(&id) => {
+                        flaws.push(Flaw::At(at, |path| Problem::BadRecord { path }))
+                    }
                     Contents::Stored(stored) => {
                         unrecorded.entry(id).or_default().push((at, stored))
                     }
@@ -232,6 +235,8 @@ impl Tree {
 struct SuspectRows {
     listed: HashMap<Place, (FileId, Contents)>,
     records: HashMap<FileId, Layout>,
+    /// Those that only copies and links keep.
+    let_go: HashSet<FileId>,
     /// Those that anything mentions, at any time.
     owned: HashSet<FileId>,
 }
@@ -250,7 +255,10 @@ impl SuspectRows {
                     self.listed.insert((dir, name), (file.id, file.contents));
                 }
             }
-            Row::Record { file, layout, .. } => _ = self.records.insert(file, layout),
+            Row::Record { file, layout, is_let_go, .. } => {
+                self.records.insert(file, layout);
+                self.let_go.extend(is_let_go.then_some(file));
+            }
             other => self.owned.extend(file_of(&other)),
         }
     }

@@ -12,6 +12,8 @@ use tidewater_kv::{KvError, State};
 use tidewater_namespace::Shard;
 use tidewater_namespace::shard::{Command, Output};
 use tidewater_net::{Context, Router};
+use tidewater_protocol::codec::Since;
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::reconcile::{
     FindPurged, GetBookmark, ListSuspects, Progress, Reconcile, Step,
 };
@@ -56,6 +58,7 @@ impl Node {
     pub async fn ask_for_passes(self: Arc<Self>) {
         loop {
             sleep(ASK_PERIOD).await;
+            self.recount_after_upgrade().await;
             let is_due = self.shards.all().any(|shard| {
                 self.require_leader(shard.into()).is_ok()
                     && (self.read(shard, |it, _, _| Ok(it.files().progress())))
@@ -63,6 +66,16 @@ impl Node {
             });
             if is_due {
                 _ = self.call_leader(GroupId::Coordinator, &WantPass).await;
+            }
+        }
+    }
+
+    /// A listed file that release 0.2 has brought back from a backup may still be due to be purged with its last copy.
+    async fn recount_after_upgrade(&self) {
+        let Ok(mark) = Since::new(self.map().level, ()) else { return };
+        for shard in self.shards.all().filter(|&it| self.require_leader(it.into()).is_ok()) {
+            if self.read_or_fetch(shard, |it, state, _| it.needs_recount(state)).await == Ok(true) {
+                _ = self.propose(shard, &Command::Reconcile(Step::Recount(mark))).await;
             }
         }
     }
@@ -110,7 +123,9 @@ impl Node {
         _: Context,
         Reconcile { shard, mut step }: Reconcile,
     ) -> Result<Progress, RpcError> {
-        if let Step::Count(_, owners) = &mut step {
+        if let Step::Count(_, owners) = &mut step
+            && !planted::is(Bug::OverlookShares)
+        {
             self.require_leader(shard.into())?;
             // Nothing is let go during a pass, so what is read here still holds when the step is applied.
             self.host.confirm(shard.into()).await?;

@@ -61,7 +61,15 @@ pub struct Rows {
 pub enum Row {
     /// A file's record, and whether its blocks should be in the replica's region by now. If not,
     /// `elsewhere` has the regions that they should be in, unless this one has found them lost there.
-    Record { file: FileId, layout: Layout, is_here: bool, elsewhere: Vec<RegionId> },
+    Record {
+        file: FileId,
+        layout: Layout,
+        is_here: bool,
+        elsewhere: Vec<RegionId>,
+        /// Whether it will be purged with the last copy or link that shares it.
+        #[serde(default, with = "crate::codec::Added::<5614>")]
+        is_let_go: bool,
+    },
     /// The extent of a branch of a tail that ends at that offset.
     Extent { tail: FileId, branch: Branch, end: u64, extent: Extent },
     /// A version of a directory.

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Since;
 use crate::{Branch, Contents, DirId, File, FileId, Layout, Name, ShardId, Tail, Time, call};
 
 /// A file with blocks, and its layout if its entry repeats that.
@@ -62,6 +63,8 @@ pub enum Step {
     Bookmark(Time, Bookmark),
     /// An operator has vouched for this shard, so it may have come back from a backup. A new pass is needed.
     Vouched,
+    /// This shard may have lost writes under release 0.2, whose pass overlooked owners. A new pass is needed.
+    Recount(Since<1, ()>),
 }
 
 /// How far a pass has read one shard.

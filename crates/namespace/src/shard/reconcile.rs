@@ -17,6 +17,7 @@
 //! back with a backup after their files were purged. Those go to the history, like any that a user removes.
 
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::reconcile::{
@@ -34,12 +35,22 @@ use crate::table::{Cell, Table};
 const BOOKMARK: Cell<Option<Bookmark>> = Table::new(b'L');
 const WAS_VOUCHED_FOR: Cell<bool> = Table::new(b'V');
 
+/// Set once a pass has been due since the upgrade from 0.2 was finalized.
+const IS_RECOUNTED: Cell<Since<1, ()>> = Table::new(b'>');
+
 impl Shard {
     /// Takes note that entries may have been lost after the one that was applied last, at `time`.
     pub fn handle_leap(&mut self, state: &mut dyn State, time: Time) {
         // An intent may have been settled in the lost entries, at an earlier time than theirs.
         self.need_pass(state, self.safe_time(time));
         self.last_loss.note(state, time);
+    }
+
+    /// Whether it waits for a [`Step::Recount`].
+    pub fn needs_recount(&self, state: &dyn State) -> Result<bool, KvError> {
+        Ok(self.last_loss.get() != Time::ZERO
+            && self.files.progress() == Progress::default()
+            && IS_RECOUNTED.get(state, &())?.is_none())
     }
 
     fn need_pass(&mut self, state: &mut dyn State, whole_until: Time) {
@@ -57,7 +68,14 @@ impl Shard {
     ) -> Result<Progress, KvError> {
         let progress = self.files.progress();
         match step {
+            Step::Recount(mark) => {
+                IS_RECOUNTED.put(state, &(), &mark);
+                self.need_pass(state, self.last_loss.get());
+            }
             Step::Begin => {
+                if let Ok(mark) = Since::new(crate::level::of(state)?, ()) {
+                    IS_RECOUNTED.put(state, &(), &mark);
+                }
                 self.files.set_progress(state, Progress { began: Some(now), ..progress });
                 BOOKMARK.delete(state, &());
             }
@@ -201,4 +219,4 @@ fn old_version(row: &Row, lost_after: Time) -> Option<OldVersion> {
     })
 }
 
-pin_tables!(BOOKMARK, WAS_VOUCHED_FOR);
+pin_tables!(BOOKMARK, WAS_VOUCHED_FOR, IS_RECOUNTED);

@@ -511,7 +511,8 @@ pub fn inspect(
             true => Vec::new(),
             false => files.holders(state, file)?.unwrap_or_default(),
         };
-        Ok(Some(Row::Record { file, layout, is_here, elsewhere }))
+        let is_let_go = shares::is_purge_due(state, file)? && !owners::has_had_two(state, file)?;
+        Ok(Some(Row::Record { file, layout, is_here, elsewhere, is_let_go }))
     })
 }
 
