@@ -53,5 +53,3 @@ The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full q
 - 2207's test shows that one hash tries a guess against all files. It makes no 2^33 of them.
 
 ## Drafts that are not merged
-
-[shelved/2018.patch](shelved/2018.patch) passed the script of 2018, before `restore` was rewritten. The simulator's model expects "not found" there, so only the command should call it.

@@ -31,9 +31,11 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 8) as c:
     def files(top: str, *at: str) -> list[str]:
         return [it["path"] for it in c.json("ls", "-R", *at, top) if it["kind"] == "file"]
 
-    def restore(top: str) -> dict[str, str]:
+    def restore(top: str, code: int) -> dict[str, str]:
         """The paths that it has left out, each with a time at which it was there."""
-        promise(said := c.run("restore", top).decode(), "it names no instant")
+        done = c.attempt("restore", top)
+        promise(done.returncode == code, f"it exited with {done.returncode} for {top}: {done.stderr.decode()}")
+        promise(said := done.stdout.decode(), "it names no instant")
         first, *rest = said.splitlines()
         promise(files(top) == files(top, "--at", first.split()[-1]), f"{top} holds {files(top)} after: {first}")
         return {path: at for at, path in map(str.split, rest[1:])}
@@ -43,13 +45,13 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 8) as c:
 
     (mount / "walked/x").unlink()
     subprocess.run([sys.executable, "-c", WALK], cwd=mount, check=True)
-    left_out = restore("/walked")
+    left_out = restore("/walked", 0)
     promise(files("/walked") == ["/walked/1", "/walked/2"], f"/walked came back with {files('/walked')}")
     promise([*left_out] == ["/walked/x"], f"it named {left_out}")
 
     time.sleep(max(0, interrupted + 32 - time.monotonic()))  # The pause is what is tested.
     shutil.rmtree(mount / "twice")
-    left_out, whole = restore("/twice"), ["/twice/sub/1", "/twice/sub/2"]
+    left_out, whole = restore("/twice", 1), ["/twice/sub/1", "/twice/sub/2"]
     promise([*left_out] == [path := f"/twice/sub/{taken}"], f"it named {left_out}")
     c.run("restore", "--at", left_out[path], path)
     promise(files("/twice") == whole, "the file that it named did not come back")

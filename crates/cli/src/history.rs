@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use jiff::Timestamp;
 use serde::Serialize;
-use tidewater_client::{Client, Date, Error, FsError, Reader, RestoredDir};
+use tidewater_client::{Client, Date, Difference, Error, FsError, Reader, RestoredDir};
 
 use crate::exit::{Exit, complain};
 use crate::options::Options;
@@ -73,7 +73,7 @@ pub async fn open(client: &Client, path: &Path, unfinished: bool) -> Result<Read
 ///
 /// A directory gets what it held when its removal began. That time is printed, with the removals before it, which
 /// are left out. After `tidewater rm -r` it is exact, even if that took several runs. Other removals count as
-/// one until a pause of 30 s.
+/// one until a pause of 30 s. If an interrupted run on a mount may have taken what is left out, the exit code is 1.
 ///
 /// If a part of a directory cannot come back, it gets the rest, each such part is named, and the exit code is 1. If the
 /// restore is interrupted, run it again. Unless you are root, the files of other users in it come back as your copies,
@@ -158,10 +158,11 @@ async fn report_removal(client: &Client, path: &Path, dir: &RestoredDir) -> Resu
     output::lines(lines)
 }
 
-/// Names all that differs, and says whether anything does.
+/// Names all that differs, and says whether that is more than a group.
 fn name_differences(path: &Path, dir: &RestoredDir) -> bool {
-    for (below, difference) in &dir.differences {
-        complain(&anyhow::Error::new(*difference).context(join(path, below).display().to_string()));
+    let regrouped = dir.regrouped.iter().map(|it| (it, Difference::Regrouped));
+    for (below, difference) in dir.differences.iter().map(|it| (&it.0, it.1)).chain(regrouped) {
+        complain(&anyhow::Error::new(difference).context(join(path, below).display().to_string()));
     }
     !dir.differences.is_empty()
 }

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use tidewater_protocol::read::{Found, Listed};
 use tidewater_protocol::unfinished::ListUnfinished;
+use tidewater_protocol::write::Removed;
 use tidewater_protocol::{Date, DirId, Entry, FsError, Name, Resolved, Time, Timed};
 
 use crate::path::{Ending, Path};
@@ -80,6 +81,28 @@ impl<'a> History<'a> {
         let page = unless_no(walk.versions(Resolved::handle(dir), Some(name)).await)?;
         let entries = page.into_iter().flat_map(|page| page.value.entries);
         Ok(entries.map(|(until, .., listed)| (until, listed)).collect())
+    }
+
+    /// What was removed or replaced, oldest first. It fails if a purged version has come after those.
+    pub(crate) async fn restorable(&self) -> Result<Vec<(Removed, Listed)>> {
+        let mut all = Vec::new();
+        for &dir in &self.dirs {
+            let version =
+                |(until, listed)| (Removed { dir, name: self.name.clone(), until }, listed);
+            all.extend(self.removed(dir, &self.name).await?.into_iter().map(version));
+        }
+        all.sort_by_key(|(version, _)| version.until);
+        let Some((last, _)) = all.last() else { return Ok(all) };
+        let walk = Walk::new(self.client, &self.path, Purpose::Read);
+        for &dir in &self.dirs {
+            let after = Some((self.name.clone(), last.until));
+            let later =
+                walk.versions_with_purged(Resolved::handle(dir), Some(&self.name), after).await;
+            if unless_no(later)?.is_some_and(|it| !it.entries.is_empty()) {
+                return Err(Error::FsError(FsError::Purged, self.client.seen()));
+            }
+        }
+        Ok(all)
     }
 
     /// The unfinished versions that the user may see, newest first.

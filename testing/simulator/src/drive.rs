@@ -91,7 +91,7 @@ async fn ask(client: &Client, op: &Op) -> Result<(Time, Answer)> {
         Op::Move { from, to, replace: true } => client.rename(from, to).await?,
         Op::Move { from, to, replace: false } => client.rename_no_replace(from, to).await?,
         Op::Change { path, change } => client.lchange(path, *change).await?,
-        Op::Restore { path } => client.restore(path).await?.time,
+        Op::Restore { path } => client.restore_in_place(path).await?.time,
     };
     Ok((applied_at, Answer::Done))
 }

@@ -226,7 +226,7 @@ impl Client {
         Ok(found)
     }
 
-    async fn present_file(&self, path: impl AsPath) -> Result<Option<Timed<Found>>> {
+    pub(super) async fn present_file(&self, path: impl AsPath) -> Result<Option<Timed<Found>>> {
         match self.lookup(path).await {
             Err(error) if error.is(FsError::NotFound) => Ok(None),
             found => found.and_then(|found| file_of(&found).map(drop).map(|()| Some(found))),

@@ -12,7 +12,7 @@ use super::Difference;
 use super::survey::{Part, Survey, Wanted};
 use super::version::file_of;
 use crate::error::IsNo;
-use crate::{Client, Error, Id, Onto, Result, Stat, run_steps};
+use crate::{AsPath, Client, Error, Id, Onto, Result, Stat, run_steps};
 
 /// How many files of one directory are restored at once.
 const PARALLEL_RESTORES: usize = 128;
@@ -53,6 +53,9 @@ impl Client {
         if survey.is_partial {
             differences.push((Vec::new(), Difference::Missing(FsError::PartlyPruned)));
         }
+        for name in survey.doubtful.iter().filter(|it| !survey.entries.contains_key(it)) {
+            differences.push((name.as_bytes().to_vec(), Difference::MaybeTaken));
+        }
         for (name, part) in survey.entries {
             let path = name.as_bytes().to_vec();
             match (part, entries.remove(&name)) {
@@ -87,6 +90,8 @@ impl Client {
                 self.change_xattr(dir, None, change).await?;
             }
             self.give_access(dir, survey.dir, survey.access, 0).await?;
+            differences
+                .extend(self.regrouping(dir, survey.access).await?.map(|it| (Vec::new(), it)));
         }
         Ok(differences)
     }
@@ -126,7 +131,7 @@ impl Client {
 
     async fn restore_unless_moved(
         &self,
-        Wanted { origin, removed, .. }: &Wanted,
+        Wanted { origin, removed, stat }: &Wanted,
         to: (DirId, &Name),
     ) -> Result<Option<Difference>> {
         let old = self.just_before(origin).await?;
@@ -148,7 +153,16 @@ impl Client {
                 .map_or(Ok(()), Err)?;
         }
         self.put_back((origin.clone(), old), removed.as_slice(), to, Onto::Nothing).await?;
-        Ok(None)
+        self.regrouping(to, stat.access).await
+    }
+
+    /// Whether what is back at `path` has lost some of its `old` permissions with a group that the user is not in.
+    async fn regrouping(&self, path: impl AsPath, old: Access) -> Result<Option<Difference>> {
+        if self.user().is_root() || self.user().is_in(old.gid) {
+            return Ok(None);
+        }
+        let new = self.lstat(path).await?.access;
+        Ok((new.gid != old.gid && new.mode != old.mode).then_some(Difference::Regrouped))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod as_of;
 mod directory;
+mod former;
 mod survey;
 mod version;
 
@@ -16,6 +17,7 @@ use tidewater_protocol::write::{Op, Removed};
 use tidewater_protocol::{Date, DirId, Entry, FsError, Name, Resolved, Time, Timed};
 
 use self::survey::Survey;
+use crate::error::IsNo;
 use crate::path::Path;
 use crate::retry::Purpose;
 use crate::walk::Walk;
@@ -33,6 +35,8 @@ pub struct RestoredDir {
     pub left_out: Vec<(Time, Vec<u8>)>,
     /// All that is not as it was, by its path below the directory. The empty path is the directory's own.
     pub differences: Vec<(Vec<u8>, Difference)>,
+    /// What is back whole, but with fewer permissions, since the user is not in its group. The paths are as above.
+    pub regrouped: Vec<Vec<u8>>,
 }
 
 /// Why a name in a restored directory does not lead to what it did.
@@ -47,6 +51,12 @@ pub enum Difference {
     /// Something else was put there since an earlier run, or by one for another time.
     #[error("this is not what the directory held, and was left as it is")]
     Other,
+    /// A process on a mount that had listed the directory removed it, before a pause. It may have been interrupted.
+    #[error("left out, though an interrupted run of the same removal may have taken it")]
+    MaybeTaken,
+    /// See [`RestoredDir::regrouped`].
+    #[error("it has another group and fewer permissions, since you are not in its group")]
+    Regrouped,
 }
 
 impl Difference {
@@ -57,12 +67,19 @@ impl Difference {
     }
 }
 
+/// What is back, and the report if that is a directory.
+type Restored = (Timed<Listed>, Option<RestoredDir>);
+
 impl RestoredDir {
+    fn into_restored(self) -> Restored {
+        (Timed { time: self.dir.time, value: Listed::Directory(self.dir.value) }, Some(self))
+    }
+
     /// The directory, unless a part of it is missing.
     fn unless_partial(self) -> Result<Timed<DirId>> {
         let noes = self.differences.iter().filter_map(|&(_, it)| match it {
             Difference::Missing(no) => Some(if it.is_final() { FsError::PartlyPruned } else { no }),
-            Difference::MovedOut | Difference::Other => None,
+            _ => None,
         });
         let no = noes.min_by_key(|no| *no == FsError::PartlyPruned);
         let time = self.dir.time;
@@ -85,9 +102,16 @@ impl Client {
     ///
     /// A file replaces the one that is there, which can be restored in its turn. A directory is made
     /// anew, with what it held when its removal began. If that is interrupted, another call finishes it.
+    /// If the path's directory has no version, it is the last in those that were removed from that path, which are made again.
     /// If some of that is past its retention or purged, the rest is restored and the answer is [`FsError::PartlyPruned`].
     pub async fn restore(&self, path: impl AsPath) -> Result<Timed<Listed>> {
         let (restored, report) = self.restore_and_report(path).await?;
+        report.map(|it| it.unless_partial()).transpose().map(|_| restored)
+    }
+
+    /// Like [`Client::restore`], but only from the directory that the path leads into now. So a file comes back in one step.
+    pub async fn restore_in_place(&self, path: impl AsPath) -> Result<Timed<Listed>> {
+        let (restored, report) = self.restore_from_present_dir(path).await?;
         report.map(|it| it.unless_partial()).transpose().map(|_| restored)
     }
 
@@ -97,6 +121,16 @@ impl Client {
         &self,
         path: impl AsPath,
     ) -> Result<(Timed<Listed>, Option<RestoredDir>)> {
+        let steps = self.in_steps();
+        let restored = steps.restore_from_present_dir(&path).await;
+        if !restored.is_no(FsError::NotFound) {
+            return restored;
+        }
+        let former = Box::pin(steps.restore_from_former_dir(path.parts())).await;
+        former.map_err(|error| steps.after_steps(error.before_write()))?.map_or(restored, Ok)
+    }
+
+    async fn restore_from_present_dir(&self, path: impl AsPath) -> Result<Restored> {
         let parsed = Path::new(&path)?;
         let mut walk = self.walk_to_write(&parsed)?;
         walk.catch_up().await?;
@@ -116,10 +150,7 @@ impl Client {
         };
         let survey = self.survey_last(removed).await.map_err(Error::before_write)?;
         let report = self.in_steps().restore_dir(path.parts(), survey).await?;
-        Ok((
-            Timed { time: report.dir.time, value: Listed::Directory(report.dir.value) },
-            Some(report),
-        ))
+        Ok(report.into_restored())
     }
 
     /// Brings back the directory that `path` led to on `date` and that has been removed since, with what it held then.
@@ -157,8 +188,11 @@ impl Client {
         left_out.sort_by_key(|(began, _)| Reverse(*began));
         let sources = Some(Sources::of(survey.files()).into());
         let remade = Client { sources, ..self.clone() }.remake(at, survey).await;
-        let (dir, differences) = remade.map_err(|error| self.after_steps(error.before_write()))?;
-        Ok(RestoredDir { dir, as_of, left_out, differences })
+        let (dir, mut differences) =
+            remade.map_err(|error| self.after_steps(error.before_write()))?;
+        let regrouped =
+            differences.extract_if(.., |it| it.1 == Difference::Regrouped).map(|it| it.0).collect();
+        Ok(RestoredDir { dir, as_of, left_out, differences, regrouped })
     }
 
     /// One page of what was removed from or replaced in `dir` and is still kept, by name and then
@@ -234,7 +268,7 @@ impl Walk<'_> {
     }
 
     /// The same from `after` a version on, with those that were purged to make room.
-    async fn versions_with_purged(
+    pub(crate) async fn versions_with_purged(
         &self,
         dir: Resolved,
         only: Option<&Name>,

@@ -34,6 +34,8 @@ pub(super) struct Survey {
     pub began: Time,
     /// The names that had been removed apart from that, and when each of those removals began.
     left_out: Vec<(Time, Name)>,
+    /// Those of them that an earlier run of its removal may have taken.
+    pub doubtful: Vec<Name>,
 }
 
 pub(super) enum Part {
@@ -95,6 +97,7 @@ impl Survey {
         self.is_partial |= original.is_partial;
         self.began = original.began;
         self.left_out.extend(original.left_out);
+        self.doubtful.extend(original.doubtful);
         for (name, part) in original.entries {
             match (self.entries.get_mut(&name), part) {
                 (Some(Part::Directory(half)), Part::Directory(whole)) => half.finish_from(whole),
@@ -163,6 +166,7 @@ impl Client {
                 taken.began = taken.began.min(began);
                 taken.entries.insert(name, part);
             } else {
+                taken.doubtful.extend(bulk.map(|_| name.clone()));
                 taken.left_out.push((began, name));
             }
         }
@@ -203,9 +207,18 @@ impl Client {
         let Directory { access, xattrs, .. } = last.value;
         let walk = Walk::new(self, &path, Purpose::Read);
         let versions = walk.versions_with_purged(Resolved::handle(dir), None, None).await?;
-        let (entries, left_out, is_partial) = Default::default();
+        let (entries, left_out, doubtful, is_partial) = Default::default();
         Ok((
-            Survey { dir, access, xattrs, entries, is_partial, began: time.next(), left_out },
+            Survey {
+                dir,
+                access,
+                xattrs,
+                entries,
+                is_partial,
+                began: time.next(),
+                left_out,
+                doubtful,
+            },
             versions,
         ))
     }

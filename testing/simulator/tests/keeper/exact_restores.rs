@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidewater_client::{Client, Difference, FsError, Listed, Onto, Quotas, Time};
+use tidewater_client::{Bulk, Client, Difference, FsError, Listed, Onto, Quotas, Time};
 use tidewater_protocol::quota::PurgeScope;
 
 use crate::heirs::save;
@@ -171,6 +171,26 @@ fn a_directory_that_is_left_out_is_named_with_a_time_at_which_it_was_whole() {
         let left_out = client.restore_and_report("/d").await.unwrap().1.unwrap().left_out;
         assert_eq!(left_out[0].1, b"old");
         assert_eq!(held(&client.at(left_out[0].0.previous())).await, whole);
+        Ok(())
+    });
+}
+
+#[test]
+fn what_an_earlier_run_on_a_mount_may_have_taken_is_named_as_a_difference() {
+    run(0..1, shape(1, 3), async |shelf| {
+        let client = shelf.client(EAST);
+        client.make_dir_all("/d/sub", 0o755).await.unwrap();
+        for path in ["/d/kept", "/d/single", "/d/sub/listed"] {
+            save(client, path, Onto::Nothing, "text").await;
+        }
+        client.remove("/d/single").await.unwrap();
+        client.in_bulk(Some(Bulk::Maybe)).remove("/d/sub/listed").await.unwrap();
+        pass_s(40).await;
+        client.remove_all("/d").await.unwrap();
+        let report = client.restore_and_report("/d").await.unwrap().1.unwrap();
+        assert_eq!(report.differences, [(b"sub/listed".into(), Difference::MaybeTaken)]);
+        assert_eq!(report.left_out.len(), 2);
+        assert_eq!(client.stat("/d/sub").await.unwrap().access.mode, 0o755);
         Ok(())
     });
 }

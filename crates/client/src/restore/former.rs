@@ -1,0 +1,48 @@
+//! Restoring from a directory that has been removed since, and perhaps made again. The S3 gateway does that to a prefix
+//! whenever its last object goes.
+
+use tidewater_protocol::read::Listed;
+use tidewater_protocol::{DirId, Timed};
+
+use super::Restored;
+use crate::{Client, Error, History, Onto, Result};
+
+impl Client {
+    /// Brings back the last version that `history` finds for the path, if there is one. This view must count its steps.
+    pub(super) async fn restore_from_former_dir(
+        &self,
+        (base, mut path): (DirId, &[u8]),
+    ) -> Result<Option<Restored>> {
+        let wants_dir = path.ends_with(b"/");
+        while let Some(shorter) = path.strip_suffix(b"/") {
+            path = shorter;
+        }
+        let path = (base, path);
+        let all = match History::of(self, path).await {
+            Err(Error::FsError(..)) => return Ok(None),
+            history => history?.restorable().await?,
+        };
+        match all.last() {
+            Some((from, Listed::File(stat))) if !wants_dir => {
+                let old = self.just_before(from).await?;
+                let onto = self.present_file(path).await?.map_or(Onto::Nothing, |_| Onto::Replace);
+                self.remake_parents(path, old.time).await?;
+                // Only its owner may take a file to another directory.
+                let own = stat.access.is_owned_by(self.user()).then(|| (from.clone(), *stat));
+                let time = self.put_back((from.clone(), old), own.as_slice(), path, onto).await?;
+                let value = Listed::from(&self.at(time).lookup(path).await?.value);
+                Ok(Some((Timed { time, value }, None)))
+            }
+            Some((from, Listed::Directory(_))) => {
+                let dirs = all.iter().filter_map(|(version, listed)| match *listed {
+                    Listed::Directory(value) => Some(Timed { time: version.until, value }),
+                    Listed::File(_) => None,
+                });
+                let survey = self.survey_last(dirs.collect()).await?;
+                self.remake_parents(path, from.until.previous()).await?;
+                Ok(Some(self.restore_dir(path, survey).await?.into_restored()))
+            }
+            _ => Ok(None),
+        }
+    }
+}
