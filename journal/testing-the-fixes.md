@@ -51,5 +51,3 @@ The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full q
 - 2313: the script kills a mount and its child, and the callers did not hang on Linux 7.3. A script for the drain that never ends did not show that either, in two forms, and was removed.
 - 1823, 1942, 1946, 2123, 2214 and 2306 each have several parts, and a test for only one or two.
 - 2207's test shows that one hash tries a guess against all files. It makes no 2^33 of them.
-
-## Drafts that are not merged

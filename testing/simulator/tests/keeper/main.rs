@@ -28,6 +28,8 @@ mod patches;
 mod purging;
 mod quotas;
 mod racks;
+mod random_past;
+mod random_rights;
 mod reaping;
 mod relays;
 mod replacements;

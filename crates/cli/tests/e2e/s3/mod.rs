@@ -32,6 +32,11 @@ fn keys_signatures_and_permissions() {
 }
 
 #[test]
+fn random_rights() {
+    check("test_random_rights", ONE_REGION);
+}
+
+#[test]
 fn unknown_operations_and_parameters() {
     check("test_vocabulary", ONE_REGION);
 }
