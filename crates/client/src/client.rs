@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use tidewater_buffers::prefetch;
 use tidewater_net::{Env, Peers};
-use tidewater_protocol::heirs::Original;
 use tidewater_protocol::node::{CatchUp, Instant};
-use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::When;
 use tidewater_protocol::write::Bulk;
 use tidewater_protocol::{ClientId, ClusterMap, GroupId, RegionId, Time, User};
@@ -24,6 +22,7 @@ use crate::guard::Guard;
 use crate::mutate::Recorder;
 use crate::outlook::Posted;
 use crate::pins::{Hold, Pins};
+use crate::restore::Copying;
 use crate::retrace::Hop;
 use crate::routing::Routing;
 use crate::snapshots::SnapshotCache;
@@ -56,10 +55,8 @@ pub struct Client {
     pub(crate) plain_names: usize,
     /// What its removals are marked with.
     pub(crate) bulk: Option<Bulk>,
-    /// What its one write restores a copy of.
-    pub(crate) original: Option<Arc<Original>>,
-    /// What the restore that it works for reads from.
-    pub(crate) sources: Option<Arc<Sources>>,
+    /// What its writes are to a restore.
+    pub(crate) copying: Option<Arc<Copying>>,
     /// Whether its paths can go through `/.snapshots`.
     pub(crate) shows_snapshots: bool,
 }

@@ -89,10 +89,7 @@ impl Walk<'_> {
         request.terms = terms;
         request.detours.clone_from(&self.detours);
         request.bulk = self.client.bulk;
-        request.restoring = self.client.restoring();
-        if let (Op::Save { .. }, Some(sources)) = (&request.op, &self.client.sources) {
-            request.sources.clone_from(sources);
-        }
+        self.client.mark_copy(&mut request);
         self.has_written = true;
         let mut occupant = None;
         loop {

@@ -11,12 +11,12 @@ use std::cmp::Reverse;
 use tidewater_protocol::format::Level;
 use tidewater_protocol::heirs::Original;
 use tidewater_protocol::permissions::restored_by;
-use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::{FileStat, ListRemoved, Listed, RemovedPage};
 use tidewater_protocol::write::{Op, Removed};
 use tidewater_protocol::{Date, DirId, Entry, FsError, Name, Resolved, Time, Timed};
 
 use self::survey::Survey;
+pub(crate) use self::version::Copying;
 use crate::error::IsNo;
 use crate::path::Path;
 use crate::retry::Purpose;
@@ -186,8 +186,7 @@ impl Client {
         let (as_of, mut left_out) = (survey.began.previous(), Vec::new());
         survey.list_left_out(b"", &mut left_out);
         left_out.sort_by_key(|(began, _)| Reverse(*began));
-        let sources = Some(Sources::of(survey.files()).into());
-        let remade = Client { sources, ..self.clone() }.remake(at, survey).await;
+        let remade = self.sparing(survey.files()).remake(at, survey).await;
         let (dir, mut differences) =
             remade.map_err(|error| self.after_steps(error.before_write()))?;
         let regrouped =

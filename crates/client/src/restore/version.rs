@@ -1,7 +1,6 @@
 //! Bringing back one version, alone or as a part of a directory, with no right that has been taken since.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::format::Level;
@@ -9,12 +8,22 @@ use tidewater_protocol::heirs::{GetPresentAccess, Original, Restoring};
 use tidewater_protocol::permissions::{of_new_file, within};
 use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::{FileStat, Found};
-use tidewater_protocol::write::{Change, NewContents, Op, Removed, SetTime};
-use tidewater_protocol::{Access, Contents, DirId, Entry, File, FsError, Time, Timed, XattrChange};
+use tidewater_protocol::write::{Change, Mutate, NewContents, Op, Removed, SetTime};
+use tidewater_protocol::{
+    Access, Contents, DirId, Entry, File, FileId, FsError, Time, Timed, XattrChange,
+};
 
 use crate::error::IsNo;
 use crate::path::Path;
 use crate::{AsPath, Client, Error, Onto, Result};
+
+/// What the writes of a view are to a restore.
+#[derive(Clone, Default)]
+pub(crate) struct Copying {
+    /// What its one write makes an heir of.
+    original: Option<Original>,
+    sources: Sources,
+}
 
 impl Client {
     /// Gives `to` the `old` version, which had the name of `origin` just before that time.
@@ -139,14 +148,29 @@ impl Client {
     /// The view that writes a copy of `original`, and the copy's permissions. Only its owner's copy is its heir.
     async fn copying(&self, original: Original, old: Access) -> Result<(Client, Access)> {
         let access = self.restored_access(original.clone(), old).await?;
-        let original = access.is_owned_by(self.user()).then(|| Arc::new(original));
-        Ok((Client { original, ..self.clone() }, access))
+        let original = access.is_owned_by(self.user()).then_some(original);
+        let copying = Copying { original, ..self.copying.as_deref().cloned().unwrap_or_default() };
+        Ok((Client { copying: Some(copying.into()), ..self.clone() }, access))
     }
 
-    /// What this view's write is to a restore.
-    pub(crate) fn restoring(&self) -> Option<Since<1, Box<Restoring>>> {
-        let original = self.original.as_deref()?.clone();
-        Since::new(self.map().level, Box::new(Restoring::CopyOf(original, None))).ok()
+    /// The view for a restore that reads from these `files`, unless it is a part of one that has named more.
+    pub(super) fn sparing(&self, files: impl IntoIterator<Item = FileId>) -> Client {
+        let mut copying = self.copying.as_deref().cloned().unwrap_or_default();
+        if copying.sources == Sources::None {
+            copying.sources = Sources::of(files);
+        }
+        Client { copying: Some(copying.into()), ..self.clone() }
+    }
+
+    /// Says in `request` what it is to a restore.
+    pub(crate) fn mark_copy(&self, request: &mut Mutate) {
+        let Some(Copying { original, sources }) = self.copying.as_deref() else { return };
+        let restoring =
+            |it| Since::new(self.map().level, Box::new(Restoring::CopyOf(it, None))).ok();
+        request.restoring = original.clone().and_then(restoring);
+        if let Op::Save { .. } = request.op {
+            request.sources.clone_from(sources);
+        }
     }
 
     /// Saves a copy of a version that was found in the past, with its attributes unless it follows another.
@@ -159,8 +183,7 @@ impl Client {
         let Entry::File(file) = old.value.entry.clone() else {
             return Err(Error::FsError(FsError::IsDirectory, old.time));
         };
-        let sources = self.sources.clone().or_else(|| Some(Sources::of([file.id]).into()));
-        let mut writer = Client { sources, ..self.clone() }.writer(&to, onto).await?;
+        let mut writer = self.sparing([file.id]).writer(&to, onto).await?;
         // It is a whole file and no update, so a writer that has truncated the file may replace it.
         writer.set_continues_overwrite(true);
         if onto.is_new_file() {
