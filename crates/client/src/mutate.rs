@@ -192,14 +192,14 @@ impl Client {
             let held_until =
                 if is_guarded { self.renew_guards(deadline).await? } else { Time::MAX };
             request.seen = self.fence_abandoned(&request.op, deadline).await?;
-            if let Some(recorder) = self.recorder.as_ref().filter(|_| !is_upkeep) {
-                Box::pin(record(recorder, request)).await?;
-            }
             let slowest =
                 self.shared.detector.expected(Purpose::Write, Instant::now()).max(began.elapsed());
             let left = deadline.saturating_duration_since(Instant::now());
             request.not_after = self.now().max(request.seen) + left.min(MIN_LIFETIME + 2 * slowest);
             request.not_after = request.not_after.min(held_until);
+            if let Some(recorder) = self.recorder.as_ref().filter(|_| !is_upkeep) {
+                Box::pin(record(recorder, request)).await?;
+            }
 
             self.require_wanted()?;
             let under_way = UnderWay::new(self, request);

@@ -7,12 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use tidewater_protocol::lease::Lease;
 use tidewater_protocol::quota::Amount;
-use tidewater_protocol::read::{Found, GetExtents};
+use tidewater_protocol::read::Found;
 use tidewater_protocol::slice::SliceKey;
 use tidewater_protocol::write::{Change, Made, Mutate, NewContents, NewFile, Onto, Op, Opened};
 use tidewater_protocol::{
-    DirId, Entry, Extent, FileId, FsError, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, Name, RpcError,
-    ShardId, Special, Time, Timed, User, Version, Xattrs,
+    DirId, Entry, FileId, FsError, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, Name, RpcError, ShardId,
+    Special, Time, Timed, User, Version, Xattrs,
 };
 use tokio::time::Instant;
 
@@ -141,7 +141,7 @@ impl Client {
     }
 
     /// Takes up a save that another client has left [in doubt](Writer::in_doubt), or has
-    /// [recorded](Writer::save_recorded), for [`Writer::ask_again`] alone. That cancels a request which has not run.
+    /// [recorded](Writer::save_recorded), for [`Writer::ask_again`] alone.
     pub fn resume(&self, request: Mutate) -> Option<Writer> {
         let Op::Save { at, file, onto, lock } = request.op.clone() else { return None };
         Some(Writer {
@@ -161,7 +161,7 @@ impl Client {
             sources: file.sources,
             link_of: None,
             contents: Some(file.contents),
-            in_doubt: Some(Box::new(Mutate { not_after: Time::ZERO, ..request })),
+            in_doubt: Some(Box::new(request)),
             asks_quotas_of: None,
             is_over_quota: false,
         })
@@ -540,12 +540,13 @@ impl Writer {
         }
     }
 
-    /// Asks what became of the save that is in doubt, and never makes a new attempt. After a definite no nothing
+    /// Asks what became of the save that is in doubt, and cancels it if it has not run. After a definite no nothing
     /// has been saved, or ever will be.
     pub async fn ask_again(&self) -> Result<Timed<Version>> {
         let (request, contents) =
             self.in_doubt.as_ref().zip(self.contents.as_ref()).ok_or(FsError::Invalid)?;
-        let made = self.client.resend(request, deadline_after(self.client.timeout)).await?;
+        let spent = Mutate { not_after: Time::ZERO, ..Mutate::clone(request) };
+        let made = self.client.resend(&spent, deadline_after(self.client.timeout)).await?;
         self.version_of(made, contents.size().unwrap_or_default())
     }
 
@@ -565,34 +566,6 @@ impl Writer {
             }
         };
         Ok(Timed { time, value })
-    }
-
-    /// Whether the bytes of a save that is in doubt are in the file that was `found`, for when the cluster has
-    /// forgotten its answer. An append is looked for beyond the first `skip` bytes. One that is short enough to
-    /// have no id cannot be told from another writer's of the very same bytes.
-    pub async fn is_saved_in(&self, found: &Timed<Found>, skip: u64) -> Result<bool> {
-        let Entry::File(file) = &found.value.entry else { return Ok(false) };
-        let is_own = |extent: &Extent| match (extent, &self.contents) {
-            (Extent::Stored(id, _), _) => *id == self.id,
-            (Extent::Inline { bytes, .. }, Some(NewContents::Inline { bytes: own, .. })) => {
-                bytes == own
-            }
-            _ => false,
-        };
-        if file.id.veiled() == self.id.veiled() {
-            return Ok(true);
-        }
-        let Some(tail) = file.tail.filter(|_| self.onto.appends()) else { return Ok(false) };
-        let mut next = Some(skip.saturating_sub(file.contents.size())).filter(|&it| it < tail.len);
-        while let Some(offset) = next {
-            let call = GetExtents { tail, offset, seen: found.time };
-            let page = self.client.call_replica(tail.id.home().into(), &call).await??;
-            if page.iter().any(|(end, extent)| *end <= tail.len && is_own(extent)) {
-                return Ok(true);
-            }
-            next = tail.goes_on_at(&page).filter(|&next| next > offset);
-        }
-        Ok(false)
     }
 
     /// If this future is dropped the contents go with it, so they cannot be saved a second time.

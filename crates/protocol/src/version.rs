@@ -216,6 +216,21 @@ impl Extent {
 }
 
 impl Tail {
+    /// What the append `extent` draws if it goes onto the file `onto`, with the `last_key`, at that `time` and `place`. Its
+    /// random part is the tail's next key, by which a writer can also recognise its own append.
+    ///
+    /// A name changes at most once at any time, so no other append draws this. Only the writer knows
+    /// the extent's id, and only those who may read the file know its id and its last key. So nobody
+    /// can work out a key to bytes that they could neither read nor have written.
+    pub fn draw(
+        extent: FileId,
+        (onto, last_key): (FileId, Option<u64>),
+        time: crate::Time,
+        place: &crate::Place,
+    ) -> FileId {
+        FileId::derived(extent.home(), time, &((extent, onto, last_key), place.dir.id, &place.name))
+    }
+
     fn fork(self) -> Fork {
         let words = [self.id.random(), self.branch.id].map(u64::to_le_bytes);
         Fork(crate::block::hash(words.as_flattened()))

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use futures::{TryFutureExt, future};
 use tidewater_client::{
-    Error as ClientError, FileId, Found, FsError, Onto, Pause, SetTime, Timed, Version, Writer,
+    Error as ClientError, FileId, FsError, Onto, Pause, SetTime, Timed, Version, Writer,
 };
 use tidewater_protocol::{Entry, RpcError};
 
@@ -374,9 +374,12 @@ impl Draft {
             Ok(version) => Some(version),
             Err(ClientError::FsError(..)) => None,
             Err(ClientError::OutcomeUnknown(RpcError::Expired)) => {
-                match self.look_for(unsettled).await {
-                    Err(Error::OUT_OF_REACH) => return Err(Error(libc::ETIMEDOUT)),
-                    saved => saved.map_err(|_| self.fail(work, Error(libc::ETIMEDOUT)))?,
+                let request = unsettled.writer.in_doubt().expect("it has just been asked about");
+                match Box::pin(self.desk.client.find_forgotten_save(request)).await {
+                    Err(ClientError::OutcomeUnknown(RpcError::Expired)) => {
+                        return Err(self.fail(work, Error(libc::ETIMEDOUT)));
+                    }
+                    saved => saved.or(Err(Error(libc::ETIMEDOUT)))?,
                 }
             }
             Err(_) => return Err(Error(libc::ETIMEDOUT)),
@@ -387,35 +390,6 @@ impl Draft {
             None => self.note_not_saved(),
         }
         Ok(())
-    }
-
-    /// The cluster has forgotten its answer, and will never apply the request now. So the file tells: this is
-    /// the version that the save made, if any.
-    async fn look_for(&self, unsettled: &Unsettled) -> Result<Option<Timed<Version>>> {
-        let Unsettled { writer, attempt } = unsettled;
-        self.desk.client.sync().await?;
-        let last = self.outline.lock().version();
-        let is_listed = self.is_listed();
-        let appends = matches!(attempt.onto, Onto::Append(_));
-        // A log's truncation that has been overtaken is given up, and what is left of it is an append.
-        let may_repeat = attempt.onto.appends() || self.outline.lock().may_yield();
-        let found = match may_repeat && is_listed {
-            true => self.find_file(&attempt.place).await?.map(|located| located.found),
-            false => self.look_up(&attempt.place).await?,
-        };
-        let Some(found @ Timed { value: Found { entry: Entry::File(file), .. }, .. }) = &found
-        else {
-            return if is_listed { Err(Error::CONFLICT) } else { Ok(None) };
-        };
-        let now = file.version();
-        let skip = last.filter(|last| last.id == now.id).map_or(0, |last| last.size);
-        if writer.is_saved_in(found, skip).await? {
-            let size = attempt.size + attempt.onto.carried();
-            let value = if appends { now } else { Version { size, ..now } };
-            return Ok(Some(Timed { time: found.time, value }));
-        }
-        // It may have been saved, and overwritten since. Only an append can then be repeated without undoing that.
-        if may_repeat || last == Some(now) { Ok(None) } else { Err(Error::CONFLICT) }
     }
 
     fn note_not_saved(&self) {

@@ -230,12 +230,8 @@ impl OpContext<'_> {
         if extent.size() == 0 {
             return Ok(old.clone());
         }
-        // A name changes at most once at any time, so no other append draws this. Only the writer knows
-        // the extent's id, and only those who may read the file know its id and its last key. So nobody
-        // can work out a key to bytes that they could neither read nor have written.
         let home = new.id.home();
-        let secrets = (new.id, old.id, old.tail.map(|tail| tail.key));
-        let drawn = FileId::derived(home, self.now, &(secrets, at.dir.id, &at.name));
+        let drawn = Tail::draw(new.id, (old.id, old.tail.map(|tail| tail.key)), self.now, at);
         // Only the extent's home takes part. If the file's is another, the file has been rewritten
         // or replaced since the writer looked.
         if old.id.home() != home {

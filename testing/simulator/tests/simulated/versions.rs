@@ -5,7 +5,7 @@ use futures::future::join;
 use tidewater_client::{Client, Error, FsError, Onto, Result, User, Version, XattrChange};
 use tidewater_protocol::lease::MAX_PAUSE;
 use tidewater_protocol::read::{GetExtents, GetTailAt};
-use tidewater_protocol::write::HORIZON;
+use tidewater_protocol::write::{HORIZON, Op};
 use tidewater_protocol::{Entry, Role, RpcError, ShardId, Tail};
 use tidewater_simulator::cluster::{Cluster, Shape};
 use tidewater_simulator::sim::{Detail, Route, Side, Trouble, World};
@@ -315,25 +315,53 @@ fn a_save_whose_answer_is_forgotten_is_found_in_the_file() {
         let mut others = cluster.world.machines();
         others.retain(|it| it.name() != caller.machine.name());
         let [own, others] = [Side::of([&caller.machine]), Side::of(&others)];
-        let first = save(&client, "/a/log", Onto::Append(None), "line").await?;
-        let mut writers = Vec::new();
-        for text in ["lost", "line"] {
-            let mut writer = client.writer("/a/log", Onto::Append(Some(first))).await?;
-            writer.write(text).await?;
+        // The coordinator decides the appends to a file that has left its home.
+        let abroad = save(&client, "/b/abroad", Onto::Append(None), "line").await?;
+        client.rename("/b/abroad", "/a/abroad").await?;
+        let mut saves = vec![
+            ("/a/abroad", Onto::Append(Some(abroad))),
+            ("/a/taken", Onto::Nothing),
+            ("/a/removed", Onto::Append(None)),
+        ];
+        for path in ["/a/log", "/a/edited", "/a/rotated", "/a/emptied"] {
+            let first = Some(save(&client, path, Onto::Append(None), "line").await?);
+            let onto = if path == "/a/emptied" { Onto::Truncate } else { Onto::Append };
+            saves.push((path, onto(first)));
+        }
+        let (mut writers, mut unsent) = (Vec::new(), Vec::new());
+        for &(path, onto) in &saves {
+            let mut writer = client.writer(path, onto).await?;
+            writer.write("line").await?;
             writers.push(writer);
+            unsent.push(client.writer(path, onto).await?.id());
         }
         let replies = cluster.world.afflict(Route::one_way(others, own), Trouble::Cut);
-        assert!(matches!(writers[1].save().await, Err(Error::OutcomeUnknown(_))));
-        save(east, "/a/log", Onto::Append(None), "other").await?;
+        let outcomes = futures::future::join_all(writers.iter_mut().map(|it| it.save())).await;
+        assert!(outcomes.iter().all(|it| matches!(it, Err(Error::OutcomeUnknown(_)))));
+        let mut made = Vec::new();
+        for (path, _) in &saves {
+            made.push(version(east, path).await?);
+        }
+        save(east, "/a/log", Onto::Append(None), "line").await?;
+        save(east, "/a/edited", Onto::Overwrite, "LINEline").await?;
+        save(east, "/a/emptied", Onto::Overwrite, "other").await?;
+        east.rename("/a/rotated", "/b/rotated").await?;
+        east.rename("/a/taken", "/b/taken").await?;
+        east.remove("/a/removed").await?;
         tokio::time::sleep(HORIZON * 2).await;
         cluster.world.mend(replies);
         tokio::time::sleep(std::time::Duration::from_secs(30)).await;
-        assert_eq!(writers[1].save().await, Err(Error::OutcomeUnknown(RpcError::Expired)));
 
-        let found = east.lookup("/a/log").await?;
-        assert!(writers[1].is_saved_in(&found, first.size).await?);
-        assert!(!writers[1].is_saved_in(&found, 2 * first.size).await?);
-        assert!(!writers[0].is_saved_in(&found, first.size).await?);
+        for (at, (path, _)) in saves.iter().enumerate() {
+            assert_eq!(writers[at].save().await, Err(Error::OutcomeUnknown(RpcError::Expired)));
+            let mut request = writers[at].in_doubt().unwrap().clone();
+            let found = client.find_forgotten_save(&request).await;
+            assert_eq!(found.map(|it| it.map(|it| it.value)), Ok(Some(made[at])), "{path}");
+            // The same bytes at the same time, from a writer whose request was lost.
+            let Op::Save { file, .. } = &mut request.op else { unreachable!() };
+            file.id = unsent[at];
+            assert_eq!(client.find_forgotten_save(&request).await, Ok(None), "{path}");
+        }
         Ok(())
     });
 }
