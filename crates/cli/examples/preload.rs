@@ -225,6 +225,7 @@ impl Loader<'_> {
                     ever_appended: 0,
                     is_overwrite: false,
                     moved_size: 0,
+                    cut_short: None,
                     access_changes: Default::default(),
                     xattrs: Xattrs::default(),
                 };

@@ -2,7 +2,7 @@
 
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::write::{Change, Op};
-use tidewater_protocol::{Entry, File, FsError, InodeNumber, Place, Resolved, Time};
+use tidewater_protocol::{Entry, File, FsError, InodeNumber, Place, Resolved, Time, Version};
 
 use crate::path::Path;
 use crate::read::{LastLink, Reached};
@@ -42,7 +42,22 @@ impl Client {
         inode: InodeNumber,
         change: Change,
     ) -> Result<Time> {
-        let op = |at| Op::ChangeFile { at, only: Some(inode), change, unless_symlink: None };
+        let op = |at| Op::ChangeFile {
+            at,
+            only: Some(inode),
+            change,
+            unless_symlink: None,
+            cut_short: None,
+        };
+        self.write_file_at(&Path::new(path)?, FsError::IsDirectory, op).await
+    }
+
+    /// Keeps the file at `path` from being moved or linked, since the rest of its `version` will never be saved. A file that
+    /// has been overwritten since stays as it is.
+    pub async fn mark_cut_short(&self, path: impl AsPath, version: Version) -> Result<Time> {
+        let cut_short = Some(Since::new(self.map().level, version.id).map_err(Error::Refused)?);
+        let (only, change) = (Some(version.inode.number()), Change::default());
+        let op = |at| Op::ChangeFile { at, only, change, unless_symlink: None, cut_short };
         self.write_file_at(&Path::new(path)?, FsError::IsDirectory, op).await
     }
 
@@ -55,7 +70,7 @@ impl Client {
                 (_, Ok(unless_symlink)) => (None, Some(unless_symlink)),
                 (_, Err(_)) => (Some(seen.inode().number()), None),
             };
-            Op::ChangeFile { at, only, change, unless_symlink }
+            Op::ChangeFile { at, only, change, unless_symlink, cut_short: None }
         };
         self.change_either(path, last_link, of_dir, of_file).await
     }

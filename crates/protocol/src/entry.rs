@@ -96,6 +96,9 @@ pub struct File {
     pub is_overwrite: bool,
     /// How long it was when it was last moved, if it has only been appended to since. Otherwise 0.
     pub moved_size: u64,
+    /// Set if it has only the start of a stream whose rest could not be saved. It cannot be moved or linked until it is overwritten.
+    #[serde(default, with = "Added::<6202>")]
+    pub cut_short: Option<crate::codec::Since<1, ()>>,
     /// How often its permissions have been set.
     pub access_changes: AccessChanges,
     /// Its extended attributes.

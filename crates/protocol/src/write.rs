@@ -216,6 +216,10 @@ pub enum Op {
         change: Change,
         #[serde(default, with = "crate::codec::Added::<5003>")]
         unless_symlink: Option<crate::codec::Since<1, ()>>,
+        /// A stream has failed for good on the version with this veiled id. The file is marked as
+        /// [cut short](crate::File::cut_short), unless it has been overwritten since.
+        #[serde(default, with = "crate::codec::Required::<6203>")]
+        cut_short: Option<Since<1, FileId>>,
     },
     /// Changes a directory's attributes.
     ChangeDir { dir: Resolved, change: Change },

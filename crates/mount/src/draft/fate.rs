@@ -171,7 +171,7 @@ impl Draft {
     pub(super) fn fail(&self, work: &mut Work, error: Error) -> Error {
         work.fate.state = State::Ended(error);
         work.demand.clear();
-        self.note_if_cut_short();
+        self.note_if_cut_short(work);
         if let Some(place) = self.place()
             && let Some(draft) = self.desk.drafts.lock().remove(&place, self)
         {

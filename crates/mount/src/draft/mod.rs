@@ -5,12 +5,13 @@
 //!
 //! `outline` is what is known of it and `body` its bytes, of which `spool` and `held` keep those that are local, `sums` checks them, and `backing` finds the others.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
-//! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `prefixes` keeps a part of one from being published.
+//! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `cut_short` and `prefixes` keep a part of one from being published.
 //! `mapping` takes the pages of its shared mappings. `fate` is what errors do to it, and `foresight` fails the writes that could not be saved beside the `demands` of other drafts. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved.
 
 mod attributes;
 mod backing;
 mod body;
+mod cut_short;
 mod demands;
 mod fate;
 mod following;
@@ -112,6 +113,8 @@ struct Work {
     is_outdated: bool,
     /// Whether its file is marked as a prefix whose rest is pending.
     is_marked: bool,
+    /// Marks its file as a prefix for good.
+    marking: Option<tokio::task::JoinHandle<()>>,
 }
 
 impl Work {
@@ -195,6 +198,7 @@ impl Draft {
             route: None,
             is_outdated,
             is_marked: false,
+            marking: None,
         };
         prepare(&mut outline, &mut work);
         let place = outline.place.clone();

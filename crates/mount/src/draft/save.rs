@@ -58,6 +58,7 @@ impl Draft {
             }
             outcome = outcome.map_err(|error| self.fail_close(&mut work, (thread, handle), error));
         }
+        self.until_marked(&mut work).await;
         self.writers.lock().closed_by(thread, outcome.is_err());
         told.and(outcome)
     }
@@ -459,18 +460,6 @@ impl Draft {
         outline.doubt = None;
         outline.note_admitted();
         self.writers.lock().file[1] = version.inode.number().0;
-    }
-
-    /// Keeps this mount from renaming what has been saved of a stream that has failed for good.
-    pub(super) fn note_if_cut_short(&self) {
-        let Some(place) = self.place().filter(|_| self.writers.lock().rules.has_stream()) else {
-            return;
-        };
-        let own = self.outline.lock().version();
-        match self.is_log() {
-            true => self.desk.note_outdated(place, own, Loss::Unheard),
-            false => self.desk.note_cut_short(place),
-        }
     }
 
     /// Nothing holds it any more, or the mount is ending. It is saved only if `decision` says so and no

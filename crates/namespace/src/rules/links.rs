@@ -37,7 +37,7 @@ impl OpContext<'_> {
         self.may_put_file(at, false)?;
         let old = match entry {
             // A link keeps the file from being changed, which is for its owner to decide.
-            Entry::File(old) if old.access.is_owned_by(self.user) => old,
+            Entry::File(old) if old.access.is_owned_by(self.user) && old.cut_short.is_none() => old,
             _ => return Err(FsError::NotPermitted),
         };
         let mut effects = self.record(new)?;

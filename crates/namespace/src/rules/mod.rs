@@ -23,7 +23,7 @@ use tidewater_protocol::terms::Terms;
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{Bulk, Change, Made, Op};
 use tidewater_protocol::{
-    Access, Date, DirId, Entry, File, FsError, InodeNumber, Kind, Place, Time, Times, User,
+    Access, Date, DirId, Entry, File, FileId, FsError, InodeNumber, Kind, Place, Time, Times, User,
     XattrChange,
 };
 
@@ -135,6 +135,7 @@ impl OpContext<'_> {
             {
                 Err(FsError::NotFound)
             }
+            Op::ChangeFile { at, only, cut_short: Some(id), .. } => self.cut_short(at, *only, **id),
             Op::ChangeFile { at, only, change, .. } => self.change_file(at, *only, change),
             Op::ChangeDir { dir, change } => self.change_dir(dir.id, change),
             Op::Restore { from, to, replace, .. } => self.restore(from, to, *replace),
@@ -196,9 +197,12 @@ impl OpContext<'_> {
                 let effects = self.move_dir(*dir, from, to)?;
                 self.may_take_free_name(to, replace).map(|()| effects)?
             }
-            Entry::File(_) => {
+            Entry::File(file) => {
                 self.may_remove_file(from, entry)?;
                 self.may_put_file(to, replace)?;
+                if file.cut_short.is_some() {
+                    return Err(FsError::NotPermitted);
+                }
                 Vec::new()
             }
         };
@@ -233,6 +237,17 @@ impl OpContext<'_> {
 
     fn change_file(&self, at: &Place, only: Option<InodeNumber>, change: &Change) -> OpPlan {
         let file = self.changed_file(self.file(at, only)?.clone(), change)?;
+        Ok(vec![Effect::Amend(at.dir.id, at.name.clone(), Entry::File(file))])
+    }
+
+    fn cut_short(&self, at: &Place, only: Option<InodeNumber>, id: FileId) -> OpPlan {
+        let file = self.file(at, only)?;
+        self.may_write(file)?;
+        let is_overwritten = file.id.veiled() != id.veiled() && file.is_overwrite;
+        if is_overwritten || file.contents.kind() != Kind::File {
+            return Ok(Vec::new());
+        }
+        let file = File { cut_short: Since::new(self.level, ()).ok(), ..file.clone() };
         Ok(vec![Effect::Amend(at.dir.id, at.name.clone(), Entry::File(file))])
     }
 

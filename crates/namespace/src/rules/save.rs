@@ -58,6 +58,7 @@ impl OpContext<'_> {
         } else if old.is_none_or(|old| old.version() != file.version()) {
             (file.appended, file.moved_size) = (onto.carried().min(file.size()), 0);
             file.is_overwrite = onto.overwrites() || new.continues_overwrite;
+            file.cut_short.take_if(|_| file.is_overwrite && !onto.appends());
         }
         if let Some(xattrs) = &new.xattrs {
             file.xattrs = xattrs.clone();
@@ -200,6 +201,7 @@ impl OpContext<'_> {
             appended: 0,
             ever_appended: 0,
             moved_size: 0,
+            cut_short: None,
             is_overwrite: false,
             access_changes: AccessChanges::default(),
             xattrs: Xattrs::default(),

@@ -28,6 +28,7 @@ fn chmod(at: Place) -> Op {
         at,
         only: None,
         unless_symlink: None,
+        cut_short: None,
         change: Change { mode: Some(0o600), ..Change::default() },
     }
 }

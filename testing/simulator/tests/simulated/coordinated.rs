@@ -55,7 +55,14 @@ impl Sender<'_> {
         let on_name = |entry| Lease { on: Leased::Name(id, name(entry)), id: LeaseId(1) };
 
         self.send(Op::Save { at: at("f"), file: file(), onto: Onto::Nothing, lock: None }).await;
-        self.send(Op::ChangeFile { at: at("f"), only: None, change, unless_symlink: None }).await;
+        self.send(Op::ChangeFile {
+            at: at("f"),
+            only: None,
+            change,
+            unless_symlink: None,
+            cut_short: None,
+        })
+        .await;
         self.send(Op::ChangeFileXattr { at: at("f"), only: None, change: xattr() }).await;
         self.send(Op::Pause { at: at("f"), id: LeaseId(1) }).await;
         self.send(Op::Release(on_name("f"))).await;

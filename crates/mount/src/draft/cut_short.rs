@@ -1,0 +1,57 @@
+//! Keeping what has been saved of a stream from being published, once the rest has failed for good.
+//!
+//! This mount remembers that at once, and the other mounts of its spool learn it from `prefixes`. Other machines go by a
+//! mark on the file, which the shard checks in the step that would move it.
+
+use std::time::Duration;
+
+use tidewater_client::{Client, Error, Version};
+use tidewater_protocol::RpcError;
+
+use super::table::Loss;
+use super::{Draft, Work};
+use crate::inodes::Place;
+
+/// How soon a mark is sent again in an outage. A guess.
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+
+impl Draft {
+    pub(super) fn note_if_cut_short(&self, work: &mut Work) {
+        let Some(place) = self.place().filter(|_| self.writers.lock().rules.has_stream()) else {
+            return;
+        };
+        let (client, own, overwrites) = {
+            let outline = self.outline.lock();
+            (outline.client.clone(), outline.version(), outline.overwrites())
+        };
+        if self.is_log() {
+            return self.desk.note_outdated(place, own, Loss::Unheard);
+        }
+        self.desk.note_cut_short(place.clone());
+        // A file that the stream has failed to replace is as whole as it was.
+        let prefix = own.filter(|it| !overwrites || it.size == 0);
+        let desk = self.desk.clone();
+        work.marking = Some(self.desk.runtime.spawn(async move {
+            if let Some(prefix) = prefix {
+                let marking = desk.runtime.spawn(mark(client, place.clone(), prefix));
+                desk.unless_out_of_reach(place.dir, marking).await;
+            }
+        }));
+    }
+
+    /// A writer's exit waits for this, so whatever follows that on any machine meets the mark.
+    pub(super) async fn until_marked(&self, work: &mut Work) {
+        if let Some(marking) = work.marking.take() {
+            drop(marking.await);
+        }
+    }
+}
+
+async fn mark(client: Client, place: Place, prefix: Version) {
+    while let Err(Error::Refused(why) | Error::OutcomeUnknown(why)) =
+        client.mark_cut_short(&place, prefix).await
+        && !matches!(why, RpcError::NotFinalized { .. })
+    {
+        tokio::time::sleep(RETRY_AFTER).await;
+    }
+}
