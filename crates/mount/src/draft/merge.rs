@@ -6,7 +6,7 @@
 //! Those appends are copied from the cluster straight into the save, and are never part of the draft. Further saves of
 //! the file are paused meanwhile, or a busy log would always get in first.
 
-use tidewater_client::{Found, Kind, Located, Onto, Pause, Timed, Version, Writer};
+use tidewater_client::{Found, Kind, Located, Onto, Pause, Time, Timed, Version, Writer};
 use tidewater_protocol::{Entry, File};
 
 use super::body::{Body, PIECE_BYTES};
@@ -57,7 +57,12 @@ impl Draft {
 
     /// The save `onto` that was refused, because the name holds something else by now. Returns whether the draft
     /// has been changed so that another save can succeed.
-    pub(super) async fn merge(&self, onto: Onto, carrying: &mut Carrying) -> Result<bool> {
+    pub(super) async fn merge(
+        &self,
+        onto: Onto,
+        refused_at: Time,
+        carrying: &mut Carrying,
+    ) -> Result<bool> {
         let Some(place) = self.place() else { return Ok(false) };
         let truncates = {
             let outline = self.outline.lock();
@@ -72,11 +77,12 @@ impl Draft {
                 self.outline.lock().append_instead();
                 Ok(true)
             }
-            Onto::Extend(_) if self.is_stream() => self.follow_move(&place).await,
-            Onto::Follow(_) if self.is_stream() && self.is_listed() => {
-                self.follow_move(&place).await
+            Onto::Extend(_) | Onto::Follow(_) if self.is_stream() && self.is_listed() => {
+                self.find_again(&place, onto, refused_at).await
             }
-            Onto::Append(Some(_)) if self.is_listed() => self.follow_move(&place).await,
+            Onto::Append(Some(_)) if self.is_listed() => {
+                self.find_again(&place, onto, refused_at).await
+            }
             _ => Ok(false),
         }
     }
@@ -228,9 +234,23 @@ impl Draft {
 
     /// Takes the name that another mount has moved its file to, if it has.
     async fn follow_move(&self, from: &Place) -> Result<bool> {
-        let to = self.find_file(from).await?.and_then(|located| located.place);
-        let to = to.map(|(dir, name)| Place { dir, name }).filter(|to| to != from);
-        Ok(to.map(|to| self.move_to(&to)).is_some())
+        Ok(self.find_file(from).await?.is_some_and(|it| self.follow(from, it)))
+    }
+
+    fn follow(&self, from: &Place, located: Located) -> bool {
+        let to = located.place.map(|(dir, name)| Place { dir, name }).filter(|to| to != from);
+        to.map(|to| self.move_to(&to)).is_some()
+    }
+
+    /// The same after a save `onto` that was refused. It is also worth another try if the file has come back since.
+    async fn find_again(&self, from: &Place, onto: Onto, refused_at: Time) -> Result<bool> {
+        let Some(located) = self.find_file(from).await? else { return Ok(false) };
+        let takes_it =
+            |it: &File| matches!(onto, Onto::Append(_)) || onto.version() == Some(it.version());
+        let is_back = located.place.is_some()
+            && located.found.value.since > refused_at
+            && regular_file(&located.found).is_some_and(takes_it);
+        Ok(self.follow(from, located) || is_back)
     }
 
     /// What has become of its file, which was listed at `place`. Nothing if that is too long ago to tell.

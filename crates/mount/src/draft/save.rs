@@ -296,9 +296,9 @@ impl Draft {
                 continue;
             }
             drop(sending);
-            let is_overtaken = error.is(FsError::Outdated) || error.is(FsError::Exists);
-            if is_overtaken
-                && (self.undo_truncation(work).await? || self.merge(onto, &mut carrying).await?)
+            if let ClientError::FsError(FsError::Outdated | FsError::Exists, time) = error
+                && (self.undo_truncation(work).await?
+                    || self.merge(onto, time, &mut carrying).await?)
             {
                 continue;
             }
