@@ -282,6 +282,11 @@ impl Pause {
         self.0.lease.id
     }
 
+    /// Ends it now. A process that only drops it may exit before that has been sent.
+    pub async fn release(self) {
+        drop(self.0.release().await);
+    }
+
     /// Lets go of a pause that a save has ended.
     pub fn saved(self) {
         self.0.is_over.store(true, Relaxed);

@@ -16,7 +16,7 @@ use crate::path::Path;
 use crate::read::{LastLink, Reached};
 use crate::retry::deadline_after;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Excerpt, Result};
+use crate::{AsPath, Client, Error, Excerpt, Pause, Result};
 
 impl Client {
     /// Atomically gives the file or symbolic link at `from` the further name `to`, which must be free. Only its owner may.
@@ -32,8 +32,23 @@ impl Client {
         only: Option<InodeNumber>,
         to: impl AsPath,
     ) -> Result<Time> {
+        let mut pause = None;
+        let linked = self.link_pausing(from, only, to, &mut pause).await;
+        if let Some(pause) = pause {
+            Box::pin(pause.release()).await;
+        }
+        linked
+    }
+
+    async fn link_pausing(
+        &self,
+        from: impl AsPath,
+        only: Option<InodeNumber>,
+        to: impl AsPath,
+        pause: &mut Option<Pause>,
+    ) -> Result<Time> {
         let (named, from, deadline) = (&from, Path::new(&from)?, deadline_after(self.timeout));
-        let (mut source, mut pause) = (find_source(self, &from, only).await?, None);
+        let mut source = find_source(self, &from, only).await?;
         loop {
             let (file, mut writer) = (source.file()?, self.create(&to).await?);
             writer.set_link_of(from.clone(), file.version());
@@ -54,7 +69,7 @@ impl Client {
             }
             // A file that changes more often than once a round trip would overtake every try.
             if pause.is_none() && !is_purged {
-                pause = self.pause(named).await.ok();
+                *pause = self.pause(named).await.ok();
             }
             let tried = std::mem::replace(&mut source, find_source(self, &from, only).await?);
             if tried.found.value == source.found.value {
