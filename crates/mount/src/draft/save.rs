@@ -243,7 +243,7 @@ impl Draft {
         self.settle(work).await?;
         work.require_sound()?;
         work.fate.refused_write().map_or(Ok(()), |write| Err(write.error))?;
-        if work.fate.last_failure() == Some(LINKED) {
+        if work.fate.last_failure() == Some(LINKED) && !Box::pin(self.has_lost_its_name()).await {
             // Its bytes are not sent again in vain.
             self.require_unlinked().await?;
         }

@@ -34,6 +34,11 @@ impl Draft {
         Ok(())
     }
 
+    /// Whether the name that it follows is known to have been removed. No end of a link lets it be saved after that.
+    pub(super) async fn has_lost_its_name(&self) -> bool {
+        self.newest().await.is_ok_and(|it| it.is_none_or(|it| it.place.is_none()))
+    }
+
     /// This mount has moved a linked file's name `from` one place `to` another.
     pub fn note_moved_link(&self, from: &Place, to: &Place) {
         let names = &mut self.outline.lock().linked_to;
