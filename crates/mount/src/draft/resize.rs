@@ -98,8 +98,8 @@ impl Draft {
         match self.sync_with(thread, work).await {
             Ok(()) if self.size() == old => Ok(true),
             Ok(()) => Err(Error::CONFLICT),
-            // A full cluster must not keep a log from being emptied.
-            Err(Error(libc::ENOSPC)) if size <= work.body.kept => Ok(true),
+            // A full cluster or quota must not keep a log from being emptied.
+            Err(Error(libc::ENOSPC | libc::EDQUOT)) if size <= work.body.kept => Ok(true),
             Err(error) => Err(error),
         }
     }
