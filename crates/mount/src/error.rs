@@ -3,6 +3,7 @@
 use std::{fmt, io};
 
 use tidewater_client::FsError;
+use tidewater_protocol::RpcError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -40,6 +41,15 @@ impl Error {
 
     /// The mount cannot look at the writer, and so could not tell its close from its death.
     pub const WRITER_UNSEEN: Error = Error(libc::ESRCH);
+
+    /// For a call that needs the bytes of the version that a draft follows. If those are purged, no wait brings them back.
+    pub fn of_base(error: tidewater_client::Error) -> Error {
+        use tidewater_client::Error::{Refused, RetryLater};
+        match error {
+            Refused(RpcError::Purged) | RetryLater(RpcError::Purged) => Error::CONFLICT,
+            error => error.into(),
+        }
+    }
 }
 
 impl fmt::Display for Error {

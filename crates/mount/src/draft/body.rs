@@ -94,7 +94,10 @@ impl Fetch {
             Stretch::Remote(Range { start, end }, Backing::Base) => {
                 let base = self.base.as_ref().expect("bytes are kept only of a base");
                 let reader = base.reader.get_or_try_init(|| base.open(&self.client)).await?;
-                reader.read_with(*start, (end - start) as usize, take).await?;
+                reader
+                    .read_with(*start, (end - start) as usize, take)
+                    .await
+                    .map_err(Error::of_base)?;
             }
             Stretch::Remote(Range { start, end }, Backing::Sent(from, spans)) => {
                 match Box::pin(spans.read(&self.client, start - from..end - from, take)).await {
@@ -455,6 +458,6 @@ impl Base {
     }
 
     async fn open(&self, client: &Client) -> Result<Reader> {
-        Ok(client.open_found(self.readable_entry(client).await?.clone()).await?)
+        client.open_found(self.readable_entry(client).await?.clone()).await.map_err(Error::of_base)
     }
 }

@@ -254,7 +254,7 @@ async fn upload(client: &Client, note: &Note, body: &Body, from: u64) -> Result<
     while offset < size {
         let end = (offset + PIECE_BYTES).min(if offset < body.kept { body.kept } else { size });
         let stretches = match body.stretches(offset..end).await {
-            Err(Error::GONE | Error(libc::EACCES | libc::ENOENT)) => None,
+            Err(Error::GONE | Error::CONFLICT | Error(libc::EACCES | libc::ENOENT)) => None,
             stretches => Some(stretches?),
         };
         let Some(stretches) = stretches else { break };

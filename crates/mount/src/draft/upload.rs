@@ -299,10 +299,13 @@ impl Stream {
         if let Some(base) =
             base.filter(|_| parts.len() == 1 && body.original().is_some_and(|it| it.size == size))
         {
-            self.writer.join(&[Excerpt::whole(base.clone())]).await?;
+            self.writer.join(&[Excerpt::whole(base.clone())]).await.map_err(Error::of_base)?;
             return Ok(self.writer);
         }
-        for range in Box::pin(self.writer.patch(base, &Vec::from_iter(parts))).await? {
+        for range in Box::pin(self.writer.patch(base, &Vec::from_iter(parts)))
+            .await
+            .map_err(Error::of_base)?
+        {
             send(&mut self.writer, body, range).await?;
         }
         Ok(self.writer)
