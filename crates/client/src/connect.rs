@@ -59,8 +59,7 @@ impl Settings {
 
 fn user_of_process() -> User {
     use rustix::process::{getegid, geteuid, getgroups};
-    let groups = getgroups().unwrap_or_default().into_iter().take(User::MAX_GROUPS);
-    let groups = groups.map(|group| group.as_raw()).collect();
+    let groups = getgroups().unwrap_or_default().into_iter().map(|group| group.as_raw()).collect();
     User { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups }
 }
 

@@ -17,8 +17,8 @@ impl User {
     /// The user whom permissions do not stop.
     pub const ROOT: User = User { uid: 0, gid: 0, groups: Vec::new() };
 
-    /// The most groups that a request may name.
-    pub const MAX_GROUPS: usize = 1024;
+    /// The most groups that a request may name, which is the most that Linux gives a process.
+    pub const MAX_GROUPS: usize = 65_536;
 
     /// Whether this is root.
     pub fn is_root(&self) -> bool {

@@ -86,22 +86,23 @@ impl FileSystem {
     /// An open has come to a version's inode with no lookup, as it does through a bind mount of the file. No walk can lead it
     /// to another, so this inode moves to the newest version. If its readers keep it from that, the open fails.
     pub(super) async fn refresh_unwalked(&self, caller: &Caller, ino: Ino) -> Result<()> {
-        if self.open_inodes().contains(&ino) {
-            // A descriptor that is opened again keeps its version.
-            let is_link =
-                |path: &Vec<u8>| path.starts_with(b"/proc/") || path.starts_with(b"/dev/");
-            let is_by_name = self
-                .scout
-                .call_of(caller)
-                .await
-                .is_some_and(|it| it.paths.first().is_some_and(|it| !is_link(it)));
-            if !is_by_name {
-                return Ok(());
-            }
+        // A descriptor that is opened again keeps its version.
+        if self.open_inodes().contains(&ino) && !self.may_be_by_bind_mount(caller, ino).await? {
+            return Ok(());
         }
         let Some(newest) = self.newest_of(ino).await? else { return Ok(()) };
         let is_current = self.refresh_inode(ino, Some(&newest.found), |_| false).await?;
         if is_current { Ok(()) } else { Err(Error::WALK_AGAIN) }
+    }
+
+    /// Only a bind mount and a descriptor's link in `/proc` lead to an inode with no lookup.
+    async fn may_be_by_bind_mount(&self, caller: &Caller, ino: Ino) -> Result<bool> {
+        let Some(Place { name, .. }) = self.inode(ino)?.place else { return Ok(false) };
+        if !self.desk.processes.may_have_bound(caller.thread, name.as_bytes()) {
+            return Ok(false);
+        }
+        let call = self.scout.call_of(caller).await;
+        Ok(!call.is_some_and(|it| it.paths.first().is_some_and(|it| names_descriptor(it))))
     }
 
     /// Keeps a database's inode for the caller's process. False if another has it, and the caller needs its own.
@@ -412,6 +413,16 @@ impl Inode {
             stat
         })
     }
+}
+
+fn names_descriptor(path: &[u8]) -> bool {
+    matches!(
+        path.split(|&byte| byte == b'/').collect::<Vec<_>>()[..],
+        [b"", b"dev", b"stdin"]
+            | [b"", b"dev", b"fd", _]
+            | [b"", b"proc", _, b"fd", _]
+            | [b"", b"proc", _, b"exe"]
+    )
 }
 
 /// Nothing if the name does not lead anywhere, for this mount.

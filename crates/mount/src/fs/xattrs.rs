@@ -33,6 +33,7 @@ impl FileSystem {
     }
 
     async fn xattrs(&self, caller: &Caller, ino: Ino) -> Result<Xattrs> {
+        caller.require_groups()?;
         let inode = self.inode(ino)?;
         match (inode.draft, inode.stat.id) {
             (Some(draft), _) => Ok(draft.xattrs()),

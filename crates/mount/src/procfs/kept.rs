@@ -20,12 +20,23 @@ impl Default for KeptFiles {
     }
 }
 
+/// Whether the mount lacks descriptors or memory, so that the error says nothing of the thread.
+pub fn is_shortage(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
+}
+
 impl KeptFiles {
     pub fn open(&self, thread: Pid, name: &'static str) -> io::Result<Arc<File>> {
         if let Some(file) = self.0.get(&(thread, name)) {
             return Ok(file);
         }
-        let file = Arc::new(File::open(format!("/proc/{thread}/{name}"))?);
+        let path = format!("/proc/{thread}/{name}");
+        let mut opened = File::open(&path);
+        if opened.as_ref().is_err_and(is_shortage) {
+            self.close_all();
+            opened = File::open(&path);
+        }
+        let file = Arc::new(opened?);
         self.0.insert((thread, name), file.clone());
         Ok(file)
     }

@@ -66,6 +66,16 @@ pub trait Processes: Send + Sync {
     /// Nothing if the thread is gone, is in a pid namespace that the mount cannot see, or cannot be looked at now.
     fn thread(&self, id: Pid) -> Option<Thread>;
 
+    /// The thread's supplementary groups. Nothing if it is hidden or gone, and an error if it cannot be looked at now.
+    fn groups(&self, id: Pid) -> std::io::Result<Option<Vec<u32>>> {
+        Ok(self.thread(id).map(|it| it.groups))
+    }
+
+    /// False if the thread is seen to have no bind mount of an entry of this mount that has that name.
+    fn may_have_bound(&self, _thread: Pid, _name: &[u8]) -> bool {
+        true
+    }
+
     /// [`Thread::is_in_exec`], by a look that never waits.
     fn is_in_exec(&self, id: Pid) -> bool {
         self.thread(id).is_some_and(|it| it.is_in_exec)

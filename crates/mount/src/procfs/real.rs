@@ -18,7 +18,7 @@ use rustix::fs::{AtFlags, OFlags, ResolveFlags, StatxFlags, open, openat2, statx
 
 use super::descriptor::Descriptor;
 use super::exec::{FdInfo, unless_in_exec};
-use super::kept::KeptFiles;
+use super::kept::{KeptFiles, is_shortage};
 use super::{Life, Mode, Numbers, Pid, Processes, Thread, WRITING, Window};
 
 /// The bits of a wait status that hold the fatal signal.
@@ -64,6 +64,29 @@ impl Processes for Procfs {
             _ = known.set(self.read(id)?);
         }
         known.get().cloned()
+    }
+
+    fn groups(&self, id: Pid) -> io::Result<Option<Vec<u32>>> {
+        if let Some(thread) = self.thread(id) {
+            return Ok(Some(thread.groups));
+        }
+        match self.status(id) {
+            Err(error) if is_shortage(&error) => Err(error),
+            status => Ok(status.ok().and_then(|it| groups(&it))),
+        }
+    }
+
+    fn may_have_bound(&self, thread: Pid, name: &[u8]) -> bool {
+        let Ok(mounts) = read_text(&format!("/proc/{thread}/mountinfo")) else { return true };
+        let escape = |name: String, it: char| name.replace(it, &format!("\\{:03o}", u32::from(it)));
+        let end = "\\ \t\n".chars().fold(format!("/{}", String::from_utf8_lossy(name)), escape);
+        mounts.lines().any(|line| {
+            let mut fields = line.split(' ').skip(2);
+            fields.next() == self.device.get().map(String::as_str)
+                && fields
+                    .next()
+                    .is_some_and(|root| root.trim_end_matches("//deleted").ends_with(&end))
+        })
     }
 
     fn is_doomed(&self, thread: Pid) -> bool {
@@ -196,7 +219,6 @@ impl Procfs {
 
     fn read(&self, id: Pid) -> Option<Thread> {
         let status = self.status(id).ok()?;
-        let groups = field(&status, "Groups:")?.split_ascii_whitespace();
         let Some(life) = self.life(id, &status) else {
             return self.is_in_exec(id).then(|| self.read(id))?;
         };
@@ -204,7 +226,7 @@ impl Procfs {
             id,
             process: number(&status, "Tgid:")?,
             parent: number(&status, "PPid:")?,
-            groups: groups.filter_map(|group| group.parse().ok()).collect(),
+            groups: groups(&status)?,
             life,
             has_siblings: number::<u32>(&status, "Threads:")? > 1,
             is_in_exec: is_in_exec(&status),
@@ -246,6 +268,10 @@ impl Procfs {
         };
         Some(if is_killed { Life::Killed } else { Life::Exited })
     }
+}
+
+fn groups(status: &str) -> Option<Vec<u32>> {
+    field(status, "Groups:")?.split_ascii_whitespace().map(|it| it.parse().ok()).collect()
 }
 
 fn wchan(thread: Pid) -> Option<String> {
