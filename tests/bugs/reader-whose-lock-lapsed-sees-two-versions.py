@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 """Owed (L3, P3): between its lock and its unlock a process reads one version, or gets an error.
 
-Instead: SQLite said "malformed" of a sound database after its mount had been paused for longer than a lock lasts.
-The cause is not known. This stages one guess, its step from reading to reserving, which does not show it.
+Instead: a reader steps up to a write lock, as SQLite does, and its mount is paused after the primary's grant until both locks
+have lapsed. The grant then moves the descriptor to another mount's rewrite, and succeeds.
+
+CONTROL=1: the mount is not paused.
 """
 
 import os
@@ -23,24 +25,26 @@ try:
     fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 0x40000001)
 except OSError as error:
     sys.exit(str(error))
-print(os.pread(fd, 1, 8191).decode())
+print(os.pread(fd, 1, 1).decode())
 """
 RIVAL = """
 import fcntl, os, sys
 fd = os.open(sys.argv[1], os.O_RDWR)
-fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB), os.write(fd, b"b" * 8192), os.close(fd)
+fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB), os.write(fd, b"bb"), os.close(fd)
 """
 
-with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 2) as c:
-    here, there = c.mount(), c.mount()
-    (here / "f").write_bytes(b"a" * 8192)
+with Cluster("--regions", 2, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 2, "--rtt", 600) as c:
+    here, there = c.mount("west", "--timeout", "150s"), c.mount()
+    (here / "f").write_bytes(b"aa")
     holder = subprocess.Popen([sys.executable, "-c", HOLDER, here / "f"], stdin=PIPE, stdout=PIPE, bufsize=0)
     given(holder.stdout.readline() == b"a\n", "the holder could not read")
+    holder.stdin.write(b"\n")
     if os.environ.get("CONTROL") != "1":
+        time.sleep(0.3)
         c.mounts[here].send_signal(signal.SIGSTOP)
         rewrites = lambda: subprocess.run([sys.executable, "-c", RIVAL, there / "f"], stderr=PIPE).returncode == 0
         has_lapsed = within(120, rewrites)
+        c.run("sync", region="west")
         c.mounts[here].send_signal(signal.SIGCONT)
         given(has_lapsed, "the lock did not lapse")
-        time.sleep(5)
-    promise(holder.communicate(b"\n")[0] != b"b\n", "with no error and no unlock, it read a byte of each version")
+    promise(holder.communicate()[0] != b"b\n", "with no error and no unlock, it read a byte of each version")

@@ -240,6 +240,12 @@ impl FileLock {
         self.held.client.now() < self.held.guard.not_after(&self.held.client)
     }
 
+    /// Begins another term, or says [`FsError::LeaseLost`].
+    pub async fn renew(&self) -> Result<Time> {
+        let Held { client, lease, is_over, guard, .. } = &self.held;
+        renew(client, lease, guard, is_over).await
+    }
+
     /// The bytes that it covers, unless the outcome of a change is unknown.
     pub fn ranges(&self) -> Option<Ranges> {
         let (request, is_granted) = &*self.last.lock();
@@ -342,9 +348,7 @@ impl Held {
         self.renewing = Some(self.client.env().spawn_owned(async move {
             while !is_over.load(Relaxed) {
                 sleep(period).await;
-                let renewal = client.mutate_lease(Op::Renew(lease.clone()));
-                let renewed = guard.note_renewal(&client, renewal).await;
-                is_over.fetch_or(renewed.is_no(FsError::LeaseLost), Relaxed);
+                _ = renew(&client, &lease, &guard, &is_over).await;
             }
         }));
         Ok(())
@@ -356,6 +360,17 @@ impl Held {
         self.is_over.store(released.is_ok() || released.is_no(FsError::LeaseLost), Relaxed);
         released
     }
+}
+
+async fn renew(
+    client: &Client,
+    lease: &Lease,
+    guard: &Guard,
+    is_over: &AtomicBool,
+) -> Result<Time> {
+    let renewed = guard.note_renewal(client, client.mutate_lease(Op::Renew(lease.clone()))).await;
+    is_over.fetch_or(renewed.is_no(FsError::LeaseLost), Relaxed);
+    renewed
 }
 
 impl Drop for Held {

@@ -148,7 +148,7 @@ impl Draft {
     /// unfinished version, and the log goes on without them. All who have written any are to hear of that.
     pub(super) async fn give_up_waiting(&self, work: &mut Work) {
         if self.waits_for_unlink(work) {
-            _ = Box::pin(self.move_to_newest(work, Some(LINKED))).await;
+            _ = Box::pin(self.move_to_newest(work, Some(LINKED), None)).await;
         }
         if work.fate.last_failure() == Some(LINKED) && !self.is_dirty() {
             work.fate.note_save(Ok(()));

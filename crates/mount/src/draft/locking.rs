@@ -163,16 +163,22 @@ impl Draft {
     /// Moves it to the newest version of its file, unless that would undo a write. If that version cannot be found,
     /// its reads fail from now on. Returns whether the kernel's pages and length may be out of date.
     pub async fn catch_up(&self) -> Result<bool> {
-        self.move_to_newest(&mut *self.work.lock().await, None).await
+        self.move_to_newest(&mut *self.work.lock().await, None, None).await
     }
 
     /// The same for a lock's grant, which also sets aside what a killed writer has left. That may be half a transaction,
-    /// whose journal was never saved or has been rolled back on another mount.
-    pub async fn catch_up_for_lock(&self) -> Result<bool> {
+    /// whose journal was never saved or has been rolled back on another mount. It takes the version that the grant has `found`,
+    /// since a later look might come after the lock has lapsed.
+    pub async fn catch_up_for_lock(&self, found: Option<&Located>) -> Result<bool> {
         let mut work = self.work.lock().await;
         self.reunite();
         let is_abandoned = !work.fate.has_ended() && self.writers.lock().have_abandoned_it();
-        self.move_to_newest(&mut work, is_abandoned.then_some(Error::WRITER_KILLED)).await
+        // It may have been saved or renamed since.
+        let (place, as_of) =
+            (self.place().map(|it| (it.dir, it.name)), self.attributes().stat.as_of);
+        let found =
+            found.filter(|it| self.is_listed() && it.place == place && it.found.time >= as_of);
+        self.move_to_newest(&mut work, is_abandoned.then_some(Error::WRITER_KILLED), found).await
     }
 
     /// Unsaved bytes keep it where it is, unless they are `abandoned` for some reason.
@@ -180,6 +186,7 @@ impl Draft {
         &self,
         work: &mut Work,
         abandoned: Option<Error>,
+        found: Option<&Located>,
     ) -> Result<bool> {
         let is_abandoned = abandoned.is_some();
         // Lock files are often empty, and no reader can tell such versions apart.
@@ -188,7 +195,8 @@ impl Draft {
             work.is_outdated |= must_be_newest && self.outline.lock().stat.is_linked;
             return Ok(work.is_outdated);
         };
-        let mut newest = self.newest().await?.filter(|it| !(must_be_newest && lives_elsewhere(it)));
+        let newest = if found.is_some() { found.cloned() } else { self.newest().await? };
+        let mut newest = newest.filter(|it| !(must_be_newest && lives_elsewhere(it)));
         let own = self.outline.lock().version();
         if work.unsettled.is_some() && is_other_than(own, newest.as_ref()) {
             // That version may be its own, or may have come after it.

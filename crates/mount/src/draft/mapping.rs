@@ -71,7 +71,11 @@ impl Draft {
     /// without a claim has pages of this version, and must stay on it.
     pub async fn catch_up_unless_mapped(&self) -> Result<()> {
         let mut work = self.work.lock().await;
-        if self.is_mapped() { Ok(()) } else { self.move_to_newest(&mut work, None).await.map(drop) }
+        if self.is_mapped() {
+            Ok(())
+        } else {
+            self.move_to_newest(&mut work, None, None).await.map(drop)
+        }
     }
 
     /// Acts for the user who opened it.

@@ -32,8 +32,8 @@ impl FileSystem {
         let Some(open) = files.pop() else { return Ok(()) };
         let follow = async {
             let (_, locks) = self.locks_of(caller, &open).await?;
-            let _turn = locks.turn.lock().await;
-            let newest = self.newest(&open).await?.map(|it| it.found);
+            let _handover = locks.handover.lock().await;
+            let newest = self.newest(&open).await?;
             let lock = Lock::new(Owner::Record(0), 0, (0, END), false);
             let lock = Lock { process: open.process, thread: caller.thread, ..lock };
             self.refresh((&open, locks), &lock, newest.as_ref()).await

@@ -147,8 +147,10 @@ impl FileSystem {
         &self,
         (open, locks): (&Arc<Open>, &FileLocks),
         wanted: &Lock,
-        newest: Option<&Timed<Found>>,
+        located: Option<&Located>,
     ) -> Result<bool> {
+        // Each name of a linked file has an entry of its own.
+        let located = located.filter(|it| !stat_of_found(&it.found).is_linked);
         let held: Vec<_> = locks.table.lock().all().filter(|it| it.owner != wanted.owner).collect();
         let through = |lock: &Lock| self.files.get(lock.handle).ok();
         // Such a lock has kept no writer out, so only staying on one version keeps what it reads consistent.
@@ -189,8 +191,7 @@ impl FileSystem {
                     || is_between_locks(it)
                     || is_waiting(it)
             };
-            // Each name of a linked file has an entry of its own.
-            let newest = newest.filter(|it| !stat_of_found(it).is_linked);
+            let newest = located.map(|it| &it.found);
             // A draft that has lost its name looks for no version, but its file's last one can still be found.
             let last = if newest.is_none() { self.newest(readers[0]).await? } else { None };
             let newest = newest.or(last.as_ref().map(|it| &it.found));
@@ -212,7 +213,7 @@ impl FileSystem {
         drafts.sort_by_key(|draft| draft.ino);
         drafts.dedup_by_key(|draft| draft.ino);
         for draft in drafts.iter().filter(|draft| !is_pinned(draft.ino)) {
-            if draft.catch_up_for_lock().await? {
+            if draft.catch_up_for_lock(located).await? {
                 // The kernel may not have the inode of a relative's draft yet, or any more.
                 self.show_draft(draft)
                     .await

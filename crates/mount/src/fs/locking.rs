@@ -121,7 +121,7 @@ impl FileSystem {
         (file, locks): (Option<Inode>, &FileLocks),
         (mut wanted, glance): (Lock, Option<Version>),
     ) -> Result<Attempt> {
-        let _turn = locks.turn.lock().await;
+        let (_handover, turn) = (locks.handover.lock().await, locks.turn.lock().await);
         if locks.table.lock().conflict(&wanted).is_some() {
             return Ok(Attempt::Taken);
         }
@@ -143,6 +143,8 @@ impl FileSystem {
                 Err(error) => return Err(error.into()),
             }
         }
+        locks.table.lock().granting = Some(wanted);
+        drop(turn);
         let mut prepared = self.prepare_grant(open, locks, &mut wanted, glance).await;
         if let (Ok(Attempt::Granted), Some(_)) = (&prepared, unasked)
             && wanted.first == SQLITE_SHARED_BYTE
@@ -151,6 +153,8 @@ impl FileSystem {
         {
             prepared = Ok(Attempt::Taken);
         }
+        let _turn = locks.turn.lock().await;
+        wanted.is_exposed |= locks.table.lock().granting.take().is_some_and(|it| it.is_exposed);
         // Its lookups may have waited for the end of the outage. Only a request shows that: a node's word may be old.
         if let (Ok(Attempt::Granted), Some(file)) = (&prepared, unasked)
             && !matches!(locks.widen(caller.client(), file, &wanted).await, Ok(Answer::Unasked))
@@ -191,18 +195,23 @@ impl FileSystem {
         if let Some(ending) = ending.filter(|_| !wanted.is_exclusive) {
             self.save_before_unlock(wanted.thread, open, &ending).await?;
         }
-        let newest = self.newest(open).await?.map(|it| it.found);
-        newest.iter().for_each(|newest| locks.note_found(newest));
+        let newest = self.newest(open).await?;
+        newest.iter().for_each(|newest| locks.note_found(&newest.found));
+        // A version is the newest for the holder only if it was found under the lease.
+        let is_leased = open.locks.get().is_some_and(|it| it.0.is_some()) && !wanted.is_exposed;
+        if is_leased && !locks.still_holds(wanted).await {
+            return Ok(Attempt::Taken);
+        }
         let own: Vec<_> = locks.table.lock().all().filter(|it| it.owner == wanted.owner).collect();
         if let (Some(read), Some(Entry::File(file))) =
-            (glance, newest.as_ref().map(|it| &it.value.entry))
+            (glance, newest.as_ref().map(|it| &it.found.value.entry))
             && own.is_empty()
             && read.inode == file.inode()
             && read != file.version()
         {
             return Ok(Attempt::Outdated);
         }
-        if !own.iter().any(|held| held.is_exclusive) {
+        if !(own.iter().any(|held| held.is_exclusive) && locks.has_kept_exclusive()) {
             for held in own.iter().filter(|held| held.is_outdated) {
                 // Otherwise the lock has protected its bytes, and others have been changed.
                 let is_in_doubt = held.is_exposed || self.desk.locks.are_local;
@@ -393,7 +402,7 @@ impl FileSystem {
         // Most closes have no lock to give up, and must not wait for those who do.
         let locks = self.locks_if_any(open).filter(|it| it.table.lock().any(&is_chosen));
         let Some(locks) = locks else { return Ok(()) };
-        let turn = locks.turn.lock().await;
+        let handover = locks.handover.lock().await;
         let ending = locks
             .table
             .lock()
@@ -402,10 +411,11 @@ impl FileSystem {
             Some(ending) => self.save_before_unlock(holder, open, &ending).await,
             None => Ok(()),
         };
+        let turn = locks.turn.lock().await;
         locks.table.lock().remove(is_chosen, range);
         locks.narrow(&self.desk.stats).await;
         locks.released.notify_waiters();
-        drop(turn);
+        drop((turn, handover));
         locks.until_returned().await;
         saved
     }

@@ -172,6 +172,14 @@ impl Mappings<'_> {
                 true => Err(FsError::Linked.into()),
                 false => self.claim(open, claim_by(Owner::Mapping(handle), handle, open)).await,
             };
+            let claimed = match claimed {
+                Err(error)
+                    if error != Error::LOCKED && !is_locked && !is_linked && draft.is_listed() =>
+                {
+                    self.claim_within_mount(handle, open, draft).await
+                }
+                claimed => claimed,
+            };
             match claimed {
                 Err(Error::LOCKED) if began.elapsed() < grace => sleep(CLAIM_POLL).await,
                 Err(error) if error == Error::LOCKED || is_locked || is_linked => {
@@ -184,6 +192,19 @@ impl Mappings<'_> {
             }
         }
         draft.note_mapped(handle);
+        Ok(())
+    }
+
+    /// Keeps this mount's strangers out, though the primary cannot be asked to keep out those of the others.
+    async fn claim_within_mount(self, handle: Handle, open: &Open, draft: &Draft) -> Result<()> {
+        let (_, locks) = self.fs.locks_with(open, draft.identify()).await?;
+        let _turn = locks.turn.lock().await;
+        let (mut table, claim) =
+            (locks.table.lock(), claim_by(Owner::Mapping(handle), handle, open));
+        if table.conflict(&claim).is_some() {
+            return Err(Error::LOCKED);
+        }
+        table.insert(claim);
         Ok(())
     }
 
@@ -210,7 +231,9 @@ impl Mappings<'_> {
             client.require_no_outage(place.dir).await?;
         }
         let (file, locks) = self.fs.locks_with(open, draft.identify()).await?;
-        // A lock's grant has the turn while it drops the draft's pages, one of which may be waiting for this.
+        // A fault has a page locked, for which a handover may be waiting.
+        let is_fault = matches!(claim.owner, Owner::Mapping(_));
+        let _handover = if is_fault { None } else { Some(locks.handover.lock().await) };
         let _turn =
             timeout(client.timeout(), locks.turn.lock()).await.map_err(|_| Error(libc::ENOLCK))?;
         let is_new = claim_of(open, claim.handle).is_none();
@@ -257,7 +280,7 @@ impl Mappings<'_> {
         };
         for open in self.fs.files.all().into_iter().filter(is_own).filter(is_indexed) {
             match open.draft() {
-                Some(draft) if draft.catch_up_for_lock().await? => {
+                Some(draft) if draft.catch_up_for_lock(None).await? => {
                     self.fs.show_draft(draft).await?
                 }
                 Some(_) => {}

@@ -66,6 +66,27 @@ impl FileLocks {
         }
     }
 
+    /// Whether the lease that [`FileLocks::widen`] got for `wanted` has lasted until now. The mount may have been paused since.
+    pub async fn still_holds(&self, wanted: &Lock) -> bool {
+        let _turn = self.turn.lock().await;
+        let Some(lease) = self.lease(wanted.is_exclusive).filter(|it| !it.is_lost()) else {
+            return false;
+        };
+        lease.is_within_term() || lease.renew().await.is_ok()
+    }
+
+    /// Whether some lock that is held here may have let another mount's writer in.
+    pub fn may_have_lapsed(&self) -> bool {
+        let is_exposed = self.table.lock().any(|held| held.is_exposed);
+        let Leases { exclusive, shared, .. } = &*self.leases.lock();
+        is_exposed || exclusive.iter().chain(shared).any(|it| it.is_lost() || !it.is_within_term())
+    }
+
+    /// Whether no other mount can have had an exclusive lock since this one took its own.
+    pub fn has_kept_exclusive(&self) -> bool {
+        self.leases.lock().exclusive.as_ref().is_none_or(|it| !it.is_lost() && it.is_within_term())
+    }
+
     /// Asks whether the primary would grant `wanted`.
     pub async fn test(&self, client: &Client, file: Inode, wanted: &Lock) -> Result<Answer> {
         let (is_shared, ranges) = (!wanted.is_exclusive, Ranges::new([wanted.range_in_primary()]));
@@ -125,7 +146,9 @@ impl FileLocks {
 
     /// Makes up for an outage, so that shared locks exclude again and those that have ended do not.
     pub async fn tend(&self, stats: &Counters) {
-        let Ok(_turn) = self.turn.try_lock() else { return };
+        let (Ok(_handover), Ok(_turn)) = (self.handover.try_lock(), self.turn.try_lock()) else {
+            return;
+        };
         self.narrow(stats).await;
         let shared = self.table.lock().ranges(|held| !held.is_exclusive, None);
         if !shared.is_empty() && !self.is_covered(false, &shared) {

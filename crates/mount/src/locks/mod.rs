@@ -43,7 +43,9 @@ pub struct Locks {
 /// The locks on one file. Each open file that has asked for one keeps this.
 #[derive(Default)]
 pub struct FileLocks {
-    /// Held through each change, with whatever it asks of the cluster.
+    /// Held through each lock and unlock, with the data that it saves and the pages that it drops. So no page fault may wait for it.
+    pub handover: tokio::sync::Mutex<()>,
+    /// Held through each change of the table or the leases, with whatever that asks of the cluster. Taken after `handover`.
     pub turn: tokio::sync::Mutex<()>,
     pub table: Mutex<Table>,
     leases: Mutex<Leases>,

@@ -53,7 +53,11 @@ pub struct Lock {
 }
 
 #[derive(Default)]
-pub struct Table(Vec<Lock>);
+pub struct Table {
+    held: Vec<Lock>,
+    /// The lock whose grant is being prepared. Its bytes stay leased, and it keeps claims out.
+    pub granting: Option<Lock>,
+}
 
 impl Lock {
     pub fn new(
@@ -126,11 +130,14 @@ impl Table {
     /// Another owner's lock that stands in the way of `wanted`.
     pub fn conflict(&self, wanted: &Lock) -> Option<Lock> {
         // A claim comes first. SQLite would take the shared locks beside it for leave to join in.
-        self.all().filter(|held| held.excludes(wanted)).min_by_key(|held| !held.is_claim())
+        self.all()
+            .chain(self.granting)
+            .filter(|held| held.excludes(wanted))
+            .min_by_key(|held| !held.is_claim())
     }
 
     pub fn any(&self, test: impl Fn(&Lock) -> bool) -> bool {
-        self.0.iter().any(test)
+        self.held.iter().any(test)
     }
 
     /// The first of the chosen locks to have been granted.
@@ -139,33 +146,33 @@ impl Table {
     }
 
     pub fn all(&self) -> impl Iterator<Item = Lock> {
-        self.0.iter().copied()
+        self.held.iter().copied()
     }
 
     pub fn shared_mut(&mut self) -> impl Iterator<Item = &mut Lock> {
-        self.0.iter_mut().filter(|held| !held.is_exclusive)
+        self.held.iter_mut().chain(&mut self.granting).filter(|held| !held.is_exclusive)
     }
 
     /// The locks that were taken through `handle` are about to end, and are nobody's any more.
     pub fn note_closed(&mut self, handle: Handle) {
-        self.0.iter_mut().for_each(|held| held.is_closed |= held.handle == handle);
+        self.held.iter_mut().for_each(|held| held.is_closed |= held.handle == handle);
     }
 
     /// The `process` closes `handle`, which ends the locks of `owner`. Any other that it took there is the open file's.
     pub fn note_close_by(&mut self, process: Pid, handle: Handle, owner: Owner) {
         let stays = |it: &Lock| (it.process, it.handle) == (process, handle) && it.owner != owner;
-        self.0.iter_mut().for_each(|held| held.outlives_close |= stays(held));
+        self.held.iter_mut().for_each(|held| held.outlives_close |= stays(held));
     }
 
     /// The lock of an open file outlives the processes that have `ended`, whose ids may then go to strangers.
     pub fn forget_processes(&mut self, ended: impl Fn(Pid) -> bool) {
-        let ids = self.0.iter_mut().flat_map(|held| [&mut held.process, &mut held.opener]);
+        let ids = self.held.iter_mut().flat_map(|held| [&mut held.process, &mut held.opener]);
         ids.filter(|id| ended(**id)).for_each(|id| *id = 0);
     }
 
     /// What a lease must cover for the chosen locks, and for one that is `wanted`.
     pub fn ranges(&self, is_chosen: impl Fn(&Lock) -> bool, wanted: Option<&Lock>) -> Ranges {
-        let chosen = self.0.iter().filter(|held| is_chosen(held));
+        let chosen = self.held.iter().chain(&self.granting).filter(|held| is_chosen(held));
         Ranges::new(chosen.chain(wanted).map(Lock::range_in_primary))
     }
 
@@ -176,16 +183,16 @@ impl Table {
             |held: &Lock| lock.is_exclusive && held.is_exclusive && held.is_replaced_by(&lock);
         lock.since = self.oldest(goes_on).unwrap_or(lock).since;
         self.remove(|held| held.is_replaced_by(&lock), (lock.first, lock.last));
-        self.0.push(lock);
+        self.held.push(lock);
     }
 
     /// Takes the bytes from `first` to `last` out of the chosen locks.
     pub fn remove(&mut self, is_chosen: impl Fn(&Lock) -> bool, (first, last): (u64, u64)) {
-        let chosen: Vec<_> = self.0.extract_if(.., |held| is_chosen(held)).collect();
+        let chosen: Vec<_> = self.held.extract_if(.., |held| is_chosen(held)).collect();
         for held in chosen {
             let before = (held.first < first).then(|| Lock { last: first - 1, ..held });
             let after = (held.last > last).then(|| Lock { first: last + 1, ..held });
-            self.0.extend(before.into_iter().chain(after));
+            self.held.extend(before.into_iter().chain(after));
         }
     }
 }
