@@ -29,7 +29,10 @@ with Cluster("--regions", 1, "--storage-nodes", 4, "--shards", 8) as c:
         not is_read(c.mount() / "file"), f"a user in {len(GROUPS)} groups read a file that is closed to one of them"
     )
     GROUPS, mount = range(3_000_000_000, 3_000_000_000 + (1024 if len(GROUPS) == 1024 else 65_536)), c.mount()
-    promise(not is_read(mount / "closed") and is_read(mount / "open", 0o640), f"the last of {len(GROUPS)} groups does not count")
+    promise(
+        not is_read(mount / "closed") and is_read(mount / "open", 0o640),
+        f"the last of {len(GROUPS)} groups does not count",
+    )
     (mount / "d").mkdir(0o770), os.chown(mount / "d", 0, GROUPS[-1]), (mount / "d").chmod(0o770)
     work = "cd $0 && mkdir a b && echo 1 >> a/f && mv a/f b && mv b a && ls a/b && rm -r a"
     done = subprocess.run(["sh", "-c", work, mount / "d"], user=1001, group=1001, extra_groups=list(GROUPS))

@@ -31,7 +31,14 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards"
     here, there = c.mount(), c.mount()
     db = sqlite3.connect(there / "db", isolation_level=None, timeout=120)
     db.execute("create table t as select randomblob(20000000)")
-    command = [sys.executable, "-c", READER, here / "db", str(c.mounts[here].pid), str(0 if CONTROL else int(signal.SIGSTOP))]
+    command = [
+        sys.executable,
+        "-c",
+        READER,
+        here / "db",
+        str(c.mounts[here].pid),
+        str(0 if CONTROL else int(signal.SIGSTOP)),
+    ]
     reader = subprocess.Popen(command, stdin=PIPE, stdout=PIPE, bufsize=0)
     given(reader.stdout.readline(), "the reader could not begin")
     if not CONTROL:
