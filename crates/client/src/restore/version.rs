@@ -106,7 +106,8 @@ impl Client {
         let mode = Some(now.access.mode & then.access.mode).filter(|&it| it != now.access.mode);
         let change =
             Change { mode, mtime: Some(SetTime::To(then.times.mtime_ns)), ..Change::default() };
-        let change = |at| Op::ChangeFile { at, only, change, unless_symlink: None };
+        let change =
+            |at| Op::ChangeFile { at, only, change, unless_symlink: None, cut_short: None };
         self.write_file_at(&Path::new(path)?, FsError::Invalid, change).await
     }
 
