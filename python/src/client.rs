@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tidewater_client::{
-    Client as Connected, ClusterFile, Date, Error, Id, Onto, Result, Snapshots,
+    Client as Connected, ClusterFile, Date, Error, Id, Onto, Result, Snapshots, implied,
 };
 
 use crate::errors::{about, value_or_error};
@@ -159,6 +159,8 @@ impl Client {
         let client = &self.writing(py, first)?;
         call(py, first, client.catch_up())?;
         let check = |(path, mode): (OsString, String)| async move {
+            // If that fails, so does the check.
+            _ = implied::remake_parents(client, path.as_bytes()).await;
             let checked = match &*mode {
                 "ab" => client.check_append(path.as_bytes()).await,
                 mode => client.check_save(path.as_bytes(), mode == "wb").await,

@@ -63,3 +63,14 @@ def test_pandas_appends_rows(home: str, name: str) -> None:
     for row in range(3):
         pd.DataFrame({"x": [row]}).to_csv(url, mode="a", header=row == 0, index=False)
     assert list(pd.read_csv(url).x) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("size", [5, 5_000_000])
+def test_an_append_follows_a_file_that_was_moved_onto_its_name(fs, home, size):
+    line = (b"0123456" * size)[:size]
+    for n in range(6):
+        with fs.open(log := f"{home}/log-{n}", "ab") as appender:
+            appender.write(line)
+            fs.pipe_file(f"{home}/{n}/draft", b"header")
+            fs.rename(f"{home}/{n}/draft", log)
+        assert fs.cat(log) == b"header" + line

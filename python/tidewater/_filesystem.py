@@ -422,7 +422,14 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
                     if self.lexists(path):
                         raise os_error(errno.EEXIST, path)
         has_parents = not self.auto_mkdir or self._make_parents(path, is_checked_later=True)
-        file = FileWriter(self, path, mode, autocommit, source_mode)
+        try:
+            file = FileWriter(self, path, mode, autocommit, source_mode)
+        except FileNotFoundError:
+            # An S3 delete may just have pruned them.
+            if not self.auto_mkdir:
+                raise
+            self._make_parents(path)
+            file = FileWriter(self, path, mode, autocommit, source_mode)
         file.loc, file.may_lack_parents = start, not has_parents
         return file
 

@@ -178,6 +178,18 @@ impl<'a> History<'a> {
         Ok(all)
     }
 
+    /// The directory that was last removed from the name, and its last moment.
+    pub(crate) async fn last_directory(&self) -> Result<Timed<DirId>> {
+        let mut ended = Vec::new();
+        for &dir in &self.dirs {
+            ended.extend(self.removed(dir, &self.name).await?);
+        }
+        match ended.into_iter().max_by_key(|(until, _)| *until) {
+            Some((until, Listed::Directory(value))) => Ok(Timed { time: Time(until.0 - 1), value }),
+            _ => Err(FsError::NotFound.into()),
+        }
+    }
+
     async fn newest_unfinished(&self) -> Result<Timed<Found>> {
         let newest = self.unfinished().await?.into_iter().next();
         newest.ok_or(Error::FsError(FsError::NotFound, self.client.seen()))

@@ -14,7 +14,7 @@ use crate::contents::Upload;
 use crate::{Client, Error, Result};
 
 /// How much is read at a time of what is stored again: one block of a full span.
-const PIECE_BYTES: u64 = 4 << 20;
+pub(crate) const PIECE_BYTES: u64 = 4 << 20;
 
 /// Some bytes of one version of a file.
 #[derive(Debug, Clone)]

@@ -24,7 +24,8 @@ use crate::path::Path;
 use crate::read::LastLink;
 use crate::retry::{Purpose, deadline_after};
 use crate::{
-    AsPath, Client, Error, Excerpt, FileLock, FileSecret, Guard, Premise, Quotas, Result, join,
+    AsPath, Client, Error, Excerpt, FileLock, FileSecret, Guard, Premise, Quotas, Result, implied,
+    join,
 };
 
 const DEFAULT_MODE: u16 = 0o644;
@@ -498,8 +499,50 @@ impl Writer {
 
     /// Saves the file. Once this succeeds the file is durable, and visible in the whole region.
     pub async fn close(mut self) -> Result<Timed<FileId>> {
-        let time = self.commit().await?.time;
-        Ok(Timed { time, value: self.id })
+        let mut saved = self.commit().await;
+        for _ in 0..implied::MAX_TRIES {
+            let Err(Error::FsError(no, _)) = saved else { break };
+            if !Box::pin(self.get_round(no)).await? {
+                break;
+            }
+            saved = self.commit().await;
+        }
+        Ok(Timed { time: saved?.time, value: self.id })
+    }
+
+    /// Removes the reason for a `no` that is none of the caller's business, and returns whether it has.
+    async fn get_round(&mut self, no: FsError) -> Result<bool> {
+        match no {
+            FsError::NotFound if self.onto.version().is_none() && self.link_of.is_none() => {
+                let path = (self.path.base, self.path.prefix(self.path.end() - 1));
+                Ok(implied::remake_parents(&self.client, path).await.is_ok())
+            }
+            FsError::Outdated if self.onto == Onto::Append(None) => self.store_at_new_home().await,
+            _ => Ok(false),
+        }
+    }
+
+    /// Stores an append's bytes again if its name has been given a file of another home, and returns whether it has.
+    async fn store_at_new_home(&mut self) -> Result<bool> {
+        let home = self.client.home_at(&self.path).await?;
+        let Some(home) = home.filter(|home| *home != self.id.home()) else { return Ok(false) };
+        let born = self.client.checked_now(deadline_after(self.client.timeout)).await?;
+        let (contents, spans, len) = (self.contents.take(), self.spans(), self.upload.len());
+        self.secret = self.client.new_secret();
+        self.id = FileId::new(home, born, self.secret.key.id_part());
+        self.upload = Upload::new(self.client.clone(), self.id, self.secret.key);
+        if let Some(NewContents::Inline { bytes, .. }) = contents {
+            return self.upload.write(bytes).await.map(|()| true);
+        }
+        for start in (0..len).step_by(join::PIECE_BYTES as usize) {
+            let (range, mut stretches) = (start..len.min(start + join::PIECE_BYTES), Vec::new());
+            spans
+                .read(&self.client, range, |it| stretches.push(it))
+                .await
+                .map_err(Error::before_write)?;
+            self.upload.write(stretches.concat().into()).await?;
+        }
+        Ok(true)
     }
 
     /// Like [`Writer::close`], and returns the version that it made.

@@ -8,11 +8,12 @@
 
 use futures::future::BoxFuture;
 use s3s::{S3Result, s3_error};
+use tidewater_client::implied::{self, MARK, is_only_implied};
 use tidewater_client::{
     AsPath, Client, DirId, Entry, Error, FsError, Listed, Premise, Quotas, XattrChange, Xattrs,
 };
 use tidewater_protocol::Access;
-use tidewater_protocol::permissions::{check_xattr_change, of_new_dir};
+use tidewater_protocol::permissions::check_xattr_change;
 
 use crate::address::Address;
 use crate::error::{InS3, conflict, translate};
@@ -20,26 +21,12 @@ use crate::object::Object;
 use crate::race::Race;
 use crate::session::Session;
 
-const MARK: &str = "user.s3.directory";
 const WAS_PUT: &str = "object";
 /// In place of that, for a directory that no put has made.
 const WAS_PUT_ONTO: &str = "object and directory";
 
-/// The mark of a directory that a key has implied.
-fn implied(Access { mode, uid, gid }: Access) -> String {
-    format!("implied {mode:o} {uid}:{gid}")
-}
-
 fn has_mark(xattrs: &Xattrs, mark: &str) -> bool {
     xattrs.get(MARK.as_bytes()).is_some_and(|it| it == mark)
-}
-
-fn is_only_implied(xattrs: &Xattrs, access: Access) -> bool {
-    has_mark(xattrs, &implied(access)) && xattrs.names().count() == 1
-}
-
-fn first_mark(mark: String) -> XattrChange {
-    XattrChange { name: MARK.into(), value: Some(mark.into()), expect: Some(false) }
 }
 
 fn was_put(xattrs: &Xattrs) -> bool {
@@ -144,18 +131,8 @@ pub async fn make_parents(session: &Session, address: &Address) -> S3Result<()> 
     session.catch_up().await?;
     session.require_bucket(address).await?;
     for path in address.parents() {
-        if client.lookup(path).await.if_found()?.is_some() {
-            continue;
-        }
-        let made = async {
-            let (above, _) = path.rsplit_once('/').expect("it is in a bucket");
-            let mode = 0o777 & !session.umask;
-            let access = of_new_dir(client.stat(above).await?.access, client.user(), mode);
-            client.make_dir_with(path, mode, first_mark(implied(access))).await
-        };
-        match made.await {
-            Ok(()) | Err(Error::FsError(FsError::Exists | FsError::NotFound, _)) => {}
-            Err(error) => return Err(translate(error)),
+        if client.lookup(path).await.if_found()?.is_none() {
+            implied::make_dir(client, path, 0o777 & !session.umask).await.in_s3()?;
         }
     }
     Ok(())
@@ -183,7 +160,10 @@ pub async fn put(session: &Session, address: &Address, exclusive: bool) -> S3Res
 async fn put_once(session: &Session, path: &str, exclusive: bool) -> Result<bool, Error> {
     let client = &session.client;
     if let (None, still_free) = client.observe(path).await? {
-        let (mode, mark) = (0o777 & !session.umask, first_mark(WAS_PUT.into()));
+        let (mode, mark) = (
+            0o777 & !session.umask,
+            XattrChange { name: MARK.into(), value: Some(WAS_PUT.into()), expect: None },
+        );
         return session.provided([still_free]).make_dir_with(path, mode, mark).await.map(|()| true);
     }
     client.catch_up().await?;
@@ -221,7 +201,7 @@ async fn delete_once(session: &Session, path: &str) -> Result<(), Error> {
             if has_mark(&seen.xattrs, WAS_PUT_ONTO) {
                 seen.set_mark(session, None).await?;
             } else if has_mark(&seen.xattrs, WAS_PUT) {
-                seen.set_mark(session, Some(implied(seen.access))).await?;
+                seen.set_mark(session, Some(implied::mark(seen.access))).await?;
                 // Its last object may have gone meanwhile.
                 _ = prune(client, path).await;
             }

@@ -3,7 +3,9 @@
 
 use s3s::dto::ETagCondition;
 use s3s::{S3Result, s3_error};
-use tidewater_client::{Change, FsError, Onto, Premise, SetTime, Writer, Xattrs, bits_for_copy};
+use tidewater_client::{
+    Change, FsError, Onto, Premise, SetTime, Writer, Xattrs, bits_for_copy, implied,
+};
 
 use crate::address::Address;
 use crate::attributes::Digests;
@@ -13,9 +15,6 @@ use crate::error::{InS3, conflict, translate, unsupported};
 use crate::object::Object;
 use crate::race::Race;
 use crate::session::Session;
-
-/// How often the directories above a key are made, while deletes of its neighbours keep pruning them. A guess.
-pub const MAX_TRIES: usize = 8;
 
 /// What a write expects of its key.
 #[derive(Clone)]
@@ -152,7 +151,7 @@ impl<'a> Saving<'a> {
         self.writer.set_onto(onto).set_change(Change { mode, mtime, ..Change::default() });
         let mut has_made_parents = false;
         let saving = async {
-            for _ in 0..MAX_TRIES {
+            for _ in 0..implied::MAX_TRIES {
                 let Err(error) = self.writer.save().await else { return Ok(true) };
                 if error.is(FsError::Exists) && !seen.is_free {
                     return Err(match seen.object {

@@ -5,7 +5,7 @@ mod premises;
 use std::process::Command;
 
 use futures::future::try_join_all;
-use tidewater_client::{Id, Onto};
+use tidewater_client::{FsError, Id, Onto, implied};
 
 use crate::harness::{Cluster, Ended, PROGRAM, eventually, noise, run, search_path};
 
@@ -100,4 +100,25 @@ fn a_joined_file_can_be_appended_to_and_joined_again_and_outlives_its_parts() {
     cluster.ok("check --contents");
     cluster.ok("rm /twice");
     eventually("the shared bytes are purged", || is_purged(first));
+}
+
+#[test]
+fn a_save_makes_pruned_directories_again_and_no_others() {
+    let cluster = Cluster::up(ONE_REGION);
+    let (client, other) = (cluster.client("east"), cluster.client("east"));
+    let steps = async {
+        client.make_dir("/b", 0o755).await?;
+        implied::make_dir(&client, "/b/x", 0o750).await?;
+        implied::make_dir(&client, "/b/x/y", 0o700).await?;
+        let (early, late) = (client.create("/b/x/y/f").await?, client.create("/b/x/y/g").await?);
+        other.remove_dir("/b/x/y").await?;
+        other.remove_dir("/b/x").await?;
+        early.close().await?;
+        assert_eq!(client.stat("/b/x").await?.access.mode, 0o750);
+        assert_eq!(client.stat("/b/x/y").await?.access.mode, 0o700);
+        other.remove_all("/b").await?;
+        assert!(late.close().await.unwrap_err().is(FsError::NotFound));
+        client.list("/").await
+    };
+    assert!(cluster.block_on(steps).unwrap().entries.is_empty());
 }
