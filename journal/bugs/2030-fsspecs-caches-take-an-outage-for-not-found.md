@@ -6,10 +6,10 @@
 
 **Cause.** A cache does not pass these calls on. It runs those of fsspec's base class, which call our `info` and take any error for no.
 
-**Fix.** None: this stays open. `cached.fs.exists` raises as it should.
+**Fix.** If `info` fails for one of those three, and the error is no definite "not found", it sets a profile hook for its own thread. The hook raises the error again as that call returns, and removes itself. It is a trick, but nothing of fsspec is changed, and nothing happens while there is no error.
 
-**Options that lost.** Patching fsspec, or registering our classes under its names, changes it for every file system in the process, which [we gave up](1307-python-patched-fsspec.md). Subclasses under other names would help no program that uses fsspec's.
+**Options that lost.** No class of exception gets past the bare `except` of `exists`. Waiting out the outage would break `timeout`. Patching fsspec, or registering our classes under its names, changes it for every file system in the process, which [we gave up](1307-python-patched-fsspec.md). Subclasses under other names would help no program that uses fsspec's.
 
-**Cost.** None.
+**Cost.** A profiler of that thread stops at such an error.
 
-**Test.** `fsspec-caches-take-an-outage-for-not-found.py`, which is expected to fail.
+**Test.** `fsspec-caches-take-an-outage-for-not-found.py`.

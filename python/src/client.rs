@@ -77,9 +77,9 @@ impl Client {
         })
     }
 
-    fn read_link(&self, py: Python<'_>, path: OsString) -> PyResult<OsString> {
-        let target = call(py, &path, self.reading(py, &path)?.read_link(path.as_bytes()))?;
-        Ok(OsStr::from_bytes(&target.value).into())
+    fn link_to_follow(&self, py: Python<'_>, path: OsString) -> PyResult<OsString> {
+        let target = call(py, &path, self.reading(py, &path)?.link_to_follow(path.as_bytes()))?;
+        Ok(OsStr::from_bytes(&target).into())
     }
 
     fn stat<'py>(&self, py: Python<'py>, path: OsString, follow: bool) -> PyResult<Info<'py>> {
@@ -257,6 +257,9 @@ impl Client {
             Some(past) => Ok(past),
             None => wait(py, client.at_date(*date))?.map(|past| view.get_or_init(|| past)),
         };
+        if let Err(Error::Config(why)) = past {
+            return Err(PyValueError::new_err(why));
+        }
         Ok(past.map(|past| past.without_links_in_last(self.plain_names)))
     }
 

@@ -1,6 +1,7 @@
 """pandas, pyarrow and numpy, and the examples of docs/python.md."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -73,3 +74,17 @@ def test_pyarrow_takes_the_file_system_and_no_url(fs, path):
     assert pq.read_table(path, filesystem=fs).num_rows == len(FRAME)
     with pytest.raises(pa.ArrowInvalid):
         pq.read_table(f"tidewater://{path}")
+
+
+def test_a_data_set_belongs_to_the_transaction_of_its_caller_and_to_no_other(fs, home):
+    def write(name):
+        ds.write_dataset(pa.table({"a": [1]}), f"{home}/{name}", filesystem=fs, format="parquet")
+
+    with pytest.raises(ArithmeticError), fs.transaction, ThreadPoolExecutor(1) as other:
+        write("failed")
+        other.submit(write, "others").result()
+        raise ArithmeticError
+    with fs.transaction:
+        write("saved")
+        assert fs.find(home) == [f"{home}/others/part-0.parquet"]
+    assert ds.dataset(home, filesystem=fs).count_rows() == 2

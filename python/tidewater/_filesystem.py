@@ -24,7 +24,8 @@ from ._errors import as_retry, before_write, by_path, in_steps, note_change, os_
 from ._mapping import Mapper
 from ._past import FixingInstant, When, instant, taking_at
 from ._reading import FileReader
-from ._transaction import OwnTransaction, Started
+from ._swallowing import insist_on
+from ._transaction import OwnTransaction, Started, on_behalf_of_caller
 from ._unwinding import cause_of_cached_close, is_called_by_cache, is_called_with_plain_names, object_to_silence
 from ._writing import FileWriter
 
@@ -178,7 +179,11 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
 
     @taking_at
     def info(self, path: Path, **_: Any) -> Info:
-        return self._client.stat(self._strip_protocol(path), follow=True)
+        try:
+            return self._client.stat(self._strip_protocol(path), follow=True)
+        except OSError as error:
+            insist_on(error)
+            raise
 
     @taking_at
     def exists(self, path: Path, **_: Any) -> bool:
@@ -390,8 +395,9 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
             return super().open(path, mode, block_size, cache_options, compression, **options)
         request = None if compression else request_being_entered()
         codec = request.compression if request is not None else get_compression(self._strip_protocol(path), compression)
-        options.setdefault("autocommit", OwnTransaction.current(self) is None)
-        file = super().open(path, mode, block_size, cache_options, **options)
+        with on_behalf_of_caller(self, self._strip_protocol(path)):
+            options.setdefault("autocommit", OwnTransaction.current(self) is None)
+            file = super().open(path, mode, block_size, cache_options, **options)
         return Compressing(file, codec, request) if codec else file
 
     def get_mapper(
@@ -442,7 +448,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
                     raise os_error(errno.EISDIR, path)
                 if info["type"] != "link":
                     return path, info["size"]
-                path = posixpath.join(posixpath.dirname(path), self._client.read_link(path))
+                path = posixpath.join(posixpath.dirname(path), self._client.link_to_follow(path))
         raise os_error(errno.ELOOP, path)
 
     def _may_be_taken(self, path: str) -> bool:

@@ -4,9 +4,16 @@ fsspec keeps one transaction for a file system, which threads, tasks and forked 
 Here a transaction takes only the files of the thread or task that began it, and only while it lasts.
 """
 
+import asyncio
 import errno
 import os
+import posixpath
+import sys
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
+from traceback import walk_stack
 from typing import TYPE_CHECKING, Any
 
 from fsspec.transaction import Transaction
@@ -18,6 +25,8 @@ if TYPE_CHECKING:
     from ._filesystem import TidewaterFileSystem
 
 _begun: ContextVar[tuple["OwnTransaction", ...]] = ContextVar("transactions", default=())
+# The transactions under way in all threads, each with the thread and the task that began it.
+_owners: dict["OwnTransaction", tuple[threading.Thread, "asyncio.Task[Any] | None"]] = {}
 
 
 class OwnTransaction(Transaction):
@@ -45,7 +54,10 @@ class OwnTransaction(Transaction):
         """A block within another is a part of the same transaction."""
         if not self._blocks:
             _begun.set((*_under_way(), self))
-            self._process = os.getpid()
+            self._process, task = os.getpid(), None
+            with suppress(RuntimeError):
+                task = asyncio.current_task()
+            _owners[self] = threading.current_thread(), task
         self._blocks.append(len(self.files))
 
     @in_steps
@@ -55,6 +67,7 @@ class OwnTransaction(Transaction):
             return
         if not self._blocks:
             self._process = None
+            _owners.pop(self, None)
             _begun.set(_under_way())
         saved = []
         try:
@@ -107,3 +120,36 @@ class Started:
 
 def _under_way() -> tuple[OwnTransaction, ...]:
     return tuple(it for it in _begun.get() if it._process == os.getpid())
+
+
+@contextmanager
+def on_behalf_of_caller(fs: "TidewaterFileSystem", path: str) -> Iterator[None]:
+    """pyarrow's `write_dataset` opens its files in threads of its own. They belong to the transaction of the thread that waits for them."""
+    is_foreign = _owners and isinstance(threading.current_thread(), threading._DummyThread)
+    owners = {_transaction_of(thread, fs) for thread in _writing_dataset(fs, path)} if is_foreign else set()
+    if len(owners) > 1:
+        raise os_error(errno.EBUSY, path, "several threads write this data set, and not in one transaction")
+    before = _begun.set((*_begun.get(), *filter(None, owners)))
+    try:
+        yield
+    finally:
+        _begun.reset(before)
+
+
+def _writing_dataset(fs: "TidewaterFileSystem", path: str) -> Iterator[int]:
+    """The threads that wait in `write_dataset` for a directory above `path`."""
+    for thread, innermost in sys._current_frames().items():
+        for frame, _ in walk_stack(innermost):
+            if (frame.f_globals.get("__name__"), frame.f_code.co_name) == ("pyarrow.dataset", "write_dataset"):
+                arguments = frame.f_locals
+                target = getattr(getattr(arguments["filesystem"], "handler", None), "fs", None)
+                if target is fs and path.startswith(posixpath.join(fs._strip_protocol(arguments["base_dir"]), "")):
+                    yield thread
+
+
+def _transaction_of(thread: int, fs: "TidewaterFileSystem") -> OwnTransaction | None:
+    for transaction, (owner, task) in _owners.copy().items():
+        is_running = owner.is_alive() and (task is None or task is asyncio.current_task(task.get_loop()))
+        if owner.ident == thread and is_running and transaction.fs is fs and transaction._process == os.getpid():
+            return transaction
+    return None

@@ -1,7 +1,7 @@
 //! Telling whether a save would be refused, for a caller who must make several or none.
 
-use tidewater_protocol::permissions::check_sticky;
-use tidewater_protocol::{Access, Entry, FsError, Kind};
+use tidewater_protocol::permissions::{check_sticky, may_be_planted};
+use tidewater_protocol::{Access, Contents, Entry, File, FsError, Kind};
 
 use crate::error::IsNo;
 use crate::path::Path;
@@ -29,7 +29,25 @@ impl Client {
         }?)
     }
 
-    /// The same for an append to whichever file is at `path`, or else to a new one.
+    /// The target of the link at `path`, for a write that is to go there. As under Linux's `fs.protected_symlinks`, a stranger's
+    /// link in a sticky directory is not followed.
+    pub async fn link_to_follow(&self, path: impl AsPath) -> Result<bytes::Bytes> {
+        let parsed = Path::new(&path)?;
+        let above = [parsed.prefix(parsed.before(parsed.end())), b"."].concat();
+        let dir = self.stat((parsed.base, &above[..])).await?.access;
+        let Entry::File(File { contents: Contents::Symlink(target), access, .. }) =
+            self.lookup(path).await?.value.entry
+        else {
+            return Err(FsError::Invalid.into());
+        };
+        if may_be_planted(dir, access, self.user()) {
+            Err(FsError::AccessDenied.into())
+        } else {
+            Ok(target)
+        }
+    }
+
+    /// Like [`Client::check_save`], for an append to whichever file is at `path`, or else to a new one.
     pub async fn check_append(&self, path: impl AsPath) -> Result<()> {
         let found = self.lookup(&path).await;
         if found.is_no(FsError::NotFound) {
