@@ -87,6 +87,7 @@ impl Walk<'_> {
         };
         let mut request = self.client.request(op, self.deadline).await?;
         request.terms = terms;
+        request.spares_history = self.client.spares_history();
         request.detours.clone_from(&self.detours);
         request.bulk = self.client.bulk;
         self.client.mark_copy(&mut request);

@@ -33,6 +33,7 @@ enum Term {
     OwnPause(LeaseId),
     Wanted(Arc<dyn Fn() -> bool + Send + Sync>),
     DirXattrs(Xattrs),
+    FreeRoom,
 }
 
 impl Premise {
@@ -49,6 +50,11 @@ impl Premise {
     /// The pause of the name is the writer's own, so the write does not wait for it.
     pub fn own_pause(pause: &Pause) -> Premise {
         Premise(Term::OwnPause(pause.id()))
+    }
+
+    /// The write fits in its quotas with no history giving way. If not, it says [`FsError::QuotaExceeded`].
+    pub fn free_room() -> Premise {
+        Premise(Term::FreeRoom)
     }
 
     /// The client asks `is_wanted` just before it sends each new request, and refuses the write if not.
@@ -121,6 +127,10 @@ impl Client {
         self.premises.as_deref().map_or(&[], Vec::as_slice)
     }
 
+    pub(crate) fn spares_history(&self) -> bool {
+        self.terms().any(|it| matches!(it, Term::FreeRoom))
+    }
+
     pub(crate) fn require_wanted(&self) -> Result<()> {
         match self.terms().any(|it| matches!(it, Term::Wanted(is_wanted) if !is_wanted())) {
             true => Err(Error::Refused(RpcError::Expired)),
@@ -156,7 +166,7 @@ impl Walk<'_> {
                 Term::Condition(condition) => terms.conditions.push(condition),
                 Term::OwnPause(id) => terms.pause = Some(id),
                 Term::DirXattrs(xattrs) => terms.dir_xattrs = xattrs,
-                Term::Wanted(_) => {}
+                Term::Wanted(_) | Term::FreeRoom => {}
             }
         }
         let terms = (terms != Terms::default()).then(|| Box::new(terms));

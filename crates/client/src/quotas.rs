@@ -233,6 +233,15 @@ impl<'a> Quotas<'a> {
         if wanted.fits_in(left) { Ok(left) } else { Err(FsError::QuotaExceeded.into()) }
     }
 
+    /// Whether the user could save `wanted` under `name`, if history gave way. Unlike [`Quotas::require_room_for`], it
+    /// takes neither an old answer nor the lack of one for a yes.
+    pub async fn would_fit(self, dir: DirId, name: Name, wanted: Amount) -> Result<bool> {
+        let (purges_for, asked) = (Some(self.0.user().clone()), self.0.now().max(self.0.seen()));
+        let call = GetRoom { dir, wanted, purges_for, asked, name: Some(name), ..GetRoom::of(dir) };
+        let room = self.0.call_replica(self.0.shared.routing.shards.of(dir).into(), &call).await?;
+        Ok(wanted.fits_in(room.left))
+    }
+
     /// Purges for good the history of the files of `owner`, or of everybody, that had ended by that time. Returns how many
     /// versions had to stay for now. Only root may purge what others own.
     pub async fn purge(self, scope: PurgeScope, owner: Option<u32>, ended_by: Time) -> Result<u64> {

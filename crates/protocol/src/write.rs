@@ -64,6 +64,9 @@ pub struct Mutate {
     /// by. If the deciding group has leapt since, the outcome is [`FsError::TooLate`].
     #[serde(default, with = "crate::codec::Unstored::<5400>")]
     pub leap: Option<u64>,
+    /// Whether it is refused where it would fit in a quota only if history gave way.
+    #[serde(default, with = "crate::codec::Unstored::<5701>")]
+    pub spares_history: bool,
 }
 call!(Mutate => Outcome);
 
@@ -113,6 +116,7 @@ impl Mutate {
             sources: Sources::default(),
             grant: None,
             leap: None,
+            spares_history: false,
         }
     }
 

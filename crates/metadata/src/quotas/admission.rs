@@ -114,18 +114,23 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 /// Gives `request` its grant, on the leader that is about to log it.
 pub async fn admit(node: &Node, request: &mut Mutate) -> Result<Admission, RpcError> {
     request.grant = None;
+    let spares_history = std::mem::take(&mut request.spares_history);
     match request.op {
         Op::Snapshot(_) => Ok(Admission::Exempt),
         Op::SetQuota { .. } => Ok(Admission::SetsQuota),
         _ if request.succession().is_some_and(|it| it.quota.is_some()) => Ok(Admission::SetsQuota),
         _ if node.quotas.has_met_any.load(Relaxed) && node.now() <= request.not_after => {
-            Box::pin(reserve(node, request)).await
+            Box::pin(reserve(node, request, spares_history)).await
         }
         _ => Ok(Admission::NeedsNothing),
     }
 }
 
-async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcError> {
+async fn reserve(
+    node: &Node,
+    request: &mut Mutate,
+    spares_history: bool,
+) -> Result<Admission, RpcError> {
     let deadline = Instant::now() + PATIENCE;
     while node.quotas.unsettled.lock().contains(&request.id) {
         if Instant::now() >= deadline {
@@ -161,6 +166,7 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
     let is_subtree = charge.subtree.is_some();
     let has_sources = restores.is_some() || request.sources != Sources::None;
     let purges_for = match &request.op {
+        _ if spares_history => None,
         Op::Save { onto: Onto::Unfinished, .. } => None,
         Op::Restore { .. } if charge.amounts.iter().all(|it| it.1.bytes == 0) => None,
         // Release 0.2 cannot spare them.
@@ -205,7 +211,7 @@ async fn reserve(node: &Node, request: &mut Mutate) -> Result<Admission, RpcErro
     })
 }
 
-/// Whether `dir` is below `/.s3`, where the S3 gateway saves the parts of an upload, as root but for their owner.
+/// Whether `dir` is below `/.s3`, where the S3 gateway of 0.2.0 saves the parts of an upload, as root but for their owner.
 async fn is_gateways(node: &Node, dir: &Resolved) -> Result<bool, RpcError> {
     let [top, _, ..] = dir.via[..] else { return Ok(false) };
     let name = Name::new(".s3").expect("it is a valid name");

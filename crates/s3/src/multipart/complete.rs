@@ -7,7 +7,7 @@
 use hyper::HeaderMap;
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart, ETag};
 use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
-use tidewater_client::Time;
+use tidewater_client::{Quotas, Time};
 
 use crate::address::Address;
 use crate::checksum::{Checksum, etag_of_parts};
@@ -90,7 +90,9 @@ async fn save(
     digests.upload = Some(upload.id.clone());
     saving.finish(upload.manifest.attributes.with(&digests)?).await?;
     // The object takes the room of its parts.
-    upload.count_against(None).await?;
+    if Quotas::of(&session.client).are_in_use() {
+        upload.stop_counting().await?;
+    }
     let (mut race, mut searched) = (Race::new(session), Time::ZERO);
     loop {
         let seen = saving.look().await?;
@@ -117,7 +119,7 @@ async fn conclude(upload: &Upload, saved: S3Result<Answer>) -> S3Result<Answer> 
     // An upload that cannot be ended now goes as an abandoned one does.
     _ = match answer {
         Ok(_) => upload.end().await,
-        Err(_) => upload.count_against(Some(&upload.manifest.path)).await,
+        Err(_) => upload.count().await,
     };
     answer
 }

@@ -113,12 +113,13 @@ pub async fn upload_part(
     let verifier = Verifier::new(&headers, trailing_headers, upload.manifest.algorithm)?;
     let (body, len) = (request_body(input.body), input.content_length.map(|len| len as u64));
     require_part_number(input.part_number)?;
+    upload.foresee_room(len.unwrap_or(0)).await?;
     let mut writer = upload.write_part(input.part_number).await?;
     let (size, verifier) =
         session.transfers.receive(body, len, verifier, Some(&mut writer)).await?;
     let (etag, checksum) = verifier.finish()?;
     let digests = Digests::new(writer.first_version(size), etag, checksum);
-    save_part(session, &upload, input.part_number, writer, &digests).await?;
+    save_part(session, &upload, input.part_number, writer, size, &digests).await?;
     let Digests { etag, checksum, .. } = digests;
     let output = UploadPartOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() };
     Ok(S3Response::with_headers(output, checksum.map(|it| it.headers()).unwrap_or_default()))
@@ -166,7 +167,7 @@ pub async fn copy_part(
         Digests::new(writer.first_version(size), etag, checksum.filter(|_| algorithm.is_some()));
     digests.source_mode = Some(source.access.mode);
     digests.copied = original.map(|original| Copied { original, range });
-    save_part(session, &upload, input.part_number, writer, &digests).await?;
+    save_part(session, &upload, input.part_number, writer, size, &digests).await?;
     let sums = Checksum::fields(digests.checksum.as_ref());
     let result = CopyPartResult {
         e_tag: Some(ETag::Strong(digests.etag)),
@@ -192,15 +193,18 @@ async fn save_part(
     upload: &Upload,
     number: i32,
     mut writer: Writer,
+    size: u64,
     digests: &Digests,
 ) -> S3Result<()> {
     writer.set_xattrs(Attributes::default().with(digests)?).finish().await.in_s3()?;
     let mut race = Race::new(session);
     loop {
-        let premises = [upload.still_open().await?, upload.part_unchanged(number).await?];
-        match writer.set_premises(session.while_awaited(premises)).save().await {
+        let (replaces, unchanged) = upload.observe_part(number).await?;
+        let premises = session.while_awaited([upload.still_open().await?, unchanged]);
+        match upload.save(&mut writer, size, premises).await? {
             Err(error) if error.is(FsError::Outdated) => race.lost().await?,
-            saved => return saved.if_found()?.map(drop).ok_or_else(|| s3_error!(NoSuchUpload)),
+            Ok(()) if replaces => return upload.purge_replaced().await.or(Ok(())),
+            saved => return saved.if_found()?.ok_or_else(|| s3_error!(NoSuchUpload)),
         }
     }
 }

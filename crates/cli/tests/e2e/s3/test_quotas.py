@@ -7,7 +7,7 @@ from support import MIB, Case, eventually, tidewater
 
 class Quotas(Case):
     def used(self) -> int:
-        [quota] = json.loads(tidewater("quota", "list", "--json"))
+        [quota] = (it for it in json.loads(tidewater("quota", "list", "--json")) if it["path"] == f"/{self.bucket}")
         return quota["bytes"] // MIB
 
     def begin(self, key: str) -> dict[str, str]:
@@ -41,3 +41,23 @@ class Quotas(Case):
         self.s3.delete_object(**self.at("d/e/big"))
         eventually("the object is closed, and gives way", lambda: self.fits("whole", 11))
         self.assertEqual(self.keys(), ["whole"])
+
+    def test_uploads_borrow_the_room_of_history_only_once_and_only_a_completion_purges_it(self) -> None:
+        tidewater("quota", "set", f"/{self.bucket}", "--bytes", "12MiB")
+        self.put("removed", bytes(12 * MIB))
+        self.s3.delete_object(**self.at("removed"))
+        upload, other = self.begin("d/big"), self.begin("other")
+        parts = [self.part(upload, 1, 5), self.part(upload, 2, 5)]
+        for each in upload, other:
+            with self.refused("QuotaExceeded"):
+                self.part(each, 3, 3)
+        self.assertEqual(self.used(), 12)
+        self.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+        self.assertEqual((self.used(), self.get("d/big")), (10, bytes(10 * MIB)))
+
+    def test_sending_a_part_again_and_again_takes_no_more_room(self) -> None:
+        tidewater("quota", "set", f"/{self.bucket}", "--bytes", "12MiB")
+        upload = self.begin("k")
+        eventually("the gateway has heard of the quota", lambda: self.part(upload, 1, 1) and self.used() > 0)
+        for _ in range(4):
+            self.part(upload, 1, 5)

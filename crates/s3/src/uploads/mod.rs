@@ -4,7 +4,9 @@
 //! A part that is copied seldom ends where a span does, so it cannot share its bytes by itself. The upload keeps one whole copy
 //! of the *original* instead, and the part only names a range of that. The ranges of neighbouring parts are shared as one.
 //!
-//! The directory counts against the quotas that its object will be under.
+//! The directory counts against the quotas that its object will be under, as `room` says.
+
+mod room;
 
 use std::time::{Duration, SystemTime};
 
@@ -15,7 +17,7 @@ use tidewater_client::{
     Change, Client, DirId, Error, Excerpt, FsError, History, Id, Listed, Name, Onto, Premise,
     Quotas, Time, Writer,
 };
-use tidewater_protocol::quota::{PurgeScope, QuotaChange};
+use tidewater_protocol::quota::PurgeScope;
 use tidewater_protocol::{Entry, ShardId};
 
 use crate::address::Address;
@@ -170,31 +172,21 @@ impl Upload {
     async fn save_manifest(&self) -> S3Result<()> {
         let text = serde_json::to_vec(&self.manifest).map_err(s3s::S3Error::internal_error)?;
         let mut writer = self.write(format!("{}/{MANIFEST}", self.path), Onto::Nothing).await?;
+        let bytes = text.len() as u64;
         writer.write(text).await.in_s3()?;
-        writer.close().await.map(drop).in_s3()
+        self.save(&mut writer, bytes, Vec::new()).await?.in_s3()
     }
 
-    /// Has the parts count against the quotas above the path of an `object`, or against none.
-    pub async fn count_against(&self, object: Option<&str>) -> S3Result<()> {
-        let quotas = Quotas::of(&self.root);
-        if !quotas.are_in_use() {
-            return Ok(());
+    /// The request for another part may have been quicker.
+    async fn save_unless_there(&self, mut writer: Writer, bytes: u64) -> S3Result<()> {
+        match self.save(&mut writer, bytes, Vec::new()).await? {
+            Err(error) if error.is(FsError::Exists) => Ok(()),
+            saved => saved.if_found()?.ok_or_else(|| s3_error!(NoSuchUpload)),
         }
-        let mut wanted = Vec::new();
-        let mut path = object.unwrap_or_default();
-        while let Some((parent, _)) = path.rsplit_once('/') {
-            path = parent;
-            if let Some(dir) = self.directory(path).await? {
-                wanted = quotas.room(dir).await.in_s3()?.quotas;
-                break;
-            }
-        }
-        let dir = self.directory(&self.path).await?.ok_or_else(|| s3_error!(NoSuchUpload))?;
-        // A replica may be behind, and an object must not be refused for its own parts.
-        if object.is_none() || quotas.room(dir).await.in_s3()?.quotas != wanted {
-            quotas.change(dir, QuotaChange::CountAgainst(wanted)).await.if_found()?;
-        }
-        Ok(())
+    }
+
+    async fn own_directory(&self) -> S3Result<DirId> {
+        self.directory(&self.path).await?.ok_or_else(|| s3_error!(NoSuchUpload))
     }
 
     async fn directory(&self, path: &str) -> S3Result<Option<DirId>> {
@@ -233,14 +225,18 @@ impl Upload {
         if self.home().await?.is_none() && self.part_numbers().await?.is_empty() {
             let mut marker = self.write(format!("{}/{HOME}", self.path), Onto::Nothing).await?;
             marker.set_home(version.home).in_s3()?;
-            save_unless_there(marker).await?;
+            self.save_unless_there(marker, 0).await?;
         }
         if self.home().await? != Some(version.home) {
             return Ok(None);
         }
-        let mut writer = self.write(path, Onto::Nothing).await?;
+        let mut writer = self.write(path.clone(), Onto::Nothing).await?;
         writer.join(&[whole]).await.in_s3()?;
-        save_unless_there(writer).await.map(|()| Some(name))
+        match self.save_unless_there(writer, source.size).await {
+            // There is no room for a second copy, and no need.
+            Err(error) if self.root.lookup(&path).await.is_err() => Err(error),
+            _ => Ok(Some(name)),
+        }
     }
 
     /// The bytes of `parts`.
@@ -272,8 +268,12 @@ impl Upload {
     }
 
     async fn write(&self, path: String, onto: Onto) -> S3Result<Writer> {
-        self.count_against(Some(&self.manifest.path)).await?;
-        let writer = self.root.writer(path, onto).await.if_found()?;
+        self.count().await?;
+        let writer = self
+            .root
+            .writer_with(path, onto, self.root.new_secret(), Time::ZERO)
+            .await
+            .if_found()?;
         let mut writer = writer.ok_or_else(|| s3_error!(NoSuchUpload))?;
         // Its space is the user's.
         writer.set_mode(0o600).set_change(Change { uid: Some(self.uid), ..Change::default() });
@@ -303,14 +303,15 @@ impl Upload {
     /// What a write relies on if it must not come after the upload's end.
     pub async fn still_open(&self) -> S3Result<Premise> {
         // It goes by id, since the user who saves the object may not pass along the path.
-        let dir = self.directory(&self.path).await?.ok_or_else(|| s3_error!(NoSuchUpload))?;
+        let dir = self.own_directory().await?;
         let (manifest, unchanged) = self.root.observe((dir, MANIFEST)).await.in_s3()?;
         manifest.map(|_| unchanged).ok_or_else(|| s3_error!(NoSuchUpload))
     }
 
-    /// What the save of a part relies on, so that it cannot undo a later one of its number.
-    pub async fn part_unchanged(&self, number: i32) -> S3Result<Premise> {
-        Ok(self.root.observe(self.part_path(number)).await.in_s3()?.1)
+    /// Whether a part has that number, and what the save of one relies on so that it cannot undo a later one.
+    pub async fn observe_part(&self, number: i32) -> S3Result<(bool, Premise)> {
+        let (part, unchanged) = self.root.observe(self.part_path(number)).await.in_s3()?;
+        Ok((part.is_some(), unchanged))
     }
 
     /// The object that a completion has saved, even if that has been replaced or deleted since.
@@ -345,6 +346,18 @@ impl Upload {
     async fn purge(&self) -> S3Result<()> {
         let Some(dir) = self.directory(&self.path).await? else { return Ok(()) };
         self.root.remove_all(&self.path).await.in_s3()?;
+        self.purge_history(dir).await
+    }
+
+    /// Gives back the room of parts that were sent again, since none gives way to another part. What stays goes with the upload.
+    pub async fn purge_replaced(&self) -> S3Result<()> {
+        match Quotas::of(&self.root).are_in_use() {
+            true => self.purge_history(self.own_directory().await?).await,
+            false => Ok(()),
+        }
+    }
+
+    async fn purge_history(&self, dir: DirId) -> S3Result<()> {
         let purged =
             Quotas::of(&self.root).purge(PurgeScope::Directory(dir), Some(self.uid), Time::MAX);
         purged.await.map(drop).in_s3()
@@ -352,13 +365,5 @@ impl Upload {
 
     fn part_path(&self, number: i32) -> String {
         format!("{}/{number:05}", self.path)
-    }
-}
-
-/// The request for another part may have been quicker.
-async fn save_unless_there(writer: Writer) -> S3Result<()> {
-    match writer.close().await {
-        Err(error) if error.is(FsError::Exists) => Ok(()),
-        saved => saved.if_found()?.map(drop).ok_or_else(|| s3_error!(NoSuchUpload)),
     }
 }
