@@ -6,10 +6,10 @@
 
 **Cause.** An error in reading the old copy ended the run.
 
-**Fix.** A copy that cannot be read counts as differing, and is saved anew.
+**Fix.** A copy that cannot be read counts as differing, and is saved anew. At first a plain run still exited with 0 over such a copy. Now it reads a byte in each 4 MiB, but only once the primary has changed or a region has been retired, and only of copies that may have been written in another region.
 
-**Options that lost.** Asking the storage nodes about every skipped file would make each plain run about as slow as `check`. So a plain run still goes by size and time.
+**Options that lost.** Asking the storage nodes about every skipped file would make each plain run about as slow as `check`.
 
-**Cost.** In an outage `--verify` may copy a file that was sound.
+**Cost.** In an outage a run may copy a file that was sound. Each lost copy takes a timeout to find.
 
-**Test.** `import-verify-cannot-mend-a-copy-whose-bytes-are-lost.py`.
+**Test.** `import-verify-cannot-mend-a-copy-whose-bytes-are-lost.py` and `import-passes-over-a-copy-whose-bytes-are-lost.py`.

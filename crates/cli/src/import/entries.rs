@@ -14,6 +14,7 @@ use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Contents, Entry, File, Kind, Xattrs};
 
 use super::links::{self, FirstCopy, HardLinks};
+use super::losses;
 use super::report::{Outcome, Report};
 use super::source::{Attributes, Source, SourceBytes};
 use super::walk::{Directory, DirectoryCopy, Place, Step};
@@ -343,12 +344,34 @@ impl Importer {
                 self.amend(source, copy, target).await.map(Some)
             }
             _ => {
+                if let Some(copy) = copy {
+                    self.close_linked(source, copy, target).await?;
+                }
                 Ok(self.save(source, target).await?.then(|| Outcome::Copied(source.metadata.len())))
             }
         }
     }
 
-    /// The same for a source that has several names.
+    /// A linked copy is replaced and not amended, and as history it would stay open to those whom its source has shut out.
+    async fn close_linked(&self, source: &Source, copy: &File, target: Target<'_>) -> Result<()> {
+        let (inode, mode) =
+            (copy.inode().number(), copy.access.mode & source.attributes.access.mode);
+        let is_closed = mode != copy.access.mode && copy.contents.kind() == Kind::File;
+        let Some(link) = copy.link.filter(|_| is_closed && !self.is_part) else { return Ok(()) };
+        // Its other names must be this source's too.
+        let names = self.client.count_links(link).await.map_err(Error::before_write)?;
+        if names.is_some_and(|(names, _)| u64::from(names) <= source.metadata.nlink())
+            && copy.access.is_owned_by(self.client.user())
+            && self.links.claim(inode, &source.metadata)
+        {
+            self.client
+                .change_file(target, inode, Change { mode: Some(mode), ..Change::default() })
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Importer::update_copy`], for a source that has several names.
     async fn update_link(
         &self,
         source: &Arc<Source>,
@@ -412,7 +435,11 @@ impl Importer {
         {
             return Ok(false);
         }
-        match self.passes_verification(source, target).await {
+        let verified = match self.verifies {
+            true => self.passes_verification(source, target).await,
+            false => Ok(!losses::is_lost(&self.client, copy, target).await),
+        };
+        match verified {
             // Its bytes may be lost. In a mere outage the new copy fails too.
             Err(error) if error.is::<Error>() => Ok(false),
             verified => verified,

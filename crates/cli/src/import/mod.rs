@@ -9,6 +9,7 @@
 mod acl;
 mod entries;
 mod links;
+mod losses;
 mod report;
 mod source;
 mod walk;
