@@ -6,10 +6,10 @@
 
 **Cause.** The signed record was valid in any file of that name, and the history keeps it.
 
-**Fix.** The record names its file's inode, which no copy or restored version has. A key of 0.2.0 names none, and counts only in the first version of a file.
+**Fix.** The record names its file's inode, which no copy or restored version has. A key of 0.2.0 names none, and counts only in the first version of a file. That still let a copy or `restore --at` bring one back, so its revocation now leaves a second, empty file `KEY.revoked`, which counts if it is root's or the user's.
 
 **Options that lost.** Purging the history would not reach a snapshot or a copy.
 
-**Cost.** A key whose file was removed by mistake must be made anew. A key of 0.2.0 can still be brought back by its own user or root, by saving its bytes again, as `restore --at` does.
+**Cost.** A key whose file was removed by mistake must be made anew. A request with a key of 0.2.0 takes one more lookup. A revocation by 0.2.0 leaves no such file, so nothing tells that key's copy from its original.
 
-**Test.** `s3-revoked-key-comes-back-by-restore.py`.
+**Test.** `s3-revoked-key-comes-back-by-restore.py`, and `a_revoked_key_stays_so_when_its_bytes_are_saved_again`.

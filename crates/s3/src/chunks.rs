@@ -4,6 +4,8 @@
 //! cannot be split, and is refused if it is long.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future, stream};
@@ -19,7 +21,8 @@ const MAX_SIGNED_CHUNK_BYTES: u64 = 16 << 20;
 /// A length and a signature take about a hundred.
 const MAX_LINE_BYTES: usize = 1024;
 
-pub fn bound(request: Request<Incoming>) -> Request<Body> {
+/// Sets `is_broken` if such a body turns out to be malformed or cut short.
+pub fn bound(request: Request<Incoming>, is_broken: Arc<AtomicBool>) -> Request<Body> {
     let mut kinds = request.headers().get_all("x-amz-content-sha256").iter();
     if !kinds.any(|kind| kind.as_bytes().starts_with(b"STREAMING")) {
         return request.map(Body::from);
@@ -32,7 +35,13 @@ pub fn bound(request: Request<Incoming>) -> Request<Body> {
     };
     request.map(|body| {
         let bytes = BodyDataStream::new(body).map_err(io::Error::other);
-        StreamingBlob::wrap(bytes.and_then(split).try_flatten()).into()
+        StreamingBlob::wrap(
+            bytes
+                .and_then(split)
+                .try_flatten()
+                .inspect_err(move |_| is_broken.store(true, Relaxed)),
+        )
+        .into()
     })
 }
 

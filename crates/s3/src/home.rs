@@ -1,6 +1,6 @@
 //! The directories in which all gateways keep what they share.
 
-use tidewater_client::{Change, Client, Result};
+use tidewater_client::{Change, Client, FsError, Result};
 
 const HOME: &str = "/.s3";
 pub const KEYS: &str = "/.s3/keys";
@@ -14,13 +14,20 @@ pub fn without_links(client: &Client) -> Client {
     client.without_links_in_last(usize::MAX)
 }
 
-/// Makes those that are missing. A user may have been first to make them, so root takes them over. If all is
+/// Makes those that are missing. A user may have been first to make them, so root takes them over, and removes a file in their place.
+/// If all is
 /// in order this only reads, so a gateway can start in a region that is cut off.
 pub async fn prepare(client: &Client) -> Result<()> {
     for (path, mode) in MODES {
         let stat = match client.stat(format!("{path}/")).await {
             Ok(stat) => stat,
-            Err(_) => client.stat(client.make_dir_all(path, mode).await?.value).await?,
+            Err(error) => {
+                if error.is(FsError::NotDirectory) && client.user().is_root() {
+                    // Another gateway may be quicker. If the file stays, the next step says so.
+                    _ = client.remove(path).await;
+                }
+                client.stat(client.make_dir_all(path, mode).await?.value).await?
+            }
         };
         if client.user().is_root() && (stat.access.uid, stat.access.mode) != (0, mode) {
             let change =

@@ -12,7 +12,7 @@ use tidewater_client::{
     Change, Client, ClusterFile, Entry, Error, FsError, InodeNumber, Kind, Result, User,
 };
 use tidewater_net::Signed;
-use tidewater_protocol::Role;
+use tidewater_protocol::{FileId, Role};
 
 use crate::home::{self, KEYS};
 
@@ -21,6 +21,9 @@ const MAX_RECORD_BYTES: u64 = 64 << 10;
 
 /// How many keys a listing reads at a time. A guess.
 const PARALLEL_READS: usize = 32;
+
+/// The name of a revoked key of 0.2.0 is given to a second, empty file with this ending.
+const REVOKED: &str = ".revoked";
 
 /// An access key, and what it allows.
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,6 +40,8 @@ pub struct Key {
     pub created: u64,
     /// The inode number of its file. A copy or a restored version has another, and is no key. Release 0.2.0 left it out.
     inode: Option<InodeNumber>,
+    /// The veiled id of that file's first version. A link or a later version has another, and is no key either.
+    file: Option<FileId>,
 }
 
 /// The file of a key, as it was read.
@@ -44,6 +49,7 @@ pub struct Key {
 pub(crate) struct KeyFile {
     bytes: bytes::Bytes,
     inode: InodeNumber,
+    id: FileId,
     /// A file that has been restored is not.
     is_first_version: bool,
 }
@@ -81,6 +87,7 @@ impl Keys {
         let key = Key {
             access_key,
             inode: Some(writer.first_version(0).inode.number()),
+            file: Some(writer.id().veiled()),
             secret_key: BASE64_URL_SAFE.encode(rand::random::<[u8; 30]>()).replace('-', "x"),
             user,
             read_only,
@@ -115,6 +122,13 @@ impl Keys {
     pub async fn revoke(&self, access_key: &str) -> Result<()> {
         let path = path_of(access_key)?;
         self.client.lookup(&path).await?;
+        if self.record(access_key).await?.is_some_and(|it| names_no_inode(&it.bytes)) {
+            match self.client.replace(format!("{path}{REVOKED}"), "").await {
+                // A stranger who has taken that name must not hold up the revocation.
+                Ok(_) | Err(Error::FsError(..)) => {}
+                Err(error) => return Err(error),
+            }
+        }
         self.client.replace(&path, "").await.map(drop)
     }
 
@@ -127,16 +141,28 @@ impl Keys {
         let read = async {
             let found = self.client.find_readable(path_of(access_key)?).await?;
             let Entry::File(file) = &found.value.entry else { return Ok(None) };
-            if file.contents.kind() != Kind::File || file.size() > MAX_RECORD_BYTES {
+            // A key that was moved away may have missed its revocation. An append would hide the move.
+            let is_touched = file.moved_size > 0 || file.tail.is_some();
+            if is_touched || file.contents.kind() != Kind::File || file.size() > MAX_RECORD_BYTES {
                 return Ok(None);
             }
             let (inode, is_first_version) = (file.inode().number(), file.inherited.is_none());
+            let (id, owner) = (file.id.veiled(), file.access.uid);
             let bytes = self.client.open_found(found).await?.read_to_end().await?;
-            Ok(Some(KeyFile { bytes, inode, is_first_version }))
+            let is_revoked =
+                names_no_inode(&bytes) && self.has_tombstone(access_key, owner).await?;
+            Ok((!is_revoked).then_some(KeyFile { bytes, inode, id, is_first_version }))
         };
         match read.await {
             Err(Error::FsError(..)) => Ok(None),
             other => other,
+        }
+    }
+
+    async fn has_tombstone(&self, access_key: &str, owner: u32) -> Result<bool> {
+        match self.client.lstat(path_of(access_key)? + REVOKED).await {
+            Err(error) if error.is(FsError::NotFound) => Ok(false),
+            found => Ok([0, owner].contains(&found?.access.uid)),
         }
     }
 
@@ -152,9 +178,16 @@ impl Keys {
         let is_allowed = role.speaks_for(&key.user)
             && (key.read_only || !matches!(role, Role::ReadOnly(_)))
             && !self.client.map().revoked.contains(&serial);
-        let is_original = key.inode.map_or(file.is_first_version, |it| it == file.inode);
+        let is_original = key.inode.map_or(file.is_first_version, |it| it == file.inode)
+            && key.file.is_none_or(|it| it == file.id);
         (is_allowed && is_original && key.access_key == access_key).then_some(key)
     }
+}
+
+/// Whether it is the record of a key of 0.2.0, which would be valid in any new file of its name.
+fn names_no_inode(record: &[u8]) -> bool {
+    let key = serde_json::from_slice(record).and_then(|it: Record| serde_json::from_str(&it.key));
+    key.is_ok_and(|it: Key| it.inode.is_none())
 }
 
 fn path_of(access_key: &str) -> Result<String> {

@@ -120,7 +120,9 @@ impl Object {
     }
 
     pub fn matches(&self, condition: &ETagCondition) -> bool {
-        condition.as_etag().is_none_or(|etag| etag.value() == self.etag)
+        // `s3s` takes a list for one ETag, and strips only its outer quotes. Ours have no commas.
+        let is_own = |one: &str| one.trim().trim_start_matches("W/").trim_matches('"') == self.etag;
+        condition.as_etag().is_none_or(|list| list.value().split(',').any(is_own))
     }
 }
 

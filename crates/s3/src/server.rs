@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use crate::batch::BatchDelete;
@@ -42,6 +43,9 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// `s3s` stops comparing a version 2 signature at the first difference. So a 403 leaves only at a multiple of this
 /// after its request came, and its time tells nothing of how near a guess was. A guess, far above a usual check.
 const REFUSAL_STEP: Duration = Duration::from_millis(20);
+
+/// Each item of metadata is a header, and at most some 230 fit in an object.
+const MAX_HEADERS: usize = 300;
 
 /// What an operator chooses for a gateway.
 pub struct Settings {
@@ -134,7 +138,11 @@ impl Gateway {
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, caller: Caller, service: S3Service) {
+async fn converse(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    caller: Caller,
+    service: S3Service,
+) {
     let answer = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(caller.clone());
         let is_read = request.method().is_safe();
@@ -150,9 +158,11 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, caller: Caller, s
         }
     });
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE);
-    if let Err(error) = http.serve_connection(TokioIo::new(stream), answer).await {
-        tracing::debug!(%error, "a connection has failed");
+    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_headers(MAX_HEADERS);
+    match http.serve_connection(TokioIo::new(&mut stream), answer).await {
+        // A lingering close. Many clients read a refusal only once they have sent their whole body, and a reset would hide it.
+        Ok(()) => _ = timeout(PATIENCE, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await,
+        Err(error) => tracing::debug!(%error, "a connection has failed"),
     }
 }
 
@@ -164,11 +174,16 @@ async fn answer(service: S3Service, mut request: Request<Incoming>) -> Response<
         request.headers_mut().entry(CONTENT_LENGTH).or_insert(HeaderValue::from(0));
     }
     let query = request.uri().query().unwrap_or_default();
+    let is_broken = Arc::new(AtomicBool::new(false));
     let response = match screen(request.method(), query, request.headers()) {
-        Ok(()) => service.call(chunks::bound(request)).await.ok(),
+        Ok(()) => service.call(chunks::bound(request, is_broken.clone())).await.ok(),
         Err(refusal) => refusal.to_http_response().ok(),
     };
     let mut response = response.unwrap_or_else(failure);
+    // `s3s` takes a document that it cannot read to the end for a failure of its own.
+    if response.status() == StatusCode::INTERNAL_SERVER_ERROR && is_broken.load(Relaxed) {
+        response = s3_error!(IncompleteBody).to_http_response().unwrap_or(response);
+    }
     if response.status() == StatusCode::FORBIDDEN {
         let steps = came.elapsed().div_duration_f32(REFUSAL_STEP) as u32 + 1;
         sleep_until(came + REFUSAL_STEP * steps).await;

@@ -112,6 +112,8 @@ async fn save(
 async fn conclude(upload: &Upload, saved: S3Result<Answer>) -> S3Result<Answer> {
     let answer = match saved {
         Err(error) if *error.code() != S3ErrorCode::InternalError => {
+            // The parts of an upload that has just ended are missing, but not invalid.
+            let error = upload.still_open().await.err().unwrap_or(error);
             upload.object().await.and_then(|made| made.map(digests_of).ok_or(error))
         }
         saved => saved,

@@ -1,5 +1,6 @@
 //! The S3 gateway, driven by real clients. The tests are in the Python files here.
 
+mod old_keys;
 mod premises;
 
 use std::process::Command;
@@ -39,6 +40,11 @@ fn random_rights() {
 #[test]
 fn unknown_operations_and_parameters() {
     check("test_vocabulary", ONE_REGION);
+}
+
+#[test]
+fn unusual_requests() {
+    check("test_edges", ONE_REGION);
 }
 
 #[test]
