@@ -11,6 +11,9 @@ use crate::{FsError, codec};
 /// The most bytes of names and values on one file or directory. ext4 allows about as many.
 pub const MAX_XATTR_BYTES: usize = 4096;
 
+/// The attribute in which the S3 gateway describes a file's bytes. A save of other bytes empties it.
+pub const DIGESTS_XATTR: &str = "user.s3.digests";
+
 /// The extended attributes of a file or directory.
 ///
 /// They are kept encoded, and are empty if there are none. As a map, many short ones would take thirty

@@ -11,10 +11,10 @@ use s3s::dto::Metadata;
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Version, XattrChange, Xattrs};
+use tidewater_protocol::DIGESTS_XATTR as DIGESTS;
 
 use crate::checksum::{Checksum, hex};
 
-const DIGESTS: &str = "user.s3.digests";
 const METADATA: &str = "user.s3.meta.";
 
 /// The headers that are given back as they came, each with its attribute.
@@ -65,10 +65,12 @@ impl Attributes {
     /// Those that came with another version describe its bytes: sync tools keep a time and a hash there.
     pub fn of_file(version: Version, mtime_ns: i64, xattrs: &Xattrs) -> Attributes {
         let is_of_other_bytes = |it: Digests| {
-            it.version != Digests::unknown(version).version
-                && it.stamp != Some((version.size, mtime_ns))
+            let is_copy =
+                |(size, time)| size == version.size && (it.is_watched || time == mtime_ns);
+            it.version != Digests::unknown(version).version && !it.stamp.is_some_and(is_copy)
         };
-        if Digests::kept_in(xattrs).is_some_and(is_of_other_bytes) {
+        let is_emptied = xattrs.get(DIGESTS.as_bytes()).is_some_and(|it| it.is_empty());
+        if is_emptied || Digests::kept_in(xattrs).is_some_and(is_of_other_bytes) {
             return Attributes::default();
         }
         let is_ours = |name: &str| match name.strip_prefix(METADATA) {
@@ -119,6 +121,9 @@ pub struct Digests {
     /// Its length and time of modification, which a hard link or a `cp -a` has too.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stamp: Option<(u64, i64)>,
+    /// Whether the shards already emptied digests at a write when these were saved, so that the time does not matter.
+    #[serde(default)]
+    pub is_watched: bool,
     pub etag: String,
     pub checksum: Option<Checksum>,
     /// The multipart upload that made it.
@@ -153,6 +158,7 @@ impl Digests {
             etag,
             version,
             stamp: None,
+            is_watched: false,
             checksum: None,
             upload: None,
             invocation: None,

@@ -6,6 +6,7 @@ use s3s::{S3Result, s3_error};
 use tidewater_client::{
     Change, FsError, Onto, Premise, SetTime, Writer, Xattrs, bits_for_copy, implied,
 };
+use tidewater_protocol::format::Level;
 
 use crate::address::Address;
 use crate::attributes::Digests;
@@ -97,6 +98,7 @@ impl<'a> Saving<'a> {
         self.mtime_ns = self.session.client.date().0;
         let mut digests = Digests::new(self.writer.first_version(size), etag, checksum);
         digests.stamp = Some((size, self.mtime_ns));
+        digests.is_watched = self.session.client.map().level > Level::FIRST;
         digests
     }
 

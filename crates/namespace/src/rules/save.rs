@@ -3,14 +3,16 @@
 use std::mem::take;
 
 use bytes::Bytes;
+use tidewater_protocol::format::Level;
 use tidewater_protocol::permissions::{
     after_write, in_place_of, may_be_planted, of_new_file, widens,
 };
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{AccessChanges, Change, NewContents, NewFile, Onto, Opened};
 use tidewater_protocol::{
-    Access, Branch, Contents, Entry, Extent, File, FileId, FsError, Inode, Kind,
-    MAX_EARLIER_BRANCHES, MAX_REPEATED_SPANS, Place, Special, Stored, Tail, Times, Xattrs,
+    Access, Branch, Contents, DIGESTS_XATTR, Entry, Extent, File, FileId, FsError, Inode, Kind,
+    MAX_EARLIER_BRANCHES, MAX_REPEATED_SPANS, Place, Special, Stored, Tail, Times, XattrChange,
+    Xattrs,
 };
 
 use super::{OpContext, OpPlan, put, times_at};
@@ -62,6 +64,9 @@ impl OpContext<'_> {
         }
         if let Some(xattrs) = &new.xattrs {
             file.xattrs = xattrs.clone();
+        }
+        if let Some(old) = old.filter(|_| self.level > Level::FIRST) {
+            outdate_digests(old, new, &mut file)?;
         }
         let (dir, name) = (at.dir.id, at.name.clone());
         effects.extend(match old {
@@ -303,4 +308,23 @@ impl OpContext<'_> {
             NewContents::Special(special) => Contents::Special(special),
         })
     }
+}
+
+/// Empties the digests that `file` has taken over from the `old` version, whose bytes they describe.
+fn outdate_digests(old: &File, new: &NewFile, file: &mut File) -> Result<(), FsError> {
+    let digests = |file: &File| file.xattrs.get(DIGESTS_XATTR.as_bytes());
+    // As by a second `cp -a` of one original, or a restore of the same version.
+    let is_same_again = new.xattrs.is_some() && old.times.mtime_ns == file.times.mtime_ns;
+    if digests(file).is_none()
+        || digests(file) != digests(old)
+        || is_same_again
+        || old.version() == file.version()
+    {
+        return Ok(());
+    }
+    file.xattrs.apply(&XattrChange {
+        name: DIGESTS_XATTR.into(),
+        value: Some(Bytes::new()),
+        expect: None,
+    })
 }
