@@ -292,14 +292,16 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
             return False
         return is_called_with_plain_names() or self.lexists(path)
 
-    def _as_plain_copy(self, source: Any, target: Any, isdir: Callable[[Any], bool]) -> tuple[Any, Any]:
+    def _as_plain_copy(self, source: Any, target: Any, isdir: Callable[[Any], bool], recursive: bool) -> tuple[Any, Any]:
         """Spells out a copy whose source fsspec would take for a pattern, and so put in another place."""
         if isinstance(target, list) or not self._only_looks_like_pattern(source):
             return source, target
         source, target = os.fspath(source), os.fspath(target)
         if target.endswith("/") or isdir(target):
             target = posixpath.join(target, posixpath.basename(source))
-        return (source, target) if self.info(source)["type"] == "directory" else ([source], [target])
+        # fsspec goes wrong only for a pattern with one match, which an empty directory is too.
+        is_alone = self.info(source)["type"] != "directory" or (recursive and not self.ls(source, detail=False))
+        return ([source], [target]) if is_alone else (source, target)
 
     def _info_if_any(self, path: Path, follow: bool = True) -> Info | None:
         try:
@@ -614,16 +616,16 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
 
     @taking_at
     @in_steps
-    def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
+    def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
         """Copies files within the cluster. No link below `path2` is followed."""
         with self._up_to_date(path2), copying(self._strip_protocol(path2)):
-            super().copy(*self._as_plain_copy(path1, path2, self.isdir), *arguments, **options)
+            super().copy(*self._as_plain_copy(path1, path2, self.isdir, recursive), recursive, *arguments, **options)
 
     @taking_at
-    def get(self, rpath: Any, lpath: Any, *arguments: Any, **options: Any) -> None:
+    def get(self, rpath: Any, lpath: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
         """Copies files out."""
         with copying([]):
-            super().get(*self._as_plain_copy(rpath, lpath, os.path.isdir), *arguments, **options)
+            super().get(*self._as_plain_copy(rpath, lpath, os.path.isdir, recursive), recursive, *arguments, **options)
 
     def _create(self, path: Path, mode: str, **options: Any) -> Any:
         if mode not in ("create", "overwrite"):
