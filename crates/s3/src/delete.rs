@@ -13,6 +13,7 @@ use tidewater_client::FsError;
 use crate::address::Address;
 use crate::directories;
 use crate::error::{InS3, unsupported};
+use crate::list::echo;
 use crate::object::Object;
 use crate::race::Race;
 use crate::session::Session;
@@ -46,7 +47,7 @@ pub async fn many(
     session.catch_up().await?;
     session.require_bucket(&Address::of_bucket(bucket)?).await?;
     let outcomes = stream::iter(wanted.objects).map(|object| async move {
-        (remove_named(session, bucket, &object).await, Some(object.key), object.version_id)
+        (remove_named(session, bucket, &object).await, echo(object.key), object.version_id)
     });
     let outcomes: Vec<_> = outcomes.buffered(PARALLEL_DELETES).collect().await;
     let (mut deleted, mut errors, mut by_parent) = (Vec::new(), Vec::new(), BTreeMap::new());

@@ -24,7 +24,12 @@ pub fn limit(wanted: Option<i32>) -> S3Result<usize> {
 }
 
 fn fits_in_xml(text: &str) -> bool {
-    text.chars().all(|it| it >= ' ' || "\t\n\r".contains(it))
+    text.chars().all(|it| matches!(it, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..))
+}
+
+/// The key of a request, for its answer to repeat. Clients take a document that is no XML for a failure.
+pub fn echo(key: String) -> Option<String> {
+    Some(key).filter(|it| fits_in_xml(it))
 }
 
 /// Whether keys are percent-encoded, which XML needs for those with control characters.

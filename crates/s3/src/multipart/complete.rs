@@ -44,7 +44,7 @@ pub async fn complete(
     Ok(CompleteMultipartUploadOutput {
         location: crate::list::Encoding::URL.of(Some(address.path().into())),
         bucket: Some(input.bucket),
-        key: Some(input.key),
+        key: crate::list::echo(input.key),
         e_tag: Some(ETag::Strong(etag)),
         checksum_crc32: sums.checksum_crc32,
         checksum_crc32c: sums.checksum_crc32c,

@@ -37,7 +37,7 @@ pub async fn parts(session: &Session, input: ListPartsInput) -> S3Result<ListPar
     );
     Ok(ListPartsOutput {
         bucket: Some(input.bucket),
-        key: Some(input.key),
+        key: crate::list::echo(input.key),
         upload_id: Some(input.upload_id),
         parts: Some(parts.collect()),
         is_truncated,

@@ -48,7 +48,7 @@ pub async fn create(
     Ok(CreateMultipartUploadOutput {
         upload_id: Some(session.uploads.begin(session.client.user().uid, manifest).await?),
         bucket: Some(input.bucket),
-        key: Some(input.key),
+        key: crate::list::echo(input.key),
         checksum_algorithm: input.checksum_algorithm,
         checksum_type: input.checksum_type,
         ..Default::default()

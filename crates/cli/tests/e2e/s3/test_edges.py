@@ -1,6 +1,9 @@
 """Unusual requests get the answer that they are due."""
 
-from support import MIB, Case, Gateway, new_key, send, tidewater
+from botocore.auth import SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
+from support import MIB, REGION, Case, Gateway, new_key, send, tidewater
 
 
 class Edges(Case):
@@ -23,10 +26,21 @@ class Edges(Case):
         self.assertEqual(send("PUT", url, bytes(30 * MIB))[0], 404)
 
     def test_a_document_in_broken_chunks_is_the_callers_fault(self) -> None:
-        upload = {**self.at("k"), "UploadId": self.s3.create_multipart_upload(**self.at("k"))["UploadId"]}
-        url = self.s3.generate_presigned_url("complete_multipart_upload", upload)
-        chunked = {"x-amz-content-sha256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER"}
-        self.assertEqual(send("POST", url, b"no chunk\r\n", chunked)[0], 400)
+        upload = self.s3.create_multipart_upload(**self.at("k"))
+        url = f"{self.gateway.url}/{self.bucket}/k?uploadId={upload['UploadId']}"
+        chunked = {"x-amz-content-sha256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER", "x-amz-decoded-content-length": "1"}
+        request = AWSRequest("POST", url, chunked)
+        SigV4Auth(Credentials(self.key["access_key"], self.key["secret_key"]), "s3", REGION).add_auth(request)
+        self.assertEqual(send("POST", url, b"no chunk\r\n", dict(request.headers))[0], 400)
+
+    def test_a_key_that_xml_cannot_hold_is_uploaded_and_deleted_in_a_batch(self) -> None:
+        for key in "a\x01b", "a\ufffeb":
+            upload = {**self.at(key), "UploadId": self.s3.create_multipart_upload(**self.at(key))["UploadId"]}
+            self.s3.upload_part(**upload, PartNumber=1, Body=b"x")
+            part = {"PartNumber": 1, "ETag": self.s3.list_parts(**upload)["Parts"][0]["ETag"]}
+            self.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+            self.assertEqual(self.keys(), [key])
+            self.s3.delete_objects(Bucket=self.bucket, Delete={"Objects": [{"Key": key}]})
 
     def test_a_key_whose_file_was_out_of_the_way_of_its_revocation_has_ended(self) -> None:
         key = new_key("--user", "1000:100")
