@@ -4,8 +4,6 @@
 //! cannot be split, and is refused if it is long.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future, stream};
@@ -21,8 +19,7 @@ const MAX_SIGNED_CHUNK_BYTES: u64 = 16 << 20;
 /// A length and a signature take about a hundred.
 const MAX_LINE_BYTES: usize = 1024;
 
-/// Sets `is_broken` if such a body turns out to be malformed or cut short.
-pub fn bound(request: Request<Incoming>, is_broken: Arc<AtomicBool>) -> Request<Body> {
+pub fn bound(request: Request<Incoming>) -> Request<Body> {
     let mut kinds = request.headers().get_all("x-amz-content-sha256").iter();
     if !kinds.any(|kind| kind.as_bytes().starts_with(b"STREAMING")) {
         return request.map(Body::from);
@@ -35,13 +32,7 @@ pub fn bound(request: Request<Incoming>, is_broken: Arc<AtomicBool>) -> Request<
     };
     request.map(|body| {
         let bytes = BodyDataStream::new(body).map_err(io::Error::other);
-        StreamingBlob::wrap(
-            bytes
-                .and_then(split)
-                .try_flatten()
-                .inspect_err(move |_| is_broken.store(true, Relaxed)),
-        )
-        .into()
+        StreamingBlob::wrap(bytes.and_then(split).try_flatten()).into()
     })
 }
 

@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use crate::batch::BatchDelete;
@@ -174,16 +173,15 @@ async fn answer(service: S3Service, mut request: Request<Incoming>) -> Response<
         request.headers_mut().entry(CONTENT_LENGTH).or_insert(HeaderValue::from(0));
     }
     let query = request.uri().query().unwrap_or_default();
-    let is_broken = Arc::new(AtomicBool::new(false));
     let response = match screen(request.method(), query, request.headers()) {
-        Ok(()) => service.call(chunks::bound(request, is_broken.clone())).await.ok(),
+        Ok(()) => service
+            .call(chunks::bound(request))
+            .await
+            .ok()
+            .map(|it| if has_body { blame_body(it) } else { it }),
         Err(refusal) => refusal.to_http_response().ok(),
     };
     let mut response = response.unwrap_or_else(failure);
-    // `s3s` takes a document that it cannot read to the end for a failure of its own.
-    if response.status() == StatusCode::INTERNAL_SERVER_ERROR && is_broken.load(Relaxed) {
-        response = s3_error!(IncompleteBody).to_http_response().unwrap_or(response);
-    }
     if response.status() == StatusCode::FORBIDDEN {
         let steps = came.elapsed().div_duration_f32(REFUSAL_STEP) as u32 + 1;
         sleep_until(came + REFUSAL_STEP * steps).await;
@@ -194,6 +192,15 @@ async fn answer(service: S3Service, mut request: Request<Incoming>) -> Response<
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     response
+}
+
+/// `s3s` takes a document that it cannot read to the end for a failure of its own. Each of ours has a message.
+fn blame_body(response: Response<Body>) -> Response<Body> {
+    match response.status().is_server_error() && response.body().bytes() == failure().body().bytes()
+    {
+        true => s3_error!(IncompleteBody).to_http_response().unwrap_or(response),
+        false => response,
+    }
 }
 
 /// `s3s` leaves them bare in XML, where a parser reads them as line feeds, so a listing would name another key.

@@ -28,10 +28,11 @@ class Edges(Case):
     def test_a_document_in_broken_chunks_is_the_callers_fault(self) -> None:
         upload = self.s3.create_multipart_upload(**self.at("k"))
         url = f"{self.gateway.url}/{self.bucket}/k?uploadId={upload['UploadId']}"
-        chunked = {"x-amz-content-sha256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER", "x-amz-decoded-content-length": "1"}
+        chunked = {"x-amz-content-sha256": "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "x-amz-decoded-content-length": "1"}
         request = AWSRequest("POST", url, chunked)
         SigV4Auth(Credentials(self.key["access_key"], self.key["secret_key"]), "s3", REGION).add_auth(request)
-        self.assertEqual(send("POST", url, b"no chunk\r\n", dict(request.headers))[0], 400)
+        for body in b"no chunk\r\n", b"5\r\nab":
+            self.assertEqual(send("POST", url, body, dict(request.headers))[0], 400)
 
     def test_a_key_that_xml_cannot_hold_is_uploaded_and_deleted_in_a_batch(self) -> None:
         for key in "a\x01b", "a\ufffeb":
