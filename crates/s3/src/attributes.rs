@@ -11,7 +11,7 @@ use s3s::dto::Metadata;
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Version, XattrChange, Xattrs};
-use tidewater_protocol::DIGESTS_XATTR as DIGESTS;
+use tidewater_protocol::{Contents, DIGESTS_XATTR as DIGESTS, File, Inode};
 
 use crate::checksum::{Checksum, hex};
 
@@ -63,14 +63,10 @@ impl Attributes {
     /// Anything can be put there through a mount. What cannot be a header is left out.
     ///
     /// Those that came with another version describe its bytes: sync tools keep a time and a hash there.
-    pub fn of_file(version: Version, mtime_ns: i64, xattrs: &Xattrs) -> Attributes {
-        let is_of_other_bytes = |it: Digests| {
-            let is_copy =
-                |(size, time)| size == version.size && (it.is_watched || time == mtime_ns);
-            it.version != Digests::unknown(version).version && !it.stamp.is_some_and(is_copy)
-        };
+    pub fn of_file(file: &File) -> Attributes {
+        let xattrs = &file.xattrs;
         let is_emptied = xattrs.get(DIGESTS.as_bytes()).is_some_and(|it| it.is_empty());
-        if is_emptied || Digests::kept_in(xattrs).is_some_and(is_of_other_bytes) {
+        if is_emptied || Digests::kept_in(xattrs).is_some_and(|it| !it.are_of_bytes_in(file)) {
             return Attributes::default();
         }
         let is_ours = |name: &str| match name.strip_prefix(METADATA) {
@@ -169,6 +165,27 @@ impl Digests {
 
     pub fn new(version: Version, etag: String, checksum: Option<Checksum>) -> Digests {
         Digests { etag, checksum, ..Digests::unknown(version) }
+    }
+
+    /// Whether `file` is their version, or a link or copy of that.
+    fn are_of_bytes_in(&self, file: &File) -> bool {
+        let is_own_at =
+            |size| self.version == Digests::unknown(Version { size, ..file.version() }).version;
+        match (self.stamp, &file.contents) {
+            _ if is_own_at(file.size()) => true,
+            (Some((size, time)), _) => {
+                size == file.size() && (self.is_watched || time == file.times.mtime_ns)
+            }
+            // Those of 0.2.0 have no stamp, and count unless the file shows that it has been written since.
+            _ if is_own_at(file.size().saturating_sub(file.ever_appended)) => false,
+            (None, Contents::Inline { bytes, .. })
+                if file.tail.is_none() && !self.etag.contains('-') =>
+            {
+                self.etag == hex(&Md5::checksum(bytes))
+            }
+            (None, Contents::Stored(_)) => file.inode() == Inode::of(file.id),
+            (None, _) => true,
+        }
     }
 
     fn kept_in(xattrs: &Xattrs) -> Option<Digests> {

@@ -93,9 +93,7 @@ impl Object {
     }
 
     pub fn attributes(&self) -> Attributes {
-        self.file()
-            .map(|file| Attributes::of_file(file.version(), file.times.mtime_ns, &file.xattrs))
-            .unwrap_or_default()
+        self.file().map(Attributes::of_file).unwrap_or_default()
     }
 
     /// Whether an earlier try of the session's own call has saved it.

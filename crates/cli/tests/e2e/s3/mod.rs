@@ -1,6 +1,6 @@
 //! The S3 gateway, driven by real clients. The tests are in the Python files here.
 
-mod old_keys;
+mod old_release;
 mod premises;
 
 use std::process::Command;
@@ -13,7 +13,10 @@ use crate::harness::{Cluster, Ended, PROGRAM, eventually, noise, run, search_pat
 const ONE_REGION: &str = "--regions 1 --storage-nodes 3 --shards 8";
 
 fn check(module: &str, options: &str) {
-    let cluster = Cluster::up(options);
+    check_in(&Cluster::up(options), module);
+}
+
+fn check_in(cluster: &Cluster, module: &str) {
     let mut python = Command::new("python3");
     python.args(["-B", "-m", "unittest", module]);
     python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/s3"));

@@ -1,0 +1,78 @@
+//! What a gateway of 0.2.0 has stored: keys whose records name no file, and digests with no stamp.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::json;
+use tidewater_client::{ClusterFile, Excerpt, Onto, User, XattrChange};
+use tidewater_net::Signed;
+use tidewater_s3::Keys;
+
+use super::{ONE_REGION, check_in};
+use crate::harness::Cluster;
+
+#[test]
+fn a_revoked_key_stays_so_when_its_bytes_are_saved_again() {
+    let (cluster, name) = (Cluster::up(ONE_REGION), "TW000000000000000001");
+    let (client, path) = (cluster.client("east"), format!("/.s3/keys/{name}"));
+    let file = ClusterFile::load(&cluster.local("tw/cluster.toml")).unwrap();
+    let key = json!({"access_key": name, "secret_key": "s", "user": User::ROOT, "read_only": false, "created": 1});
+    let signed = Signed::new(&file, key.to_string().as_bytes()).unwrap();
+    let [certificate, signature] =
+        [&signed.certificate[..], &signed.signature[..]].map(|it| BASE64_STANDARD.encode(it));
+    let record =
+        json!({"key": key.to_string(), "certificate": certificate, "signature": signature});
+    let keys = Keys::new(&client, file);
+    let steps = async {
+        client.make_dir_all("/.s3/keys", 0o755).await?;
+        client.put(&path, record.to_string()).await?;
+        assert_eq!(keys.list().await?.len(), 1);
+        keys.revoke(name).await?;
+        client.replace(&path, record.to_string()).await?;
+        keys.list().await
+    };
+    assert!(cluster.block_on(steps).unwrap().is_empty());
+}
+
+#[test]
+fn links_and_copies_of_an_old_object_have_its_metadata_and_later_versions_do_not() {
+    let cluster = Cluster::up(ONE_REGION);
+    let client = cluster.client("east");
+    check_in(&cluster, "old_objects.Before");
+    let derive = async |size: usize| {
+        for how in ["link", "copy", "rewritten", "appended"] {
+            let (path, beside) = (format!("/old/{size}/{how}"), format!("/old/{size}/beside"));
+            let mut xattrs = client.xattrs(&path).await?.value;
+            let name = tidewater_protocol::DIGESTS_XATTR;
+            let new: serde_json::Value =
+                serde_json::from_slice(&xattrs.get(name.as_bytes()).unwrap()).unwrap();
+            let old = json!({"version": new["version"], "etag": new["etag"]}).to_string();
+            let old = XattrChange { name: name.into(), value: Some(old.into()), expect: None };
+            xattrs.apply(&old)?;
+            match how {
+                "link" => _ = client.link(&path, &beside).await?,
+                "copy" => {
+                    let mut writer = client.create(&beside).await?;
+                    writer
+                        .set_xattrs(xattrs)
+                        .join(&[Excerpt::whole(client.lookup(&path).await?)])
+                        .await?;
+                    writer.close().await?;
+                }
+                _ => {
+                    let onto = if how == "appended" { Onto::Append(None) } else { Onto::Overwrite };
+                    let mut writer = client.writer(&path, onto).await?;
+                    writer.write(vec![1; size]).await?;
+                    writer.close().await?;
+                }
+            }
+            if client.lookup(&beside).await.is_ok() {
+                client.remove(&path).await?;
+                client.rename(&beside, &path).await?;
+            }
+            // No write emptied them before `finalize`.
+            client.change_xattr(&path, None, old).await?;
+        }
+        tidewater_client::Result::<_>::Ok(())
+    };
+    [10, 5000].into_iter().for_each(|size| cluster.block_on(derive(size)).unwrap());
+    check_in(&cluster, "old_objects.After");
+}
