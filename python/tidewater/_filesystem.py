@@ -24,7 +24,7 @@ from ._errors import as_retry, before_write, by_path, in_steps, note_change, os_
 from ._mapping import Mapper
 from ._past import FixingInstant, When, instant, taking_at
 from ._reading import FileReader
-from ._swallowing import insist_on
+from ._swallowing import insisting
 from ._transaction import OwnTransaction, Started, on_behalf_of_caller
 from ._unwinding import cause_of_cached_close, is_called_by_cache, is_called_with_plain_names, object_to_silence
 from ._writing import FileWriter
@@ -178,12 +178,9 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     # Looking. fsspec's own versions take any error for "not there", an outage too.
 
     @taking_at
+    @insisting
     def info(self, path: Path, **_: Any) -> Info:
-        try:
-            return self._client.stat(self._strip_protocol(path), follow=True)
-        except OSError as error:
-            insist_on(error)
-            raise
+        return self._client.stat(self._strip_protocol(path), follow=True)
 
     @taking_at
     def exists(self, path: Path, **_: Any) -> bool:
@@ -206,6 +203,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
         return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
 
     @taking_at
+    @insisting
     def ls(self, path: Path, detail: bool = True, **_: Any) -> list[Any]:
         try:
             infos = self._client.list_dir(self._strip_protocol(path))
