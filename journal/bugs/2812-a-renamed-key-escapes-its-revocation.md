@@ -6,10 +6,10 @@
 
 **Cause.** A key went by its file's name and inode, which a rename or a link keeps.
 
-**Fix.** A file that has ever been moved or appended to is no key. A new key also names the id of its file's first version, which no link or rewrite has.
+**Fix.** Root's `revoke` leaves its empty file under the name even then. It still says "not found", so that a mistyped name is noticed.
 
-**Options that lost.** Leaving a tombstone for a name that is not there would turn a mistyped key into a success.
+**Options that lost.** We first had a key end with any move, link or rewrite of its file (the commit "S3: answer unusual requests rightly, and keep revoked keys dead"). That took more code, and failed `test_access.py`, which rewrites a key's file and goes on using it.
 
-**Cost.** A key whose file was moved by mistake must be made anew. A user can still sign a new key while their credential is valid.
+**Cost.** A mistyped name leaves an empty file.
 
 **Test.** `crates/cli/tests/e2e/s3/test_edges.py`.

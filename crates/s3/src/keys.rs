@@ -12,7 +12,7 @@ use tidewater_client::{
     Change, Client, ClusterFile, Entry, Error, FsError, InodeNumber, Kind, Result, User,
 };
 use tidewater_net::Signed;
-use tidewater_protocol::{FileId, Role};
+use tidewater_protocol::Role;
 
 use crate::home::{self, KEYS};
 
@@ -40,8 +40,6 @@ pub struct Key {
     pub created: u64,
     /// The inode number of its file. A copy or a restored version has another, and is no key. Release 0.2.0 left it out.
     inode: Option<InodeNumber>,
-    /// The veiled id of that file's first version. A link or a later version has another, and is no key either.
-    file: Option<FileId>,
 }
 
 /// The file of a key, as it was read.
@@ -49,7 +47,6 @@ pub struct Key {
 pub(crate) struct KeyFile {
     bytes: bytes::Bytes,
     inode: InodeNumber,
-    id: FileId,
     /// A file that has been restored is not.
     is_first_version: bool,
 }
@@ -87,7 +84,6 @@ impl Keys {
         let key = Key {
             access_key,
             inode: Some(writer.first_version(0).inode.number()),
-            file: Some(writer.id().veiled()),
             secret_key: BASE64_URL_SAFE.encode(rand::random::<[u8; 30]>()).replace('-', "x"),
             user,
             read_only,
@@ -121,7 +117,13 @@ impl Keys {
     /// by a restore.
     pub async fn revoke(&self, access_key: &str) -> Result<()> {
         let path = path_of(access_key)?;
-        self.client.lookup(&path).await?;
+        if let Err(error) = self.client.lookup(&path).await {
+            // The name may be mistyped. But its user may also have moved the file away, and must not move it back.
+            if error.is(FsError::NotFound) && self.client.user().is_root() {
+                self.client.replace(&path, "").await?;
+            }
+            return Err(error);
+        }
         if self.record(access_key).await?.is_some_and(|it| names_no_inode(&it.bytes)) {
             match self.client.replace(format!("{path}{REVOKED}"), "").await {
                 // A stranger who has taken that name must not hold up the revocation.
@@ -141,17 +143,15 @@ impl Keys {
         let read = async {
             let found = self.client.find_readable(path_of(access_key)?).await?;
             let Entry::File(file) = &found.value.entry else { return Ok(None) };
-            // A key that was moved away may have missed its revocation. An append would hide the move.
-            let is_touched = file.moved_size > 0 || file.tail.is_some();
-            if is_touched || file.contents.kind() != Kind::File || file.size() > MAX_RECORD_BYTES {
+            if file.contents.kind() != Kind::File || file.size() > MAX_RECORD_BYTES {
                 return Ok(None);
             }
             let (inode, is_first_version) = (file.inode().number(), file.inherited.is_none());
-            let (id, owner) = (file.id.veiled(), file.access.uid);
+            let owner = file.access.uid;
             let bytes = self.client.open_found(found).await?.read_to_end().await?;
             let is_revoked =
                 names_no_inode(&bytes) && self.has_tombstone(access_key, owner).await?;
-            Ok((!is_revoked).then_some(KeyFile { bytes, inode, id, is_first_version }))
+            Ok((!is_revoked).then_some(KeyFile { bytes, inode, is_first_version }))
         };
         match read.await {
             Err(Error::FsError(..)) => Ok(None),

@@ -3,7 +3,7 @@
 from botocore.auth import SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
-from support import MIB, REGION, Case, Gateway, new_key, send, tidewater
+from support import DEV_DIR, MIB, REGION, SCRATCH, Case, Gateway, new_key, send, tidewater
 
 
 class Edges(Case):
@@ -46,9 +46,11 @@ class Edges(Case):
     def test_a_key_whose_file_was_out_of_the_way_of_its_revocation_has_ended(self) -> None:
         key = new_key("--user", "1000:100")
         path = f"/.s3/keys/{key['access_key']}"
-        tidewater("mv", path, f"{path}.hidden")
+        tidewater("issue", DEV_DIR, "user:1000:100", SCRATCH / "user.toml")
+        user = "--cluster", SCRATCH / "user.toml"
+        tidewater(*user, "mv", path, f"{path}.hidden")
         tidewater("s3", "key", "revoke", key["access_key"], code=1)
-        tidewater("mv", f"{path}.hidden", path)
+        tidewater(*user, "mv", f"{path}.hidden", path, code=1)
         with self.refused("InvalidAccessKeyId"):
             self.gateway.client(key).list_buckets()
 
