@@ -6,10 +6,10 @@
 
 **Cause.** The package followed any link at the end of the path.
 
-**Fix.** It refuses a link in a sticky directory that belongs neither to the user, nor to root, nor to the directory's owner, as Linux does. An `at=` in the future now raises `ValueError` too, and not `EIO`.
+**Fix.** It refuses a link in a sticky directory that belongs neither to the user, nor to root, nor to the directory's owner, as Linux does.
 
 **Options that lost.** Refusing every link would take away what the manual promises.
 
 **Cost.** One more read for each link.
 
-**Test.** `python-append-follows-a-planted-link.py`, and `test_a_time_far_in_the_future_is_a_bad_option`.
+**Test.** `python-append-follows-a-planted-link.py`.

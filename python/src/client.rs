@@ -257,9 +257,6 @@ impl Client {
             Some(past) => Ok(past),
             None => wait(py, client.at_date(*date))?.map(|past| view.get_or_init(|| past)),
         };
-        if let Err(Error::Config(why)) = past {
-            return Err(PyValueError::new_err(why));
-        }
         Ok(past.map(|past| past.without_links_in_last(self.plain_names)))
     }
 

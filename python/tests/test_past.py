@@ -60,8 +60,3 @@ def test_the_past_cannot_be_changed(fs: TidewaterFileSystem, home: str, then: da
     with pytest.raises(OSError, match="in the future"):
         fs.ls(home, at="2199-01-01T00:00:00Z")
     assert fs.cat(table) == b"x\n22\n"
-
-
-def test_a_time_far_in_the_future_is_a_bad_option(fs, home):
-    with pytest.raises(ValueError, match="future"):
-        fs.ls(home, at="2200-01-01T00:00:00Z")

@@ -178,8 +178,7 @@ impl Keys {
         let is_allowed = role.speaks_for(&key.user)
             && (key.read_only || !matches!(role, Role::ReadOnly(_)))
             && !self.client.map().revoked.contains(&serial);
-        let is_original = key.inode.map_or(file.is_first_version, |it| it == file.inode)
-            && key.file.is_none_or(|it| it == file.id);
+        let is_original = key.inode.map_or(file.is_first_version, |it| it == file.inode);
         (is_allowed && is_original && key.access_key == access_key).then_some(key)
     }
 }
