@@ -10,6 +10,6 @@
 
 **Options that lost.** The ledger could grant parts beyond the limit and collect at the completion. But the quota would be exceeded for up to a week, and each other user's write would have to purge that excess from their own history, or be refused. It was not built.
 
-**Cost.** Borrowed parts take disk that `quota list` does not show, up to the free room and the history for each user. Parts that are saved in the same moment do not see each other. Each borrowed part lists its user's uploads. A gateway of 0.2.0 purges as before.
+**Cost.** Borrowed parts take disk that `quota list` does not show, for each user up to the free room and their own history. Parts that are saved in the same moment do not see each other. Each borrowed part lists its user's uploads. A gateway of 0.2.0 purges as before.
 
 **Test.** `s3-upload-that-cannot-fit-purges-all-removed-files.py`, and `crates/cli/tests/e2e/s3/test_quotas.py`.

@@ -233,11 +233,16 @@ impl<'a> Quotas<'a> {
         if wanted.fits_in(left) { Ok(left) } else { Err(FsError::QuotaExceeded.into()) }
     }
 
-    /// Whether the user could save `wanted` under `name`, if history gave way. Unlike [`Quotas::require_room_for`], it
-    /// takes neither an old answer nor the lack of one for a yes.
-    pub async fn would_fit(self, dir: DirId, name: Name, wanted: Amount) -> Result<bool> {
-        let (purges_for, asked) = (Some(self.0.user().clone()), self.0.now().max(self.0.seen()));
-        let call = GetRoom { dir, wanted, purges_for, asked, name: Some(name), ..GetRoom::of(dir) };
+    /// Whether the user could save `wanted` under `name`, `beside` other files, if history gave way. Unlike
+    /// [`Quotas::require_room_beside`], it takes neither an old answer nor the lack of one for a yes.
+    pub async fn would_fit(
+        self,
+        dir: DirId,
+        name: Name,
+        wanted: Amount,
+        beside: Vec<UnsavedAmount>,
+    ) -> Result<bool> {
+        let call = GetRoom { beside, ..self.question(dir, Some(name), wanted, true) };
         let room = self.0.call_replica(self.0.shared.routing.shards.of(dir).into(), &call).await?;
         Ok(wanted.fits_in(room.left))
     }

@@ -11,7 +11,7 @@ use s3s::dto::Metadata;
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Version, XattrChange, Xattrs};
-use tidewater_protocol::{Contents, DIGESTS_XATTR as DIGESTS, File, Inode};
+use tidewater_protocol::{Contents, DIGESTS_XATTR as DIGESTS, File, InodeNumber};
 
 use crate::checksum::{Checksum, hex};
 
@@ -183,7 +183,7 @@ impl Digests {
             {
                 self.etag == hex(&Md5::checksum(bytes))
             }
-            (None, Contents::Stored(_)) => file.inode() == Inode::of(file.id),
+            (None, Contents::Stored(_)) => file.inode().number() == InodeNumber::of(file.id),
             (None, _) => true,
         }
     }

@@ -33,6 +33,11 @@ fn reserve(archive: &str) -> File {
     lock
 }
 
+/// A cluster of one region whose upgrade has not been finalized. The file must outlive it.
+pub fn not_finalized() -> (File, Cluster) {
+    (reserve(ONE_REGION), Cluster::resume(|dir| unpack(ONE_REGION, dir)))
+}
+
 fn unpack(archive: &str, into: &Path) {
     let (mut tar, archive) = (Command::new("tar"), directory().join("clusters").join(archive));
     tar.arg("--no-same-owner").arg("-xzf").arg(archive).arg("-C").arg(into);

@@ -4,14 +4,12 @@
 //! that the upload *borrows*: it counts nowhere, like the blocks of a put that is under way, and takes parts for as long as its
 //! object would fit in place of its user's history. The completion is an ordinary save, which purges that.
 
-use std::collections::BTreeMap;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use s3s::{S3Result, s3_error};
 use tidewater_client::{
-    Client, DirId, FsError, Listed, Name, Premise, Quotas, User, Writer, XattrChange,
+    Client, DirId, Entry, FsError, Listed, Name, Premise, Quotas, User, Writer, XattrChange,
 };
-use tidewater_protocol::quota::{Amount, QuotaChange, Usage};
+use tidewater_protocol::quota::{Amount, QuotaChange, UnsavedAmount};
 
 use super::{PARALLEL_READS, Upload, Uploads};
 use crate::error::{InS3, translate};
@@ -76,36 +74,31 @@ impl Upload {
         Ok(xattrs.is_some_and(|it| it.value.get(BORROWS.as_bytes()).is_some()))
     }
 
-    /// Fails unless the upload would fit with so much `more`, if history gave way.
+    /// Fails unless the upload would fit with so much `more`, beside its user's others, if history gave way.
     async fn require_credit(&self, more: Amount) -> S3Result<()> {
         let ((dir, name), own) = (self.target().await?, self.uncounted().await?.plus(more));
-        let fits = Quotas::of(&self.owner()).would_fit(dir, name, own).await.in_s3()?;
-        match fits && self.fits_beside_others(own).await? {
+        let mut others = Uploads::new(self.root.clone()).list(self.uid).await?;
+        others.retain(|it| it.id != self.id);
+        let loans = stream::iter(others).map(|it| async move { it.loan().await });
+        let loans: Vec<_> = loans.buffered(PARALLEL_READS).try_collect().await?;
+        let beside = loans.into_iter().flatten().collect();
+        match Quotas::of(&self.owner()).would_fit(dir, name, own, beside).await.in_s3()? {
             true => Ok(()),
             false => Err(translate(FsError::QuotaExceeded.into())),
         }
     }
 
-    /// Each of a user's uploads may count on the same history, but together they must fit in the place of all history.
-    async fn fits_beside_others(&self, own: Amount) -> S3Result<bool> {
-        let mut others = Uploads::new(self.root.clone()).list(self.uid).await?;
-        others.retain(|it| it.id != self.id);
-        let loans = stream::iter(others).map(|it| async move {
-            S3Result::<_>::Ok((it.quotas().await?, it.uncounted().await?))
-        });
-        let loans: Vec<_> = loans.buffered(PARALLEL_READS).try_collect().await?;
-        let (ours, mut borrowed) = (self.quotas().await?, BTreeMap::new());
-        for (quotas, amount) in loans.into_iter().filter(|it| it.1 != Amount::default()) {
-            for quota in quotas.into_iter().filter(|it| ours.contains(it)) {
-                let sum = borrowed.entry(quota).or_insert(own);
-                *sum = sum.plus(amount);
-            }
+    async fn loan(&self) -> S3Result<Option<UnsavedAmount>> {
+        let amount = self.uncounted().await?;
+        if amount == Amount::default() {
+            return Ok(None);
         }
-        Ok(borrowed.is_empty()
-            || Quotas::of(&self.root).list().await.in_s3()?.iter().all(|quota| {
-                let room = quota.limits.less(Usage { history_bytes: 0, ..quota.usage }.charged());
-                borrowed.get(&quota.dir).is_none_or(|it| it.fits_in(room))
-            }))
+        let (dir, name) = self.target().await?;
+        let onto = match self.root.lookup((dir, &name)).await.if_found()?.map(|it| it.value.entry) {
+            Some(Entry::File(file)) => Some(file.id.veiled()),
+            _ => None,
+        };
+        Ok(Some(UnsavedAmount { dir, onto, amount }))
     }
 
     /// What the upload holds, if no quota counts that.

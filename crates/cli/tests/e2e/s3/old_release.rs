@@ -6,12 +6,12 @@ use tidewater_client::{ClusterFile, Excerpt, Onto, User, XattrChange};
 use tidewater_net::Signed;
 use tidewater_s3::Keys;
 
-use super::{ONE_REGION, check_in};
-use crate::harness::Cluster;
+use super::check_in;
+use crate::formats::not_finalized;
 
 #[test]
 fn a_revoked_key_stays_so_when_its_bytes_are_saved_again() {
-    let (cluster, name) = (Cluster::up(ONE_REGION), "TW000000000000000001");
+    let ((_reserved, cluster), name) = (not_finalized(), "TW000000000000000001");
     let (client, path) = (cluster.client("east"), format!("/.s3/keys/{name}"));
     let file = ClusterFile::load(&cluster.local("tw/cluster.toml")).unwrap();
     let key = json!({"access_key": name, "secret_key": "s", "user": User::ROOT, "read_only": false, "created": 1});
@@ -34,7 +34,7 @@ fn a_revoked_key_stays_so_when_its_bytes_are_saved_again() {
 
 #[test]
 fn links_and_copies_of_an_old_object_have_its_metadata_and_later_versions_do_not() {
-    let cluster = Cluster::up(ONE_REGION);
+    let (_reserved, cluster) = not_finalized();
     let client = cluster.client("east");
     check_in(&cluster, "old_objects.Before");
     let derive = async |size: usize| {
@@ -68,7 +68,6 @@ fn links_and_copies_of_an_old_object_have_its_metadata_and_later_versions_do_not
                 client.remove(&path).await?;
                 client.rename(&beside, &path).await?;
             }
-            // No write emptied them before `finalize`.
             client.change_xattr(&path, None, old).await?;
         }
         tidewater_client::Result::<_>::Ok(())
