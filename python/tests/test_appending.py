@@ -66,7 +66,7 @@ def test_pandas_appends_rows(home: str, name: str) -> None:
 
 
 @pytest.mark.parametrize("size", [5, 5_000_000])
-def test_an_append_follows_a_file_that_was_moved_onto_its_name(fs, home, size):
+def test_an_append_follows_a_file_that_was_moved_onto_its_name(fs: TidewaterFileSystem, home: str, size: int) -> None:
     line = (b"0123456" * size)[:size]
     for n in range(6):
         with fs.open(log := f"{home}/log-{n}", "ab") as appender:

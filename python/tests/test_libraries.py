@@ -76,8 +76,8 @@ def test_pyarrow_takes_the_file_system_and_no_url(fs, path):
         pq.read_table(f"tidewater://{path}")
 
 
-def test_a_data_set_belongs_to_the_transaction_of_its_caller_and_to_no_other(fs, home):
-    def write(name):
+def test_a_data_set_belongs_to_the_transaction_of_its_caller_and_to_no_other(fs: TidewaterFileSystem, home: str) -> None:
+    def write(name: str) -> None:
         ds.write_dataset(pa.table({"a": [1]}), f"{home}/{name}", filesystem=fs, format="parquet")
 
     with pytest.raises(ArithmeticError), fs.transaction, ThreadPoolExecutor(1) as other:
