@@ -24,6 +24,7 @@ use super::admission::PostRooms;
 use super::handover::{self, Reservations};
 use super::loans::{Loans, SettleWrite};
 use super::mixed::has_old_nodes;
+use super::orphans;
 use super::sums::{self, Sum, Sums};
 use crate::node::Node;
 
@@ -253,6 +254,7 @@ fn add(reserved: &mut BTreeMap<DirId, Amount>, amounts: &[(DirId, Amount)]) {
 pub struct Ledger {
     pub(super) node: Arc<Node>,
     book: Mutex<Book>,
+    pub(super) notes: orphans::Notes,
     /// Notified when a reservation or a loan ends.
     pub(super) news: Notify,
     /// Notified when a loan can be joined.
@@ -263,8 +265,9 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(node: &Arc<Node>, router: &mut Router) -> Arc<Ledger> {
-        let (book, news, lent, reader) = Default::default();
-        let ledger = Arc::new(Ledger { node: node.clone(), book, news, lent, reader });
+        let (book, notes, news, lent, reader) = Default::default();
+        let ledger = Arc::new(Ledger { node: node.clone(), book, notes, news, lent, reader });
+        orphans::routes(&ledger, router);
         router.on(&ledger, Ledger::reserve);
         router.on(&ledger, async |ledger: Arc<Ledger>, _, RefreshLedger| ledger.post().await);
         router.on(&ledger, async |it: Arc<Ledger>, _, call: SettleWrite| it.settle(call).await);
@@ -292,7 +295,7 @@ impl Ledger {
                 it.loans.tidy(self.node.now());
                 it.reading == 0 || !it.sums.quotas.is_empty() || self.node.quotas.has_quotas()
             });
-            if is_due && let Err(failure) = self.post().await {
+            if is_due && let Err(failure) = self.repay_orphans().await.and(self.post().await) {
                 tracing::debug!(%failure, "the usage of quotas was not read");
             }
         }
@@ -353,6 +356,10 @@ impl Ledger {
     }
 
     async fn reserve(self: Arc<Self>, _: Context, call: ReserveRoom) -> Result<Answer, RpcError> {
+        // Its version may be owed.
+        if call.restores.is_some() {
+            Box::pin(self.repay_orphans()).await?;
+        }
         let at_once = |mut book: MutexGuard<Book>| {
             (!book.loans.hold_up(&call)).then(|| book.try_grant(&call, false, |_| 0))
         };

@@ -20,11 +20,12 @@ use tokio::sync::{OwnedMutexGuard, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::ledger::{Answer, Book, LOOK_PERIOD, Ledger, PATIENCE, ReserveRoom, Target};
+use super::orphans::Terms;
 use super::planning::{Plan, SURVEY_LIFE, Survey};
 use super::purging;
 
 /// How long a purge that fails is tried again, and how often. Meanwhile its quota takes no more bytes. Guesses.
-const PURGE_PATIENCE: Duration = Duration::from_mins(1);
+pub const PURGE_PATIENCE: Duration = Duration::from_mins(1);
 const PURGE_PAUSE: Duration = Duration::from_millis(100);
 
 /// The write that got this reservation took effect at that time. The reply comes once the quotas show it, and the history
@@ -194,6 +195,9 @@ impl Ledger {
         let answer = Some(book.try_grant(call, true, credit)).filter(|it| it.0);
         let Some((id, _)) = answer.and(call.reservation) else { return Ok((answer, None)) };
         book.open_loan(id, call, &debts);
+        let within = debts.iter().filter(|it| !it.was_exceeded);
+        let limit_bytes = within.map(|it| (it.quota, it.limit_bytes)).collect();
+        self.tell_successors(id, Some(Terms { call: call.clone(), limit_bytes }));
         self.lent.notify_waiters();
         Ok((answer, Some(debts)))
     }
@@ -245,7 +249,9 @@ impl Ledger {
         let purged = &lent - &files_of(&debts);
         surveys.values_mut().for_each(|it| it.forget(&purged));
         if let Ok(mut book) = self.book() {
-            book.loans.open.remove(&id);
+            if book.loans.open.remove(&id).is_some() {
+                self.tell_successors(id, None);
+            }
             book.succeeded.remove(&id);
         }
         self.news.notify_waiters();
@@ -320,7 +326,11 @@ impl Ledger {
     }
 
     /// Makes up for a loan that an earlier leader gave, and had no time to have repaid.
-    async fn repay_forgotten(&self, call: ReserveRoom, uid: u32) -> Result<(), RpcError> {
+    pub(super) async fn repay_forgotten(
+        &self,
+        call: ReserveRoom,
+        uid: u32,
+    ) -> Result<(), RpcError> {
         let mut surveys = self.turn_of(uid).await?;
         self.refresh().await?;
         let nothing = Vec::from_iter(call.amounts.iter().map(|it| (it.0, Amount::default())));

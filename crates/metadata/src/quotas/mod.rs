@@ -15,6 +15,7 @@ mod ledger;
 mod listing;
 mod loans;
 mod mixed;
+mod orphans;
 mod ownership;
 mod planning;
 mod purging;
