@@ -2,7 +2,7 @@
 
 **Found by.** The review of f470ff93, as a part of [1804](1804-a-purge-reached-a-removed-directory-that-had-left.md).
 
-**Showed.** A log had grown and been removed. In a full quota, `restore --at` saved a copy of its start, and that write purged the log, with all that had been appended.
+**Showed.** A short log had grown and been removed. In a full quota, `restore --at` saved a copy of its start, and that write purged the log, with all that had been appended. The same with 40 kB did not show it, probably since a file with blocks counts as open while it is copied. But the copy of one such file of a directory purged another that had yet to come back.
 
 **Cause.** The ledger could spare a write's source, but nothing ever named one.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A copy needs room beside its source, that of `restore --unfinished` too. A client of 0.2.0 names no source.
 
-**Test.** The first two of `keeper/restores_in_quotas.rs`.
+**Test.** `restore-at-purges-its-own-source.py`, `restore-at-of-a-directory-purges-one-of-its-files.py`. The first two of `keeper/restores_in_quotas.rs`.

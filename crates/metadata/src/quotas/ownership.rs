@@ -65,9 +65,13 @@ async fn trace_in(
     let mut traced: Traced = try_join_all(tracing).await?.into_iter().flatten().collect();
     for ((until, _), (present, _)) in &mut traced {
         if !present.is_listed {
-            // The oldest come first, so the rest too have ended under the present owner.
-            let Some(owner) = given_to(node, dir, until.previous()).await? else { break };
-            present.owner = owner;
+            match given_to(node, dir, until.previous()).await? {
+                Some(owner) => present.owner = owner,
+                // It is held beyond its retention, and who owned the directory then is no longer known.
+                None if node.now().since(*until) > node.map().retention => {}
+                // The oldest come first, so the rest too have ended under the present owner.
+                None => break,
+            }
         }
     }
     Ok(traced)

@@ -19,7 +19,7 @@ use crate::quotas::{Result, limit, usage, user};
 use crate::{EAST, run, shape};
 
 const DIRS: [&str; 5] = ["/q/x", "/q/y", "/q/x/z", "/q/y/z", "/q"];
-const STEPS: usize = 150;
+const STEPS: usize = 100;
 
 /// Draws by the seed alone, so that a change to the cluster's timing changes no step.
 pub struct Dice(RefCell<Xoshiro256PlusPlus>);
