@@ -37,6 +37,13 @@ impl Deployment {
         self.0.join("authority.key")
     }
 
+    /// Keeps other commands from changing the files, which are read and then written whole.
+    fn lock(&self) -> Result<std::fs::File, ConfigError> {
+        let locked =
+            std::fs::File::open(self.0.join("nodes")).and_then(|dir| dir.lock().map(|()| dir));
+        locked.map_err(|error| ConfigError::file(&self.0, error))
+    }
+
     /// Writes the files of a new cluster, letting `adjust` change each node's, and returns its map.
     pub fn found(
         &self,
@@ -85,6 +92,7 @@ impl Deployment {
 
     /// Writes the configuration of a node that `map` has just gained.
     pub fn add_node(&self, id: NodeId, host: &Host, map: &ClusterMap) -> Result<(), ConfigError> {
+        let _turn = self.lock()?;
         let mut cluster = self.issue(&map.nodes[&id].role(id), &host.name, None)?;
         // The map in its file has them.
         cluster.revoked.clear();
@@ -105,6 +113,7 @@ impl Deployment {
 
     /// Gives a node a new credential, which it takes up when it is next started. Returns the old serial.
     pub fn renew(&self, name: &str) -> Result<Serial, ConfigError> {
+        let _turn = self.lock()?;
         let path = self.node_config(name);
         let mut config: NodeConfig = read_toml(&path)?;
         let old = config.cluster.serial()?;
@@ -114,6 +123,7 @@ impl Deployment {
 
     /// Gives a storage node another disk, which it takes up when it is next started.
     pub fn add_disk(&self, name: &str, disk: Disk) -> Result<(), ConfigError> {
+        let _turn = self.lock()?;
         let path = self.node_config(name);
         let mut config: NodeConfig = read_toml(&path)?;
         if let Some(other) = config.disks.iter().find(|other| other.path == disk.path) {
@@ -128,6 +138,7 @@ impl Deployment {
 
     /// Brings the files up to date with `map`: they name its metadata nodes, and no node that has left.
     pub fn follow(&self, map: &ClusterMap) -> Result<(), ConfigError> {
+        let turn = self.lock()?;
         for path in self.node_configs()? {
             let mut config: NodeConfig = read_toml(&path)?;
             config.cluster.regions = entries(map);
@@ -139,6 +150,7 @@ impl Deployment {
         let mut admin = ClusterFile::load(&self.cluster_file())?;
         admin.regions = entries(map);
         write_toml(&self.cluster_file(), &admin)?;
+        drop(turn);
         self.note_revoked(&map.revoked).map(drop)
     }
 
@@ -148,6 +160,7 @@ impl Deployment {
         &self,
         serials: &BTreeSet<Serial>,
     ) -> Result<BTreeSet<Serial>, ConfigError> {
+        let _turn = self.lock()?;
         let (mut admin, issued) = (ClusterFile::load(&self.cluster_file())?, self.issued()?);
         let could_pose = |serial: &&Serial| {
             issued.get(serial).is_none_or(|it| matches!(it.role.parse(), Ok(Role::Meta(_))))

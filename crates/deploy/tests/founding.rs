@@ -1,8 +1,12 @@
 //! From a hosts file to the files that nodes and clients load.
 
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
 
-use tidewater_deploy::{Deployment, Hosts, NodeConfig, Work};
+use tidewater_deploy::{Deployment, Disk, Hosts, NodeConfig, Work};
 use tidewater_net::ClusterFile;
 use tidewater_protocol::{ClusterMap, NodeId, RegionId, Role};
 
@@ -34,6 +38,26 @@ fn every_node_gets_its_own_credential_and_the_same_map() {
     assert_eq!((disks[0].path.to_str(), disks[0].size.as_u64()), (Some("/mnt/a"), 8 << 40));
     assert_eq!(ClusterFile::load(&deployment.cluster_file()).unwrap().role().unwrap(), Role::Admin);
     assert_eq!(deployment.issue(&Role::Host, "mounts", None).unwrap().role().unwrap(), Role::Host);
+}
+
+#[test]
+fn a_disk_that_is_added_while_the_files_follow_a_map_is_kept() {
+    let (map, deployment, _dir) = found(example()).unwrap();
+    let path = deployment.node_config("east-storage-1");
+    let (text, aside) = (fs::read(&path).unwrap(), path.with_extension("aside"));
+    // A pipe holds `follow` up between its opening the file and its writing it.
+    fs::rename(&path, &aside).unwrap();
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    thread::scope(|scope| {
+        scope.spawn(|| deployment.follow(&map).unwrap());
+        let mut pipe = fs::File::options().write(true).open(&path).unwrap();
+        fs::rename(&aside, &path).unwrap();
+        let disk = Disk { path: "/mnt/new".into(), size: "1TiB".parse().unwrap() };
+        scope.spawn(|| deployment.add_disk("east-storage-1", disk).unwrap());
+        thread::sleep(Duration::from_secs(1));
+        pipe.write_all(&text).unwrap();
+    });
+    assert!(fs::read_to_string(&path).unwrap().contains("/mnt/new"));
 }
 
 #[test]
