@@ -26,7 +26,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_kv::{CorruptionGuard, KvError, Trouble, max_open_files, write_again};
+use tidewater_kv::{
+    CorruptionGuard, KvError, Trouble, is_lack_of_room, max_open_files, write_again,
+};
 use tidewater_protocol::GroupId;
 
 use crate::{Entry, Log, LogWrite, Recovered};
@@ -146,7 +148,7 @@ impl FileLog {
 
     /// It leaves no note, since the next start reads every segment anyway, and judges for itself.
     fn fault(&self, error: io::Error) -> KvError {
-        self.ward.report(Trouble::other(error))
+        self.ward.report(if is_lack_of_room(&error) { error.into() } else { Trouble::other(error) })
     }
 
     fn append(&self, write: LogWrite) -> io::Result<()> {
