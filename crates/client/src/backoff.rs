@@ -64,6 +64,8 @@ pub(crate) struct Signs {
     pub late_pong: Option<Instant>,
     /// How many nodes are late in that way, or silent.
     pub slow_nodes: usize,
+    /// Whether most are late, and so are known to live.
+    pub are_most_late: bool,
 }
 
 impl Backoff {
@@ -146,7 +148,7 @@ mod tests {
     const SET: NodeId = NodeId(1);
 
     fn signs(is_late: bool, slow_nodes: usize) -> Signs {
-        Signs { set: SET, late_pong: is_late.then(Instant::now), slow_nodes }
+        Signs { set: SET, late_pong: is_late.then(Instant::now), slow_nodes, are_most_late: false }
     }
 
     /// The pause after an attempt that has just failed.

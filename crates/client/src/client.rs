@@ -42,6 +42,8 @@ pub struct Client {
     /// Keeps that time from being pruned.
     pub(crate) hold: Option<Arc<Hold>>,
     pub(crate) timeout: Duration,
+    /// Whether its reads take the connection, as writes do, and so pass those that queue for a crowded port.
+    pub(crate) overtakes_reads: bool,
     pub(crate) tally: Option<Arc<Tally>>,
     /// How its caller has come to the directories that its writes name by id.
     pub(crate) hops: Option<Arc<[Hop]>>,

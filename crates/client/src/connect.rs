@@ -124,6 +124,7 @@ impl Client {
             tally: None,
             is_past_named: false,
             hold: None,
+            overtakes_reads: false,
             timeout,
         };
         connected.get_or_init(|| Arc::downgrade(&client.shared));

@@ -63,6 +63,7 @@ struct Recent {
     /// The slowest answer to a read and to a write, with when each came.
     slowest: [Option<(Duration, Instant)>; 2],
     crowded_at: Option<Instant>,
+    congested_at: Option<Instant>,
 }
 
 impl Detector {
@@ -77,12 +78,21 @@ impl Detector {
         self.0.lock().crowded_at = Some(now);
     }
 
+    /// Most nodes of a set answer pings late, and no call.
+    pub fn handle_congestion(&self, now: Instant) {
+        self.0.lock().congested_at = Some(now);
+    }
+
+    pub fn is_congested(&self, now: Instant) -> bool {
+        self.0.lock().congested_at.is_some_and(|at| now - at < MEMORY)
+    }
+
     pub fn slowest(&self, purpose: Purpose, now: Instant) -> Duration {
         let slowest = self.0.lock().slowest[purpose as usize];
         slowest.filter(|&(_, came)| now - came < MEMORY).map_or(Duration::ZERO, |(took, _)| took)
     }
 
-    fn is_crowded(&self, now: Instant) -> bool {
+    pub fn is_crowded(&self, now: Instant) -> bool {
         self.0.lock().crowded_at.is_some_and(|at| now - at < MEMORY)
     }
 

@@ -20,8 +20,9 @@ pub enum Error {
     /// A write that may have been applied, or may yet be.
     #[error("the outcome of the write is unknown: {0}")]
     OutcomeUnknown(RpcError),
-    /// A read that cannot be served now.
-    #[error("cannot read now, retry later: {0}")]
+    /// A read that cannot be served now. With [`RpcError::Busy`] also a write that an overloaded cluster had no time for,
+    /// which was not applied and never will be.
+    #[error("{}, retry later: {}", if *.0 == RpcError::Busy { "nothing was done" } else { "cannot read now" }, .0)]
     RetryLater(RpcError),
     /// A walk at one instant has taken so long that the instant has been pruned. Only a new walk can succeed.
     #[error("this has taken longer than the retention period, and the tree of its instant is gone")]
@@ -48,7 +49,7 @@ impl Error {
     /// What this error means to a write that it kept from being sent.
     pub fn before_write(self) -> Error {
         match self {
-            Error::RetryLater(failure) => Error::Refused(failure),
+            Error::RetryLater(failure) if failure != RpcError::Busy => Error::Refused(failure),
             other => other,
         }
     }

@@ -384,7 +384,9 @@ impl Drop for Held {
                 let began = Instant::now();
                 while began.elapsed() < RELEASE_FOR {
                     match guard.note_release(&client, client.mutate_lease(release.clone())).await {
-                        Err(Error::Refused(_) | Error::OutcomeUnknown(_)) => {}
+                        Err(
+                            Error::Refused(_) | Error::OutcomeUnknown(_) | Error::RetryLater(_),
+                        ) => {}
                         _ => return,
                     }
                     sleep(pause_since(client.env(), began)).await;

@@ -208,7 +208,7 @@ impl Client {
             under_way.end(outcome.as_ref().is_err_and(Error::may_have_applied));
             match outcome {
                 // It was dated by a time that the cluster has lost.
-                Err(Error::Refused(_))
+                Err(Error::Refused(_) | Error::RetryLater(_))
                     if self.era().rewinds != era.rewinds && Instant::now() < deadline => {}
                 // The cluster's time has leapt away from the client's reckoning. No attempt was
                 // lost, so the request never ran and none is on its way: it can be dated anew.

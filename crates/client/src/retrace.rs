@@ -56,7 +56,11 @@ impl Client {
 
 /// For a request that leaves nothing behind, whatever becomes of it.
 pub(crate) fn without_doubt(error: Error) -> Error {
-    if let Error::OutcomeUnknown(failure) = error { Error::Refused(failure) } else { error }
+    if let Error::OutcomeUnknown(failure) = error {
+        Error::RetryLater(failure).before_write()
+    } else {
+        error
+    }
 }
 
 impl Walk<'_> {

@@ -330,7 +330,10 @@ impl<'a> Walk<'a> {
 
     pub async fn send<C: Call>(&self, group: GroupId, call: &C) -> Result<C::Reply> {
         let (client, rewinds) = (self.client, self.client.era().rewinds);
-        let reply = client.call(Purpose::Read, group, call, self.deadline).await;
+        let reply = match self.purpose {
+            Purpose::Read => client.call(Purpose::Read, group, call, self.deadline).await,
+            Purpose::Write => Box::pin(client.read_for_write(group, call, self.deadline)).await,
+        };
         let is_outdated = client.era().rewinds != rewinds && client.past.is_none();
         reply.map_err(|error| match error {
             Error::RetryLater(_) if is_outdated => FsError::StalePath.into(),

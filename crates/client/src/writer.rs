@@ -173,8 +173,7 @@ impl Client {
         match self.find(path, LastLink::Keep).await.map(|found| found.value.entry) {
             Ok(Entry::File(file)) => Ok(Some(file.id.home())),
             Ok(Entry::Directory(_)) | Err(Error::FsError(..)) => Ok(None),
-            Err(Error::RetryLater(failure)) => Err(Error::Refused(failure)),
-            Err(error) => Err(error),
+            Err(error) => Err(error.before_write()),
         }
     }
 

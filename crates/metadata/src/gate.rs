@@ -2,7 +2,8 @@
 //!
 //! Without it a flood fills every queue on the way to the log. Each write then outlives its request and is sent again, and
 //! the cluster logs nothing but refusals. By Little's law, a node that keeps no more writes open than it finishes in one
-//! period finishes each in about that time. The limit applies only once a write has taken longer, so bursts are free.
+//! period finishes each in about that time. The limit applies only once a write has taken longer, so bursts are free, up to
+//! a size at which they would hold up other users for long.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -19,6 +20,9 @@ const PERIOD: Duration = Duration::from_millis(600);
 
 /// The limit falls no lower, so that writes share their syncs however slow those are. A guess.
 const MIN_LIMIT: usize = 128;
+
+/// Without a limit, a node keeps this many writes open, and two more for each that it has lately finished. A guess.
+const BURST: usize = 2048;
 
 /// Writes come back at this many times the rate at which they finish, so that no room stays unused.
 const RETURNS_PER_WRITE: usize = 2;
@@ -38,6 +42,8 @@ struct State {
     /// Both in this period.
     finished: usize,
     has_deferred: bool,
+    /// In the period before.
+    finished_earlier: usize,
     returns: Returns,
 }
 
@@ -58,6 +64,7 @@ impl Default for WriteGate {
             open_by_uid: HashMap::default(),
             stragglers: 0,
             finished: 0,
+            finished_earlier: 0,
             has_deferred: false,
             returns: Returns::new(PAUSES),
         }))
@@ -86,9 +93,8 @@ impl WriteGate {
         if now >= state.period_ends {
             state.begin_period(now + period);
         }
-        if let Some(limit) =
-            state.limit.filter(|it| !state.has_room(uid, it.saturating_mul(shares)))
-        {
+        let limit = state.limit.unwrap_or(BURST + 2 * state.finished.max(state.finished_earlier));
+        if !state.has_room(uid, limit.saturating_mul(shares)) {
             let gap = period / (RETURNS_PER_WRITE * limit) as u32;
             state.has_deferred = true;
             return Err(RpcError::Deferred {
@@ -107,6 +113,7 @@ impl State {
             0 => self.limit.filter(|_| self.has_deferred).map(|it| it.max(2 * self.finished)),
             _ => Some(self.finished.max(MIN_LIMIT)),
         };
+        self.finished_earlier = self.finished;
         (self.period, self.period_ends) = (self.period + 1, ends);
         (self.stragglers, self.finished, self.has_deferred) = (self.open, 0, false);
     }
@@ -147,4 +154,15 @@ fn a_burst_is_free_and_a_standing_queue_is_limited_at_the_cost_of_its_user() {
     burst.clear();
     assert_eq!([4, 5].map(|period| offer(1, 1, period).len()), [1000, 1000]);
     assert_eq!(gate.0.lock().limit, None);
+}
+
+#[test]
+fn no_burst_puts_more_ahead_of_another_user_than_the_node_can_soon_finish() {
+    let (gate, now) = (WriteGate::default(), Instant::now());
+    let offer =
+        |uid| Vec::from_iter((0..30_000).filter_map(|_| gate.enter(uid, 1, PERIOD, now).ok()));
+    let burst = offer(1);
+    assert_eq!([burst.len(), offer(2).len()], [BURST, BURST / 2]);
+    drop(burst);
+    assert_eq!(offer(1).len(), 4 * BURST);
 }

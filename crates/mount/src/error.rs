@@ -50,6 +50,11 @@ impl Error {
             error => error.into(),
         }
     }
+
+    /// What `write` returns for it. An unbuffered file of Python raises nothing for `EAGAIN`.
+    pub fn for_write(self) -> Error {
+        if self == Error::OUT_OF_REACH { Error(libc::EROFS) } else { self }
+    }
 }
 
 impl fmt::Display for Error {

@@ -24,7 +24,9 @@ pub async fn perform(client: &Client, op: &Op) -> Outcome {
         // The tree has no say in that, so to the model it is a write that was not taken.
         Err(Error::FsError(FsError::NoSpace, _)) if needs_blocks(op) => Outcome::Refused,
         Err(Error::FsError(no, time)) => Outcome::Answered(time, Err(no)),
-        Err(Error::Refused(_)) if op.is_write() => Outcome::Refused,
+        Err(Error::Refused(_) | Error::RetryLater(protocol::RpcError::Busy)) if op.is_write() => {
+            Outcome::Refused
+        }
         Err(Error::OutcomeUnknown(_)) if op.is_write() => Outcome::Unknown,
         Err(Error::RetryLater(_)) if !op.is_write() => Outcome::RetryLater,
         Err(Error::InstantLost)

@@ -132,7 +132,7 @@ impl Draft {
     /// Whether it is a stream that can be saved once its trouble has passed. It then stays although nothing holds it.
     pub(super) fn is_pending(&self, work: &Work) -> bool {
         let may_pass = match work.fate.last_failure() {
-            Some(Error(libc::EROFS | libc::ETIMEDOUT)) => true,
+            Some(Error(libc::EROFS | libc::EAGAIN | libc::ETIMEDOUT)) => true,
             Some(Error(libc::ENOSPC | libc::EDQUOT)) => self.is_log(),
             Some(LINKED) => self.is_log() && self.outline.lock().only_grows(),
             _ => false,

@@ -77,9 +77,9 @@ impl Draft {
             self.desk.note_outdated(place, seen, if is_told { Loss::Told } else { Loss::Unheard });
         }
         match error {
-            Error(libc::EROFS) if is_shared => Error(libc::ETIMEDOUT),
+            Error(libc::EROFS | libc::EAGAIN) if is_shared => Error(libc::ETIMEDOUT),
             // A process that has inherited the file must not save them either.
-            Error(libc::EROFS) if is_told && has_given_up => self.fail(work, error),
+            Error(libc::EROFS | libc::EAGAIN) if is_told && has_given_up => self.fail(work, error),
             error => error,
         }
     }
@@ -131,7 +131,7 @@ impl Draft {
     /// the caller must not hear that nothing has changed.
     pub async fn sync_change(&self, thread: Pid) -> Result<()> {
         self.sync(thread).await.map_err(|error| match error {
-            Error(libc::EROFS) => Error(libc::ETIMEDOUT),
+            Error(libc::EROFS | libc::EAGAIN) => Error(libc::ETIMEDOUT),
             error => error,
         })
     }
@@ -231,7 +231,7 @@ impl Draft {
         };
         let outcome = attempts.await.map_err(|error| match error {
             // The bytes that it keeps of the last version could not be read.
-            Error::OUT_OF_REACH => Error(libc::EROFS),
+            Error::OUT_OF_REACH if !self.desk.client.is_overloaded() => Error(libc::EROFS),
             error => error,
         });
         self.after_save(work, outcome).await;

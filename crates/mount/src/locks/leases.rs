@@ -209,7 +209,7 @@ fn answer(outcome: Result<()>, wanted: &Lock) -> Result<Answer> {
 /// Whether the primary is out of reach.
 pub fn cannot_ask(error: &Error) -> bool {
     match error {
-        Error::Refused(why) => *why != RpcError::Busy,
-        _ => matches!(error, Error::OutcomeUnknown(_) | Error::RetryLater(_)),
+        Error::Refused(why) | Error::RetryLater(why) => *why != RpcError::Busy,
+        _ => matches!(error, Error::OutcomeUnknown(_)),
     }
 }

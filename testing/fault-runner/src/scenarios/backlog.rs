@@ -134,6 +134,7 @@ impl Chase {
             match publish.await.expect("a write does not panic") {
                 Ok(_) => self.state.lock().saved.push(number),
                 Err(Error::Refused(_) | Error::OutcomeUnknown(_)) => {}
+                Err(Error::RetryLater(tidewater_protocol::RpcError::Busy)) => {}
                 Err(error) => return self.state.lock().problems.push(format!("{number}: {error}")),
             }
         }

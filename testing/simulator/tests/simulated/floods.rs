@@ -4,10 +4,11 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tidewater_client::Client;
+use tidewater_client::{Client, Error};
 use tidewater_protocol::vitals::{RoleStats, Vitals};
-use tidewater_protocol::{GroupId, Method};
+use tidewater_protocol::{GroupId, Method, RpcError};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Shape};
 use tidewater_simulator::sim::{Detail, Machine, World};
@@ -90,5 +91,60 @@ fn writes_that_are_deferred_all_take_effect() {
         for number in 0..WRITES {
             assert_eq!(clients[0].stat(format!("/{number}").as_str()).await.unwrap().size, 1);
         }
+    });
+}
+
+/// How often each error came.
+fn errors<T>(ends: Vec<Result<T, Error>>) -> std::collections::BTreeMap<String, usize> {
+    let mut counts = std::collections::BTreeMap::new();
+    ends.into_iter()
+        .filter_map(Result::err)
+        .for_each(|it| *counts.entry(it.to_string()).or_default() += 1);
+    counts
+}
+
+#[test]
+fn a_flood_of_writes_is_told_to_retry_and_fails_no_write_of_another_user() {
+    const WRITES: usize = 12_000;
+    check(50, async |_, node, clients| {
+        clients[0].make_dir("/shared", 0o777).await.unwrap();
+        let clients = Vec::from_iter(clients.iter().map(|it| it.with_timeout(3000 * MS)));
+        node.set_disk_latency(400..=400);
+        let flood = join_all((0..WRITES).map(async |number| {
+            sleep(number as u32 * MS).await;
+            clients[number % clients.len()].put(format!("/shared/{number}"), "x").await
+        }));
+        let alice = clients[0].as_user(ALICE);
+        let others = join_all((0..100).map(async |number| {
+            sleep(120 * number * MS).await;
+            alice.put(format!("/shared/alice-{number}"), "x").await
+        }));
+        let (flood, others) = tokio::join!(flood, others);
+        assert_eq!(errors(others), [].into());
+        let failed = WRITES + 100 - clients[0].list("/shared").await.unwrap().entries.len();
+        assert_eq!(errors(flood), [(Error::RetryLater(RpcError::Busy).to_string(), failed)].into());
+    });
+}
+
+#[test]
+fn writes_are_served_while_a_flood_of_reads_times_out() {
+    check(40, async |cluster, node, clients| {
+        let maker = cluster.caller(EAST).await.unwrap().client;
+        for number in 0..40 {
+            maker.make_dir(format!("/{number}"), 0o777).await.unwrap();
+        }
+        let clients = Vec::from_iter(clients.iter().map(|it| it.with_timeout(1000 * MS)));
+        node.set_time_per_datagram_byte(Duration::from_micros(10));
+        let reads = join_all((0..16_000).map(async |number| {
+            sleep(number as u32 / 4 * MS).await;
+            clients[number % clients.len()].stat("/file").await
+        }));
+        let writes = join_all(clients.iter().zip(0..).map(async |(client, number)| {
+            sleep(100 * number * MS).await;
+            client.put(format!("/{number}/new"), "x").await
+        }));
+        let (reads, writes) = tokio::join!(reads, writes);
+        assert!(reads.iter().filter(|it| it.is_err()).count() > 4000, "it was no flood");
+        assert_eq!(errors(writes), [].into());
     });
 }

@@ -1,0 +1,23 @@
+# 2306: load alone got writes refused, and one user's flood timed out others'
+
+**Found by** the review of f470ff93.
+
+**Showed.** At twice its capacity, with a timeout of 5 s, the crowd had about 100,000 writes refused in 30 s.
+
+**Cause.** By reading, and then in the simulator:
+- A write's lookups queued behind its client's backlog of reads, which is as old as the timeout.
+- Any write that ran out of time was called refused, which says that the primary is out of reach. One that was under way at its timeout was called unknown.
+- The gate limited writes only once one had taken 0.6 s. A burst could put 32,768 ahead of another user before that.
+
+**Fix.**
+- Once a node has said that it is crowded, a write's lookups go over the connection, as the write does.
+- A write that runs out of time ends as "retry", if a node has lately said that it is crowded and the call has met no sign of an outage, or if most of the set answer pings late. One that may have been taken goes on for 5 s more, to learn its outcome.
+- A burst is admitted up to 2,048 writes and twice what the node has just finished. Another user still gets a share beyond that.
+
+**Options that lost.** Choosing the way of a lookup only when it begins was built first. Four of the 40 writes in the test still failed, so a lookup now changes over while it waits. `write` on a mount cannot say `EAGAIN`, which an unbuffered file of Python takes for no error.
+
+**Cost.** Under load a write can take 5 s more than its timeout, and ends with 75 where it ended with 69.
+
+**Left.** The crowd was not run again at full size. A small one, with the servers on one core, refused no write even before the fix. Where the network drops most packets the voters lose each other, and nobody can learn an outcome: `load_alone_gets_no_write_refused_or_left_unknown` still leaves 1,950 of 2,000 writes unknown, though none is refused.
+
+**Tests.** `writes_are_served_while_a_flood_of_reads_times_out` and `a_flood_of_writes_is_told_to_retry_and_fails_no_write_of_another_user` in `simulated/floods.rs`; the tests in `metadata/src/gate.rs`.
