@@ -195,6 +195,6 @@ pub async fn unless_silent<R>(
     tokio::select! {
         biased;
         reply = within(MAX_WAIT, RpcError::Lost, call) => reply,
-        () = peer.until_silent(silence) => Err(RpcError::Lost),
+        () = peer.until_silent(silence.max(2 * peer.round_trip())) => Err(RpcError::Lost),
     }
 }

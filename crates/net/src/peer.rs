@@ -170,6 +170,11 @@ impl Peer {
         self.link.lag()
     }
 
+    /// How long the last ping took, unless the server is [near](Peer::near).
+    pub fn round_trip(&self) -> Duration {
+        self.link.round_trip()
+    }
+
     /// When a [near](Peer::near) server last answered a ping, if that took 200 ms more than the `distance` explains.
     pub fn late_pong(&self, distance: Duration) -> Option<Instant> {
         self.link.late_pong(distance)

@@ -58,6 +58,8 @@ pub struct Asks {
     me: NodeId,
     pub next_ticket: RoundId,
     pub retries: u64,
+    /// How many retries a round trip to the voters takes. From far away, asks and readers get that much longer.
+    pub round_trip_retries: u64,
     peers: BTreeMap<NodeId, Peer>,
     companies: Vec<WaiterGroup>,
 }
@@ -85,7 +87,14 @@ struct Asked {
 
 impl Asks {
     pub fn new(me: NodeId) -> Asks {
-        Asks { me, next_ticket: 1, retries: 0, peers: BTreeMap::new(), companies: Vec::new() }
+        Asks {
+            me,
+            next_ticket: 1,
+            retries: 0,
+            round_trip_retries: 0,
+            peers: BTreeMap::new(),
+            companies: Vec::new(),
+        }
     }
 
     /// Whether `node` speaks for a reader with that ticket. This node always does.
@@ -195,7 +204,8 @@ impl Asks {
         let (ticket, at_retry) = (self.next_ticket, self.retries);
         self.next_ticket += 1;
         peer.is_wanted = false;
-        peer.asked = Some(Asked { ticket, at_retry, last_retry: at_retry + ASK_RETRIES });
+        let last_retry = at_retry + ASK_RETRIES.max(2 * self.round_trip_retries);
+        peer.asked = Some(Asked { ticket, at_retry, last_retry });
         Some((node, ticket, peer.mirror.ask()))
     }
 

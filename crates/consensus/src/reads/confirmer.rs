@@ -39,6 +39,8 @@ pub async fn confirm_reads(reads: Arc<Reads>, addresses: Arc<Addresses>) {
         while let Some((to, ticket, ask)) = reads.poll_ask() {
             match addresses.of(to) {
                 Some(peer) => {
+                    let retries = peer.round_trip().as_millis() / RETRY_PERIOD.as_millis();
+                    reads.asks.lock().round_trip_retries = retries as u64;
                     drop(calls.insert(to, (ticket, peer.lane(ASK_LANE).call(&ask).boxed())))
                 }
                 None => reads.handle_failure(to),

@@ -100,7 +100,9 @@ impl Reads {
         let need = match asks.judge(group, standing, ticket) {
             Verdict::Confirmed => return Ok(Finding::Confirmed),
             Verdict::Unapplied(entry) => return Ok(Finding::Unapplied(entry)),
-            Verdict::Unheard(_) if asks.retries >= retries + MAX_RETRIES => {
+            Verdict::Unheard(_)
+                if asks.retries >= retries + MAX_RETRIES.max(4 * asks.round_trip_retries) =>
+            {
                 return Err(RpcError::NotLeader { hint: standing.other_leader });
             }
             Verdict::Unheard(need) => need,

@@ -13,14 +13,15 @@ use futures::stream::FuturesUnordered;
 use tidewater_protocol::RpcError;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::Link;
+use super::{Link, RoundTrip};
 use crate::Connection;
 
 /// Calls wait this long for a first connection.
 const DIAL_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A dial is abandoned after this long.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+const NEAR_DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A dial that began while the network was cut may never end, so another one starts beside it.
 const DIAL_OVERLAP: Duration = Duration::from_secs(1);
@@ -94,8 +95,13 @@ impl Link {
     }
 
     async fn dial(&self) -> Result<Connection, RpcError> {
-        let dial = timeout(DIAL_TIMEOUT, self.env.platform().connect(&self.address));
+        let (began, is_near) = (Instant::now(), self.state.lock().is_near);
+        let limit = if is_near { NEAR_DIAL_TIMEOUT } else { DIAL_TIMEOUT };
+        let dial = timeout(limit, self.env.platform().connect(&self.address));
         let connection = dial.await.map_err(|_| RpcError::Unreachable)??;
+        if !is_near {
+            self.state.lock().round_trip = RoundTrip::after_dial(began.elapsed());
+        }
         match connection.role.node() {
             _ if self.expected.admits(&connection.role) => Ok(connection),
             // The address has passed to another node, and the caller's map will catch up.

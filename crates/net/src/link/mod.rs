@@ -13,6 +13,7 @@ mod dialing;
 mod flow;
 mod lag;
 mod pinging;
+mod round_trip;
 mod witness;
 
 use std::mem::take;
@@ -35,6 +36,7 @@ pub use flow::Place;
 use lag::Lag;
 pub use lag::MAX_GAP;
 pub use pinging::{PING_INTERVAL, SILENCE, STARVED_SILENCE};
+use round_trip::RoundTrip;
 
 /// The most calls that can be open on one connection.
 pub const MAX_OPEN_CALLS: usize = 16_384;
@@ -103,6 +105,8 @@ struct State {
     lag: Lag,
     /// Whether it measures lag. Far away, a long round trip is only distance.
     is_near: bool,
+    /// Zero if it is near.
+    round_trip: RoundTrip,
     /// Whether the server is a metadata node. No other's news is believed.
     is_meta: bool,
     /// The server of the latest connection.
@@ -217,6 +221,10 @@ impl Link {
         self.state.lock().lag.get(Instant::now())
     }
 
+    pub fn round_trip(&self) -> Duration {
+        self.state.lock().round_trip.get()
+    }
+
     pub fn late_pong(&self, distance: Duration) -> Option<Instant> {
         self.state.lock().lag.late_pong(distance)
     }
@@ -277,6 +285,10 @@ impl Link {
             (state.lag, state.origin) = (Lag::default(), connection.origin);
             state.is_meta = matches!(connection.role, Role::Meta(_));
             self.outbox.set_gap(Duration::ZERO);
+            // A slow dial may have waited for a cut to end, and must not count for long.
+            if state.round_trip.get() >= PING_INTERVAL {
+                self.ping(&mut state, Instant::now());
+            }
         }
         let mut end = self;
         // The connection is gone before any call fails, so that an unsent call stays unsent.
@@ -335,6 +347,7 @@ impl End for &Link {
         state.flow.handle(&frames, now);
         for pong in frames.iter().filter(|frame| frame.kind == FrameKind::Pong) {
             state.lag.handle_pong(pong.id, now);
+            state.round_trip.handle_pong(pong.id, now);
             self.outbox.set_gap(state.lag.gap(now));
             if state.lag.may_have_been_a_stall() {
                 self.ping(&mut state, now);

@@ -56,7 +56,11 @@ impl Link {
             let is_alive =
                 replace(&mut heard, state.heard) < state.heard || state.is_known_busy(now);
             silence = if is_alive { Duration::ZERO } else { silence + PING_INTERVAL };
-            let max_silence = if state.is_near { NEAR_SILENCE } else { max_silence };
+            let max_silence = if state.is_near {
+                NEAR_SILENCE
+            } else {
+                max_silence.max(2 * state.round_trip.get())
+            };
             if silence >= max_silence + LAGS_OF_SILENCE * state.lag.get(now) {
                 return;
             }
@@ -71,8 +75,10 @@ impl Link {
     pub(super) fn ping(&self, state: &mut State, now: Instant) {
         let message = codec::encode_message(&state.lag.gap(now));
         let queued = self.queue(state, Frame { message, ..Frame::empty(FrameKind::Ping, 0) });
-        if let (Ok(id), true) = (queued, state.is_near) {
-            state.lag.handle_ping(id, now);
+        match queued {
+            Ok(id) if state.is_near => state.lag.handle_ping(id, now),
+            Ok(id) => state.round_trip.handle_ping(id, now),
+            Err(_) => {}
         }
     }
 }
