@@ -12,6 +12,7 @@ use tidewater_protocol::upkeep::AreReplicated;
 use tidewater_protocol::{Entry, Extent, FileId, FsError, GroupId, Kind, RpcError, Time, Timed};
 use tokio::time::{Instant, sleep};
 
+use crate::copying::Copying;
 use crate::path::Path;
 use crate::read::LastLink;
 use crate::retry::deadline_after;
@@ -56,7 +57,7 @@ impl Client {
     /// listed and whole in two regions. Other files are not waited for. Returns the time of the
     /// tree that this is true of.
     ///
-    /// It gives up once no file has been copied for the whole timeout. The user must be allowed to
+    /// It gives up once nothing that was saved before has been copied for the whole timeout. The user must be allowed to
     /// read the files, and the cluster must have a second region.
     pub async fn sync_replicated(&self, path: impl AsPath) -> Result<Time> {
         let mut deadline = None;
@@ -91,7 +92,8 @@ impl Client {
         if self.map().region_ids().count() < 2 {
             return Err(Error::FsError(FsError::OneRegion, time));
         }
-        let mut progressed = Instant::now();
+        let regions = self.map().region_ids().collect();
+        let mut copying = Copying::new(regions, time, self.timeout.max(ALL_DISKS_HEARD));
         loop {
             let before = waiting.count();
             waiting = self.unreplicated(waiting, time, began).await?;
@@ -100,9 +102,9 @@ impl Client {
                 return Ok(());
             }
             if waiting.count() < before {
-                progressed = Instant::now();
+                copying.note_progress();
             }
-            if progressed.elapsed() > self.timeout.max(ALL_DISKS_HEARD) {
+            if copying.has_stalled(self).await {
                 return Err(Error::RetryLater(RpcError::NotReplicated));
             }
             sleep(POLL_INTERVAL).await;

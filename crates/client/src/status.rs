@@ -17,6 +17,7 @@ use tidewater_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
+use crate::copying::Copying;
 use crate::divergence::{Statuses, find_diverged};
 use crate::{Client, Error, Result};
 
@@ -117,13 +118,18 @@ impl Client {
         join_all(asked).await.into_iter().flatten().collect()
     }
 
-    async fn ask<C: Call>(&self, map: &ClusterMap, id: NodeId, call: &C) -> Option<C::Reply> {
+    pub(crate) async fn ask<C: Call>(
+        &self,
+        map: &ClusterMap,
+        id: NodeId,
+        call: &C,
+    ) -> Option<C::Reply> {
         let peer = self.peers().node(id, &map.nodes[&id].address);
         peer.call_within(PATIENCE.min(self.timeout), call).await.ok()
     }
 
     /// Like [`Client::sync`], and also waits until the contents of the files that the primary had
-    /// at the call are in this region. It gives up once none has arrived for the whole timeout.
+    /// at the call are in this region. It gives up once no bytes of theirs have arrived for the whole timeout.
     ///
     /// It does not wait for a file that no region has any more: see [`ClusterStatus::lost_files`].
     pub async fn sync_contents(&self) -> Result<Time> {
@@ -131,7 +137,7 @@ impl Client {
         let mut goals: Goals = self.map().shards.all().map(|id| (id, None)).collect();
         let mut may_be_back = true;
         loop {
-            goals = self.until_copied(goals).await?;
+            goals = self.until_copied(goals, time).await?;
             if goals.is_empty() || !may_be_back {
                 return self.until_disks_are_sound(began).await.map(|()| time);
             }
@@ -172,9 +178,9 @@ impl Client {
     }
 
     /// Waits until copying has reached the `goals`, and returns those of the shards that have files which were passed over as lost.
-    async fn until_copied(&self, mut goals: Goals) -> Result<Goals> {
-        let (mut least_left, mut progressed, mut with_lost) =
-            (u64::MAX, Instant::now(), Goals::new());
+    async fn until_copied(&self, mut goals: Goals, born_by: Time) -> Result<Goals> {
+        let (mut least_left, mut with_lost) = (u64::MAX, Goals::new());
+        let mut copying = Copying::new(vec![self.region()], born_by, self.timeout);
         loop {
             let (status, mut left) = (self.status().await?, 0);
             goals.retain(|&shard, goal| {
@@ -194,9 +200,10 @@ impl Client {
                 return Ok(with_lost);
             }
             if left < least_left {
-                (least_left, progressed) = (left, Instant::now());
+                least_left = left;
+                copying.note_progress();
             }
-            if progressed.elapsed() > self.timeout {
+            if copying.has_stalled(self).await {
                 return Err(Error::RetryLater(RpcError::Behind));
             }
             sleep(POLL_INTERVAL).await;

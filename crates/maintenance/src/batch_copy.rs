@@ -115,7 +115,13 @@ impl Batch<'_> {
         // A disk that lost its block before the others had theirs has compared itself with them, and noticed nothing.
         self.look().await;
         let whole = self.members.iter().filter(|it| !it.has_dropped_out && it.lacking.is_empty());
-        whole.map(|member| member.id).collect()
+        let whole: Vec<_> = whole.map(|member| member.id).collect();
+        if let Some(born) =
+            whole.iter().map(|it| it.file.born()).min().filter(|_| !spans.is_empty())
+        {
+            self.keeper.courier.arrivals.note(born);
+        }
+        whole
     }
 
     /// Finds out which blocks the local disks lack.

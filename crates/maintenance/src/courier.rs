@@ -21,6 +21,7 @@ use tidewater_protocol::{HashMap, RegionId, RpcError};
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::arrivals::Arrivals;
 use crate::calls::Lane;
 use crate::gather::DISK_PATIENCE;
 use crate::holding::SpanPresence;
@@ -55,6 +56,7 @@ pub struct SpanFetcher {
     trips: Mutex<HashMap<SpanId, Trip>>,
     kept: Mutex<TtlCache<SpanId, Arc<CodedSpan>>>,
     pub sources: SourceQueues,
+    pub arrivals: Arrivals,
     backlog_bytes: Semaphore,
     urgent_bytes: Semaphore,
 }
@@ -77,6 +79,7 @@ impl SpanFetcher {
             trips: Mutex::default(),
             kept: Mutex::new(TtlCache::new(KEPT_SPANS)),
             sources: SourceQueues::default(),
+            arrivals: Arrivals::default(),
             backlog_bytes: Semaphore::new(BACKLOG_BYTES),
             urgent_bytes: Semaphore::new(URGENT_BYTES),
         }
@@ -254,6 +257,16 @@ impl Maintenance {
                 return holding.is_whole();
             }
         }
+        self.courier.arrivals.watch(id, self.read_and_store(trip, id, sources, holding)).await
+    }
+
+    async fn read_and_store(
+        &self,
+        trip: &Trip,
+        id: SpanId,
+        sources: Vec<RegionId>,
+        holding: SpanPresence,
+    ) -> bool {
         let span = self.read_for(trip, id, sources).await.map(Arc::new);
         trip.send_modify(|progress| progress.span = Some(span.clone()));
         match span {

@@ -18,6 +18,7 @@
 //! block, and nothing else erases.
 
 mod ages;
+mod arrivals;
 mod batch_copy;
 mod calls;
 mod chores;

@@ -91,6 +91,9 @@ impl StorageNode {
                 .await
                 .or(Err(RpcError::Behind))
         });
+        router.on(&started, async |started, _, tidewater_protocol::upkeep::LastCopied(born_by)| {
+            Ok(started.get().and_then(|keeper| keeper.courier.arrivals.last(born_by)))
+        });
         router.on(&started, |started, _, IsChecked(disk)| async move {
             Ok(Ok(started.get().is_some_and(|keeper| keeper.progress_of(disk).is_checked())))
         });

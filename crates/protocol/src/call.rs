@@ -162,6 +162,7 @@ methods! {
     165 GetBookmark: Admin,
     166 FindPurged: Meta,
     215 HoldHistory: Meta,
+    124 FindListSerials: Meta,
     216 ShortOfRoom: Meta,
 
     // Quotas.
@@ -281,6 +282,7 @@ methods! {
     93 IsRolledBack: Meta | Storage,
     94 IsChecked: Meta | Storage,
     187 LookForLost: Reader,
+    123 LastCopied: Reader,
     129 ConfirmBlocks: Meta | Storage,
     130 ReadBlocks: Meta | Storage,
     131 WriteBlocks: Meta | Storage,

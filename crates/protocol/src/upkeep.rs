@@ -93,6 +93,11 @@ pub struct ChorePage {
 pub struct ErasuresDropped;
 call!(ErasuresDropped => Time);
 
+/// Asks a storage node how long ago it last brought a span into its region, of a file that was born by this time.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastCopied(pub Time);
+call!(LastCopied => Option<Duration>);
+
 /// Logs a task on a shard. It is routed like a [`Mutate`](crate::write::Mutate).
 /// The reply is the files that a [`Task::Fence`] has fenced, and otherwise empty.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,51 @@
+//! How long a wait for contents goes on: for as long as copying makes progress, if only within one file.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewater_protocol::upkeep::LastCopied;
+use tidewater_protocol::{NodeKind, RegionId, Time};
+use tokio::time::Instant;
+
+use crate::Client;
+
+/// A copy that has met a setback rests for up to 10 s, and then takes a moment to get going.
+const LONGEST_REST: Duration = Duration::from_secs(15);
+
+pub(crate) struct Copying {
+    /// Where the bytes are to arrive, and the files that count.
+    regions: Vec<RegionId>,
+    born_by: Time,
+    patience: Duration,
+    progressed: Instant,
+}
+
+impl Copying {
+    pub fn new(regions: Vec<RegionId>, born_by: Time, patience: Duration) -> Copying {
+        Copying { regions, born_by, patience, progressed: Instant::now() }
+    }
+
+    pub fn note_progress(&mut self) {
+        self.progressed = Instant::now();
+    }
+
+    /// Whether to give up. Before that, it asks the storage nodes.
+    pub async fn has_stalled(&mut self, client: &Client) -> bool {
+        if self.progressed.elapsed() <= self.patience {
+            return false;
+        }
+        let (map, call, mut asks) = (client.map(), LastCopied(self.born_by), Vec::new());
+        for &region in &self.regions {
+            asks.extend(
+                map.nodes_in(region, NodeKind::Storage).map(|(id, _)| client.ask(&map, id, &call)),
+            );
+        }
+        let ago = join_all(asks).await.into_iter().flatten().flatten().min();
+        let recent = ago.filter(|&ago| ago < self.patience);
+        let Some(progressed) = recent.and_then(|ago| Instant::now().checked_sub(ago)) else {
+            return true;
+        };
+        (self.progressed, self.patience) = (progressed, self.patience.max(LONGEST_REST));
+        false
+    }
+}
