@@ -177,7 +177,8 @@ impl Maintenance {
         while let Some(mut blocks) = self.own_blocks(disk, volume, &mut after).await? {
             let spans =
                 blocks.iter().map(|block| block.span).filter(|span| span.file.born() >= from);
-            let (dead, are_decided) = self.judge(self.old_enough(spans.collect()).await?).await?;
+            let (dead, are_decided) =
+                self.judge(self.old_or_purged(spans.collect()).await?).await?;
             are_all_decided &= are_decided;
             blocks.retain(|block| dead.contains(&block.span));
             self.on_disk(disk, move |disk| disk.erase(&blocks)).await?;
@@ -192,16 +193,21 @@ impl Maintenance {
 
     /// The same, and also those of young files that are known to have been purged.
     pub async fn dead_or_purged(&self, spans: Vec<SpanId>) -> Result<BTreeSet<SpanId>, TaskError> {
+        self.dead_among(self.old_or_purged(spans).await?).await
+    }
+
+    /// Those of `spans` whose files no writer can have open any more.
+    async fn old_or_purged(&self, spans: Vec<SpanId>) -> Result<Vec<SpanId>, TaskError> {
+        let mut due = BTreeSet::from_iter(self.old_enough(spans.clone()).await?);
+        let young = spans.iter().filter(|span| !due.contains(span)).map(|span| span.file);
         let mut closed = BTreeSet::new();
-        for (shard, files) in self.by_home(spans.iter().map(|span| span.file).collect()) {
+        for (shard, files) in self.by_home(young.collect()) {
             // A node of release 0.2 refuses this, and leaves no such fences.
             let fenced = self.client.call_replica(shard.into(), &FindFenced(shard, files)).await;
             closed.extend(fenced.unwrap_or_default());
         }
-        let (mut due, others): (Vec<_>, _) =
-            spans.into_iter().partition(|it| closed.contains(&it.file));
-        due.extend(self.old_enough(others).await?);
-        self.dead_among(due).await
+        due.extend(spans.into_iter().filter(|it| closed.contains(&it.file)));
+        Ok(due.into_iter().collect())
     }
 
     /// Erases what may go of `blocks`. Their files are closed, so asking can hurt no writer.
