@@ -292,7 +292,8 @@ impl Node {
     }
 
     pub fn patience(&self, shard: ShardId, when: When) -> Duration {
-        let is_covered = |time| Some(time) <= self.tide.borrow().mark_for_reads();
+        let is_covered =
+            |time| Some(time) <= self.tide.borrow().mark_for_reads(self.env.wall_time());
         match self.host.leader(shard.into()) {
             _ if self.is_primary() => PATIENCE,
             Some(_) if matches!(when, When::At(time) if is_covered(time)) => STRAGGLER_PATIENCE,

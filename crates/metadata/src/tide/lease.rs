@@ -4,14 +4,15 @@
 //! the echoing node's mark. That node in turn does not report a mark as *covered* until everyone it has
 //! echoed to knows it, or has a lease that must have run out.
 //!
-//! This takes monotonic clocks that run within a fifth of each other. If one does not, a read may miss
+//! A holder goes by whichever of its monotonic and its wall clock has run further, since the first stands still while a machine
+//! is suspended. If both run over a fifth slower than a giver's monotonic clock, a read may miss
 //! another client's latest write. It still sees one consistent cut, and all that its own client has seen.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{NodeId, Time};
+use tidewater_protocol::{Date, NodeId, Time};
 use tokio::time::Instant;
 
 /// How long a lease lasts by its holder's clock, from when its ticket was sent.
@@ -44,6 +45,9 @@ pub struct Leases {
     me: NodeId,
     boot: u64,
     started: Instant,
+    /// The last reading of both clocks, and how much further the wall clock has run between all readings so far.
+    clocks: Option<(Instant, Date)>,
+    missed: Duration,
     /// This node's set, if it has one.
     set: Vec<NodeId>,
     mates: BTreeMap<NodeId, LeasePeer>,
@@ -72,12 +76,25 @@ impl Leases {
             me,
             boot,
             started: now,
+            clocks: None,
+            missed: Duration::ZERO,
             set,
             mates,
             held_until: None,
             recent_marks,
             old_mark: Time::ZERO,
         }
+    }
+
+    pub fn handle_clocks(&mut self, now: Instant, wall: Date) {
+        (self.missed, self.clocks) = (self.missed_by(now, wall), Some((now, wall)));
+    }
+
+    /// No step counts for more than ends every lease.
+    fn missed_by(&self, now: Instant, wall: Date) -> Duration {
+        let (then, wall_then) = self.clocks.unwrap_or((now, wall));
+        let by_wall = Duration::from_nanos(wall.0.saturating_sub(wall_then.0).max(0) as u64);
+        self.missed + by_wall.saturating_sub(now - then).min(HELD_FOR)
     }
 
     pub fn handle_set(&mut self, set: Option<&Vec<NodeId>>) {
@@ -117,19 +134,20 @@ impl Leases {
 
         let mut ends: Vec<_> =
             self.set.iter().filter_map(|it| self.mates.get(it)?.held_until).collect();
-        ends.push(now + HELD_FOR);
+        ends.push(now + self.missed + HELD_FOR);
         ends.sort_unstable_by(|a, b| b.cmp(a));
         self.held_until = ends.get(self.set.len() / 2).copied();
     }
 
-    pub fn holds(&self, now: Instant) -> bool {
+    pub fn holds(&self, now: Instant, wall: Date) -> bool {
+        let now = now + self.missed_by(now, wall);
         self.set.len() == 1 || self.held_until.is_some_and(|until| now < until)
     }
 
     pub fn ticket(&self, now: Instant) -> LeaseToken {
         let is_short = self.recent_marks.len() >= BRISK_MARKS
             && self.recent_marks.back().is_some_and(|&(at, _)| now - at < BRISK_GAP);
-        LeaseToken { boot: self.boot, after: now - self.started, is_short }
+        LeaseToken { boot: self.boot, after: now - self.started + self.missed, is_short }
     }
 
     pub fn echo_to(&self, node: NodeId) -> Option<LeaseToken> {
@@ -181,9 +199,9 @@ mod tests {
     fn a_lease_runs_out_before_its_giver_stops_waiting_for_its_holder() {
         let (mut one, mut two, at) = pair();
         tell(&one, &mut two, 5, at(1000), at(1001));
-        assert!(!one.holds(at(1001)));
+        assert!(!one.holds(at(1001), Date(0)));
         tell(&two, &mut one, 5, at(1002), at(1003));
-        assert!(one.holds(at(1399)) && !one.holds(at(1400)));
+        assert!(one.holds(at(1399), Date(0)) && !one.holds(at(1400), Date(0)));
         assert_eq!(two.covered(Time(9), at(1500)), Time(5));
         assert_eq!(two.covered(Time(9), at(1501)), Time(9));
     }
@@ -197,7 +215,7 @@ mod tests {
                 tell(&two, &mut one, 5, at(ms + 2), at(ms + 3));
                 (970..990).for_each(|ms| _ = one.covered(Time(ms), at(ms)));
             }
-            assert!(one.holds(at(held_ms - 1)) && !one.holds(at(held_ms)));
+            assert!(one.holds(at(held_ms - 1), Date(0)) && !one.holds(at(held_ms), Date(0)));
             assert_eq!(two.covered(Time(9), at(given_ms - 1)), Time(5));
             assert_eq!(two.covered(Time(9), at(given_ms)), Time(9));
         }
@@ -208,7 +226,23 @@ mod tests {
         let (mut one, mut two, at) = pair();
         tell(&one, &mut two, 5, at(1000), at(1001));
         tell(&two, &mut one, 5, at(1002), at(5000));
-        assert!(!one.holds(at(5000)));
+        assert!(!one.holds(at(5000), Date(0)));
+    }
+
+    #[test]
+    fn a_pause_that_only_the_wall_clock_shows_ends_a_lease_and_voids_the_echoes_under_way() {
+        let (mut one, mut two, at) = pair();
+        let later = Date(2_000_000_000);
+        one.handle_clocks(at(1000), Date(0));
+        tell(&one, &mut two, 5, at(1000), at(1001));
+        tell(&two, &mut one, 5, at(1002), at(1003));
+        assert!(one.holds(at(1004), Date(4_000_000)) && !one.holds(at(1004), later));
+        one.handle_clocks(at(1005), later);
+        tell(&two, &mut one, 5, at(1004), at(1005));
+        assert!(!one.holds(at(1005), later));
+        tell(&one, &mut two, 5, at(1006), at(3006));
+        tell(&two, &mut one, 5, at(3007), at(1008));
+        assert!(one.holds(at(1008), later));
     }
 
     #[test]
