@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_namespace::shard::{Command, usage};
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::{GroupId, RpcError, ShardId, Time};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
 
@@ -56,6 +58,22 @@ impl Node {
                 _ => None,
             });
             *unlogged = counts.collect();
+        }
+    }
+
+    /// Logs the ticks by which the leases of silent holders age. One that fails is due again.
+    pub async fn age_leases(self: Arc<Self>) {
+        loop {
+            sleep(STEP).await;
+            let Ok(tick) = Since::new(self.map().level, ()).map(Command::Tick) else { continue };
+            let has_other_sets = self.map().sets(self.primary).len() > 1;
+            let is_due = |&id: &ShardId| {
+                self.require_leader(id.into()).is_ok()
+                    && self.read(id, |shard, _, _| Ok(shard.needs_tick(self.now(), has_other_sets)))
+                        == Ok(true)
+            };
+            let due: Vec<_> = self.shards.all().filter(is_due).collect();
+            _ = timeout(STEP, join_all(due.into_iter().map(|id| self.propose(id, &tick)))).await;
         }
     }
 

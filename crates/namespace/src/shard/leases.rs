@@ -1,16 +1,20 @@
 //! The locks and claims that this shard keeps. `rules::leases` says what they mean.
 //!
 //! They are all in memory too, since every new name has to be checked for a claim.
+//!
+//! Cluster time goes on while one of several replica sets is down, and nobody can renew a lease there. So while any lease runs,
+//! the leader sees to it that some entry, if only a *tick*, is logged every few seconds. A longer gap was an outage, and is added to the terms.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_kv::{KvError, State};
-use tidewater_protocol::lease::{Grant, Leased, MAX_LEASES_OF_A_USER, Ranges};
+use tidewater_protocol::codec::Since;
+use tidewater_protocol::lease::{Grant, Leased, MAX_LEASES_OF_A_USER, Ranges, TERM};
 use tidewater_protocol::txn::Fact;
 use tidewater_protocol::{DirId, Inode, LeaseId, Name, Time};
 
-use crate::table::{PRUNE_BATCH, Table};
+use crate::table::{Cell, PRUNE_BATCH, Table};
 
 /// A lease that nobody else has wanted is dropped this long after it was last renewed. A guess at the
 /// longest outage that a job should sit out with its locks.
@@ -21,6 +25,15 @@ const KEPT_FOR: Duration = Duration::from_hours(30 * 24);
 const CROWD: usize = 256;
 const KEPT_IN_A_CROWD_FOR: Duration = Duration::from_hours(1);
 
+/// Longer than a holder takes to renew, so that only a silent one costs ticks.
+const TICK_AFTER: Duration = Duration::from_secs(6);
+
+/// It leaves a tick time for an election. A guess.
+const OUTAGE: Duration = Duration::from_secs(10);
+
+/// The last tick, or other entry while a lease ran. Before the first tick a gap means nothing.
+const LAST_TICK: Cell<Since<1, Time>> = Table::new(b';');
+
 const GRANTS: Table<Leased, Grant> = Table::new(b'l');
 
 #[derive(Debug, Default)]
@@ -28,16 +41,51 @@ pub struct Leases {
     grants: BTreeMap<Leased, Grant>,
     by_renewal: BTreeSet<(Time, Leased)>,
     count_by_uid: BTreeMap<u32, usize>,
+    last_tick: Option<Since<1, Time>>,
 }
 
 impl Leases {
     pub fn load(state: &dyn State) -> Result<Leases, KvError> {
-        let mut leases = Leases::default();
+        let mut leases = Leases { last_tick: LAST_TICK.get(state, &())?, ..Leases::default() };
         for row in GRANTS.all(state) {
             let (on, grant) = row?;
             leases.insert(on, grant);
         }
         Ok(leases)
+    }
+
+    /// When the shard was last known to serve, if any lease was running then.
+    fn last_served(&self) -> Option<Time> {
+        let renewed = self.by_renewal.last()?.0;
+        Some(renewed.max(*self.last_tick?)).filter(|it| it.since(renewed) < TERM)
+    }
+
+    pub fn needs_tick(&self, now: Time, has_other_sets: bool) -> bool {
+        (has_other_sets && self.last_tick.is_none())
+            || self.last_served().is_some_and(|it| now.since(it) >= TICK_AFTER)
+    }
+
+    pub fn tick(&mut self, state: &mut dyn State, now: Since<1, Time>) {
+        LAST_TICK.put(state, &(), self.last_tick.insert(now));
+    }
+
+    /// If an outage ends `now`, the leases that were running when it began go on from where they were.
+    pub fn discount_outage(&mut self, state: &mut dyn State, now: Time) {
+        let Some((began, tick)) = self.last_served().zip(self.last_tick) else { return };
+        // Every entry counts, so that a lease which any has found expired never runs again.
+        self.tick(state, tick.map(|_| now));
+        if now.since(began) <= OUTAGE {
+            return;
+        }
+        let running = self.grants.iter().filter(|(_, grant)| grant.excludes_at(began));
+        for (on, mut grant) in Vec::from_iter(running.map(|(on, it)| (on.clone(), it.clone()))) {
+            // A claim that was never renewed must not seem to have a holder who lives.
+            if grant.unlisted.is_some() {
+                grant.since = grant.since + now.since(began);
+            }
+            grant.renewed = grant.renewed + now.since(began);
+            self.set(state, on, Some(grant));
+        }
     }
 
     pub fn has_room_for(&self, uid: u32) -> bool {
@@ -148,4 +196,4 @@ impl Leases {
     }
 }
 
-pin_tables!(GRANTS);
+pin_tables!(GRANTS, LAST_TICK);

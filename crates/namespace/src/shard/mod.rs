@@ -113,6 +113,8 @@ pub enum Command {
     SnapshotPart(SnapshotId, PartStep),
     /// Work on usage and quotas.
     Usage(usage::UsageStep),
+    /// Shows that the shard serves, so that its leases age.
+    Tick(tidewater_protocol::codec::Since<1, ()>),
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -181,7 +183,12 @@ impl Shard {
         command: Command,
     ) -> Result<Output, KvError> {
         self.files.begin_command(self.intents.locks().shared_records());
+        self.leases.discount_outage(state, *now);
         Ok(match command {
+            Command::Tick(level) => {
+                self.leases.tick(state, level.map(|()| *now));
+                Output::Done
+            }
             Command::Mutate(request) => self.mutate(state, *now, offset, &request, false)?,
             Command::MutateAfterDecisions(request) => {
                 self.mutate(state, *now, offset, &request, true)?
@@ -326,6 +333,11 @@ impl Shard {
             || catalog::any_deleted_by(state, time)?
             || unfinished::any_stored_by(state, Space::Inline, time)?
             || unfinished::any_stored_by(state, Space::Blocks, time)?)
+    }
+
+    /// Whether a [`Command::Tick`] is due. They begin once the primary has several replica sets, since time stops with a lone one.
+    pub fn needs_tick(&self, now: Time, has_other_sets: bool) -> bool {
+        self.leases.needs_tick(now, has_other_sets)
     }
 
     /// Whether [`Command::DropUnfinished`] would find anything to drop.
