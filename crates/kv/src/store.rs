@@ -76,6 +76,12 @@ pub trait Store: Source {
         Ok(())
     }
 
+    /// Reads one part of the store through, to find damage: the first whose number is `from` or more. Returns that number,
+    /// and how many parts there are.
+    fn scrub(&self, _from: u64) -> Result<Option<(u64, usize)>, KvError> {
+        Ok(None)
+    }
+
     /// Gives back the room of removed keys, as far as there is room to do that in.
     fn compact(&self) -> Result<(), KvError> {
         Ok(())

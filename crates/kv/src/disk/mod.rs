@@ -235,6 +235,16 @@ impl Store for DiskStore {
         self.compactor.drop_tables(keys).map_err(|error| self.write_fault(error))
     }
 
+    fn scrub(&self, from: u64) -> Result<Option<(u64, usize)>, KvError> {
+        let version = self.tree.keys.tree.current_version();
+        let next = version.iter_tables().filter(|it| it.id() >= from).min_by_key(|it| it.id());
+        let Some(table) = next else { return Ok(None) };
+        // Unlike a range, this reads the file and not the cache of blocks.
+        let read = table.scan().and_then(|mut rows| rows.try_for_each(|row| row.map(drop)));
+        read.map_err(|error| self.tree.fault(error.into()))?;
+        Ok(Some((table.id(), version.iter_tables().count())))
+    }
+
     fn compact(&self) -> Result<(), KvError> {
         self.settle()?;
         self.compactor.drop_removed(|| self.flush()).map_err(|error| self.write_fault(error))
