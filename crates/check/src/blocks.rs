@@ -12,7 +12,7 @@ use tidewater_protocol::inspect::Row;
 use tidewater_protocol::volume::{DiskAt, Geometry, GetVolumes, Site, Volume};
 use tidewater_protocol::{FileId, GroupId, RegionId, RpcError, Span, VolumeId};
 use tokio::sync::{Mutex, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Damage, Depth, Problem, Scope};
 
@@ -33,12 +33,15 @@ pub enum Presence {
     Gone,
 }
 
+/// The few blocks that move within this time are cleared by the second round.
+const FRESH_SITE: Duration = Duration::from_millis(250);
+
 pub struct Visitor<'a> {
     client: &'a Client,
     scope: Scope<'a>,
     turns: Semaphore,
     room: Semaphore,
-    volumes: Mutex<BTreeMap<(RegionId, VolumeId), Volume>>,
+    volumes: Mutex<BTreeMap<(RegionId, VolumeId), (Volume, Instant)>>,
 }
 
 impl<'a> Visitor<'a> {
@@ -79,13 +82,8 @@ impl<'a> Visitor<'a> {
     ) -> Result<(usize, Vec<Problem>)> {
         let _turn = self.turns.acquire().await;
         let (width, damage) = if holders.is_empty() {
-            match self.site(self.client.region(), span.volume).await? {
-                Some((geometry, site)) => (
-                    geometry.width(),
-                    self.span(SpanId::new(file, number, span, geometry), &site).await,
-                ),
-                None => (0, vec![Damage::NoSite]),
-            }
+            let found = self.span_in(self.client.region(), file, number, span).await?;
+            found.map_or((0, vec![Damage::NoSite]), |(geometry, damage)| (geometry.width(), damage))
         } else {
             let is_readable = self.is_readable(file, number, span, &holders).await?;
             (0, Vec::from_iter((!is_readable).then_some(Damage::Uncopied)))
@@ -104,8 +102,9 @@ impl<'a> Visitor<'a> {
     ) -> Result<bool> {
         let others = self.client.map().region_ids().filter(|region| !holders.contains(region));
         for region in holders.iter().copied().chain(others) {
-            let Some((geometry, site)) = self.site(region, span.volume).await? else { continue };
-            let damage = self.span(SpanId::new(file, number, span, geometry), &site).await;
+            let Some((geometry, damage)) = self.span_in(region, file, number, span).await? else {
+                continue;
+            };
             let spare = geometry.width() - geometry.data();
             if damage.len() <= spare && !damage.contains(&Damage::Inconsistent) {
                 return Ok(true);
@@ -116,10 +115,11 @@ impl<'a> Visitor<'a> {
 
     /// Whether this region's disks have enough blocks of `span`.
     pub async fn presence(&self, file: FileId, number: usize, span: Span) -> Result<Presence> {
-        let Some((geometry, site)) = self.site(self.client.region(), span.volume).await? else {
+        let Some((geometry, damage)) =
+            self.span_in(self.client.region(), file, number, span).await?
+        else {
             return Ok(Presence::Gone);
         };
-        let damage = self.span(SpanId::new(file, number, span, geometry), &site).await;
         let gone = damage.iter().filter(|it| !matches!(it, Damage::Silent(_))).count();
         Ok(match geometry.width() - geometry.data() {
             spare if damage.len() <= spare => Presence::Readable,
@@ -128,15 +128,42 @@ impl<'a> Visitor<'a> {
         })
     }
 
-    async fn site(&self, region: RegionId, id: VolumeId) -> Result<Option<(Geometry, Site)>> {
+    /// What is wrong with a span, if its volume has a site in `region`. Blocks move, so only a fresh site can show damage.
+    async fn span_in(
+        &self,
+        region: RegionId,
+        file: FileId,
+        number: usize,
+        span: Span,
+    ) -> Result<Option<(Geometry, Vec<Damage>)>> {
+        let Some((geometry, site)) = self.site(region, span.volume, Duration::MAX).await? else {
+            return Ok(None);
+        };
+        let id = SpanId::new(file, number, span, geometry);
+        let mut damage = self.span(id, &site).await;
+        if !damage.is_empty()
+            && let Some((_, fresh)) = self.site(region, span.volume, FRESH_SITE).await?
+            && fresh.disks != site.disks
+        {
+            damage = self.span(id, &fresh).await;
+        }
+        Ok(Some((geometry, damage)))
+    }
+
+    async fn site(
+        &self,
+        region: RegionId,
+        id: VolumeId,
+        max_age: Duration,
+    ) -> Result<Option<(Geometry, Site)>> {
         let mut volumes = self.volumes.lock().await;
-        if !volumes.contains_key(&(region, id)) {
+        if volumes.get(&(region, id)).is_none_or(|(_, read)| read.elapsed() > max_age) {
             let call = GetVolumes { region, around: id };
             let page = self.client.call_replica(GroupId::Registry, &call).await?;
-            volumes.extend(page.into_iter().map(|volume| ((region, volume.id), volume)));
+            volumes.extend(page.into_iter().map(|it| ((region, it.id), (it, Instant::now()))));
         }
         let volume = volumes.get(&(region, id));
-        Ok(volume.and_then(|it| Some((it.geometry, it.sites.get(&region)?.clone()))))
+        Ok(volume.and_then(|(it, _)| Some((it.geometry, it.sites.get(&region)?.clone()))))
     }
 
     async fn span(&self, span: SpanId, site: &Site) -> Vec<Damage> {
