@@ -8,7 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_blocks::{Disk, FileSystem, LocalDirectory, OpenError, Usage};
 use tidewater_net::Env;
@@ -34,6 +36,9 @@ const USAGE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The pause between two attempts to open a disk that fails. A guess.
 const REOPEN_PAUSE: Duration = Duration::from_secs(10);
+
+/// A node starts without the disks that take this much longer to open than the others. They join when they have. A guess.
+const START_PATIENCE: Duration = Duration::from_secs(15);
 
 /// Whom work is for. Each kind has its own turns at a disk, so that none queues behind another, and
 /// a disk that hangs holds only so many threads and buffers.
@@ -118,7 +123,7 @@ pub(crate) struct Drive {
 }
 
 impl Storage {
-    /// Opens the disks. One that fails to be read is left out until it works, so that the others still serve.
+    /// Opens the disks. One that hangs or fails to be read is left out until it works, so that the others still serve.
     pub async fn open(
         env: &Env,
         cluster: ClusterId,
@@ -136,17 +141,42 @@ impl Storage {
             user_calls: 0.into(),
             damaged_blocks: 0.into(),
         });
-        let opened = join_all(disks.iter().map(|config| config.open(env, cluster))).await;
-        for (slot, (config, opened)) in disks.into_iter().zip(opened).enumerate() {
-            match storage.admit(slot, &config, opened) {
-                Err(StartError::Unusable(name, OpenError::Io(error))) => {
-                    tracing::error!(name, %error, "left out a disk");
-                    env.spawn(reopen(Arc::downgrade(&storage), cluster, slot, config));
-                }
-                outcome => outcome?,
+        let open = |(slot, config)| storage.clone().open_disk(cluster, slot, config);
+        let mut opening = FuturesUnordered::from_iter(disks.into_iter().enumerate().map(open));
+        while !opening.is_empty() {
+            match timeout(START_PATIENCE, opening.select_next_some()).await {
+                Ok(opened) => opened?,
+                Err(_) if storage.drives().next().is_none() => {}
+                Err(_) => break,
             }
         }
+        if !opening.is_empty() {
+            tracing::error!(disks = opening.len(), "starting without disks that do not answer");
+            env.spawn(async move {
+                while let Some(opened) = opening.next().await {
+                    _ = opened
+                        .inspect_err(|error| tracing::error!(%error, "left out a disk for good"));
+                }
+            });
+        }
         Ok(storage)
+    }
+
+    async fn open_disk(
+        self: Arc<Self>,
+        cluster: ClusterId,
+        slot: usize,
+        config: DiskConfig,
+    ) -> Result<(), StartError> {
+        let opened = config.open(&self.env, cluster).await;
+        match self.admit(slot, &config, opened) {
+            Err(StartError::Unusable(name, OpenError::Io(error))) => {
+                tracing::error!(name, %error, "left out a disk");
+                self.env.spawn(reopen(Arc::downgrade(&self), cluster, slot, config));
+                Ok(())
+            }
+            outcome => outcome,
+        }
     }
 
     /// Puts a disk to work, if it has been opened.
