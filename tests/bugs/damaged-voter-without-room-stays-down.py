@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Owed (P6a): a voter whose store is damaged catches up by itself.
 
-Instead: it stays down while its disk has no room for a second copy. The script needs leave to mount a tmpfs.
+Instead: it waits while its disk has no room for a second copy. The script needs leave to mount a tmpfs.
 """
 import os, re, subprocess
 from rig import *
@@ -32,18 +32,13 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 16) as c:
         table.write(b"rot")
     (data / "store.damage").write_text("as a node leaves it when it meets the block")
 
-    def is_well():
-        if not c.nodes(name=B)[0]["pid"]:
-            c.attempt("dev", "start", c.dir, B)
-        return c.attempt("admin", "wait-healthy", "--timeout", "1s").returncode == 0
-
-    c.attempt("dev", "start", c.dir, B)
-    is_down = lambda: not c.nodes(name=B)[0]["pid"]
+    starting = subprocess.Popen([BINARY, "dev", "start", c.dir, B], stderr=subprocess.DEVNULL)
     is_healthy = lambda: c.attempt("admin", "wait-healthy", "--timeout", "1s").returncode == 0
-    given(within(120, lambda: is_down() or is_healthy()), "the voter neither stops nor catches up")
-    stays_down = is_down()
-    given(not (stays_down and is_healthy()), "the cluster is said to be healthy")
+    lacks_room = lambda: re.search("waiting for room|could not be copied", (c.dir / f"logs/{B}.log").read_text())
+    given(within(120, lambda: lacks_room() or is_healthy()), "the voter neither waits nor catches up")
+    waits = not within(20, is_healthy)
+    starting.kill()
     given(c.run("cat", "/19/1999") == (files / "1999").read_bytes(), "the others do not serve")
     subprocess.run(["mount", "-o", "remount,size=1g", data], check=True)
-    given(within(120, is_well), "the voter is still down, though it has room")
-    promise(not stays_down, "the voter stayed down until it was given room")
+    given(within(120, is_healthy), "the voter still waits, though it has room")
+    promise(not waits, "the voter waited until it was given room")
