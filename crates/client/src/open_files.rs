@@ -2,6 +2,7 @@
 //! also has the instant of a long walk.
 //!
 //! Nothing is logged for that. The node forgets the list when the connection is closed, as it is when this process ends.
+//! A node that has restarted keeps it until this client, or another node, shows it a later serial.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -9,13 +10,16 @@ use std::time::Duration;
 use tidewater_net::Peer;
 use tidewater_protocol::read::NameOpenFiles;
 use tidewater_protocol::{NodeKind, RpcError};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::Client;
 use crate::pins::{LOOK_PERIOD, MAP_PERIOD};
 
 /// A long list is sent less often, by this much for each file. A guess, which makes it 160 kB a second at most.
 const PAUSE_PER_FILE: Duration = Duration::from_micros(100);
+
+/// An open waits for a list of up to a thousand files to be sent. A guess.
+const PROMPT_UP_TO: Duration = LOOK_PERIOD.saturating_add(PAUSE_PER_FILE.saturating_mul(1000));
 
 /// How long a node may take to answer before another is tried. A guess.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -35,13 +39,17 @@ impl Client {
     pub(crate) async fn name_open_files(&self, is_any_named: &AtomicBool) {
         let (mut named, mut holders) = (None::<Named>, Vec::<String>::new());
         let (mut pause, mut failures) = (LOOK_PERIOD, 0);
-        let nothing = NameOpenFiles { client: self.shared.id, files: Vec::new(), instant: None };
+        let next_serial = || self.shared.sequence.fetch_add(1, Relaxed) + 1;
+        let mut serial = next_serial();
+        let nothing =
+            NameOpenFiles { client: self.shared.id, files: Vec::new(), instant: None, serial: 0 };
         loop {
-            sleep(pause).await;
+            let _openers =
+                self.shared.pins.next_round(pause, failures == 0 && pause <= PROMPT_UP_TO).await;
             let files = self.shared.pins.lasting(NameOpenFiles::MAX_FILES);
             pause = LOOK_PERIOD + PAUSE_PER_FILE * files.len() as u32;
             let instant = self.shared.pins.oldest_instant();
-            let list = NameOpenFiles { client: self.shared.id, files, instant };
+            let list = NameOpenFiles { files, instant, ..nothing };
             // A node that has restarted has no list, and this client may have missed a map meanwhile.
             let is_good = |it: &Named| {
                 it.list == list
@@ -49,13 +57,20 @@ impl Client {
                     && self.node_at(&it.address).is_connected()
                     && self.possible_holders().contains(&it.address)
             };
-            if list == nothing {
-                named = None;
+            // The last list is ended by an empty one, which another node takes if its holder is down.
+            let is_over =
+                list == nothing && named.as_ref().map_or(failures == 0, |it| it.list == nothing);
+            if is_over {
+                named.take().inspect(|last| holders.retain(|it| *it != last.address));
             } else if !named.as_ref().is_some_and(is_good) {
-                let address = self.holder_after(named.take().map(|it| it.address), failures);
+                let last = named.take().map(|it| it.address);
+                let address = self.holder_after(last.clone(), failures);
+                if last.as_ref() != Some(&address) {
+                    serial = next_serial();
+                }
                 holders.extend(Some(address.clone()).filter(|it| !holders.contains(it)));
                 is_any_named.store(true, Relaxed);
-                if self.send_list(&address, &list).await.is_err() {
+                if self.send_list(&address, &list, serial).await.is_err() {
                     // The first few others are tried without delay.
                     failures += 1;
                     pause = LONGEST_PAUSE.min(pause * (failures as u32).saturating_sub(2));
@@ -65,7 +80,7 @@ impl Client {
             }
             for address in std::mem::take(&mut holders) {
                 let holds = named.as_ref().is_some_and(|it| it.address == address)
-                    || self.send_list(&address, &nothing).await.is_err()
+                    || self.send_list(&address, &nothing, serial).await.is_err()
                         && self.node_at(&address).is_connected();
                 holders.extend(holds.then_some(address));
             }
@@ -89,10 +104,17 @@ impl Client {
         ready.unwrap_or(&nodes[0]).clone()
     }
 
-    async fn send_list(&self, address: &str, list: &NameOpenFiles) -> Result<(), RpcError> {
+    async fn send_list(
+        &self,
+        address: &str,
+        list: &NameOpenFiles,
+        serial: u64,
+    ) -> Result<(), RpcError> {
         let peer = self.node_at(address);
         self.count_request();
-        if peer.call_within(PATIENCE, list).await? > self.map().version {
+        if peer.call_within(PATIENCE, &NameOpenFiles { serial, ..list.clone() }).await?
+            > self.map().version
+        {
             self.greet_aside(peer, None);
         }
         Ok(())

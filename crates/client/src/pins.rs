@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_protocol::{FileId, ShardId, Time, read};
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
 use crate::retry::deadline_after;
@@ -39,11 +40,13 @@ pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 pub(crate) const MAP_PERIOD: Duration = Duration::from_mins(1);
 
 /// While this exists, its file is not purged. That holds for no longer than `region_grace` beyond the file's retention.
-pub struct Pin(#[expect(dead_code, reason = "it is only held")] Arc<Pinned>);
+pub struct Pin(Arc<Pinned>);
 
 struct Pinned {
     file: FileId,
     opened: Instant,
+    /// Whether it is named to a node however briefly it has been open.
+    is_urgent: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -59,7 +62,14 @@ struct State {
 
 /// The pins of one client. A task renews them for as long as there are any.
 #[derive(Default)]
-pub(crate) struct Pins(Mutex<Option<Kept>>);
+pub(crate) struct Pins {
+    kept: Mutex<Option<Kept>>,
+    /// The opens that wait for the next list to be sent. Each goes on when its sender is dropped.
+    openers: Mutex<Vec<oneshot::Sender<()>>>,
+    has_opener: Notify,
+    /// Whether that would take too long.
+    is_slow: AtomicBool,
+}
 
 #[derive(Default)]
 struct Kept {
@@ -78,9 +88,21 @@ impl Client {
     pub fn pin(&self, file: FileId, seen: Time) -> Pin {
         let now = Instant::now();
         let state = State { since: now, age: self.now().since(seen), not_before: Some(now) };
-        let pin = Arc::new(Pinned { file, opened: now, state: state.into() });
+        let pin =
+            Arc::new(Pinned { file, opened: now, is_urgent: false.into(), state: state.into() });
         self.keep(|kept| kept.files.push(Arc::downgrade(&pin)));
         Pin(pin)
+    }
+
+    /// Waits a moment for a node to hear of `pin`, so that it holds even if this client is stopped at once.
+    pub(crate) async fn until_named(&self, pin: &Pin) {
+        let (pins, (opener, named)) = (&self.shared.pins, oneshot::channel());
+        pin.0.is_urgent.store(true, Relaxed);
+        if !pins.is_slow.load(Relaxed) {
+            pins.openers.lock().push(opener);
+            pins.has_opener.notify_one();
+            _ = timeout(crate::detector::FIRST_LOOK, named).await;
+        }
     }
 
     /// A view that stays at `instant`, and holds it for as long as it or a clone of it exists.
@@ -94,7 +116,7 @@ impl Client {
     }
 
     fn keep(&self, add: impl FnOnce(&mut Kept)) {
-        let mut pins = self.shared.pins.0.lock();
+        let mut pins = self.shared.pins.kept.lock();
         let is_first = pins.is_none();
         add(pins.get_or_insert_default());
         drop(pins);
@@ -153,16 +175,30 @@ impl Client {
 }
 
 impl Pins {
+    /// Waits for `pause`, or if it `is_prompt` for an open. Returns the opens that wait for this round.
+    pub async fn next_round(&self, pause: Duration, is_prompt: bool) -> Vec<oneshot::Sender<()>> {
+        self.is_slow.store(!is_prompt, Relaxed);
+        tokio::select! {
+            biased;
+            () = self.has_opener.notified(), if is_prompt => {}
+            () = sleep(pause) => {}
+        }
+        std::mem::take(&mut self.openers.lock())
+    }
+
     /// The files that are open and have been for more than a moment: `at_most` so many, and the oldest first.
     pub fn lasting(&self, at_most: usize) -> Vec<FileId> {
-        let (all, now) = (self.0.lock(), Instant::now());
+        let (all, now) = (self.kept.lock(), Instant::now());
         let open = all.iter().flat_map(|kept| &kept.files).filter_map(Weak::upgrade);
-        open.filter(|it| now - it.opened >= LOOK_PERIOD).map(|it| it.file).take(at_most).collect()
+        open.filter(|it| now - it.opened >= LOOK_PERIOD || it.is_urgent.load(Relaxed))
+            .map(|it| it.file)
+            .take(at_most)
+            .collect()
     }
 
     /// The oldest instant that has been held for more than a moment.
     pub fn oldest_instant(&self) -> Option<Time> {
-        let all = self.0.lock();
+        let all = self.kept.lock();
         let held = all.iter().flat_map(|kept| &kept.instants).filter_map(Weak::upgrade);
         held.filter(|it| it.taken.elapsed() >= LOOK_PERIOD).map(|it| it.instant).min()
     }
@@ -173,7 +209,8 @@ impl Pins {
         period: Duration,
         goes_on: bool,
     ) -> Option<BTreeMap<ShardId, Vec<Arc<Pinned>>>> {
-        let (mut all, mut due, now) = (self.0.lock(), BTreeMap::<_, Vec<_>>::new(), Instant::now());
+        let (mut all, mut due, now) =
+            (self.kept.lock(), BTreeMap::<_, Vec<_>>::new(), Instant::now());
         let Kept { files, instants } = all.as_mut()?;
         instants.retain(|hold| hold.strong_count() > 0);
         files.retain(|pin| {

@@ -143,6 +143,8 @@ impl MetadataServer {
         let node = Arc::new(Node::start(env, &config, disks).await?);
         node.transition.handle_start(node.now());
 
+        let inherited = node.inherit_open_files(&*store)?;
+
         let mut router = Router::new();
         router.guard(epoch_gate::EpochGate::new(&node));
         router.announce(node.news.subscribe());
@@ -190,11 +192,16 @@ impl MetadataServer {
             env.spawn_owned(census::count_ticks(node.clone())),
             env.spawn_owned(census::summon_the_silent(node.clone())),
             env.spawn_owned(node.clone().pin_for_the_quiet()),
+            env.spawn_owned(node.clone().store_open_files(store.clone(), inherited)),
+            env.spawn_owned(node.clone().drop_superseded_lists()),
             env.spawn_owned(watches::wake_watchers(node.clone())),
             env.spawn_owned(holds::report(node.clone())),
             env.spawn_owned(revocations::spread(node.clone())),
         ];
-        tasks.extend(config.data_dir.map(|it| env.spawn_owned(node.clone().watch_data_disk(it))));
+        if let Some(directory) = config.data_dir {
+            tasks.push(env.spawn_owned(node.clone().watch_data_disk(directory)));
+            tasks.push(env.spawn_owned(node.clone().scrub_store(store.clone())));
+        }
         tasks.extend(snapshots::start(&node, &mut router, config.limits.cache_bytes / 8));
         tasks.extend(quotas::start(&node, &mut router));
         if node.is_primary() {
@@ -215,6 +222,7 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(node.clone().ask_for_passes()));
             tasks.push(env.spawn_owned(node.clone().run_passes()));
             tasks.push(env.spawn_owned(node.clone().count_uptime()));
+            tasks.push(env.spawn_owned(node.clone().age_leases()));
             tasks.push(env.spawn_owned(node.clone().prune()));
             tasks.push(env.spawn_owned(node.clone().plan_volumes()));
         } else {

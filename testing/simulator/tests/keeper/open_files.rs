@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Error, Reader};
+use tidewater_client::Reader;
 use tidewater_protocol::read::NameOpenFiles;
 use tidewater_protocol::registry::StoragePolicy;
-use tidewater_protocol::{
-    ClientId, ClusterMap, FileId, NodeKind, RegionId, Role, RpcError, Time, User,
-};
+use tidewater_protocol::{ClientId, ClusterMap, FileId, NodeKind, RegionId, Role, Time, User};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Caller, Shape};
 use tidewater_simulator::sim::{Death, Route, Side, Trouble};
@@ -183,7 +181,7 @@ fn one_users_long_lists_do_not_hold_up_the_pins_of_others() {
             // They sort before any real id.
             let made_up = |n| FileId::new(home.unwrap(), Time::ZERO, list << 16 | n);
             let files = (0..65_000).map(made_up).collect();
-            node.call(&NameOpenFiles { client: ClientId(list), files, instant: None })
+            node.call(&NameOpenFiles { client: ClientId(list), files, instant: None, serial: 0 })
                 .await
                 .unwrap();
         }
@@ -232,7 +230,6 @@ fn open_files_are_kept_when_the_retention_is_shortened_just_after_their_node_res
 }
 
 #[test]
-#[should_panic = "bug 1943"]
 fn a_stopped_client_whose_node_restarts_keeps_a_removed_file() {
     check(0..1, lasting(), async |shelf| {
         let (caller, open) = open_briefly(shelf, WEST).await?;
@@ -241,11 +238,39 @@ fn a_stopped_client_whose_node_restarts_keeps_a_removed_file() {
         restart_each_metadata_node(shelf).await;
         pass_s(60).await;
         caller.machine.set_paused(false);
-        for (mut reader, bytes) in open {
-            let read = reader.read_to_end().await;
-            assert!(read != Err(Error::RetryLater(RpcError::Purged)), "bug 1943");
-            assert!(read.map_err(violation)? == bytes);
+        read_and_close(shelf, open).await
+    });
+}
+
+#[test]
+fn a_node_that_returns_keeps_nothing_for_a_client_that_turned_to_another_and_ended() {
+    check(0..1, lasting(), async |shelf| {
+        let learners = shelf.cluster.nodes(WEST, NodeKind::Meta);
+        for spared in &learners {
+            let (caller, _open) = open_briefly(shelf, WEST).await?;
+            let others = || learners.iter().filter(|it| it.id != spared.id);
+            others().for_each(|it| it.machine.stop(Death::Kill));
+            pass_s(10).await;
+            caller.machine.stop(Death::Kill);
+            others().for_each(|it| it.start());
+            shelf.client(EAST).remove("/file").await.map_err(violation)?;
+            until_empty(shelf, EAST).await?;
         }
         Ok(())
+    });
+}
+
+#[test]
+fn a_long_file_is_kept_for_a_client_that_is_stopped_as_its_open_returns() {
+    check(0..2, lasting(), async |shelf| {
+        let bytes = contents(2).repeat(4);
+        shelf.client(EAST).put("/file", bytes.clone()).await.map_err(violation)?;
+        let caller = shelf.cluster.caller(EAST).await?;
+        let reader = caller.client.open("/file").await.map_err(violation)?;
+        caller.machine.set_paused(true);
+        shelf.client(EAST).remove("/file").await.map_err(violation)?;
+        pass_s(60).await;
+        caller.machine.set_paused(false);
+        read_and_close(shelf, vec![(reader, bytes)]).await
     });
 }

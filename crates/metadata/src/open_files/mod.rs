@@ -1,8 +1,10 @@
 //! Pinning the open files of a client that cannot do so itself.
 //!
 //! A client renews its own pins, but not while it is stopped or cut off. So it also names its open files to one
-//! node, which keeps that list in memory and pins them for as long as the client is quiet. A process that ends has
+//! node, which keeps that list, also through a restart (`stored`), and pins them for as long as the client is quiet. A process that ends has
 //! its connection closed, and then its list is dropped: a killed reader keeps no room for longer than one that closed its file.
+
+mod stored;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::node::Node;
+use stored::Serials;
 
 /// How often the lists are looked at. It is well within the round by which a shorter retention is put off.
 const LOOK_PERIOD: Duration = Duration::from_millis(500);
@@ -49,12 +52,17 @@ struct Lists {
     by_client: BTreeMap<(Uid, ClientId), List>,
     room_of: BTreeMap<Uid, usize>,
     room: usize,
+    /// The clients whose lists may differ from what is stored.
+    unstored: BTreeSet<(Uid, ClientId)>,
+    serials: Serials,
 }
 
 struct List {
     files: Vec<FileId>,
     instant: Option<Time>,
-    line: Line,
+    serial: u64,
+    /// Nothing if it was named to an earlier process.
+    line: Option<Line>,
     named: Instant,
 }
 
@@ -80,6 +88,7 @@ impl List {
 
 impl Lists {
     fn replace(&mut self, key: (Uid, ClientId), list: List) -> Result<(), RpcError> {
+        self.serials.note(key, list.serial);
         if list.files.is_empty() && list.instant.is_none() {
             self.remove(key);
             return Ok(());
@@ -93,11 +102,13 @@ impl Lists {
         self.room += list.room();
         *self.room_of.entry(key.0).or_default() += list.room();
         self.by_client.insert(key, list);
+        self.unstored.insert(key);
         Ok(())
     }
 
     fn remove(&mut self, key: (Uid, ClientId)) {
         if let Some(list) = self.by_client.remove(&key) {
+            self.unstored.insert(key);
             self.room -= list.room();
             *self.room_of.entry(key.0).or_default() -= list.room();
         }
@@ -106,7 +117,9 @@ impl Lists {
     /// Drops the lists of the clients that have hung up, or have been quiet for longer than `limit`.
     fn drop_gone(&mut self, limit: Duration) {
         let now = Instant::now();
-        let is_gone = |list: &List| list.line.has_hung_up() || now - list.named > limit;
+        let is_gone = |list: &List| {
+            list.line.as_ref().is_some_and(Line::has_hung_up) || now - list.named > limit
+        };
         let gone = self.by_client.iter().filter(|(_, list)| is_gone(list)).map(|(key, _)| *key);
         gone.collect::<Vec<_>>().into_iter().for_each(|key| self.remove(key));
     }
@@ -122,13 +135,17 @@ impl Lists {
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::take_open_files);
+    router.on(node, async |node: Arc<Node>, _, stored::FindListSerials(clients)| {
+        let lists = node.open_files.lists.lock();
+        Ok(clients.iter().map(|client| lists.serials.of(client)).collect())
+    });
 }
 
 impl Node {
     async fn take_open_files(
         self: Arc<Self>,
         Context { role, line, .. }: Context,
-        NameOpenFiles { client, mut files, instant }: NameOpenFiles,
+        NameOpenFiles { client, mut files, instant, serial }: NameOpenFiles,
     ) -> Result<u64, RpcError> {
         let is_sound = files.len() <= NameOpenFiles::MAX_FILES
             && files.iter().all(|file| self.shards.contains(file.home()));
@@ -136,7 +153,7 @@ impl Node {
             return Err(RpcError::Malformed("no such shard, or too many open files".into()));
         }
         files.shrink_to_fit();
-        let list = List { files, instant, line, named: Instant::now() };
+        let list = List { files, instant, serial, line: Some(line), named: Instant::now() };
         self.open_files.lists.lock().replace((role.user().map(|user| user.uid), client), list)?;
         self.open_files.named.notify_one();
         Ok(self.map().version)
@@ -188,7 +205,8 @@ fn one_user_leaves_room_for_the_lists_of_others() {
     let list = |len| List {
         files: vec![FileId([0; 16]); len],
         instant: None,
-        line: Line::default(),
+        serial: 0,
+        line: None,
         named: Instant::now(),
     };
     let mut lists = Lists::default();
