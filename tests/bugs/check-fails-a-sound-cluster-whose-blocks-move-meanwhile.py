@@ -10,10 +10,12 @@ With CONTROL=1 the drain ends before the check begins.
 import os
 import signal
 import subprocess
+import tempfile
 
 from rig import BINARY, Cluster, given, promise, within
 
 CONTROL = os.environ.get("CONTROL") == "1"
+tempfile.tempdir = "/dev/shm"  # On a disk, so many blocks take minutes.
 
 with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 2) as c:
     old, disks = c.nodes(role="storage"), [disk["id"] for disk in c.json("admin", "disks")]
