@@ -2,6 +2,8 @@
 //!
 //! `model.py` is the model, `process.py` makes the calls, and `run.py` draws and compares them. For a longer
 //! run, or to repeat one seed, set `MODEL_SEEDS` to a range such as `100..2000` or `17..18`.
+//!
+//! `turns.py` has a model of its own, with almost no choices, for writers that lock. It adds links, mappings and a second region.
 
 use super::{Machine, ONE_REGION, can_mount};
 
@@ -23,6 +25,15 @@ fn so_do_those_that_take_shared_locks_too() {
 #[test]
 fn so_do_those_that_redirect() {
     run_seeds("2000000..2000016");
+}
+
+#[test]
+fn writers_that_lock_map_link_and_rename_in_two_regions_get_what_a_local_disk_gives() {
+    if can_mount() {
+        let script = SCRIPT.replace("run.py", "turns.py");
+        let options = "--regions 2 --storage-nodes 3 --shards 8 --rtt 10";
+        Machine::up(options, &["observer"]).run(&["python3", "-B", &script, "0", "12"]);
+    }
 }
 
 fn run_seeds(seeds: &str) {

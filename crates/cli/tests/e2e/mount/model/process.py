@@ -1,6 +1,6 @@
 """A process that makes the system calls that it is sent. Its arguments are the driver's address and its directory."""
 
-import _socket, ctypes, errno, fcntl, marshal, os, signal, sys
+import _socket, ctypes, errno, fcntl, marshal, mmap, os, signal, sys
 
 MODES = {
     "r": os.O_RDONLY,
@@ -60,6 +60,15 @@ class Calls:
     def unlock(fd, kind):
         getattr(fcntl, kind)(fd, fcntl.LOCK_UN)
 
+    def map(fd):
+        Calls.pages = mmap.mmap(fd, 0)
+
+    def store(offset, data):
+        Calls.pages[offset : offset + len(data)] = data
+
+    def msync(fd):
+        Calls.pages.flush()
+
     def list():
         return sorted([name for name in os.listdir() if name != "d"] + [f"d/{name}" for name in os.listdir("d")])
 
@@ -72,7 +81,7 @@ class Calls:
     def exit():
         os._exit(0)
 
-    truncate, fsync, unlink = os.ftruncate, os.fsync, os.unlink
+    truncate, fsync, link, unlink = os.ftruncate, os.fsync, os.link, os.unlink
 
 
 signal.signal(signal.SIGCHLD, signal.SIG_IGN)

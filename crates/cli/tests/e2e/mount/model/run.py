@@ -60,7 +60,8 @@ def canonical(value):
 class Machines:
     """Two real mounts, and the real processes on them."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, regions=None):
+        self.regions = regions or {}
         self.seed, self.mounts, self.processes, self.children = seed, {}, {}, []
         self.address = f"tidewater-model-{os.getpid()}-{seed}"
         self.listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
@@ -76,7 +77,8 @@ class Machines:
         with open(f"{directory}.log", "a") as log:
             # In the model no mount takes up the logs of one that was killed, so each has a spool of its own.
             command = [TIDEWATER, "mount", directory, "--timeout", "120s", "--spool", tempfile.mkdtemp(dir="unsaved")]
-            self.mounts[mount] = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+            region = {"TIDEWATER_REGION": self.regions.get(mount, "east")}
+            self.mounts[mount] = subprocess.Popen(command, env=os.environ | region, stdout=subprocess.PIPE, stderr=log)
         assert self.mounts[mount].stdout.readline(), "cannot mount"
 
     def unmount(self, mount):
@@ -85,6 +87,12 @@ class Machines:
             self.end(process, signal.SIGKILL)
         subprocess.run(["fusermount3", "-uz", os.path.dirname(self.path(mount))], check=True)
         del self.mounts[mount]
+
+    def close(self):
+        for mount in list(self.mounts):
+            self.unmount(mount)
+        for child in self.children:
+            child.wait()
 
     def accept(self, process, mount):
         line = self.listener.accept()[0]
@@ -255,10 +263,7 @@ def run(seed):
     except TooManyWorlds:
         return ENDED_EARLY
     finally:
-        for mount in list(sequence.machines.mounts):
-            sequence.machines.unmount(mount)
-        for child in sequence.machines.children:
-            child.wait()
+        sequence.machines.close()
 
 
 def strike(draws):
