@@ -1,4 +1,5 @@
-//! Waiting for files to change, by one long poll for each replica set that has some.
+//! Waiting for files to change, by long polls at two nodes of each replica set that has some. A node that is paused
+//! or cut off looks like one with nothing to tell.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,17 +20,22 @@ pub async fn until_changed(client: &Client, files: Vec<Watched>) -> Vec<Watched>
     for file in files {
         by_set.entry(map.set_of(group_of(client, &file), client.region())).or_default().push(file);
     }
-    let calls = by_set.values().flat_map(|it| it.chunks(AwaitChange::MAX_FILES));
-    match calls.map(|it| poll(client, it)).collect::<FuturesUnordered<_>>().next().await {
+    let mut polls = FuturesUnordered::new();
+    for files in by_set.values().flat_map(|it| it.chunks(AwaitChange::MAX_FILES)) {
+        let nodes = map.replicas(group_of(client, &files[0]), client.region()).len().clamp(1, 2);
+        polls.extend((0..nodes).map(|nth| poll(client, files, nth)));
+    }
+    match polls.next().await {
         Some(changed) => changed,
         None => std::future::pending().await,
     }
 }
 
 /// The shared retry loop would take a call that waits for a slow node. So this tries the replicas in turn by itself.
-async fn poll(client: &Client, files: &[Watched]) -> Vec<Watched> {
+async fn poll(client: &Client, files: &[Watched], nth: usize) -> Vec<Watched> {
     let (group, call) = (group_of(client, &files[0]), AwaitChange(files.to_vec()));
-    let (mut turn, mut pause) = (client.shared.routing.affinity(), Duration::ZERO);
+    let (mut turn, mut pause) =
+        (client.shared.routing.affinity().wrapping_add(nth), Duration::ZERO);
     loop {
         let map = client.map();
         let replicas = map.replicas(group, client.region());
