@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use tidewater_client::{DirId, FsError, Inode, Timed, Version};
+use tidewater_client::{DirId, FsError, Inode, Located, Reader, Timed, Version};
 use tidewater_protocol::lease::Ranges;
 use tidewater_protocol::{Entry, Name};
 use tokio::sync::Notify;
@@ -18,6 +18,7 @@ use crate::error::{Error, Result};
 use crate::inodes::Place;
 use crate::locks::{Answer, END, FileLocks, Lock, Owner, cannot_ask};
 use crate::procfs::{Life, Pid};
+use crate::sqlite_journal::undoes_nothing;
 
 /// The kernel tells of a last close only after it has returned, so a lock that went with it lingers. A call that
 /// must not wait gives it this long. Guesses: `flock` locks always end so, and `fcntl` locks seldom do.
@@ -34,6 +35,15 @@ const SQLITE_LOCK_BYTES: RangeInclusive<u64> = 1 << 30..=(1 << 30) + 511;
 /// Among those, the one that a writer holds all through a transaction, and the first that a reader holds.
 const SQLITE_RESERVED_BYTE: u64 = (1 << 30) + 1;
 const SQLITE_SHARED_BYTE: u64 = (1 << 30) + 2;
+
+/// What an SQLite database's journal would do to the version that a descriptor shows.
+#[derive(PartialEq, Eq)]
+enum Journal {
+    Absent,
+    /// Its writer has saved nothing that it would undo.
+    Harmless,
+    MayUndo,
+}
 
 enum Attempt {
     Granted,
@@ -254,6 +264,12 @@ impl FileSystem {
             None if Box::pin(self.has_unsaved_transaction(&open, &wanted)).await == Some(true) => {
                 true
             }
+            // SQLite would roll the journal back, and in a cut cannot. It leaves a living writer's alone.
+            None if [wanted.first, wanted.last] == [SQLITE_RESERVED_BYTE; 2]
+                && Box::pin(self.judge_journal(caller, &open)).await == Ok(Journal::Harmless) =>
+            {
+                true
+            }
             Some(false) | None => return Ok(None),
         };
         Ok(Some(Lock { is_exclusive, ..whole }))
@@ -286,30 +302,40 @@ impl FileSystem {
         {
             return false;
         }
-        let is_in_doubt = async {
-            let Some((dir, name)) = self.newest(open).await?.and_then(|it| it.place) else {
-                return Ok(false);
-            };
-            let Ok(name) = Name::new([name.as_bytes(), b"-journal"].concat()) else {
-                return Ok(false);
-            };
-            let client = caller.client();
-            match client.lookup(&Place { dir, name }).await {
-                Ok(found) if matches!(found.value.entry, Entry::File(_)) => {
-                    // A journal that is kept has its header cleared by the commit.
-                    let start = client.open_found(found).await?.read_at(0, 1).await?;
-                    if start.iter().any(|byte| *byte != 0) {
-                        return Ok(true);
-                    }
-                }
-                Ok(_) | Err(tidewater_client::Error::FsError(..)) => {}
-                Err(error) => return Err(Error::from(error)),
-            }
-            let newest = self.newest(open).await?.map(|it| it.found.value.entry);
-            Ok(matches!((self.shown_version(open), newest),
-                (Some(shown), Some(Entry::File(file))) if file.version() != shown))
+        !matches!(self.judge_journal(caller, open).await, Ok(Journal::Absent | Journal::Harmless))
+    }
+
+    async fn judge_journal(&self, caller: &Caller, open: &Open) -> Result<Journal> {
+        let Some(Located { found: database, place: Some((dir, name)) }) = self.newest(open).await?
+        else {
+            return Ok(Journal::Absent);
         };
-        is_in_doubt.await.unwrap_or(true)
+        let Ok(name) = Name::new([name.as_bytes(), b"-journal"].concat()) else {
+            return Ok(Journal::Absent);
+        };
+        let (client, mut verdict) = (caller.client(), Journal::Absent);
+        match client.lookup(&Place { dir, name }).await {
+            Ok(found) if matches!(found.value.entry, Entry::File(_)) => {
+                let journal = &client.open_found(found).await?;
+                // A journal that is kept has its header cleared by the commit.
+                if journal.read_at(0, 1).await?.iter().any(|byte| *byte != 0) {
+                    let database = &client.open_found(database).await?;
+                    let pages = (|at, len| read(database, at, len), database.stat().size);
+                    if self.shown_version(open).is_none()
+                        || !undoes_nothing(|at, len| read(journal, at, len), pages).await?
+                    {
+                        return Ok(Journal::MayUndo);
+                    }
+                    verdict = Journal::Harmless;
+                }
+            }
+            Ok(_) | Err(tidewater_client::Error::FsError(..)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let newest = self.newest(open).await?.map(|it| it.found.value.entry);
+        let has_changed = matches!((self.shown_version(open), newest),
+            (Some(shown), Some(Entry::File(file))) if file.version() != shown);
+        Ok(if has_changed { Journal::MayUndo } else { verdict })
     }
 
     /// The saved version that a descriptor shows, unless it has changes.
@@ -453,6 +479,10 @@ impl FileSystem {
         let (file, locks) = open.locks.get().expect("it has just been set");
         Ok((*file, locks))
     }
+}
+
+async fn read(reader: &Reader, offset: u64, len: u64) -> Result<bytes::Bytes> {
+    Ok(reader.read_at(offset, len as usize).await?)
 }
 
 /// Whether a shared lock is a reader's, and so is granted in a cut. SQLite opens to write even for a query. That reads one
