@@ -118,3 +118,7 @@ Milliseconds for one command by a user, its start included, as the mean of 120. 
 
 The ranges overlap. By this method `ls -l` went from 1.9 times tmpfs to 1.6, and **`du` from 4.1 to 3.0, which still misses the goal**. An hour's cache is no quicker, so the rest is the cost of giving the kernel 1,000 rows again.
 `FOPEN_CACHE_DIR` would spare that, and was not built. The kernel has one cached listing for all who have a directory open, so a reader could be moved from one instant's rows to another's halfway, and a rewind would ask nobody.
+
+## Undone in part
+
+The kernel no longer keeps anything: see [1930](bugs/1930-the-kernel-resolved-writes-by-kept-names.md).

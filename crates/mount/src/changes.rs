@@ -2,11 +2,9 @@
 
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, OnceLock};
 
 use tidewater_client::DirId;
 
-use crate::cache::Leases;
 use crate::inodes::Place;
 
 const COUNTERS: usize = 1 << 16;
@@ -20,13 +18,11 @@ pub struct Stamp(u64);
 pub enum Subject {
     /// What is under that name.
     Name(Place),
-    /// Its attributes and its listing. Changes to those are counted only for a cache.
+    /// Its attributes and its listing.
     Directory(DirId),
 }
 
 pub struct Changes {
-    /// Those of the cache, if there is one.
-    pub leases: OnceLock<Arc<Leases>>,
     count: AtomicU64,
     /// The number of the last change to any of the names that hash here.
     latest: Vec<AtomicU64>,
@@ -36,12 +32,7 @@ pub struct Changes {
 impl Changes {
     pub fn new() -> Changes {
         let latest = (0..COUNTERS).map(|_| AtomicU64::new(0)).collect();
-        Changes {
-            leases: OnceLock::new(),
-            count: AtomicU64::new(0),
-            latest,
-            hasher: RandomState::new(),
-        }
+        Changes { count: AtomicU64::new(0), latest, hasher: RandomState::new() }
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -51,14 +42,11 @@ impl Changes {
     /// Must come after the cluster has made the change, and before the kernel is told.
     pub fn note(&self, place: &Place) {
         self.note_about(&Subject::Name(place.clone()));
-        if self.leases.get().is_some() {
-            self.note_about(&Subject::Directory(place.dir));
-        }
+        self.note_about(&Subject::Directory(place.dir));
     }
 
     pub fn note_about(&self, subject: &Subject) {
         self.counter_of(subject).fetch_max(self.count.fetch_add(1, SeqCst) + 1, SeqCst);
-        self.leases.get().inspect(|leases| leases.take_back(subject));
     }
 
     pub fn may_concern(&self, subject: &Subject, since: Stamp) -> bool {

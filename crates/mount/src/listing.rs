@@ -11,7 +11,6 @@ use std::sync::Arc;
 
 use tidewater_client::{Client, DirId, FsError, Listing, Name, Stat, Time};
 
-use crate::cache::Asked;
 use crate::draft::Draft;
 use crate::error::{Error, Result};
 use crate::inodes::{Place, number_of, stat_of};
@@ -27,8 +26,6 @@ pub struct Cursor {
     /// Acts for whoever opened the directory.
     pub client: Client,
     dir: DirId,
-    /// When its snapshot was asked for, if the mount has a cache.
-    pub asked: Option<Asked>,
     /// The drafts that there were when the snapshot was taken.
     drafts: BTreeMap<Name, Arc<Draft>>,
     page: Option<Page>,
@@ -49,7 +46,6 @@ impl Cursor {
         Cursor {
             client,
             dir,
-            asked: None,
             drafts: BTreeMap::new(),
             page: None,
             ahead: None,
@@ -62,13 +58,8 @@ impl Cursor {
     }
 
     /// Begins a snapshot at its `first` page. The `drafts` were gathered before, so one that is saved meanwhile is in one or the other.
-    pub fn rewind(
-        &mut self,
-        drafts: BTreeMap<Name, Arc<Draft>>,
-        first: Listing,
-        asked: Option<Asked>,
-    ) -> Result<()> {
-        (self.drafts, self.asked) = (drafts, asked);
+    pub fn rewind(&mut self, drafts: BTreeMap<Name, Arc<Draft>>, first: Listing) -> Result<()> {
+        self.drafts = drafts;
         self.read.clear();
         self.turn_to(self.page(0, None, first))
     }

@@ -1,12 +1,13 @@
 //! The outcome of each kind of request, as the kernel is given it.
 
+use std::ffi::OsStr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite,
-    ReplyXattr,
+    FileAttr, FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs,
+    ReplyWrite, ReplyXattr,
 };
 use tidewater_protocol::MAX_NAME_BYTES;
 use tidewater_protocol::volume::RegionHealth;
@@ -67,6 +68,12 @@ replies! {
         _ => reply.data(&bytes),
     },
     ReplyStatfs: |reply, space: RegionHealth| send_space(reply, space),
+}
+
+/// Adds a row with its inode to a listing, which goes on at `next`. Returns whether there was room.
+pub fn add_row(reply: &mut ReplyDirectoryPlus, next: u64, name: &OsStr, given: Attributes) -> bool {
+    let (Lifetimes { name: entry, attributes }, shown) = (given.lifetimes, FileAttr::from(given));
+    !reply.add_with_ttls(shown.ino, next, name, &attributes, &entry, &shown, Generation(0))
 }
 
 fn send_space(reply: ReplyStatfs, space: RegionHealth) {

@@ -29,8 +29,6 @@ pub struct Step {
     pub hop: Hop,
     /// The inode of the directory that it looked in.
     pub from: Ino,
-    /// The inode that it leads to, if it is only a name that the kernel has kept. The walk may have begun there.
-    pub unseen_to: Option<Ino>,
     /// The time that it read at, and when it was answered.
     as_of: Time,
     pub answered: Instant,
@@ -47,16 +45,7 @@ pub type Steps = Vec<Arc<Step>>;
 impl Step {
     pub fn new(hop: Hop, from: Ino, as_of: Time) -> Step {
         let (reckoned, changed_here, was_current) = Default::default();
-        Step {
-            hop,
-            from,
-            unseen_to: None,
-            as_of,
-            answered: Instant::now(),
-            reckoned,
-            changed_here,
-            was_current,
-        }
+        Step { hop, from, as_of, answered: Instant::now(), reckoned, changed_here, was_current }
     }
 
     /// Nothing until it has been judged.

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::{DirId, Error as ClientError, FsError, Id, Passed, Stat, Time};
+use tidewater_client::{DirId, Error as ClientError, FsError, Id, Stat, Time};
 use tidewater_protocol::MAX_DEPTH;
 
 use super::files::Open;
@@ -73,7 +73,7 @@ impl FileSystem {
             Grip::Unseen => true,
             _ => return found,
         };
-        let walked = self.walk_so_far(caller, ino);
+        let walked = self.walks.so_far(caller.thread);
         if is_glimpse && Box::pin(self.client.suspects_outage()).await {
             note_outage(&self.client, &walked.steps);
         }
@@ -210,7 +210,7 @@ impl FileSystem {
             return Ok(());
         }
         let steps = match self.end_of_walk(caller, ino)? {
-            Some(end) => self.steps_to(caller, &trace(&caller.walked.steps, end)).await,
+            Some(end) => self.steps_to(caller, trace(&caller.walked.steps, end).1).await,
             None => self.steps_to_file(caller, ino).await.unwrap_or_default(),
         };
         require_current(&self.client, &steps).await
@@ -241,34 +241,15 @@ impl FileSystem {
         walked: &Walked,
         end: (Ino, DirId),
     ) -> Steps {
-        let traced = trace(&walked.steps, end);
-        let (mut before, own) = (self.steps_to(caller, &traced).await, traced.0);
-        before.retain(|step| !own.iter().any(|it| it.unseen_to.is_some() && it.hop == step.hop));
-        before.into_iter().chain(own).take(MAX_DEPTH).collect()
+        let (own, starts) = trace(&walked.steps, end);
+        self.steps_to(caller, starts).await.into_iter().chain(own).take(MAX_DEPTH).collect()
     }
 
-    /// How the caller came to hold the directories that a walk with its `own` steps `starts` at, or may start at.
-    async fn steps_to(
-        &self,
-        caller: &Caller,
-        (own, starts): &(Steps, HashSet<(Ino, DirId)>),
-    ) -> Steps {
+    /// How the caller came to hold the directories that a walk `starts` at.
+    async fn steps_to(&self, caller: &Caller, starts: HashSet<(Ino, DirId)>) -> Steps {
         let mut steps = Steps::new();
-        for &start in starts.iter().filter(|it| it.1 != DirId::ROOT) {
-            if let Some(caching) = self.caching()
-                && self.openings.steps_to(self.process_of(caller.thread), start).is_none()
-            {
-                steps.extend(caching.steps_to_descriptor(caller, start.0).unwrap_or_default());
-            }
+        for start in starts.into_iter().filter(|it| it.1 != DirId::ROOT) {
             steps.extend(self.steps_to_held(caller, start).await);
-        }
-        for step in own.iter().rev() {
-            if let (Some(ino), Passed::Directory(dir)) = (step.unseen_to, step.hop.to)
-                && let held @ [_, ..] = &self.steps_to_held(caller, (ino, dir)).await[..]
-            {
-                steps.extend_from_slice(held);
-                break;
-            }
         }
         steps
     }

@@ -42,7 +42,7 @@ impl FileSystem {
         }
         let found = self.find(caller, trail, parent, place.clone()).await;
         if let Some(call) = call
-            && (self.writes_from_afar() || self.walk_so_far(caller, parent).is_cached)
+            && (self.writes_from_afar() || self.walks.so_far(caller.thread).is_cached)
         {
             let call = self.half_of_link(caller, &call, (parent, place)).unwrap_or(call);
             return Box::pin(self.confirm_refusal(caller, &call, (parent, place), found)).await;
@@ -98,8 +98,7 @@ impl FileSystem {
         // The kernel says yes by itself to a rename of an entry onto itself.
         let is_onto_itself = found.is_ok()
             && call.keeps_name(place.name.as_bytes())
-            && (self.walks.is_doubled(caller.thread)
-                || self.desk.inodes.lock().at(place).is_some_and(|it| it.kept.is_some()));
+            && self.walks.is_doubled(caller.thread);
         if !may_fail && !is_onto_itself {
             return found;
         }
@@ -175,13 +174,7 @@ impl FileSystem {
         });
         let source = self.walks.source(caller.thread).and_then(|it| Some((it.place, it.seen?)));
         let source = source.as_ref().map(|(at, seen)| (at.name.as_bytes(), seen.is_directory));
-        // A rename's source has no lookup if the kernel keeps its name, as it may a file's.
-        let is_in_the_way = |it: Finding| {
-            matches!(call.action, Action::Rename { keeps_target } if keeps_target || it.kind == Kind::Directory)
-                && call.last_name() == Some(place.name.as_bytes())
-        };
         matches!(found, Err(Error(libc::EACCES)))
-            || (self.cache.is_some() && finding.is_some_and(is_in_the_way))
             || call.may_fail_at(place.name.as_bytes(), finding, source)
             || (found.is_err() && !self.is_surely_end(caller, call, (parent, place)))
     }
@@ -194,7 +187,7 @@ impl FileSystem {
         call: &WritingCall,
         (parent, place): (Ino, &Place),
     ) -> bool {
-        let (steps, starts) = trace(&self.walk_so_far(caller, parent).steps, (parent, place.dir));
+        let (steps, starts) = trace(&self.walks.so_far(caller.thread).steps, (parent, place.dir));
         let names = steps.iter().map(|it| &it.hop.name).chain([&place.name]);
         let has_link = steps.iter().any(|it| matches!(it.hop.to, Passed::Link(_)));
         let before = call.before(&names.map(Name::as_bytes).collect::<Vec<_>>());
@@ -215,7 +208,7 @@ impl FileSystem {
         call: &WritingCall,
         (parent, place): (Ino, &Place),
     ) -> Result<bool> {
-        let steps = self.walk_so_far(caller, parent).steps;
+        let steps = self.walks.so_far(caller.thread).steps;
         let source = self.walks.source(caller.thread).map(|it| (it.parent, it.place.dir));
         let source = source.filter(|_| matches!(call.action, Action::Rename { .. }));
         let is_here = |it: &Step| (it.hop.dir, &it.hop.name) == (place.dir, &place.name);

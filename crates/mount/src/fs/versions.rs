@@ -23,7 +23,7 @@ use crate::caller::Caller;
 use crate::changes::Stamp;
 use crate::draft::Draft;
 use crate::error::{Error, Result};
-use crate::inodes::{Ino, Inode, Place, Trail, is_veiled, stat_of_found};
+use crate::inodes::{Ino, Inode, Place, Trail, is_veiled, number_of, stat_of_found};
 use crate::procfs::Pid;
 use crate::reading::Reading;
 
@@ -35,7 +35,7 @@ const FOLLOW_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// `tail -F` waits for a file to change by calling `fstat`, and takes a name that keeps its inode number for the same
 /// file. Only an error makes it open the name again. So `fstat` gives one once it has found the file rewritten this
-/// many times, half a second or more apart, with no read in between. A guess at what no reader of the old version does.
+/// many times, half a second or more apart, with no read in between, if its thread has looked the name up again. A guess at what no reader of the old version does.
 pub const MAX_IDLE_LOOKS: u8 = 3;
 
 /// The bits of a mode that let somebody write.
@@ -64,8 +64,8 @@ impl FileSystem {
             Entry::File(file) if inode.is(&stat, Some(&file)) => {
                 let mut inodes = self.desk.inodes.lock();
                 let inode = inodes.get(ino)?;
-                // Other users come to a kept name without a lookup of their own.
-                let is_for_all = inode.kept.is_none() || !is_veiled(&file);
+                // A lookup that a cached listing answers brings no entry for its own user.
+                let is_for_all = self.cache.is_none() || !is_veiled(&file);
                 if !is_for_all && inode.file.is_none() {
                     inode.stat.access = file.access;
                 }
@@ -165,7 +165,7 @@ impl FileSystem {
     }
 
     /// An open file must answer `fstat` in an outage too.
-    pub(super) async fn follow_for_stat(&self, ino: Ino) -> Result<()> {
+    pub(super) async fn follow_for_stat(&self, thread: Pid, ino: Ino) -> Result<()> {
         let idle_looks = || Ok::<_, Error>(self.desk.inodes.lock().get(ino)?.idle_looks);
         let look = async {
             let before = idle_looks()?;
@@ -175,7 +175,15 @@ impl FileSystem {
             if is_next_last { self.drop_pages(ino, 0).await } else { Ok(()) }
         };
         let _ = tokio::time::timeout(FOLLOW_TIMEOUT, look).await;
-        if idle_looks()? >= MAX_IDLE_LOOKS { Err(Error::CONFLICT) } else { Ok(()) }
+        let is_misled =
+            idle_looks()? >= MAX_IDLE_LOOKS && self.has_found_other_version(thread, ino);
+        if is_misled { Err(Error::CONFLICT) } else { Ok(()) }
+    }
+
+    /// Whether the thread's last lookup of the file led to another inode, which it may have taken for this one by its number.
+    pub(super) fn has_found_other_version(&self, thread: Pid, ino: Ino) -> bool {
+        let number = self.desk.inodes.lock().get(ino).map(|it| number_of(&it.attributes(ino).stat));
+        number.is_ok_and(|it| self.last_found.get(&(thread, it)).is_some_and(|found| found != ino))
     }
 
     /// Looks whether the file has grown, if that has not been done for a while or this mount has changed it.

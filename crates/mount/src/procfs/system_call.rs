@@ -139,7 +139,7 @@ impl SystemCall {
     }
 
     /// The last name of its source, if it is a rename whose other path ends in `target`.
-    pub fn source_for(&self, target: &[u8]) -> Option<&[u8]> {
+    fn source_for(&self, target: &[u8]) -> Option<&[u8]> {
         let mut last_names = self.paths.iter().map(|path| {
             path.rsplit(|&byte| byte == b'/').find(|name| !name.is_empty()).unwrap_or_default()
         });

@@ -127,11 +127,6 @@ impl WritingCall {
         names(self.paths.last()?).next_back()
     }
 
-    /// The last name of one of its paths, and the name before that.
-    pub fn end_of(&self, path: usize) -> [Option<&[u8]>; 2] {
-        [0, 1].map(|back| names(self.paths.get(path)?).nth_back(back))
-    }
-
     /// Whether `name` is at the end of a path, and nowhere before.
     pub fn is_end(&self, name: &[u8]) -> bool {
         self.has_name(name) && !self.goes_through(name)

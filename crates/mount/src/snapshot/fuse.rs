@@ -21,7 +21,6 @@ use tokio::time::sleep;
 use super::inodes::SNAPSHOTS;
 use super::tree::{Checker, Row, Tree};
 use crate::attributes::file_type;
-use crate::cache::add_row;
 use crate::caller::Caller;
 use crate::draft::Desk;
 use crate::error::Error;
@@ -29,6 +28,7 @@ use crate::fs::permissions_for;
 use crate::fuse::{MAX_BACKGROUND_REQUESTS, MAX_REQUEST_BYTES};
 use crate::inodes::ROOT;
 use crate::reply::Reply;
+use crate::reply::add_row;
 
 /// The pause before a read that could not be served is tried again. A guess.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);

@@ -8,7 +8,7 @@ os.umask(0o022)
 
 @contextlib.contextmanager
 def polled(*paths: str):
-    """Another process keeps the kernel's names for `paths` alive."""
+    """Another process keeps looking up `paths`."""
     def poll() -> None:
         while True:
             [exists(path) for path in paths], time.sleep(0.001)
@@ -32,7 +32,7 @@ fn check(other: &str, script: &str) {
 }
 
 #[test]
-fn warm_reads_ask_no_node_and_a_listing_gives_the_kernel_its_files() {
+fn warm_reads_ask_no_node_and_a_listing_answers_for_its_files() {
     let machine = Machine::up(ONE_REGION, &["a --cache 1h", "b"]);
     let script = r#"
         os.makedirs("b/d/sub"), os.symlink("0", "b/d/link"), os.mkfifo("b/d/pipe")
@@ -47,12 +47,9 @@ fn warm_reads_ask_no_node_and_a_listing_gives_the_kernel_its_files() {
         assert os.listdir(fd) == ["f"]
         [os.kill(it["pid"], signal.SIGKILL) for it in nodes()]
         assert look("a") == wanted
-        os.kill(mount, signal.SIGKILL)
-        eventually(lambda: subprocess.run(["stat", "-f", "a"], capture_output=True).returncode)
         assert os.stat("f", dir_fd=fd).st_size == 3
     "#;
-    let mount = machine.mounts[0].process.id();
-    machine.python_with(HELPERS, &format!("\n        mount = {mount}{script}"));
+    machine.python_with(HELPERS, script);
 }
 
 #[test]
