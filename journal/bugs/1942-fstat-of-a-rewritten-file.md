@@ -9,6 +9,6 @@
 **The option that lost.** A new inode number for each rewrite would need no error, but SQLite refuses a database whose number has changed.
 
 **Cost, and what is left.** `tail -F` looks the name up after five idle rounds, so it follows a rewrite some seconds later than before. The mount remembers its last 65,536 lookups of files.
-A thread that keeps the old version idle, polls it with `fstat` and also looks at the name cannot be told from `tail`, and gets the error. I did nothing about the other parts of this number: `ESTALE` from an `open` under racing rewrites, and an untraced rename that blames its target.
+A thread that keeps the old version idle, polls it with `fstat` and also looks at the name cannot be told from `tail`, and gets the error (`fstat-beside-a-stat-of-the-name-gives-estale.py`). I did nothing about the other parts of this number: `ESTALE` from an `open` under racing rewrites, and an untraced rename that blames its target.
 
 **Tests.** `fstat-of-a-rewritten-file-gives-estale.py`, and `long-lived-reader-is-stale-for-ever.py` for `tail -F`.

@@ -1,0 +1,9 @@
+# Calls of which Linux tells a mount nothing
+
+**Found by** the review of f470ff93, among the stated limits. **Not fixed:** the kernel answers each by itself, so a mount can neither act nor refuse.
+
+| Call | Why, and what was tried | Test |
+|---|---|---|
+| A lock on a directory | [339](339-directory-lock-granted-twice.md) shows that no fix is possible | `directory-lock-granted-twice.py` |
+| `syncfs` | [701](701-syncfs.md) has the attempts | `syncfs-saves-nothing.py` |
+| `sendfile` at the end of a file, in an outage | It goes by the kernel's length. Only a false, greater length would make it ask, and mappings would then show zeros there | `sendfile-ends-early-in-an-outage.py` |
