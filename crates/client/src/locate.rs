@@ -1,5 +1,6 @@
 //! Finding a file that is open, whatever has become of its name.
 
+use tidewater_protocol::heirs::Heir;
 use tidewater_protocol::read::{Found, Locate, Whereabouts};
 use tidewater_protocol::{DirId, FileId, Inode, Name, Resolved, Time, Timed};
 
@@ -25,11 +26,22 @@ impl Client {
     /// if the file left that name longer ago than the retention period.
     pub async fn locate(
         &self,
-        (dir, name): (DirId, &Name),
+        name: (DirId, &Name),
         since: Time,
         inode: Inode,
         only: Option<FileId>,
     ) -> Result<Located> {
+        Ok(self.locate_with_heirs(name, since, inode, only).await?.0)
+    }
+
+    /// The same, with the entries in which a removed file has gone on. Only root is told those.
+    pub async fn locate_with_heirs(
+        &self,
+        (dir, name): (DirId, &Name),
+        since: Time,
+        inode: Inode,
+        only: Option<FileId>,
+    ) -> Result<(Located, Vec<Heir>)> {
         // One walk, so that there is one deadline however often the file has moved.
         let path = Path::new(dir)?;
         let walk = Walk::new(self, &path, Purpose::Read);
@@ -37,16 +49,18 @@ impl Client {
         let mut call = Locate { scope, name: name.clone(), since, inode, only };
         loop {
             let Timed { time, value } = walk.ask(&call.scope, &call).await?;
-            let (value, place) = match value {
-                Whereabouts::Here(found) => (found, Some((call.scope.dir.id, call.name))),
-                Whereabouts::Ended(found, ..) => (found, None),
+            let (value, place, heirs) = match value {
+                Whereabouts::Here(found) => {
+                    (found, Some((call.scope.dir.id, call.name)), Vec::new())
+                }
+                Whereabouts::Ended(found, _, heirs) => (found, None, heirs),
                 Whereabouts::Moved(dir, name, time, _) => {
                     let (scope, since) = (walk.scope(Resolved::handle(dir)), time.next());
                     call = Locate { scope, name, since, ..call };
                     continue;
                 }
             };
-            return Ok(Located { found: Timed { time, value }, place });
+            return Ok((Located { found: Timed { time, value }, place }, heirs));
         }
     }
 }

@@ -56,7 +56,7 @@ struct Open {
     is_mapped: bool,
     /// Whether any of the unsaved changes may have come through a mapping of it.
     has_mapped_changes: bool,
-    /// Whether it writes at offsets, and an append has taken the draft to another writer's rewrite.
+    /// Whether it writes at offsets, and an append or another's lock has taken the draft to another writer's rewrite.
     is_behind: bool,
     /// Why changes through it were set aside, until a call through it has been told.
     loss: Option<Error>,
@@ -263,9 +263,9 @@ impl Rules {
         writers.for_each(|it| it.loss = Some(why));
     }
 
-    pub fn set_behind(&mut self, is_behind: bool) {
-        for open in self.opens.values_mut() {
-            open.is_behind = is_behind && matches!(open.kind, Kind::Private | Kind::NeverStream);
+    pub fn set_behind(&mut self, is_behind: bool, is_chosen: impl Fn(Handle) -> bool) {
+        for (_, open) in self.opens.iter_mut().filter(|it| is_chosen(*it.0)) {
+            open.is_behind = is_behind && open.kind != Kind::Stream;
         }
     }
 

@@ -106,6 +106,14 @@ impl Draft {
         self.outline.lock().learn_access(file, time);
     }
 
+    /// The same for the date of the entry's last change.
+    pub fn learn_ctime(&self, file: &File, ctime: tidewater_client::Date) {
+        if self.unchanged_version() == Some(file.version()) {
+            let own = &mut self.outline.lock().stat.ctime;
+            *own = ctime.max(*own);
+        }
+    }
+
     pub(super) fn note_changed_at(&self, time: Time) {
         let as_of = &mut self.outline.lock().access_as_of;
         *as_of = as_of.map(|known| known.max(time));

@@ -7,9 +7,18 @@ use tidewater_protocol::{Access, Entry};
 
 use super::{Base, Draft, Origin, Work};
 use crate::error::{Error, Result};
+use crate::fs::Handle;
 use crate::inodes::{Place, number_of, stat_of_found};
 use crate::locks::Guards;
 use crate::procfs::Pid;
+
+/// The open files that share a draft with a lock's holder, and have no part in that lock. They keep their version.
+#[derive(Default)]
+pub struct Bystanders {
+    pub handles: Vec<Handle>,
+    /// Whether one that has read nothing may write to the new version, as the command of `flock FILE command` does.
+    pub may_write: bool,
+}
 
 impl Draft {
     /// The file that a lock on this draft is for. Nothing if it never had a name in the cluster, and never will.
@@ -169,16 +178,44 @@ impl Draft {
     /// The same for a lock's grant, which also sets aside what a killed writer has left. That may be half a transaction,
     /// whose journal was never saved or has been rolled back on another mount. It takes the version that the grant has `found`,
     /// since a later look might come after the lock has lapsed.
-    pub async fn catch_up_for_lock(&self, found: Option<&Located>) -> Result<bool> {
+    pub async fn catch_up_for_lock(
+        &self,
+        found: Option<&Located>,
+        bystanders: &Bystanders,
+    ) -> Result<bool> {
         let mut work = self.work.lock().await;
-        self.reunite();
+        self.reunite(|it| !bystanders.handles.contains(&it));
+        let (last, longer) = {
+            let outline = self.outline.lock();
+            (outline.version().zip(outline.place.clone()), outline.longer_version().cloned())
+        };
+        let old =
+            longer.or_else(|| last.map(|(version, place)| self.old_base(&work, version, place)));
         let is_abandoned = !work.fate.has_ended() && self.writers.lock().have_abandoned_it();
         // It may have been saved or renamed since.
         let (place, as_of) =
             (self.place().map(|it| (it.dir, it.name)), self.attributes().stat.as_of);
         let found =
             found.filter(|it| self.is_listed() && it.place == place && it.found.time >= as_of);
-        self.move_to_newest(&mut work, is_abandoned.then_some(Error::WRITER_KILLED), found).await
+        let abandoned = is_abandoned.then_some(Error::WRITER_KILLED);
+        let has_moved = self.move_to_newest(&mut work, abandoned, found).await?;
+        let new = self.outline.lock().version();
+        // Lock files are often emptied again, and nobody can tell such versions apart.
+        if let Some((old, new)) = old.zip(new)
+            && old.version.id != new.id
+            && old.version.size + new.size > 0
+        {
+            let has_read = |it: &Handle| self.readers.lock().has_read(*it);
+            let behind: Vec<_> = bystanders
+                .handles
+                .iter()
+                .copied()
+                .filter(|it| !bystanders.may_write || has_read(it))
+                .collect();
+            self.readers.lock().leave_behind(old, |it| bystanders.handles.contains(&it));
+            self.writers.lock().rules.set_behind(true, |it| behind.contains(&it));
+        }
+        Ok(has_moved)
     }
 
     /// Unsaved bytes keep it where it is, unless they are `abandoned` for some reason.

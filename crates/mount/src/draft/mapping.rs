@@ -11,7 +11,7 @@ use tidewater_client::{Client, FsError, Inode};
 
 use super::Draft;
 use crate::caller::Caller;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::fs::Handle;
 use crate::locks::Guards;
 use crate::procfs::Pid;
@@ -98,6 +98,9 @@ impl Draft {
         let killed: Vec<_> = mappers.iter().filter(|&&it| processes.is_being_killed(it)).collect();
         let work = &mut *self.work.lock().await;
         work.require_sound()?;
+        if self.has_left_behind(handle) {
+            return Err(Error::CONFLICT);
+        }
         if !are_current(unchecked) {
             work.unchecked.insert(handle, unchecked.clone());
         }

@@ -51,7 +51,7 @@ use body::Body;
 use bytes::Bytes;
 use demands::Demand;
 use fate::Fate;
-pub use locking::lives_elsewhere;
+pub use locking::{Bystanders, lives_elsewhere};
 use long_write::LongWrites;
 pub use names::{Frozen, Taken};
 pub use outline::{Origin, Outline};
@@ -292,7 +292,7 @@ impl Draft {
         }
         self.guard_open(&mut work, thread, flags);
         if flags & libc::O_TRUNC != 0 {
-            self.reunite();
+            self.reunite(|_| true);
         }
         let (mut outline, appends) = (self.outline.lock(), flags & libc::O_APPEND != 0);
         (outline.is_reopened, outline.appends) = (true, outline.appends || appends);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_client::{Found, InodeNumber, Kind, Quotas, Time, Timed};
+use tidewater_client::{Found, InodeNumber, Kind, Quotas, Time, Timed, Version};
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::{Entry, File};
 use tokio::sync::MutexGuard;
@@ -23,8 +23,8 @@ pub struct Frozen<'a> {
 #[derive(Clone, Copy)]
 pub enum Taken {
     Known(Option<InodeNumber>),
-    /// It had other names too.
-    Linked(InodeNumber),
+    /// It had other names too. This is the version that it had under that one, and when it was taken.
+    Linked(Version, Time),
     /// The time before the change has been pruned, or is out of reach.
     Unknown,
 }
@@ -47,7 +47,8 @@ impl Draft {
     /// Whether its writers should find it in place of what the cluster has under its name. Once they have saved
     /// and closed it they get the saved version, which can be cached.
     pub fn stands_in_for(&self, found: &Timed<Found>) -> bool {
-        let is_open = self.writers.lock().rules.has_opens();
+        // The kernel's pages and length may be those of the readers that were left behind.
+        let is_open = self.longest_left_behind().is_none() && self.writers.lock().rules.has_opens();
         let (Entry::File(file), outline) = (&found.value.entry, self.outline.lock()) else {
             return false;
         };
@@ -269,7 +270,9 @@ impl Frozen<'_> {
         self.work.demand.withdraw();
         match moved {
             Taken::Known(file) if self.is_of(file) => self.draft.move_to(to),
-            Taken::Linked(file) if self.is_of(Some(file)) => self.draft.move_to(to),
+            Taken::Linked(last, _) if self.is_of(Some(last.inode.number())) => {
+                self.draft.move_to(to)
+            }
             Taken::Unknown if self.has_file() => self.draft.move_in_doubt(to),
             _ => {}
         }
@@ -279,8 +282,8 @@ impl Frozen<'_> {
     /// its writer must hear that it is not saved.
     pub async fn unlink_if_taken(&mut self, removed: Taken) {
         match removed {
-            Taken::Linked(file) if self.is_of(Some(file)) => {
-                if !Box::pin(self.outlives_name()).await {
+            Taken::Linked(last, time) if self.is_of(Some(last.inode.number())) => {
+                if !Box::pin(self.outlives_name(last, time)).await {
                     self.unlink();
                 }
                 return;
@@ -296,7 +299,7 @@ impl Frozen<'_> {
             _ if is_left_output && !self.draft.is_listed() => self.unlink(),
             _ if !self.draft.is_listed() => {}
             Taken::Known(file) if self.is_of(file) => self.unlink(),
-            Taken::Known(_) | Taken::Linked(_) => {}
+            Taken::Known(_) | Taken::Linked(..) => {}
             Taken::Unknown => self.draft.outline.lock().add_doubt(None),
         }
     }

@@ -430,9 +430,14 @@ impl Outline {
             return;
         }
         (self.access_as_of, self.stat.is_linked) = (Some(time), file.link.is_some());
-        if self.stat.is_linked && !self.is_dirty() {
-            // This mount may have changed them through another name.
-            (self.stat.times, self.xattrs) = (file.times, file.xattrs.clone());
+        // Another mount may have changed them, or this one through another name.
+        if self.stat.is_linked || self.version() == Some(file.version()) {
+            if !self.is_dirty() {
+                self.stat.times = file.times;
+            }
+            if !self.has_pending_xattrs {
+                self.xattrs = file.xattrs.clone();
+            }
         }
         if !self.pending.touches_access() {
             let written = self.after_save(file.access);

@@ -7,12 +7,14 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_client::Version;
 
 use super::body::Fetch;
 use super::following::{FOLLOW_TIMEOUT, Following};
 use super::{Base, Draft, Work};
 use crate::error::{Error, Result};
 use crate::fs::Handle;
+use crate::inodes::Place;
 use crate::procfs::Pid;
 
 /// A reader that polls the end of a version which is gone gets an error after so many reads, so that `tail -F` opens the name again.
@@ -30,7 +32,7 @@ pub struct Readers {
     misled: HashSet<Handle>,
     /// The open files that have read.
     have_read: HashSet<Handle>,
-    /// Those that an append has left behind, by landing on another writer's rewrite. One that only reads keeps its version,
+    /// Those that an append has left behind, by landing on another writer's rewrite, or a relative's lock has. One that only reads keeps its version,
     /// and counts how often in a row it has read at the end.
     left_behind: HashMap<Handle, Option<(Arc<Base>, u8)>>,
     /// Whether `sendfile` or a mapping has had the kernel cache a page, and the least length at which that was the last.
@@ -46,13 +48,18 @@ impl Readers {
         self.left_behind.remove(&handle);
     }
 
-    /// The draft has left the `old` version for another writer's.
-    pub fn leave_behind(&mut self, old: Arc<Base>) {
-        for handle in self.reading.union(&self.have_read) {
+    /// The draft has left the `old` version for another writer's, and the chosen open files do not go along.
+    pub fn leave_behind(&mut self, old: Arc<Base>, is_chosen: impl Fn(Handle) -> bool) {
+        let stays = |it: &&Handle| old.version.size > 0 && is_chosen(**it);
+        for handle in self.reading.union(&self.have_read).filter(stays) {
             self.left_behind
                 .entry(*handle)
                 .or_insert_with(|| self.reading.contains(handle).then(|| (old.clone(), 0)));
         }
+    }
+
+    pub fn has_read(&self, handle: Handle) -> bool {
+        self.have_read.contains(&handle)
     }
 
     /// Notes that a page which was cached at the length `size` need not be dropped.
@@ -123,10 +130,21 @@ impl Draft {
         self.desk.outages.ride_out(thread, || fetch.finish()).await
     }
 
-    /// A lock or a truncation has brought all of its open files to one version.
-    pub(super) fn reunite(&self) {
-        self.readers.lock().left_behind.clear();
-        self.writers.lock().rules.set_behind(false);
+    /// A lock or a truncation has brought the chosen open files to its version.
+    pub(super) fn reunite(&self, is_chosen: impl Fn(Handle) -> bool) {
+        self.readers.lock().left_behind.retain(|&it, _| !is_chosen(it));
+        self.writers.lock().rules.set_behind(false, is_chosen);
+    }
+
+    /// The length of the longest version that a reader which was left behind has kept.
+    pub fn longest_left_behind(&self) -> Option<u64> {
+        self.readers.lock().left_behind.values().flatten().map(|it| it.0.version.size).max()
+    }
+
+    /// A `version` that it has had at `place`, for those who stay with that.
+    pub(super) fn old_base(&self, work: &Work, version: Version, place: Place) -> Arc<Base> {
+        let known = work.body.base().filter(|it| it.version == version);
+        known.unwrap_or_else(|| Base::saved(version, place, self.outline.lock().stat.as_of).into())
     }
 
     /// Whether a change through `handle` could undo a rewrite that it has not seen.

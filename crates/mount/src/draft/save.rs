@@ -409,13 +409,11 @@ impl Draft {
         }
         if let Onto::Append(Some(last)) = onto
             && last.id != version.id
-            && last.size > 0
+            && (last.size > 0 || size > from)
         {
-            let old = Base::saved(last, place.clone(), self.outline.lock().stat.as_of);
-            let old =
-                work.body.base().filter(|it| it.version == last).unwrap_or_else(|| old.into());
-            self.readers.lock().leave_behind(old);
-            self.writers.lock().rules.set_behind(true);
+            let old = self.old_base(work, last, place.clone());
+            self.readers.lock().leave_behind(old, |_| true);
+            self.writers.lock().rules.set_behind(true, |_| true);
         }
         let mut outline = self.outline.lock();
         (outline.being_saved, outline.stat.as_of, outline.truncates_exactly) = (None, time, false);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewater_client::{Found, FsError, InodeNumber, Time, Timed};
+use tidewater_client::{Found, FsError, InodeNumber, Time, Timed, Version};
 use tidewater_protocol::Entry;
 
 use super::body::may_read;
@@ -101,7 +101,8 @@ impl Frozen<'_> {
 
     /// Its name has been taken from its file, which has others. A link and an unlink are a rename, so it goes on under the
     /// last name that this mount has linked it to. If it has only others, which are not known here, its writes go on failing.
-    pub(super) async fn outlives_name(&mut self) -> bool {
+    /// The new name's version at that `time` stands for the `last` under the old one, and for no earlier one.
+    pub(super) async fn outlives_name(&mut self, last: Version, time: Time) -> bool {
         let draft = self.draft;
         draft.outline.lock().stat.is_linked = true;
         let names = draft.outline.lock().linked_to.clone();
@@ -111,7 +112,7 @@ impl Frozen<'_> {
                 && self.is_of(Some(entry.inode().number()))
             {
                 draft.move_to(&place);
-                if !draft.is_dirty() {
+                if draft.unchanged_version() == Some(last) && found.value.since <= time {
                     draft.outline.lock().move_to(stat_of_found(&found), entry);
                     self.work.upload.restart(entry.size());
                     self.work.body.reset(Some(Base::found(entry.version(), place, found.clone())));

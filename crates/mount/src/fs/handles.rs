@@ -34,6 +34,10 @@ impl<T> Handles<T> {
         self.open.lock().remove(&handle)
     }
 
+    pub fn numbered(&self) -> Vec<(Handle, Arc<T>)> {
+        self.open.lock().iter().map(|(handle, it)| (*handle, it.clone())).collect()
+    }
+
     pub fn all(&self) -> Vec<Arc<T>> {
         self.open.lock().values().cloned().collect()
     }

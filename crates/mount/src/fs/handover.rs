@@ -14,7 +14,7 @@ use tidewater_protocol::{Access, Entry};
 
 use super::FileSystem;
 use super::files::{Open, OpenFile};
-use crate::draft::{Draft, lives_elsewhere};
+use crate::draft::{Bystanders, Draft, lives_elsewhere};
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, stat_of_found};
 use crate::locks::{FileLocks, Lock, Owner};
@@ -207,13 +207,22 @@ impl FileSystem {
             }
         }
 
+        // After `flock 9` the lock is the opener's.
+        let is_bystander = |(handle, it): &(_, Arc<Open>)| {
+            ![wanted.process, open.process].contains(&it.process)
+                && it.file_number() == file
+                && !held.iter().any(|held| held.handle == *handle)
+        };
+        let handles =
+            self.files.numbered().into_iter().filter(is_bystander).map(|it| it.0).collect();
+        let bystanders = Bystanders { handles, may_write: wanted.is_exclusive };
         let mut drafts = self.drafts_of_file(file);
         drafts.retain(|draft| draft.is_kin(wanted.thread));
         drafts.extend(own.iter().filter_map(|it| it.draft().cloned()));
         drafts.sort_by_key(|draft| draft.ino);
         drafts.dedup_by_key(|draft| draft.ino);
         for draft in drafts.iter().filter(|draft| !is_pinned(draft.ino)) {
-            if draft.catch_up_for_lock(located).await? {
+            if draft.catch_up_for_lock(located, &bystanders).await? {
                 // The kernel may not have the inode of a relative's draft yet, or any more.
                 self.show_draft(draft)
                     .await

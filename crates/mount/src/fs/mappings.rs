@@ -20,7 +20,7 @@ use super::files::{Open, are_sqlites};
 use super::{FileSystem, Handle};
 use crate::caller::Caller;
 use crate::dispatchers::Dispatchers;
-use crate::draft::Draft;
+use crate::draft::{Bystanders, Draft};
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Place};
 use crate::locks::{Answer, END, FileLocks, Lock, MAPPED_BYTE, Owner};
@@ -280,7 +280,7 @@ impl Mappings<'_> {
         };
         for open in self.fs.files.all().into_iter().filter(is_own).filter(is_indexed) {
             match open.draft() {
-                Some(draft) if draft.catch_up_for_lock(None).await? => {
+                Some(draft) if draft.catch_up_for_lock(None, &Bystanders::default()).await? => {
                     self.fs.show_draft(draft).await?
                 }
                 Some(_) => {}

@@ -219,7 +219,12 @@ impl FileSystem {
         } else if !trail.has_ended
             && let Some(last) = self.track(own, &mut trail).await?
         {
+            let was_linked = stat_of_found(&last).is_linked;
             take_in(Some(last)).await?;
+            if was_linked && trail.has_ended && Box::pin(self.follow_link(ino, own, &trail)).await?
+            {
+                return Ok(());
+            }
         }
         // A lock's grant may have moved the inode to another version meanwhile.
         if let Ok(now) = self.desk.inodes.lock().get(ino)
@@ -245,6 +250,34 @@ impl FileSystem {
         }
         trail.has_ended = true;
         Ok(None)
+    }
+
+    /// A version's `trail` has ended at the removal of one of its names. This moves its readers to the same bytes under
+    /// another, where the file can grow again. False if none is known.
+    async fn follow_link(&self, ino: Ino, own: &File, trail: &Trail) -> Result<bool> {
+        let name = (trail.place.dir, &trail.place.name);
+        let located = self.client.locate_with_heirs(name, Time::ZERO, own.inode(), Some(own.id));
+        let Some((last, heirs)) = if_there(located.await)? else { return Ok(false) };
+        for heir in heirs.into_iter().rev().filter(|it| it.inode == own.inode()) {
+            let place = Place { dir: heir.dir, name: heir.name };
+            let found = match self.client.at(heir.time).lookup(&place).await {
+                Err(error) if error.is(FsError::Pruned) => None,
+                found => if_there(found)?,
+            };
+            if let Some(found) =
+                found.filter(|it| stat_of_found(it).size == stat_of_found(&last.found).size)
+                && self
+                    .refresh_inode(ino, Some(&found), |it| {
+                        it.reading().is_some_and(|it| it.id() == Id::File(own.id))
+                    })
+                    .await?
+            {
+                let trail = Trail { place, since: heir.time, has_ended: false };
+                self.desk.inodes.lock().get(ino)?.trail = Some(trail.into());
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Makes an inode stand for a later rewrite of its file. Each who has it open comes with a reader of that.
@@ -293,6 +326,16 @@ impl FileSystem {
             }
         };
         let _ = tokio::time::timeout(self.client.timeout(), drop_it).await;
+    }
+
+    /// Keeps the kernel from taking a draft's length out of the reply that is under way, if some of its readers have a
+    /// longer version. `sendfile` would end there in silence. The caller is still shown the reply.
+    pub(super) async fn keep_longer_end(&self, shown: Attributes) {
+        let draft = self.desk.inodes.lock().get(shown.ino).ok().and_then(|it| it.draft.clone());
+        if draft.is_some_and(|it| it.longest_left_behind() > Some(shown.stat.size)) {
+            // As an offset this is -1, which drops no page.
+            _ = self.drop_pages(shown.ino, u64::MAX).await;
+        }
     }
 
     /// Looks for appends to a draft for the sake of `sendfile` and mappings, which go by the kernel's length.

@@ -1,0 +1,11 @@
+# A child's lock let its parent's outdated update undo a save
+
+**Found by** a tester of the mount's fixes.
+
+**Cause and fix.** As in [2731](2731-a-siblings-lock-moved-a-reader.md). An open that is left behind gets `ESTALE` for a change at an offset.
+
+**The option that lost, and what is left.** Refusing every such open would break `flock FILE command`, where the command writes through a descriptor that it inherits. So after an exclusive grant an open that has read nothing may still write.
+
+**Cost.** Such a command gets `ESTALE` if the descriptor had read an earlier version. `flock 9` on that descriptor works.
+
+**Test.** `childs-shared-lock-lets-an-outdated-update-undo-a-save.py`.
