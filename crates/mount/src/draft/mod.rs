@@ -366,6 +366,7 @@ impl Draft {
             foreseen => foreseen?,
         }
         work.demand.note_written(offset..offset + len);
+        let had_note = work.body.spool.note_outlives().is_some();
         let written = self.put(&mut work, thread, offset, bytes).await;
         // Others' lines may be waiting in a log, so it loses only this write.
         if let Err(error) = written
@@ -386,6 +387,10 @@ impl Draft {
         written.map_err(|error| self.fail(&mut work, error))?;
         let Work { upload, body, .. } = &mut *work;
         upload.follow(self, body, offset..offset + len).await;
+        // A write into saved bytes takes a new spool.
+        if had_note && body.spool.note_outlives().is_none() {
+            Box::pin(self.keep_pending(&mut work)).await;
+        }
         self.long_writes.pause(long, len);
         Ok(())
     }

@@ -38,7 +38,12 @@ impl Draft {
             && ((self.is_log() && !self.is_private_rewrite())
                 || self.desk.processes.is_stderr(thread, file));
         if !is_log || !self.prepare_log(thread, &mut work, size).await? {
-            return self.set_size(caller, &mut work, size).await;
+            let shrinks = size < self.size();
+            self.set_size(caller, &mut work, size).await?;
+            if shrinks && work.body.spool.note_outlives().is_some() {
+                Box::pin(self.renew_note(&mut work)).await?;
+            }
+            return Ok(());
         }
         let saved = self.save_size(caller, &mut work, size).await;
         let is_refused = saved.is_err() && work.unsettled.is_none() && !work.fate.has_ended();

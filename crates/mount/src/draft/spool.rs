@@ -160,6 +160,7 @@ impl Room {
                 outlives: Some(Outlives::APowerCut),
                 note: Vec::new(),
                 sealed: None,
+                len,
                 is_left: true,
             };
             Some((
@@ -209,6 +210,8 @@ struct Name {
     note: Vec<u8>,
     /// The checksums in that note, and how to make it anew with others.
     sealed: Option<(Sums, Sealer)>,
+    /// The length that the note counts on. The file is not made shorter than that.
+    len: u64,
     /// Whether an earlier mount has left it, and no draft has it yet. It then stays when it is dropped.
     is_left: bool,
 }
@@ -454,8 +457,8 @@ impl Spool {
         self.settle_copies(0).await;
         self.split_sums(&(size..size)).await;
         if size > self.len || self.file.is_some() {
-            let file = self.file()?;
-            self.room.env.blocking(move || file.set_len(size)).await?;
+            let (file, len) = (self.file()?, size.max(self.noted_len()));
+            self.room.env.blocking(move || file.set_len(len)).await?;
         }
         self.len = size;
         self.held.truncate(size);
@@ -553,7 +556,8 @@ impl Spool {
     /// Moves all that is in memory to its `file`, and gives that its whole length.
     async fn spill(&mut self, file: Arc<File>) -> io::Result<()> {
         self.settle_copies(0).await;
-        let (parts, len): (Vec<_>, _) = (self.held.parts(0..self.len).collect(), self.len);
+        let (parts, len): (Vec<_>, _) =
+            (self.held.parts(0..self.len).collect(), self.len.max(self.noted_len()));
         let is_short = self.ranges().last().map_or(0, |it| it.end) < len;
         let bytes = parts.iter().map(|(_, part)| part.len()).sum();
         let write = move || {
@@ -597,8 +601,14 @@ impl Spool {
         if self.name.is_none() {
             file.try_lock()?;
             let path = self.link(&file, PENDING_PREFIX)?;
-            self.name =
-                Some(Name { path, outlives: None, note: Vec::new(), sealed: None, is_left: false });
+            self.name = Some(Name {
+                path,
+                outlives: None,
+                note: Vec::new(),
+                sealed: None,
+                len: 0,
+                is_left: false,
+            });
         }
         let name = self.name.as_mut().expect("it has just been named");
         if outlives == Outlives::TheMount && name.note == note {
@@ -610,11 +620,27 @@ impl Spool {
         name.outlives = Some(outlives);
         name.note.clear();
         let path = name.path.with_extension(NOTE);
+        name.len = name.len.max(self.len);
         let write = move || write_note(&path, &file, &note, outlives).map(|()| note);
         name.note = self.room.env.blocking(write).await?;
         name.sealed = Some((self.sums.clone(), sealer));
+        self.set_noted_len(self.len).await;
         self.punch_holes().await;
         Ok(())
+    }
+
+    fn noted_len(&self) -> u64 {
+        self.name.as_ref().map_or(0, |it| it.len)
+    }
+
+    /// Cuts off the end of the file that only the last note has needed.
+    async fn set_noted_len(&mut self, noted: u64) {
+        let (Some(name), Some(file), len) = (&mut self.name, self.file.clone(), self.len) else {
+            return;
+        };
+        if std::mem::replace(&mut name.len, noted) > len {
+            drop(self.room.env.blocking(move || file.set_len(len)).await);
+        }
     }
 
     /// Comes before `range` changes. The next mount must not take that for damage, by the checksums in the note.
@@ -658,6 +684,7 @@ impl Spool {
         };
         self.room.env.blocking(remove).await?;
         name.outlives = None;
+        self.set_noted_len(0).await;
         self.punch_holes().await;
         Ok(())
     }
