@@ -174,7 +174,12 @@ impl Patch {
         }
         let mut patch = Patch(pieces);
         patch.leave_sparse_records();
-        patch.bound_extents(EXTENT_LIMITS.1);
+        let size = patch.0.last().map_or(0, |(range, _)| range.end);
+        let limit = (size / BYTES_PER_EXTENT).clamp(EXTENT_LIMITS.0, EXTENT_LIMITS.1) as usize;
+        if patch.0.len() > limit {
+            // Then the next few saves need not.
+            patch.bound_extents(limit / 2);
+        }
         patch
     }
 
@@ -209,7 +214,7 @@ impl Patch {
         }
         let mut patch = Patch(pieces);
         patch.leave_sparse_records();
-        patch.bound_extents(NewContents::MAX_EXTENTS as u64);
+        patch.bound_extents(NewContents::MAX_EXTENTS);
         Ok((patch, sources))
     }
 
@@ -227,20 +232,21 @@ impl Patch {
         self.store_again(|it| it.record().is_some_and(|(id, stored)| 2 * used[&id] < stored.size));
     }
 
-    /// It goes down to half of the limit, so that the next few saves need not.
-    fn bound_extents(&mut self, at_most: u64) {
-        let size = self.0.last().map_or(0, |(range, _)| range.end);
-        let limit = (size / BYTES_PER_EXTENT).clamp(EXTENT_LIMITS.0, at_most) as usize;
-        let goal = if self.0.len() > limit { limit / 2 } else { limit };
+    /// Stores the shortest again, and few more than it takes to get down to the `goal`.
+    fn bound_extents(&mut self, goal: usize) {
         let mut short_bytes = SHORT_BYTES;
         while self.0.len() > goal && self.shared().next().is_some() {
-            self.store_again(|extent| extent.size() <= short_bytes);
+            // Only neighbours merge. The margin bounds the passes if the short ones have none.
+            let mut turns = 0..=self.0.len() - goal + goal / 64;
+            self.store_again(|extent| extent.size() <= short_bytes && turns.next().is_some());
             self.leave_sparse_records();
-            short_bytes = short_bytes.saturating_mul(2);
+            if !turns.is_empty() {
+                short_bytes = short_bytes.saturating_mul(2);
+            }
         }
     }
 
-    fn store_again(&mut self, is_unwanted: impl Fn(&Extent) -> bool) {
+    fn store_again(&mut self, mut is_unwanted: impl FnMut(&Extent) -> bool) {
         for (_, origin) in &mut self.0 {
             if matches!(origin, Origin::Shared(extent) if is_unwanted(extent)) {
                 *origin = Origin::New;
@@ -434,6 +440,17 @@ mod tests {
         check(&[(Kept, 95), (Hole, 900)], 5, 3);
         check(&[(New, 1), (Kept, 100), (Written, 300), (New, 301)], 11, 4);
         check(&[(Written, 96), (Kept, 100)], 4, 1);
+    }
+
+    #[test]
+    fn a_few_extents_too_many_cost_only_a_few() {
+        let piece = |at| {
+            let extent = Extent::Stored(id(at), Stored { size: MIB, layout: None });
+            (at * MIB..(at + 1) * MIB, Origin::Shared(extent))
+        };
+        let mut patch = Patch((0..1010).map(piece).collect());
+        patch.bound_extents(1000);
+        assert!(patch.0.len() <= 1000 && patch.shared_bytes() >= 980 * MIB);
     }
 
     #[test]
