@@ -328,7 +328,7 @@ impl Body {
     pub async fn overlay(&mut self, size: u64) -> Result<()> {
         let (mut spool, uid) = (Spool::new(self.room.clone()), self.client.user().uid);
         self.spool.settle_copies(0).await;
-        for Range { start, end } in self.spool.ranges() {
+        for Range { start, end } in self.spool.ranges_worth_copying() {
             for start in (start..end).step_by(PIECE_BYTES as usize) {
                 for (at, bytes) in self.spool.read(start..end.min(start + PIECE_BYTES)).await? {
                     spool.write(uid, self.kept + at, bytes).await?;

@@ -93,6 +93,8 @@ pub struct Draft {
     is_ticking: AtomicBool,
     /// Held by [`Draft::tend_upload`].
     tending: tokio::sync::Mutex<()>,
+    /// Held while it frees its memory for another draft.
+    freeing: tokio::sync::Mutex<()>,
 }
 
 struct Work {
@@ -215,6 +217,7 @@ impl Draft {
             unmappings: Default::default(),
             is_ticking: AtomicBool::new(false),
             tending: Default::default(),
+            freeing: Default::default(),
         });
         desk.drafts.lock().insert(place.expect("a draft begins with a name"), draft.clone());
         Hold { draft, is_released: AtomicBool::new(false) }
@@ -429,6 +432,7 @@ impl Draft {
             if body.is_patched(body.kept) {
                 // The save will need the rest of the span, and trouble must show now.
                 self.fetch_in_time(thread, || body.read(offset, 1)).await?;
+                Box::pin(upload.drain_if_short(self, body)).await;
                 body.overlay(size).await?;
             } else {
                 *body = self.fetch_in_time(thread, || body.copy(size)).await?;

@@ -320,7 +320,6 @@ impl Frozen<'_> {
         self.draft.outline.lock().place = None;
         self.draft.desk.nameless.lock().push(Arc::downgrade(self.draft));
         self.work.demand.clear();
-        self.work.upload.stop();
         self.work.body.spool.unname();
         self.work.claim = None;
     }

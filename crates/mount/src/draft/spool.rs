@@ -427,6 +427,20 @@ impl Spool {
         self.filed.iter().cloned().chain(held).collect()
     }
 
+    /// The same without the spare ones, unless there is room for those twice.
+    pub fn ranges_worth_copying(&self) -> RangeSet<u64> {
+        let mut ranges = self.ranges();
+        if !self.room.can_spare(self.len) {
+            self.spare.iter().for_each(|it| ranges.remove(it.clone()));
+        }
+        ranges
+    }
+
+    /// How many of its bytes are in memory.
+    pub fn held_bytes(&self) -> usize {
+        self.held.parts(0..self.len).map(|(_, part)| part.len()).sum()
+    }
+
     /// What it has of `range`, in order, each part with its offset.
     pub async fn read(&self, range: Range<u64>) -> io::Result<Vec<(u64, Bytes)>> {
         let mut parts: Vec<_> = self.held.parts(range.clone()).collect();

@@ -156,6 +156,13 @@ impl Desk {
         }
     }
 
+    /// The drafts that can still send bytes to the cluster.
+    pub(super) fn uploading(&self) -> Vec<Arc<Draft>> {
+        let mut drafts = self.drafts.lock().all();
+        drafts.extend(self.nameless.lock().iter().filter_map(Weak::upgrade));
+        drafts
+    }
+
     pub fn mapped_drafts(&self) -> Vec<Arc<Draft>> {
         let mut drafts: Vec<_> = self.mapped.lock().values().filter_map(Weak::upgrade).collect();
         drafts.retain(|it| it.may_have_changed_pages());
@@ -277,7 +284,7 @@ impl Desk {
         let mut only_read = self.failed.lock().all();
         only_read.extend(self.nameless.lock().iter().filter_map(Weak::upgrade));
         for draft in only_read {
-            self.runtime.spawn(draft.find_base());
+            self.runtime.spawn(draft.clone().find_base().then(|()| draft.tend_upload()));
         }
         let (drafts, client) = (self.drafts.lock().all(), self.client.clone());
         if !drafts.is_empty() {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rangemap::{RangeMap, RangeSet};
-use tidewater_client::{Excerpt, Onto, Part, Time, Writer};
+use tidewater_client::{DirId, Excerpt, Name, Onto, Part, Time, Writer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::backing::Backing;
@@ -18,12 +18,16 @@ use super::body::{Body, PIECE_BYTES};
 use super::held::{common, range_of};
 use super::{Draft, Origin, Work};
 use crate::error::{Error, Result};
+use crate::inodes::Place;
 
 /// Fewer bytes than this do not fill a span, so there is nothing to send before the save.
 const STREAM_FROM_BYTES: u64 = 16 << 20;
 
 /// Once this much has been written elsewhere since a run last grew, its writer has moved on. A guess, above any header.
 const STRAY_BYTES: u64 = 1 << 20;
+
+/// A draft with fewer bytes than this in memory does not end a span for the sake of another. A guess.
+const WORTH_DRAINING_BYTES: usize = 128 << 10;
 
 /// How many growing files, and how many large closed ones, are sent at a time. Each may hold a span
 /// in memory.
@@ -99,7 +103,7 @@ impl Upload {
     }
 
     /// Sends no more before the next save, if there is one.
-    pub fn stop(&mut self) {
+    fn stop(&mut self) {
         (self.run, self.stream) = (None, None);
     }
 
@@ -140,6 +144,9 @@ impl Upload {
             Err(Error(libc::ENOSPC)) => {}
             outcome => return outcome,
         }
+        for other in draft.desk.uploading().into_iter().filter(|it| it.ino != draft.ino) {
+            draft.desk.runtime.spawn(other.free_memory());
+        }
         if !written.is_empty() {
             self.advance(draft, body, true).await;
         }
@@ -164,7 +171,9 @@ impl Upload {
                 *run = Run { range: write, stray_bytes: 0 };
             }
         }
-        if self.stream.is_some() || run.range.end - run.range.start >= STREAM_FROM_BYTES {
+        // A file without a name is never saved, so it is sent only once the spool is full.
+        let is_long = run.range.end - run.range.start >= STREAM_FROM_BYTES;
+        if self.stream.is_some() || (is_long && draft.place().is_some()) {
             self.advance(draft, body, false).await;
         }
     }
@@ -244,7 +253,11 @@ impl Upload {
             let secret = Some(outline.secret).filter(|_| outline.origin == Origin::Free);
             (outline.client.clone(), outline.place.clone(), secret)
         };
-        let (place, (onto, from)) = (place.ok_or(Error::GONE)?, plan);
+        let (place, (onto, from)) = match place {
+            Some(place) => (place, plan),
+            // Only a save would look at the name.
+            None => (Place { dir: DirId::ROOT, name: Name::new("-")? }, (Onto::Nothing, plan.1)),
+        };
         let mut writer = match secret {
             Some(secret) => client.writer_with(&place, onto, secret, self.not_before).await?,
             None => client.writer_with(&place, onto, client.new_secret(), Time::ZERO).await?,
@@ -322,6 +335,15 @@ async fn send(writer: &mut Writer, body: &Body, range: Range<u64>) -> Result<()>
 }
 
 impl Draft {
+    /// Stores what it has in memory, for another draft that finds room neither there nor in the spool.
+    async fn free_memory(self: Arc<Draft>) {
+        let Ok(_alone) = self.freeing.try_lock() else { return };
+        let Work { upload, body, fate, .. } = &mut *self.work.lock().await;
+        if !fate.has_ended() && body.spool.held_bytes() >= WORTH_DRAINING_BYTES {
+            upload.advance(&self, body, true).await;
+        }
+    }
+
     /// Frees the memory of a writer that has paused. And the cluster erases the spans of a file that stays unsaved, so
     /// those of which the spool has no copy are stored anew in good time.
     pub async fn tend_upload(self: Arc<Draft>) {
