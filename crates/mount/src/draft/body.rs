@@ -133,7 +133,12 @@ impl Body {
         base.iter().for_each(|base| base.pin_if_found(&self.client));
         let empty = Body::new(self.client.clone(), self.room.clone());
         let kept = base.as_ref().map_or(0, |it| it.version.size);
-        std::mem::replace(self, Body { kept, base: base.map(Arc::new), ..empty }).spool.discard();
+        self.replace(Body { kept, base: base.map(Arc::new), ..empty });
+    }
+
+    pub fn replace(&mut self, new: Body) {
+        let old = std::mem::replace(self, new);
+        self.spool.succeed(old.spool);
     }
 
     /// Makes it an empty copy of `original`.
@@ -337,7 +342,8 @@ impl Body {
         }
         spool.extend_to(size);
         self.backing.insert(0..std::mem::take(&mut self.kept), Backing::Base);
-        std::mem::replace(&mut self.spool, spool).discard();
+        let old = std::mem::replace(&mut self.spool, spool);
+        self.spool.succeed(old);
         Ok(())
     }
 

@@ -36,6 +36,7 @@ impl Draft {
                 let marking = desk.runtime.spawn(mark(client, place.clone(), prefix));
                 desk.unless_out_of_reach(place.dir, marking).await;
             }
+            desk.prefixes.write_unwritten().await;
         }));
     }
 

@@ -435,7 +435,8 @@ impl Draft {
                 Box::pin(upload.drain_if_short(self, body)).await;
                 body.overlay(size).await?;
             } else {
-                *body = self.fetch_in_time(thread, || body.copy(size)).await?;
+                let copy = self.fetch_in_time(thread, || body.copy(size)).await?;
+                body.replace(copy);
             }
         }
         match upload.write(self, body, offset, bytes.clone()).await {

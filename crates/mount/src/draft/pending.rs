@@ -100,6 +100,7 @@ impl Draft {
         {
             let saved = self.outline.lock().version();
             self.desk.prefixes.mark_pending(&place, work.body.spool.file_name(), saved);
+            self.desk.prefixes.write_unwritten().await;
         }
     }
 

@@ -6,7 +6,8 @@
 
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,7 +24,7 @@ const MARK_PREFIX: &str = "tidewater-prefix-";
 /// How long a mark stays if nobody replaces its file through this spool. A guess, above the life of a job.
 const MARK_LIFE: Duration = Duration::from_hours(30 * 24);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum Mark {
     /// The rest waits in the spool's file of that name. If that goes and the mark stays, so does the saved version.
     Pending { rest: Option<String>, saved: Option<FileId> },
@@ -34,34 +35,45 @@ enum Mark {
 pub struct Prefixes {
     client: Client,
     directory: PathBuf,
-    /// The marks that the spool has not taken yet.
-    unwritten: Mutex<HashMap<Place, Mark>>,
+    /// The marks that the spool has not taken yet, and those that it has yet to drop.
+    unwritten: Mutex<HashMap<Place, Option<Mark>>>,
+    /// Held while those are written.
+    writing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Prefixes {
     pub fn new(client: Client, directory: PathBuf) -> Prefixes {
-        Prefixes { client, directory, unwritten: Mutex::default() }
+        Prefixes { client, directory, unwritten: Mutex::default(), writing: Arc::default() }
     }
 
-    pub fn mark_pending(&self, place: &Place, rest: Option<String>, saved: Option<Version>) {
-        self.write(place, Mark::Pending { rest, saved: saved.map(|it| it.id) });
+    pub fn mark_pending(
+        self: &Arc<Self>,
+        place: &Place,
+        rest: Option<String>,
+        saved: Option<Version>,
+    ) {
+        self.set(place, Some(Mark::Pending { rest, saved: saved.map(|it| it.id) }));
     }
 
-    pub fn mark_cut_short(&self, place: &Place, left: Option<Version>) {
-        self.write(place, Mark::CutShort(left.map(|it| it.id)));
+    pub fn mark_cut_short(self: &Arc<Self>, place: &Place, left: Option<Version>) {
+        self.set(place, Some(Mark::CutShort(left.map(|it| it.id))));
     }
 
-    pub fn unmark(&self, place: &Place) {
-        self.unwritten.lock().remove(place);
-        drop(std::fs::remove_file(self.path(place)));
+    pub fn unmark(self: &Arc<Self>, place: &Place) {
+        self.set(place, None);
     }
 
     /// Refuses to rename a file that is marked.
-    pub async fn require_whole(&self, place: &Place) -> Result<()> {
-        let prefix = match self.read(place) {
-            Some(Mark::Pending { rest: Some(rest), .. }) if self.directory.join(&rest).exists() => {
-                return Err(Error(libc::EROFS));
+    pub async fn require_whole(self: &Arc<Self>, place: &Place) -> Result<()> {
+        let (own, at) = (self.clone(), place.clone());
+        let reading = self.client.env().blocking(move || match own.read(&at) {
+            Some(Mark::Pending { rest: Some(rest), .. }) if own.directory.join(&rest).exists() => {
+                Err(Error(libc::EROFS))
             }
+            mark => Ok(mark),
+        });
+        let mark = tokio::time::timeout(self.client.timeout(), reading).await;
+        let prefix = match mark.map_err(io::Error::from)?? {
             None | Some(Mark::Pending { saved: None, .. }) => return Ok(()),
             Some(Mark::Pending { saved: id, .. } | Mark::CutShort(id)) => id,
         };
@@ -98,28 +110,63 @@ impl Prefixes {
     }
 
     fn read(&self, place: &Place) -> Option<Mark> {
+        if let Some(mark) = self.unwritten.lock().get(place) {
+            return mark.clone();
+        }
         let mut bytes = Vec::new();
         open_own(&self.path(place))?.read_to_end(&mut bytes).ok()?;
         Some(codec::decode(&bytes).unwrap_or(Mark::CutShort(None)))
     }
 
-    pub fn write_unwritten(&self) {
-        self.unwritten.lock().retain(|place, mark| self.try_to_write(place, mark).is_err());
+    fn set(self: &Arc<Self>, place: &Place, mark: Option<Mark>) {
+        self.unwritten.lock().insert(place.clone(), mark);
+        let own = self.clone();
+        self.client.env().spawn(async move { own.write_unwritten().await });
     }
 
-    fn write(&self, place: &Place, mark: Mark) {
-        let mut unwritten = self.unwritten.lock();
-        unwritten.remove(place);
-        if let Err(error) = self.try_to_write(place, &mark) {
-            tracing::warn!(name = %place.name, %error, "the mark of an incomplete file was not written");
-            unwritten.insert(place.clone(), mark);
+    /// Tries those again that the spool has refused.
+    pub fn write_soon(self: &Arc<Self>) {
+        if !self.unwritten.lock().is_empty()
+            && let Ok(turn) = self.writing.clone().try_lock_owned()
+        {
+            let own = self.clone();
+            drop(self.client.env().blocking(move || own.write_all(turn)));
         }
     }
 
+    /// Returns once the other mounts of the spool can see all marks, or the spool has failed to take them in time.
+    pub async fn write_unwritten(self: &Arc<Self>) {
+        let writing = async {
+            let (own, turn) = (self.clone(), self.writing.clone().lock_owned().await);
+            self.client.env().blocking(move || own.write_all(turn)).await
+        };
+        let written = tokio::time::timeout(self.client.timeout(), writing).await;
+        if let Err(error) = written.map_err(io::Error::from).flatten() {
+            tracing::warn!(%error, "the mark of an incomplete file was not written");
+        }
+    }
+
+    fn write_all(&self, _turn: tokio::sync::OwnedMutexGuard<()>) -> io::Result<()> {
+        let (marks, mut outcome) = (self.unwritten.lock().clone(), Ok(()));
+        for (place, mark) in marks {
+            let written = self.write(&self.path(&place), mark.as_ref());
+            let mut unwritten = self.unwritten.lock();
+            if written.is_ok() && unwritten.get(&place) == Some(&mark) {
+                unwritten.remove(&place);
+            }
+            outcome = outcome.and(written);
+        }
+        outcome
+    }
+
     /// In a full spool the mark stays empty, which reads as [`Mark::CutShort`].
-    fn try_to_write(&self, place: &Place, mark: &Mark) -> io::Result<()> {
+    fn write(&self, path: &Path, mark: Option<&Mark>) -> io::Result<()> {
+        let Some(mark) = mark else {
+            drop(std::fs::remove_file(path));
+            return Ok(());
+        };
         let mut new = tempfile::NamedTempFile::with_prefix_in(MARK_PREFIX, &self.directory)?;
         let written = new.write_all(&codec::encode(mark));
-        new.persist(self.path(place)).map_err(io::Error::from).and(written)
+        new.persist(path).map_err(io::Error::from).and(written)
     }
 }

@@ -281,7 +281,7 @@ impl Draft {
             let error = match future::ready(ready).and_then(|()| saving).await {
                 Ok(version) => {
                     pause.into_iter().for_each(Pause::saved);
-                    break self.note_saved(work, attempt, version);
+                    break self.note_saved(work, attempt, version).await;
                 }
                 Err(error @ ClientError::OutcomeUnknown(_)) => {
                     let Sending { writer, .. } = sending;
@@ -387,7 +387,7 @@ impl Draft {
         };
         let attempt = work.unsettled.take().expect("it was there a moment ago").attempt;
         match saved {
-            Some(version) => self.note_saved(work, attempt, version),
+            Some(version) => self.note_saved(work, attempt, version).await,
             None => self.note_not_saved(),
         }
         Ok(())
@@ -398,9 +398,14 @@ impl Draft {
         outline.unsaved = outline.being_saved.take().map(|changes| changes.and(outline.unsaved));
     }
 
-    fn note_saved(&self, work: &mut Work, attempt: Attempt, saved: Timed<Version>) {
+    async fn note_saved(&self, work: &mut Work, attempt: Attempt, saved: Timed<Version>) {
         let (Attempt { place, onto, id, from, size, is_dated }, Timed { time, value: version }) =
             (attempt, saved);
+        // The mark goes before the bytes do, or it would say that those were lost.
+        if self.outline.lock().unsaved.is_none() && std::mem::take(&mut work.is_marked) {
+            self.desk.prefixes.unmark(&place);
+            self.desk.prefixes.write_unwritten().await;
+        }
         self.desk.stats.count_save(size - from);
         self.desk.note_saved(&place, matches!(onto, Onto::Append(_)));
         self.desk.locks.note_saved(Timed { time, value: version });
@@ -424,9 +429,6 @@ impl Draft {
             outline.follow(Origin::Saved(Version { size, ..version }));
             outline.saved_len = size;
         } else {
-            if std::mem::take(&mut work.is_marked) {
-                self.desk.prefixes.unmark(&place);
-            }
             outline.follow(Origin::Saved(version));
             outline.overtaken(version.size);
             self.readers.lock().settle(version.size == size + onto.carried());
@@ -499,5 +501,6 @@ impl Draft {
         if let Some(claim) = work.claim.take() {
             drop(claim.release().await);
         }
+        work.body.spool.settle_removals().await;
     }
 }

@@ -31,8 +31,8 @@ use super::held::{Held, common, range_of, within};
 use super::sums::{Sums, seal};
 use super::waiting::{Waiting, note_of};
 
-/// Copying fewer bytes than this takes less time than handing the work to another thread.
-const BRIEF_BYTES: usize = 64 << 10;
+/// How many threads may wait for the spool's disk. A guess, well below the number that the runtime allows.
+const MAX_THREADS: usize = 64;
 
 /// The first so many bytes of a draft stay in memory, up to a sum for all of a mount's drafts.
 const FIRST_BYTES: u64 = 4 << 20;
@@ -90,17 +90,31 @@ pub struct Room {
     memory: Arc<Semaphore>,
     streaming: Arc<Semaphore>,
     buffers: BufferPool,
+    threads: Arc<Semaphore>,
+    /// How long a call waits for a new file.
+    timeout: Duration,
     /// The logs that have been reported for their notes.
     unreadable: Mutex<HashSet<PathBuf>>,
     pub(super) waiting: Waiting,
 }
 
 impl Room {
-    pub fn new(env: Env, directory: PathBuf) -> Room {
-        let [memory, streaming] = [MEMORY_BYTES, STREAMING_BYTES].map(Semaphore::new).map(Arc::new);
+    pub fn new(env: Env, directory: PathBuf, timeout: Duration) -> Room {
+        let [memory, streaming, threads] =
+            [MEMORY_BYTES, STREAMING_BYTES, MAX_THREADS].map(Semaphore::new).map(Arc::new);
         let buffers = BufferPool::new(POOLED_BYTES);
         let waiting = Waiting::new(env.clone(), directory.clone());
-        Room { env, directory, memory, streaming, buffers, unreadable: Mutex::default(), waiting }
+        Room {
+            env,
+            directory,
+            memory,
+            streaming,
+            buffers,
+            threads,
+            timeout,
+            unreadable: Mutex::default(),
+            waiting,
+        }
     }
 
     /// Copies the bytes of a write out of the kernel's request.
@@ -123,7 +137,7 @@ impl Room {
 
     async fn drop_kept(&self, min_age: Duration) {
         let directory = self.directory.clone();
-        self.env.blocking(move || clean(&directory, min_age)).await;
+        self.run(move || clean(&directory, min_age)).await;
     }
 
     /// The spools that mounts of this user have left with a note, if `read` makes something of that and of their
@@ -155,7 +169,10 @@ impl Room {
                 }
             };
             let (value, sums) = read(&note, len).inspect_err(report).ok()??;
+            let spool = Spool::of_file(room.clone(), file, len, sums);
             let name = Name {
+                env: room.env.clone(),
+                file: spool.file.clone(),
                 path,
                 outlives: Some(Outlives::APowerCut),
                 note: Vec::new(),
@@ -163,22 +180,22 @@ impl Room {
                 len,
                 is_left: true,
             };
-            Some((
-                value,
-                Spool { name: Some(name), ..Spool::of_file(room.clone(), file, len, sums) },
-            ))
+            Some((value, Spool { name: Some(name), ..spool }))
         };
         let directory = self.directory.clone();
         let entries = move || directory.read_dir().into_iter().flatten().flatten();
-        self.env.blocking(move || entries().map(|it| it.path()).filter_map(take).collect()).await
+        self.run(move || entries().map(|it| it.path()).filter_map(take).collect()).await
     }
 
-    async fn run<T: Send + 'static>(
-        &self,
-        len: usize,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        if len <= BRIEF_BYTES { work() } else { self.env.blocking(work).await }
+    /// Does `work` on the spool's disk. That may hang, so it must never be on a thread that serves calls.
+    async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let turn = self.threads.clone().acquire_owned().await;
+        self.env
+            .blocking(move || {
+                let _turn = turn;
+                work()
+            })
+            .await
     }
 }
 
@@ -196,13 +213,17 @@ pub struct Spool {
     is_idle: bool,
     /// Whether it has given up spare bytes that its note still counts on.
     awaits_note: bool,
-    /// It is dropped before the file, whose lock keeps other mounts from it.
     name: Option<Name>,
     file: Option<Arc<File>>,
+    /// The removals of its draft's earlier files. No later note may be found beside one of theirs.
+    removals: Vec<Task<()>>,
 }
 
 /// Where a log that is still to be saved is kept. It is removed along with its spool.
 struct Name {
+    env: Env,
+    /// Its lock keeps other mounts away until the name is gone.
+    file: Option<Arc<File>>,
     path: PathBuf,
     /// Nothing if there is certainly no note.
     outlives: Option<Outlives>,
@@ -212,19 +233,27 @@ struct Name {
     sealed: Option<(Sums, Sealer)>,
     /// The length that the note counts on. The file is not made shorter than that.
     len: u64,
-    /// Whether an earlier mount has left it, and no draft has it yet. It then stays when it is dropped.
+    /// Whether no draft answers for it. It then stays when it is dropped.
     is_left: bool,
 }
 
 type Sealer = Box<dyn Fn(&Sums) -> Vec<u8> + Send + Sync>;
 
+impl Name {
+    fn remove(&mut self) -> Option<Task<()>> {
+        let (path, file) = (self.path.clone(), self.file.take());
+        let remove = move || {
+            drop(std::fs::remove_file(path.with_extension(NOTE)));
+            drop(std::fs::remove_file(path));
+            drop(file);
+        };
+        (!std::mem::replace(&mut self.is_left, true)).then(|| self.env.blocking(remove))
+    }
+}
+
 impl Drop for Name {
     fn drop(&mut self) {
-        if self.is_left {
-            return;
-        }
-        drop(std::fs::remove_file(self.path.with_extension(NOTE)));
-        drop(std::fs::remove_file(&self.path));
+        self.remove();
     }
 }
 
@@ -317,6 +346,7 @@ impl Spool {
             copies,
             is_idle,
             awaits_note: false,
+            removals: Vec::new(),
             name,
             file,
         }
@@ -342,7 +372,7 @@ impl Spool {
                     self.room.drop_kept(NOTE_FOLLOWS_WITHIN).await;
                     has_cleaned = true;
                 }
-                Err(_) if self.room.waiting.make_room_for(uid) => {}
+                Err(_) if self.room.waiting.make_room_for(uid).await => {}
                 written => return written,
             }
         }
@@ -374,8 +404,8 @@ impl Spool {
                 self.sums.remove(gap.clone());
                 self.filed.remove(gap);
             } else {
-                let (file, bytes) = (self.file()?, part.clone());
-                self.room.run(part.len(), move || file.write_all_at(&bytes, at)).await?;
+                let (file, bytes) = (self.file().await?, part.clone());
+                self.room.run(move || file.write_all_at(&bytes, at)).await?;
                 self.sums.remove(gap.clone());
                 self.sums.add(at, &part);
                 self.filed.insert(gap);
@@ -390,7 +420,7 @@ impl Spool {
         for offset in [range.start, range.end] {
             let across = self.sums.pieces(offset..offset).next();
             if let Some((piece, file)) = across.zip(self.file.clone()) {
-                let halves = self.room.run(piece.len(), move || piece.split(&file, offset)).await;
+                let halves = self.room.run(move || piece.split(&file, offset)).await;
                 halves.into_iter().for_each(|it| self.sums.insert(it));
             }
         }
@@ -446,11 +476,10 @@ impl Spool {
         let mut parts: Vec<_> = self.held.parts(range.clone()).collect();
         for filed in self.filed.overlapping(&range).map(|it| common(it, &range)) {
             let pieces: Vec<_> = self.sums.pieces(filed.clone()).collect();
-            let (file, len) =
-                (self.file.clone().expect("it has bytes"), (filed.end - filed.start) as usize);
+            let file = self.file.clone().expect("it has bytes");
             let read =
                 move || Vec::from_iter(pieces.into_iter().map(|it| (it.read(&file), it.range)));
-            for (bytes, piece) in self.room.run(len, read).await {
+            for (bytes, piece) in self.room.run(read).await {
                 let part = common(&piece, &filed);
                 match bytes {
                     Ok(bytes) => parts.push((part.start, bytes.slice(within(piece.start, &part)))),
@@ -471,8 +500,8 @@ impl Spool {
         self.settle_copies(0).await;
         self.split_sums(&(size..size)).await;
         if size > self.len || self.file.is_some() {
-            let (file, len) = (self.file()?, size.max(self.noted_len()));
-            self.room.env.blocking(move || file.set_len(len)).await?;
+            let (file, len) = (self.file().await?, size.max(self.noted_len()));
+            self.room.run(move || file.set_len(len)).await?;
         }
         self.len = size;
         self.held.truncate(size);
@@ -501,7 +530,7 @@ impl Spool {
             return self.shed().await;
         }
         self.settle_copies(MAX_COPIES - 1).await;
-        if let Ok(file) = self.file() {
+        if let Ok(file) = self.file().await {
             let ranges = pieces.iter().map(|(at, it)| range_of(*at, &it.bytes)).collect();
             let copy = move || write_all(&file, pieces.iter().map(|(at, it)| (*at, &it.bytes)));
             self.copies.push_back((ranges, self.room.env.blocking(copy)));
@@ -548,7 +577,7 @@ impl Spool {
         let ranges: Vec<_> = self.spare.iter().flat_map(|it| self.filed.gaps(it)).collect();
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         let punch = move |it: Range<u64>| _ = fallocate(&file, flags, it.start, it.end - it.start);
-        self.room.env.blocking(move || ranges.into_iter().for_each(punch)).await;
+        self.room.run(move || ranges.into_iter().for_each(punch)).await;
     }
 
     /// Whether it is long, and its file system has little room beside it.
@@ -561,7 +590,7 @@ impl Spool {
         if std::mem::replace(&mut self.is_idle, true)
             && self.held.end() > FIRST_BYTES
             && self.room.can_spare(0)
-            && let Ok(file) = self.file()
+            && let Ok(file) = self.file().await
         {
             drop(self.spill(file).await);
         }
@@ -573,32 +602,43 @@ impl Spool {
         let (parts, len): (Vec<_>, _) =
             (self.held.parts(0..self.len).collect(), self.len.max(self.noted_len()));
         let is_short = self.ranges().last().map_or(0, |it| it.end) < len;
-        let bytes = parts.iter().map(|(_, part)| part.len()).sum();
         let write = move || {
             let sums = write_all(&file, parts.iter().map(|(at, part)| (*at, part)))?;
             if is_short { file.set_len(len).map(|()| sums) } else { Ok(sums) }
         };
-        self.sums.merge(self.room.run(bytes, write).await?);
+        self.sums.merge(self.room.run(write).await?);
         (self.filed, self.held) = (self.ranges(), Held::default());
         Ok(())
     }
 
-    /// Drops it. Freeing a long file takes a while, and nobody need wait for room that was spare.
-    pub fn discard(self) {
-        let Spool { room, name, file, spare, .. } = self;
-        drop(name);
-        if !spare.is_empty() {
-            room.env.spawn(room.env.blocking(move || drop(file)));
+    /// Takes the place of an `old` spool, which is dropped.
+    pub fn succeed(&mut self, mut old: Spool) {
+        // Its name holds the file too, and closes it last.
+        let file = old.file.take().filter(|_| old.name.is_none());
+        let closing = file.map(|it| self.room.env.blocking(move || drop(it)));
+        old.unname();
+        self.removals.append(&mut old.removals);
+        // Freeing a long file takes a while, and nobody need wait for room that was spare.
+        self.removals.extend(closing.filter(|_| old.spare.is_empty()));
+    }
+
+    pub async fn settle_removals(&mut self) {
+        while let Some(removal) = self.removals.last_mut() {
+            removal.await;
+            self.removals.pop();
         }
     }
 
     /// Gives the bytes a name, of a file that only the mount's own user can read.
     pub async fn keep(&mut self) -> io::Result<PathBuf> {
         // This file is closed at once, so it may take any descriptor.
-        let file = self.file_below(u64::MAX)?;
+        let file = self.file_below(u64::MAX).await?;
         self.spill(file.clone()).await?;
         // No mount takes up a file that has two names.
-        self.link(&file, KEPT_PREFIX).inspect(|_| self.unname())
+        let path = self.link(&file, KEPT_PREFIX).await?;
+        self.unname();
+        self.settle_removals().await;
+        Ok(path)
     }
 
     /// Has the bytes outlive this process at least, along with `note`. It replaces the last note atomically, and
@@ -608,14 +648,17 @@ impl Spool {
         note: Arc<impl serde::Serialize + Send + Sync + 'static>,
         outlives: Outlives,
     ) -> io::Result<()> {
-        let file = self.file()?;
+        let file = self.file().await?;
         self.spill(file.clone()).await?;
+        self.settle_removals().await;
         let sealer: Sealer = Box::new(move |sums| seal(&*note, sums));
         let note = sealer(&self.sums);
         if self.name.is_none() {
             file.try_lock()?;
-            let path = self.link(&file, PENDING_PREFIX)?;
+            let path = self.link(&file, PENDING_PREFIX).await?;
             self.name = Some(Name {
+                env: self.room.env.clone(),
+                file: Some(file.clone()),
                 path,
                 outlives: None,
                 note: Vec::new(),
@@ -636,7 +679,7 @@ impl Spool {
         let path = name.path.with_extension(NOTE);
         name.len = name.len.max(self.len);
         let write = move || write_note(&path, &file, &note, outlives).map(|()| note);
-        name.note = self.room.env.blocking(write).await?;
+        name.note = self.room.run(write).await?;
         name.sealed = Some((self.sums.clone(), sealer));
         self.set_noted_len(self.len).await;
         self.punch_holes().await;
@@ -653,7 +696,7 @@ impl Spool {
             return;
         };
         if std::mem::replace(&mut name.len, noted) > len {
-            drop(self.room.env.blocking(move || file.set_len(len)).await);
+            drop(self.room.run(move || file.set_len(len)).await);
         }
     }
 
@@ -669,7 +712,7 @@ impl Spool {
             let (path, outlives, new) = (path.with_extension(NOTE), *outlives, sealer(sums));
             let write = move || write_note(&path, &file, &new, outlives).map(|()| new);
             // Without room for a note a stream is saved all the same.
-            *note = self.room.env.blocking(write).await.unwrap_or_default();
+            *note = self.room.run(write).await.unwrap_or_default();
         }
     }
 
@@ -685,6 +728,7 @@ impl Spool {
 
     /// Once this has returned, no other mount will save the bytes.
     pub async fn drop_note(&mut self) -> io::Result<()> {
+        self.settle_removals().await;
         let Some(name) = self.name.as_mut().filter(|it| it.outlives.is_some()) else {
             return Ok(());
         };
@@ -696,7 +740,7 @@ impl Spool {
             _ if is_synced => File::open(directory)?.sync_all(),
             _ => Ok(()),
         };
-        self.room.env.blocking(remove).await?;
+        self.room.run(remove).await?;
         name.outlives = None;
         self.set_noted_len(0).await;
         self.punch_holes().await;
@@ -705,7 +749,7 @@ impl Spool {
 
     /// The bytes will never have to be saved.
     pub fn unname(&mut self) {
-        self.name = None;
+        self.removals.extend(self.name.take().and_then(|mut it| it.remove()));
     }
 
     /// Leaves the bytes and their note to the next mount. Returns where, unless there is no note.
@@ -722,25 +766,32 @@ impl Spool {
         self.name.iter_mut().for_each(|it| it.is_left = false);
     }
 
-    fn link(&self, file: &File, prefix: &str) -> io::Result<PathBuf> {
+    async fn link(&self, file: &Arc<File>, prefix: &str) -> io::Result<PathBuf> {
         let path = self.room.directory.join(format!("{prefix}{:016x}", self.room.env.random()));
-        file.set_permissions(Permissions::from_mode(0o600))?;
-        file.set_modified(std::time::SystemTime::now())?;
-        link(file, &path).map(|()| path)
+        let file = file.clone();
+        let name = move || {
+            file.set_permissions(Permissions::from_mode(0o600))?;
+            file.set_modified(std::time::SystemTime::now())?;
+            link(&file, &path).map(|()| path)
+        };
+        self.room.run(name).await
     }
 
     /// Its file, which is made if there is none yet.
-    fn file(&mut self) -> io::Result<Arc<File>> {
+    async fn file(&mut self) -> io::Result<Arc<File>> {
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        self.file_below(limit - limit / RESERVED_SHARE)
+        self.file_below(limit - limit / RESERVED_SHARE).await
     }
 
     /// The lowest free descriptor is given out, so a high one means that few are left.
-    fn file_below(&mut self, max_descriptor: u64) -> io::Result<Arc<File>> {
+    async fn file_below(&mut self, max_descriptor: u64) -> io::Result<Arc<File>> {
         if let Some(file) = &self.file {
             return Ok(file.clone());
         }
-        let file = tempfile::tempfile_in(&self.room.directory)?;
+        self.settle_removals().await;
+        let directory = self.room.directory.clone();
+        let making = self.room.run(move || tempfile::tempfile_in(directory));
+        let file = tokio::time::timeout(self.room.timeout, making).await??;
         if file.as_raw_fd() as u64 >= max_descriptor {
             return Err(io::Error::from_raw_os_error(libc::ENFILE));
         }

@@ -47,7 +47,7 @@ pub struct Desk {
     /// Those that are still open, and whose name this mount has taken.
     pub(super) nameless: Mutex<Vec<Weak<Draft>>>,
     outdated: Mutex<HashMap<Place, Outdated>>,
-    pub prefixes: Prefixes,
+    pub prefixes: Arc<Prefixes>,
     pub inodes: Mutex<Inodes>,
     pub changes: Arc<Changes>,
     pub ctimes: Ctimes,
@@ -98,7 +98,7 @@ impl Desk {
         let (changes, stats) = (Arc::new(Changes::new()), Arc::new(Counters::default()));
         Desk {
             forecast: Forecast::new(&client),
-            prefixes: Prefixes::new(client.clone(), room.directory.clone()),
+            prefixes: Prefixes::new(client.clone(), room.directory.clone()).into(),
             client,
             drafts: Mutex::default(),
             failed: Mutex::default(),
@@ -279,7 +279,7 @@ impl Desk {
             .retain(|_, it| it.since.elapsed() < KEEP_FOR || (it.loss == Loss::Output && has_room));
         drop(outdated);
         self.mapped.lock().retain(|_, it| it.strong_count() > 0);
-        self.prefixes.write_unwritten();
+        self.prefixes.write_soon();
         self.nameless.lock().retain(|it| it.strong_count() > 0);
         let mut only_read = self.failed.lock().all();
         only_read.extend(self.nameless.lock().iter().filter_map(Weak::upgrade));
@@ -337,7 +337,7 @@ impl Desk {
         let drafts = [&self.drafts, &self.failed].map(|table| table.lock().all()).concat();
         join_all(drafts.into_iter().map(end)).await;
         self.leave_unfinished().await;
-        self.prefixes.write_unwritten();
+        self.prefixes.write_unwritten().await;
         self.occupancies.leave_all().await;
     }
 }

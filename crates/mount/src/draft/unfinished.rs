@@ -171,7 +171,7 @@ impl Desk {
             let _turn = waiting.turn().await;
             self.require_welcome(note).await.map_err(Setback::before_upload)?;
             // If it is gone, another mount has sent it, or it was evicted.
-            let file = waiting.begin_upload(&ticket).map_err(Setback::before_upload)?;
+            let file = waiting.begin_upload(&ticket).await.map_err(Setback::before_upload)?;
             let Some(file) = file else { return Ok(()) };
             self.store(
                 note,

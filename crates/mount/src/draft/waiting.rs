@@ -237,15 +237,20 @@ impl Waiting {
             }
         }
         drop(entries);
-        evicted.iter().for_each(|(entry, why)| entry.ticket.evict(why));
+        if !evicted.is_empty() {
+            let evict = move || evicted.iter().for_each(|(entry, why)| entry.ticket.evict(why));
+            drop(self.env.blocking(evict));
+        }
     }
 
     /// Evicts a user's oldest, for bytes that the same user is writing. Returns whether there was one.
-    pub fn make_room_for(&self, uid: u32) -> bool {
+    pub async fn make_room_for(&self, uid: u32) -> bool {
         let is_own =
             |it: &mut Entry| it.ticket.note.user.uid == uid && it.stage != Stage::Uploading;
         let oldest = self.entries.lock().extract_if(.., is_own).next();
-        oldest.inspect(|it| it.ticket.evict("its user needs the room")).is_some()
+        let Some(oldest) = oldest else { return false };
+        self.env.blocking(move || oldest.ticket.evict("its user needs the room")).await;
+        true
     }
 
     pub async fn turn(&self) -> SemaphorePermit<'_> {
@@ -253,13 +258,17 @@ impl Waiting {
     }
 
     /// Its bytes, locked against other mounts, unless they are gone. It is not evicted until the attempt has ended.
-    pub fn begin_upload(&self, ticket: &Ticket) -> Result<Option<File>, Error> {
+    pub async fn begin_upload(&self, ticket: &Ticket) -> Result<Option<File>, Error> {
         self.update(ticket, |entry| entry.stage = Stage::Uploading);
-        let file = open_own(&ticket.bytes).filter(|file| file.try_lock().is_ok());
-        match ticket.bytes.try_exists()? {
-            true => file.map(Some).ok_or(Error(libc::EBUSY)),
-            false => Ok(None),
-        }
+        let path = ticket.bytes.clone();
+        let open = move || {
+            let file = open_own(&path).filter(|file| file.try_lock().is_ok());
+            match path.try_exists()? {
+                true => file.map(Some).ok_or(Error(libc::EBUSY)),
+                false => Ok(None),
+            }
+        };
+        self.env.blocking(open).await
     }
 
     fn update<T>(&self, ticket: &Ticket, change: impl FnOnce(&mut Entry) -> T) -> Option<T> {
