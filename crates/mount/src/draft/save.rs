@@ -155,6 +155,7 @@ impl Draft {
     /// An open file has been released. Nobody is told if a save fails now.
     pub async fn note_release(&self, handle: Handle) {
         self.readers.lock().forget(handle);
+        self.writers.lock().note_killed_mappers();
         let decision = self.writers.lock().rules.released(handle);
         if decision == Decision::Save {
             let mut work = self.work.lock().await;
