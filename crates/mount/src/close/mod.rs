@@ -117,7 +117,12 @@ impl Writers {
     pub fn written_back(&mut self) {
         self.rules.written_back(Instant::now());
         for process in self.rules.mappers() {
-            self.mappers.entry(process).or_insert_with(|| Pidfd::of(process));
+            // The release may come only after a death that has followed the `munmap`.
+            if self.processes.is_unmapping(process) {
+                self.mappers.remove(&process);
+            } else {
+                self.mappers.entry(process).or_insert_with(|| Pidfd::of(process));
+            }
         }
     }
 

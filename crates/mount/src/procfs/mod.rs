@@ -123,6 +123,11 @@ pub trait Processes: Send + Sync {
     /// Whether a signal is seen to be ending the process. That shows from when it lets go of its memory until it is reaped.
     fn is_being_killed(&self, process: Pid) -> bool;
 
+    /// Whether its first thread is seen to wait in `munmap`.
+    fn is_unmapping(&self, _process: Pid) -> bool {
+        false
+    }
+
     /// Whether the thread has a shared mapping that can write to the draft. Nothing if that cannot be seen.
     fn maps_to_write(&self, thread: Pid, file: Numbers) -> BoxFuture<'static, Option<bool>>;
 
