@@ -10,6 +10,6 @@
 
 **Options that lost.** Giving up on a note that is being written would let it land after its lines were saved, and the next mount would save them again. It was not built.
 
-**Cost.** A change of threads for each short read or write of the spool, and for each rename. Calls on a draft that already has a file in the spool wait for as long as the disk hangs.
+**Cost.** A change of threads for each short read or write of the spool, and for each rename. On a very busy machine, random writes of 4 KiB took 290 and 430 µs in a test build, against 240 in a release build of before, which bounds it only roughly. Calls on a draft that already has a file in the spool wait for as long as the disk hangs.
 
 **Test.** `hung-spool-stops-the-whole-mount.py`.
