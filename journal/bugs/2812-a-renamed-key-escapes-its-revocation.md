@@ -8,7 +8,7 @@
 
 **Fix.** Root's `revoke` leaves its empty file under the name even then. It still says "not found", so that a mistyped name is noticed.
 
-**Options that lost.** We first had a key end with any move, link or rewrite of its file (the commit "S3: answer unusual requests rightly, and keep revoked keys dead"). That took more code, and failed `test_access.py`, which rewrites a key's file and goes on using it.
+**Options that lost.** We first had a key end with any move, link or rewrite of its file (85da425c). That took more code, and failed `test_access.py`, which rewrites a key's file and goes on using it.
 
 **Cost.** A mistyped name leaves an empty file.
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::batch::BatchDelete;
 use anyhow::Context;
 use hyper::body::{Body as _, Incoming};
-use hyper::header::{CONNECTION, CONTENT_LENGTH, ETAG, HeaderValue};
+use hyper::header::{CONNECTION, CONTENT_LENGTH, ETAG, EXPECT, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
@@ -172,6 +172,8 @@ async fn answer(service: S3Service, mut request: Request<Incoming>) -> Response<
         // HTTP lets a client leave it out, and `s3s` does not always.
         request.headers_mut().entry(CONTENT_LENGTH).or_insert(HeaderValue::from(0));
     }
+    // hyper sends no "100 Continue" for an empty body, and some releases of boto3 then misread the connection's next answer.
+    let skips_continue = !has_body && request.headers().contains_key(EXPECT);
     let query = request.uri().query().unwrap_or_default();
     let response = match screen(request.method(), query, request.headers()) {
         Ok(()) => service
@@ -188,7 +190,7 @@ async fn answer(service: S3Service, mut request: Request<Incoming>) -> Response<
     }
     escape_carriage_returns(&mut response);
     // The rest of the body may not have been read, and then the connection is of no more use.
-    if has_body && !response.status().is_success() {
+    if skips_continue || (has_body && !response.status().is_success()) {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     response

@@ -1,5 +1,9 @@
 """Unusual requests get the answer that they are due."""
 
+from contextlib import closing
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
+
 from botocore.auth import SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
@@ -15,6 +19,13 @@ class Edges(Case):
         with self.refused("PreconditionFailed"):
             self.put("k", IfMatch='"0", "1"')
         self.put("k", IfMatch=listed)
+
+    def test_a_connection_ends_after_an_empty_put_that_got_no_continue(self) -> None:
+        url = urlsplit(self.s3.generate_presigned_url("put_object", self.at("k")))
+        with closing(HTTPConnection(url.netloc)) as connection:
+            connection.request("PUT", f"{url.path}?{url.query}", b"", {"Expect": "100-continue"})
+            answer = connection.getresponse()
+            self.assertEqual((answer.status, answer.read(), answer.headers["Connection"]), (200, b"", "close"))
 
     def test_metadata_may_be_many_short_items(self) -> None:
         metadata = {f"k{number}": "v" for number in range(90)}
