@@ -4,15 +4,18 @@
 //! that the upload *borrows*: it counts nowhere, like the blocks of a put that is under way, and takes parts for as long as its
 //! object would fit in place of its user's history. The completion is an ordinary save, which purges that.
 
+use std::collections::BTreeMap;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use s3s::{S3Result, s3_error};
 use tidewater_client::{
-    Client, DirId, Entry, FsError, Listed, Name, Premise, Quotas, User, Writer, XattrChange,
+    Client, DirId, FsError, Listed, Name, Premise, Quotas, User, Writer, XattrChange,
 };
 use tidewater_protocol::quota::{Amount, QuotaChange, UnsavedAmount};
 
 use super::{PARALLEL_READS, Upload, Uploads};
 use crate::error::{InS3, translate};
+use crate::object::Object;
 
 /// The extended attribute of an upload's directory that says so.
 const BORROWS: &str = "user.s3.borrows";
@@ -77,15 +80,28 @@ impl Upload {
     /// Fails unless the upload would fit with so much `more`, beside its user's others, if history gave way.
     async fn require_credit(&self, more: Amount) -> S3Result<()> {
         let ((dir, name), own) = (self.target().await?, self.uncounted().await?.plus(more));
+        let mut beside = self.other_loans().await?;
+        while !Quotas::of(&self.owner())
+            .would_fit(dir, name.clone(), own, beside.values().cloned().collect())
+            .await
+            .in_s3()?
+        {
+            // One that was completed meanwhile has been counted twice.
+            let before = std::mem::replace(&mut beside, self.other_loans().await?);
+            if before.keys().all(|id| beside.contains_key(id)) {
+                return Err(translate(FsError::QuotaExceeded.into()));
+            }
+        }
+        Ok(())
+    }
+
+    async fn other_loans(&self) -> S3Result<BTreeMap<String, UnsavedAmount>> {
         let mut others = Uploads::new(self.root.clone()).list(self.uid).await?;
         others.retain(|it| it.id != self.id);
-        let loans = stream::iter(others).map(|it| async move { it.loan().await });
+        let loans = stream::iter(others)
+            .map(|it| async move { it.loan().await.map(|loan| Some(it.id).zip(loan)) });
         let loans: Vec<_> = loans.buffered(PARALLEL_READS).try_collect().await?;
-        let beside = loans.into_iter().flatten().collect();
-        match Quotas::of(&self.owner()).would_fit(dir, name, own, beside).await.in_s3()? {
-            true => Ok(()),
-            false => Err(translate(FsError::QuotaExceeded.into())),
-        }
+        Ok(loans.into_iter().flatten().collect())
     }
 
     async fn loan(&self) -> S3Result<Option<UnsavedAmount>> {
@@ -94,11 +110,11 @@ impl Upload {
             return Ok(None);
         }
         let (dir, name) = self.target().await?;
-        let onto = match self.root.lookup((dir, &name)).await.if_found()?.map(|it| it.value.entry) {
-            Some(Entry::File(file)) => Some(file.id.veiled()),
-            _ => None,
-        };
-        Ok(Some(UnsavedAmount { dir, onto, amount }))
+        let found = self.root.lookup((dir, &name)).await.if_found()?;
+        let object = found.and_then(|it| Object::of_file(&self.root, it));
+        let onto = object.as_ref().and_then(Object::file).map(|it| it.id.veiled());
+        let is_completed = object.is_some_and(|it| it.upload.as_ref() == Some(&self.id));
+        Ok((!is_completed).then_some(UnsavedAmount { dir, onto, amount }))
     }
 
     /// What the upload holds, if no quota counts that.

@@ -1,4 +1,5 @@
 import json
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from botocore.exceptions import ClientError
@@ -61,3 +62,14 @@ class Quotas(Case):
         eventually("the gateway has heard of the quota", lambda: self.part(upload, 1, 1) and self.used() > 0)
         for _ in range(4):
             self.part(upload, 1, 5)
+
+    def test_several_keys_are_rewritten_at_once_in_the_room_of_two_versions_each(self) -> None:
+        def rewrite(key: str) -> None:
+            for _ in range(5):
+                upload = self.begin(key)
+                self.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [self.part(upload, 1, 2)]})
+
+        tidewater("quota", "set", f"/{self.bucket}", "--bytes", "13MiB")
+        with ThreadPoolExecutor(3) as pool:
+            list(pool.map(rewrite, "abc"))
+        self.assertEqual(self.used(), 12)
