@@ -62,6 +62,8 @@ directory, or one that somebody had closed, which the next put would make again,
 Of the 589 tests in `test_s3.py` that are not marked as failing on AWS, or as being about timed lifecycles, logging or cloud tiers, **188 pass**, 398 fail and 3 are skipped.
 The first run passed 186. After it, creating one's own bucket again succeeds, and `GetObjectAttributes` is there. The gateway survived both runs, and `check` found nothing.
 
+After each request had become [one conditional step](bugs/2007-a-confirmed-directory-object-is-pruned.md), the very same 188 passed as at f470ff93. Both runs used the suite's commit 5b39871, one region, a gateway with `--umask 077`, and a key of another uid for each of its users.
+
 By their names, 348 of the failures are about what is not supported: ACLs, policies, versions, locks, encryption, tags, CORS, forms, lifecycles and anonymous access. Many of the other 50 use one of those to set up. The rest:
 
 - `a` beside `a/b`, or bytes under `dir/`, which a tree cannot hold;
@@ -70,6 +72,8 @@ By their names, 348 of the failures are about what is not supported: ACLs, polic
 - request ids, and metadata that is not ASCII, which comes back encoded as RFC 2047 says.
 
 ## Under faults
+
+`tests/audit/retries.py` races boto3's own retries through two gateways that are paused in turn. At f07cf1b2, 5 of its 64 rounds fitted no order, four of them only for a prefix that had no key. With the conditions at the shard, all did.
 
 One run by the author, in two regions: four writers incremented a counter by `If-Match` and two uploaded in parts, while gateways were killed eight times and metadata nodes of the primary three times.
 The counter ended at 170 after 170 acknowledged increments. Of 24 uploads the 20 that were acknowledged were listed, and no other. They read right in both regions after one disk had lost its large blocks, and `check --contents` then found nothing.
