@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
+from tidewater import TidewaterFileSystem
 
 FRAME = pd.DataFrame({"n": range(50_000), "part": [f"p{n % 5}" for n in range(50_000)]})
 
