@@ -119,6 +119,10 @@ impl Open {
             ) => {
                 state.failed_disks.insert(at.disk, (now, why));
             }
+            // Volumes move many at a time, so the rest of the sample may be as old.
+            BlockError::Refused(BlockServiceError::StaleEpoch) => {
+                state.expires = state.expires.min(Some(now))
+            }
             BlockError::Refused(_) => {}
         }
         state.strike_out(Some(volume));
@@ -181,4 +185,13 @@ impl State {
             }
         }
     }
+}
+
+#[test]
+fn a_volume_that_has_moved_ends_the_whole_sample() {
+    let (open, at) =
+        (Open::default(), tidewater_protocol::volume::DiskAt { node: NodeId(1), disk: DiskId(1) });
+    open.state.lock().expires = Some(Instant::now() + SAMPLE_LIFE);
+    open.failed(VolumeId(1), &Unwritten { at, error: BlockServiceError::StaleEpoch.into() });
+    assert!(open.state.lock().expires <= Some(Instant::now()));
 }
