@@ -20,7 +20,9 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4) as c:
     then = c.json("stat", "/mark")["ctime"]
     c.run(*alice, "rm", "-r", "/home/site")
     if os.environ.get("CONTROL") != "1":
-        c.run(*alice, "restore", "/home/site"), c.run("rm", "-r", "/home/site")
+        done = c.attempt(*alice, "restore", "/home/site")
+        promise(done.returncode == 1 and b"another group" in done.stderr, "her restore passed for exact")
+        c.run("rm", "-r", "/home/site")
     c.run("restore", "--at", then, "/home/site")
     stat = (c.mount() / "home/site").stat()
     group, mode = stat.st_gid, stat.st_mode & 0o7777

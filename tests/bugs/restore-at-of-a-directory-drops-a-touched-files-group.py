@@ -24,3 +24,6 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4) as c:
     c.run(*alice, "restore", "--at", then, "/home/site")
     group, mode = file.stat().st_gid, file.stat().st_mode & 0o7777
     promise((group, mode) == (33, 0o640), f"it had group 33 and mode 640, and is back with {group} and {mode:o}")
+    c.run(*alice, "mv", "/home/site/page", "/home/moved")
+    done = c.attempt(*alice, "restore", "--at", then, "/home/site/page")
+    promise(done.returncode == 1 and b"another group" in done.stderr, "a copy without the group passed for exact")

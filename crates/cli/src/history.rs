@@ -40,7 +40,7 @@ impl History {
         let client = options.reader().await?;
         let show = async |path: &Path| {
             let mut versions = Vec::new();
-            for it in tidewater_client::History::of(&client, path).await?.versions().await? {
+            for it in tidewater_client::History::whole(&client, path).await?.versions().await? {
                 let (time, size, unfinished) = (timestamp(it.date)?, it.size, it.is_unfinished);
                 versions.push(Version { time, size, unfinished });
             }
@@ -110,6 +110,15 @@ impl Restore {
                     Some(date) => restore_as_of(client, path, date).await?,
                     None => client.restore_and_report(path).await?.1,
                 };
+                if let (None, Some(date)) = (&dir, date)
+                    && is_regrouped(client, path, date).await == Ok(true)
+                {
+                    complain(
+                        &anyhow::Error::new(Difference::Regrouped)
+                            .context(path.display().to_string()),
+                    );
+                    differs = true;
+                }
                 let Some(dir) = dir else { return Ok(()) };
                 differs |= name_differences(path, &dir);
                 if date.is_none() { report_removal(client, path, &dir).await } else { Ok(()) }
@@ -128,17 +137,24 @@ async fn restore_unfinished(client: &Client, path: &Path) -> Result<(), Error> {
     history.restore_unfinished().await.map(drop)
 }
 
-async fn restore_as_of(
-    client: &Client,
-    path: &Path,
-    date: Date,
-) -> Result<Option<RestoredDir>, Error> {
+async fn restore_as_of(client: &Client, path: &Path, date: Date) -> Result<Option<RestoredDir>> {
     match client.restore_as_of(path, date).await {
         Err(error) if error.is(FsError::IsDirectory) => {
-            client.restore_dir_as_of_and_report(path, date).await.map(Some)
+            Ok(Some(client.restore_dir_as_of_and_report(path, date).await?))
         }
-        restored => restored.map(|_| None),
+        restored => Ok(restored.map(|_| None)?),
     }
+}
+
+/// Whether the file that is back is a copy which could not have the group of that `date`.
+async fn is_regrouped(client: &Client, path: &Path, date: Date) -> Result<bool, Error> {
+    let (old, user) = (client.at_date(date).await?.lstat(path).await?, client.user());
+    if user.is_root() || user.is_in(old.access.gid) {
+        return Ok(false);
+    }
+    let new = client.lstat(path).await?;
+    let counts = new.access.uid == old.access.uid || new.access.mode != old.access.mode;
+    Ok(new.id != old.id && new.inode() != old.inode() && new.access.gid != old.access.gid && counts)
 }
 
 /// Says when the directory's removal began, and what had been removed before.
@@ -158,11 +174,10 @@ async fn report_removal(client: &Client, path: &Path, dir: &RestoredDir) -> Resu
     output::lines(lines)
 }
 
-/// Names all that differs, and says whether that is more than a group.
+/// Names all that differs, and says whether anything does.
 fn name_differences(path: &Path, dir: &RestoredDir) -> bool {
-    let regrouped = dir.regrouped.iter().map(|it| (it, Difference::Regrouped));
-    for (below, difference) in dir.differences.iter().map(|it| (&it.0, it.1)).chain(regrouped) {
-        complain(&anyhow::Error::new(difference).context(join(path, below).display().to_string()));
+    for (below, difference) in &dir.differences {
+        complain(&anyhow::Error::new(*difference).context(join(path, below).display().to_string()));
     }
     !dir.differences.is_empty()
 }

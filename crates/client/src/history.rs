@@ -1,6 +1,7 @@
 //! The versions of one name, and the unfinished ones in particular.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use tidewater_protocol::read::{Found, Listed};
 use tidewater_protocol::unfinished::ListUnfinished;
@@ -12,8 +13,11 @@ use crate::retry::Purpose;
 use crate::walk::Walk;
 use crate::{AsPath, Client, Error, Id, Onto, Reader, Result};
 
-/// Only so many of the directories that have had one path are looked into, the newest. A guess.
+/// [`History::of`] looks into so many of the directories that have had one path, the newest. A guess.
 const MAX_FORMER_DIRS: usize = 64;
+
+/// For each name on the path to a directory, the one that was removed there, with the last time at which it was listed.
+pub(crate) type Way = Vec<Option<Timed<DirId>>>;
 
 /// What a path holds and has held, as far as it is still kept. A link at the end of the path is not followed.
 pub struct History<'a> {
@@ -22,6 +26,8 @@ pub struct History<'a> {
     name: Name,
     /// The directory that the name is in, and those that were removed from that path.
     dirs: Vec<DirId>,
+    /// How each of those that were removed was reached.
+    ways: BTreeMap<DirId, Way>,
 }
 
 /// One version of a file.
@@ -38,28 +44,40 @@ pub struct VersionStat {
 impl<'a> History<'a> {
     /// The history of `path`. Its directory may have been removed, or made again.
     pub async fn of(client: &'a Client, path: impl AsPath) -> Result<History<'a>> {
+        History::within(client, path, MAX_FORMER_DIRS).await
+    }
+
+    /// Like [`History::of`], however often its directory has been made again. That takes a read for each time.
+    pub async fn whole(client: &'a Client, path: impl AsPath) -> Result<History<'a>> {
+        History::within(client, path, usize::MAX).await
+    }
+
+    async fn within(client: &'a Client, path: impl AsPath, max_dirs: usize) -> Result<History<'a>> {
         let path = Path::new(path)?;
         if path.ending != Ending::Name {
             return Err(FsError::IsDirectory.into());
         }
         let name = path.name(&path.last())?;
-        let mut history = History { client, path, name, dirs: Vec::new() };
-        history.dirs = history.find_dirs().await?;
+        let mut history = History { client, path, name, dirs: Vec::new(), ways: BTreeMap::new() };
+        (history.dirs, history.ways) = history.find_dirs(max_dirs).await?;
         Ok(history)
     }
 
-    async fn find_dirs(&self) -> Result<Vec<DirId>> {
+    async fn find_dirs(&self, max_dirs: usize) -> Result<(Vec<DirId>, BTreeMap<DirId, Way>)> {
         let (mut dirs, mut missing) = (vec![self.path.base], FsError::NotFound.into());
-        for component in self.path.components(0..self.path.last().start) {
+        let mut ways = BTreeMap::<_, Way>::new();
+        for (depth, component) in self.path.components(0..self.path.last().start).enumerate() {
             let mut former = Vec::new();
             for &dir in dirs.iter().filter(|_| self.path.bytes(&component) != b"..") {
-                former.extend(self.removed(dir, &self.path.name(&component)?).await?);
+                for (until, listed) in self.removed(dir, &self.path.name(&component)?).await? {
+                    let Listed::Directory(value) = listed else { continue };
+                    let mut way = ways.get(&dir).cloned().unwrap_or(vec![None; depth]);
+                    way.push(Some(Timed { time: until.previous(), value }));
+                    ways.insert(value, way);
+                    former.push((until, value));
+                }
             }
             former.sort_by_key(|(until, _)| Reverse(*until));
-            let former = former.into_iter().filter_map(|(_, listed)| match listed {
-                Listed::Directory(dir) => Some(dir),
-                Listed::File(_) => None,
-            });
             let way = (self.path.base, self.path.prefix(component.end));
             dirs = match self.client.stat(way).await.map(|stat| stat.id) {
                 Ok(Id::Directory(dir)) => vec![dir],
@@ -70,9 +88,14 @@ impl<'a> History<'a> {
                 }
                 Err(error) => return Err(error),
             };
-            dirs.extend(former.take(MAX_FORMER_DIRS));
+            dirs.extend(former.iter().take(max_dirs).map(|it| it.1));
         }
-        if dirs.is_empty() { Err(missing) } else { Ok(dirs) }
+        if dirs.is_empty() { Err(missing) } else { Ok((dirs, ways)) }
+    }
+
+    /// The way to one of its directories, which is empty for the one that is listed.
+    pub(crate) fn way_to(&self, dir: DirId) -> Way {
+        self.ways.get(&dir).cloned().unwrap_or_default()
     }
 
     /// What can be restored of a name, with when it was removed. Nothing if the user may not list `dir`.
@@ -83,7 +106,7 @@ impl<'a> History<'a> {
         Ok(entries.map(|(until, .., listed)| (until, listed)).collect())
     }
 
-    /// What was removed or replaced, oldest first. It fails if a purged version has come after those.
+    /// What was removed or replaced, oldest first. It fails if a purged version has come after those, or a closed one may have.
     pub(crate) async fn restorable(&self) -> Result<Vec<(Removed, Listed)>> {
         let mut all = Vec::new();
         for &dir in &self.dirs {
@@ -94,11 +117,13 @@ impl<'a> History<'a> {
         all.sort_by_key(|(version, _)| version.until);
         let Some((last, _)) = all.last() else { return Ok(all) };
         let walk = Walk::new(self.client, &self.path, Purpose::Read);
-        for &dir in &self.dirs {
+        let is_older =
+            |dir| self.way_to(dir).pop().flatten().is_some_and(|it| it.time < last.until);
+        for &dir in self.dirs.iter().filter(|&&it| !is_older(it)) {
             let after = Some((self.name.clone(), last.until));
             let later =
                 walk.versions_with_purged(Resolved::handle(dir), Some(&self.name), after).await;
-            if unless_no(later)?.is_some_and(|it| !it.entries.is_empty()) {
+            if !later?.entries.is_empty() {
                 return Err(Error::FsError(FsError::Purged, self.client.seen()));
             }
         }
@@ -167,7 +192,7 @@ impl<'a> History<'a> {
         let mut all =
             Vec::from_iter(present.map(|value| Timed { time: self.client.seen(), value }));
         // The directories are found anew, so that no version falls between the present and the past.
-        for dir in unless_no(self.find_dirs().await)?.unwrap_or_default() {
+        for dir in unless_no(self.find_dirs(MAX_FORMER_DIRS).await)?.unwrap_or_default().0 {
             for (until, _) in self.removed(dir, &self.name).await? {
                 if until > time {
                     let before = self.client.at(Time(until.0 - 1));

@@ -62,7 +62,7 @@ pub struct Descent {
 }
 
 /// A user who is not in its original's group has made a copy. That closes the past to the group, but it is nobody's
-/// `chown` or `chmod`, so another restore may undo it.
+/// `chown` or `chmod`, so another restore may undo it. The same holds for set-id bits that another user could not restore.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Regrouped {
     /// The permissions that the copy could have had.

@@ -66,7 +66,10 @@ impl Client {
                 Onto::Follow(it.version())
             }
             Some(_) => Onto::Replace,
-            None => self.remake_parents(&path, time).await.map(|()| Onto::Replace)?,
+            None => {
+                self.require_restorable(&old)?;
+                self.remake_parents(&path, time).await.map(|()| Onto::Replace)?
+            }
         };
         let mut removed = self.removed_after(self, &path, time).await?;
         let origin = match self.at(old.time).place_of(&path).await {
@@ -264,32 +267,6 @@ impl Client {
             _ => None,
         });
         Ok(files.collect())
-    }
-
-    /// Makes the directories above `path` that have gone. Each gets the permissions that it had at `time`, if
-    /// those are known, and is private otherwise.
-    pub(super) async fn remake_parents(&self, path: impl AsPath, time: Time) -> Result<()> {
-        let path = Path::new(path)?;
-        for component in path.components(0..path.before(path.end())) {
-            let at = (path.base, path.prefix(component.end - 1));
-            if !self.lstat(at).await.is_no(FsError::NotFound) {
-                continue;
-            }
-            let original = match self.at(time).lstat(at).await {
-                Ok(Stat { id: Id::Directory(dir), access, .. }) => Some((dir, access)),
-                Ok(_) => return Err(Error::FsError(FsError::NotFound, self.seen())),
-                Err(error) if error.is(FsError::Pruned) || error.is(FsError::NotFound) => None,
-                Err(error) => return Err(error),
-            };
-            let made = match self.make_dir(at, 0o700).await {
-                Err(error) if error.is(FsError::Exists) => continue,
-                made => made?.value,
-            };
-            if let Some((dir, old)) = original {
-                self.give_access(made, dir, old, 0o700).await?;
-            }
-        }
-        Ok(())
     }
 }
 

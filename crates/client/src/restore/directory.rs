@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_protocol::heirs::Original;
 use tidewater_protocol::read::{FileStat, Listed};
-use tidewater_protocol::{Access, DirId, FsError, Name, RpcError, Timed, XattrChange};
+use tidewater_protocol::{Access, DirId, FsError, Name, RpcError, Timed};
 
 use super::Difference;
 use super::survey::{Part, Survey, Wanted};
@@ -85,13 +86,13 @@ impl Client {
         differences.extend(run_steps(files, PARALLEL_RESTORES).await?.into_iter().flatten());
         differences.extend(entries.keys().map(|it| (it.as_bytes().to_vec(), Difference::Other)));
         if is_unfinished && differences.iter().all(|(_, it)| it.is_final()) {
-            for name in survey.xattrs.names() {
-                let change = XattrChange { value: survey.xattrs.get(&name), name, expect: None };
-                self.change_xattr(dir, None, change).await?;
-            }
+            self.give_xattrs(dir, &survey.xattrs).await?;
             self.give_access(dir, survey.dir, survey.access, 0).await?;
-            differences
-                .extend(self.regrouping(dir, survey.access).await?.map(|it| (Vec::new(), it)));
+            differences.extend(
+                self.regrouping(dir, Original::Directory(survey.dir), survey.access)
+                    .await?
+                    .map(|it| (Vec::new(), it)),
+            );
         }
         Ok(differences)
     }
@@ -153,16 +154,24 @@ impl Client {
                 .map_or(Ok(()), Err)?;
         }
         self.put_back((origin.clone(), old), removed.as_slice(), to, Onto::Nothing).await?;
-        self.regrouping(to, stat.access).await
+        self.regrouping(to, Original::File(origin.clone()), stat.access).await
     }
 
-    /// Whether what is back at `path` has lost some of its `old` permissions with a group that the user is not in.
-    async fn regrouping(&self, path: impl AsPath, old: Access) -> Result<Option<Difference>> {
+    /// Whether what is back at `path` could not keep the group of its `original`. A copy of what is another's is the
+    /// user's own anyway, and counts only if it has lost permissions.
+    async fn regrouping(
+        &self,
+        path: impl AsPath,
+        original: Original,
+        old: Access,
+    ) -> Result<Option<Difference>> {
         if self.user().is_root() || self.user().is_in(old.gid) {
             return Ok(None);
         }
-        let new = self.lstat(path).await?.access;
-        Ok((new.gid != old.gid && new.mode != old.mode).then_some(Difference::Regrouped))
+        let (new, owed) =
+            (self.lstat(path).await?.access, self.restored_access(original, old).await?);
+        let counts = new.uid == owed.uid || new.mode != owed.mode;
+        Ok((new.gid != owed.gid && counts).then_some(Difference::Regrouped))
     }
 }
 

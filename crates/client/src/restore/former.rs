@@ -18,15 +18,17 @@ impl Client {
             path = shorter;
         }
         let path = (base, path);
-        let all = match History::of(self, path).await {
+        let history = match History::whole(self, path).await {
             Err(Error::FsError(..)) => return Ok(None),
-            history => history?.restorable().await?,
+            history => history?,
         };
+        let all = history.restorable().await?;
         match all.last() {
             Some((from, Listed::File(stat))) if !wants_dir => {
                 let old = self.just_before(from).await?;
                 let onto = self.present_file(path).await?.map_or(Onto::Nothing, |_| Onto::Replace);
-                self.remake_parents(path, old.time).await?;
+                self.require_restorable(&old)?;
+                self.remake_way(path, history.way_to(from.dir)).await?;
                 // Only its owner may take a file to another directory.
                 let own = stat.access.is_owned_by(self.user()).then(|| (from.clone(), *stat));
                 let time = self.put_back((from.clone(), old), own.as_slice(), path, onto).await?;
@@ -39,7 +41,7 @@ impl Client {
                     Listed::File(_) => None,
                 });
                 let survey = self.survey_last(dirs.collect()).await?;
-                self.remake_parents(path, from.until.previous()).await?;
+                self.remake_way(path, history.way_to(from.dir)).await?;
                 Ok(Some(self.restore_dir(path, survey).await?.into_restored()))
             }
             _ => Ok(None),

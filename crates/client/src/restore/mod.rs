@@ -3,6 +3,7 @@
 mod as_of;
 mod directory;
 mod former;
+mod parents;
 mod survey;
 mod version;
 
@@ -35,8 +36,6 @@ pub struct RestoredDir {
     pub left_out: Vec<(Time, Vec<u8>)>,
     /// All that is not as it was, by its path below the directory. The empty path is the directory's own.
     pub differences: Vec<(Vec<u8>, Difference)>,
-    /// What is back whole, but with fewer permissions, since the user is not in its group. The paths are as above.
-    pub regrouped: Vec<Vec<u8>>,
 }
 
 /// Why a name in a restored directory does not lead to what it did.
@@ -54,8 +53,8 @@ pub enum Difference {
     /// A process on a mount that had listed the directory removed it, before a pause. It may have been interrupted.
     #[error("left out, though an interrupted run of the same removal may have taken it")]
     MaybeTaken,
-    /// See [`RestoredDir::regrouped`].
-    #[error("it has another group and fewer permissions, since you are not in its group")]
+    /// It is back, but its group and others have only the permissions that both had.
+    #[error("it has another group, since you are not in the one that it had")]
     Regrouped,
 }
 
@@ -187,11 +186,8 @@ impl Client {
         survey.list_left_out(b"", &mut left_out);
         left_out.sort_by_key(|(began, _)| Reverse(*began));
         let remade = self.sparing(survey.files()).remake(at, survey).await;
-        let (dir, mut differences) =
-            remade.map_err(|error| self.after_steps(error.before_write()))?;
-        let regrouped =
-            differences.extract_if(.., |it| it.1 == Difference::Regrouped).map(|it| it.0).collect();
-        Ok(RestoredDir { dir, as_of, left_out, differences, regrouped })
+        let (dir, differences) = remade.map_err(|error| self.after_steps(error.before_write()))?;
+        Ok(RestoredDir { dir, as_of, left_out, differences })
     }
 
     /// One page of what was removed from or replaced in `dir` and is still kept, by name and then

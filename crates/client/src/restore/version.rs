@@ -10,7 +10,7 @@ use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::{FileStat, Found};
 use tidewater_protocol::write::{Change, Mutate, NewContents, Op, Removed, SetTime};
 use tidewater_protocol::{
-    Access, Contents, DirId, Entry, File, FileId, FsError, Time, Timed, XattrChange,
+    Access, Contents, DirId, Entry, File, FileId, FsError, Time, Timed, XattrChange, is_closed_to,
 };
 
 use crate::error::IsNo;
@@ -70,7 +70,10 @@ impl Client {
         if !onto.is_new_file() || !last.access.is_owned_by(self.user()) {
             return Ok(true);
         }
+        // Another user's restore may have dropped them, and then a copy gets them back.
+        let has_its_set_id_bits = file.access.mode & 0o6000 & !last.access.mode == 0;
         Ok(last.times.mtime_ns == file.times.mtime_ns
+            && has_its_set_id_bits
             && last.access == within(file.access, [last.access], false)
             && match self.just_before(later).await {
                 Err(Error::FsError(..)) => true,
@@ -109,6 +112,15 @@ impl Client {
         let change =
             |at| Op::ChangeFile { at, only, change, unless_symlink: None, cut_short: None };
         self.write_file_at(&Path::new(path)?, FsError::Invalid, change).await
+    }
+
+    /// Fails if this user can neither take the `old` version to another directory nor copy it. No directory is made for it then.
+    pub(super) fn require_restorable(&self, old: &Timed<Found>) -> Result<()> {
+        let file = file_of(old)?;
+        match is_closed_to(self.user(), file.contents.kind(), file.access) {
+            true => Err(Error::FsError(FsError::AccessDenied, old.time)),
+            false => Ok(()),
+        }
     }
 
     /// What the name of `version` led to just before its time.

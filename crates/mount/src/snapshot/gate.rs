@@ -7,7 +7,7 @@ use std::sync::Arc;
 use fuser::Request;
 use tidewater_client::{DirId, FsError, Snapshot, User};
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::procfs::{Processes, Procfs};
 
 pub struct Gate {
@@ -26,11 +26,11 @@ impl Gate {
 
     /// Fails unless the caller could reach the source.
     pub fn admit(&self, request: &Request) -> Result<()> {
-        let is_admitted = request.uid().zip(request.gid()).is_some_and(|(uid, gid)| {
-            let groups =
-                || self.procfs.thread(request.pid()).map(|it| it.groups).unwrap_or_default();
-            uid == 0 || self.snapshot.ancestors.admit(&User { uid, gid, groups: groups() })
-        });
+        let (uid, gid) = request.uid().zip(request.gid()).ok_or(FsError::AccessDenied)?;
+        // A group may also be shut out, so a caller whose groups cannot be seen is.
+        let groups = || self.procfs.groups(request.pid()).map_err(|_| Error(libc::ENFILE));
+        let admits = |groups| self.snapshot.ancestors.admit(&User { uid, gid, groups });
+        let is_admitted = uid == 0 || groups()?.is_some_and(admits);
         if is_admitted { Ok(()) } else { Err(FsError::AccessDenied.into()) }
     }
 }

@@ -74,22 +74,31 @@ impl OpContext<'_> {
 
     /// If `effects` restore a file or a directory, makes it the heir of its original and of all else that it succeeds.
     pub(super) fn take_over(&self, effects: &[Effect]) -> Vec<Effect> {
-        let original = match (self.op, self.restoring) {
-            // A restore under the same name needs no pointer.
-            (Op::Restore { from, to, .. }, _) => ((from.dir, &from.name) != (to.dir.id, &to.name))
-                .then(|| Original::File(from.clone())),
-            (_, Some(Restoring::CopyOf(original, _))) => Some(original.clone()),
-            _ => return Vec::new(),
-        };
+        if self.restoring.is_none() && !matches!(self.op, Op::Restore { .. }) {
+            return Vec::new();
+        }
         let succession = self.restoring.and_then(Restoring::succession);
-        let given = effects.iter().find_map(|effect| match (effect, self.op) {
-            (Effect::Put(.., Entry::File(file)), Op::Save { .. }) => Some(file.access),
-            (Effect::ChangeDir(_, access, _), _) => Some(*access),
+        let given = effects.iter().find_map(|effect| match effect {
+            Effect::Put(.., Entry::File(file)) => Some(file.access),
+            Effect::ChangeDir(_, access, _) => Some(*access),
             _ => None,
         });
         let regrouped =
             succession.zip(given).map(|(it, given)| Regrouped { meant: it.access, given });
-        let regrouped = regrouped.filter(|it| it.meant.gid != it.given.gid);
+        let regrouped = regrouped.filter(|it| match self.op {
+            Op::Restore { .. } => {
+                it.given != it.meant && it.given == restored_by(self.user, it.meant)
+            }
+            _ => it.meant.gid != it.given.gid,
+        });
+        let original = match (self.op, self.restoring) {
+            // A plain restore under the same name needs no pointer.
+            (Op::Restore { from, to, .. }, _) => (regrouped.is_some()
+                || (from.dir, &from.name) != (to.dir.id, &to.name))
+                .then(|| Original::File(from.clone())),
+            (_, Some(Restoring::CopyOf(original, _))) => Some(original.clone()),
+            _ => None,
+        };
         let others = succession
             .into_iter()
             .flat_map(|it| it.ended.iter().cloned().chain(self.replaced(it, effects)));

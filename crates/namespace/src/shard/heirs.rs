@@ -59,6 +59,7 @@ pub fn of(state: &dyn State, dir: DirId, name: &Name, past: &Past) -> Result<Vec
         if let Some(Found { entry: Entry::File(new), .. }) = next
             && new.id == old.id
             && new.inode() != old.inode()
+            && heirs.iter().all(|it| it.inode != new.inode())
         {
             heirs.push(Heir::new(dir, name.clone(), time, new.inode()));
         }

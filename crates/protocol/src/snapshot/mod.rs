@@ -302,3 +302,13 @@ fn folded_permissions_give_everybody_just_what_the_whole_path_did() {
     assert_eq!(Ancestors(vec![team]).folded_into(top), Some(team));
     assert_eq!(Ancestors(vec![team]).folded_into(private), None);
 }
+
+#[test]
+fn a_source_is_hidden_from_those_who_neither_can_list_their_way_to_it_nor_work_there() {
+    let (home, open) =
+        (Access { mode: 0o751, uid: 0, gid: 5 }, Access { mode: 0o775, uid: 1, gid: 6 });
+    assert_eq!(Hidden::of(vec![open], open), None);
+    let hidden = Hidden::of(vec![open, home], open).unwrap();
+    let is_from = |(uid, gid)| hidden.is_from(&User { uid, gid, groups: Vec::new() });
+    assert_eq!([(1, 1), (2, 5), (2, 6), (2, 2)].map(is_from), [false, false, false, true]);
+}

@@ -1,0 +1,77 @@
+//! Making again the directories above what is restored.
+
+use tidewater_protocol::permissions::widens;
+use tidewater_protocol::{DirId, FsError, Time, Timed, XattrChange, Xattrs};
+
+use crate::error::IsNo;
+use crate::history::Way;
+use crate::path::Path;
+use crate::{AsPath, Client, Error, Id, Result, Stat};
+
+impl Client {
+    /// Makes the directories above `path` that have gone. Each stands for the one that had its path at `time`, if that is
+    /// known, and is private otherwise.
+    pub(super) async fn remake_parents(&self, path: impl AsPath, time: Time) -> Result<()> {
+        let path = Path::new(path)?;
+        for component in path.components(0..path.before(path.end())) {
+            let at = (path.base, path.prefix(component.end - 1));
+            if !self.lstat(at).await.is_no(FsError::NotFound) {
+                continue;
+            }
+            let original = match self.at(time).lstat(at).await {
+                Ok(Stat { id: Id::Directory(value), .. }) => Some(Timed { time, value }),
+                Ok(_) => return Err(Error::FsError(FsError::NotFound, self.seen())),
+                Err(error) if error.is(FsError::Pruned) || error.is(FsError::NotFound) => None,
+                Err(error) => return Err(error),
+            };
+            self.remake_parent(at, original).await?;
+        }
+        Ok(())
+    }
+
+    /// The same for those of a `way`, whatever their paths were. One that has been made again meanwhile must have the
+    /// owner and group of the removed one, and be no more open. Otherwise it has only its name in common with that.
+    pub(super) async fn remake_way(&self, path: impl AsPath, way: Way) -> Result<()> {
+        let path = Path::new(path)?;
+        for (component, original) in path.components(0..path.last().start).zip(way) {
+            let Some(original) = original else { continue };
+            let at = (path.base, path.prefix(component.end - 1));
+            let present = self.stat(at).await;
+            if present.is_no(FsError::NotFound) {
+                self.remake_parent(at, Some(original)).await?;
+            } else if widens(
+                self.at(original.time).stat(original.value).await?.access,
+                present?.access,
+            ) {
+                return Err(Error::FsError(FsError::NotPermitted, self.seen()));
+            }
+        }
+        Ok(())
+    }
+
+    async fn remake_parent(
+        &self,
+        at: (DirId, &[u8]),
+        original: Option<Timed<DirId>>,
+    ) -> Result<()> {
+        let made = match self.make_dir(at, 0o700).await {
+            Err(error) if error.is(FsError::Exists) => return Ok(()),
+            made => made?.value,
+        };
+        let Some(Timed { time, value: dir }) = original else { return Ok(()) };
+        let old = self.at(time).stat(dir).await?.access;
+        match self.at(time).xattrs(dir).await {
+            Err(error) if error.is(FsError::AccessDenied) => {}
+            xattrs => self.give_xattrs(made, &xattrs?.value).await?,
+        }
+        self.give_access(made, dir, old, 0o700).await.map(drop)
+    }
+
+    pub(super) async fn give_xattrs(&self, dir: DirId, xattrs: &Xattrs) -> Result<()> {
+        for name in xattrs.names() {
+            let change = XattrChange { value: xattrs.get(&name), name, expect: None };
+            self.change_xattr(dir, None, change).await?;
+        }
+        Ok(())
+    }
+}
