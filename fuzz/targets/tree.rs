@@ -262,7 +262,11 @@ impl Groups {
         let id = usize::from(self.map.shards.of(at.dir.id).0);
         let Replica { state, now } = &self.shards[id];
         let (when, dir) = (When::Latest { seen: Time::ZERO }, Resolved::handle(at.dir.id));
-        let query = Lookup { scope: Scope { user: User::ROOT, when, dir }, name: at.name.clone() };
+        let query = Lookup {
+            scope: Scope { user: User::ROOT, when, dir },
+            name: at.name.clone(),
+            is_of_walk: false,
+        };
         Ok(match Reading::new(when).poll(&query, &self.shard(id)?, state, *now)? {
             Polled::Ready(answer) => match answer.value.map(|found| found.entry) {
                 Ok(Entry::File(file)) => Some(file),

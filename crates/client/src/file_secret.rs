@@ -37,3 +37,16 @@ impl Client {
         FileSecret { key, salt: Since::new(self.map().level, key.salt()).ok() }
     }
 }
+
+#[test]
+fn a_secret_foretells_the_inode_number_whatever_the_home_and_the_birth() {
+    use tidewater_protocol::format::Level;
+
+    let key = WriteKey([7, 11]);
+    let id = FileId::new(ShardId(3), Time::ZERO + std::time::Duration::from_secs(9), key.id_part());
+    for level in [Level::FIRST, Level::NEWEST] {
+        let salt = Since::new(level, key.salt()).ok();
+        assert_eq!(FileSecret { key, salt }.inode(), Inode::salted(id, salt).number());
+    }
+    assert_eq!(FileSecret { key, salt: None }.inode(), InodeNumber::of(id.veiled()));
+}

@@ -93,9 +93,7 @@ impl Deployment {
     /// Writes the configuration of a node that `map` has just gained.
     pub fn add_node(&self, id: NodeId, host: &Host, map: &ClusterMap) -> Result<(), ConfigError> {
         let _turn = self.lock()?;
-        let mut cluster = self.issue(&map.nodes[&id].role(id), &host.name, None)?;
-        // The map in its file has them.
-        cluster.revoked.clear();
+        let cluster = self.issue(&map.nodes[&id].role(id), &host.name, None)?;
         let config = NodeConfig::new(host, map.nodes[&id].region, map, cluster);
         write_toml(&self.node_config(&host.name), &config)
     }
@@ -155,22 +153,19 @@ impl Deployment {
     }
 
     /// Has the administrator's cluster file, and each that is issued from now on, refuse those of `serials` that
-    /// could pose as a metadata node. Returns all that they refuse.
-    pub fn note_revoked(
-        &self,
-        serials: &BTreeSet<Serial>,
-    ) -> Result<BTreeSet<Serial>, ConfigError> {
+    /// could pose as a metadata node. Returns the lines that say so.
+    pub fn note_revoked(&self, serials: &BTreeSet<Serial>) -> Result<Vec<String>, ConfigError> {
         let _turn = self.lock()?;
         let (mut admin, issued) = (ClusterFile::load(&self.cluster_file())?, self.issued()?);
         let could_pose = |serial: &&Serial| {
             issued.get(serial).is_none_or(|it| matches!(it.role.parse(), Ok(Role::Meta(_))))
         };
-        let before = admin.revoked.len();
-        admin.revoked.extend(serials.iter().filter(could_pose));
-        if admin.revoked.len() > before {
+        let before = admin.authority.clone();
+        let lines = serials.iter().filter(could_pose).map(|&it| admin.add_revoked(it)).collect();
+        if admin.authority != before {
             write_toml(&self.cluster_file(), &admin)?;
         }
-        Ok(admin.revoked)
+        Ok(lines)
     }
 
     /// The configuration files of all nodes.
@@ -216,8 +211,7 @@ impl Deployment {
         let key =
             std::fs::read_to_string(&path).map_err(|error| ConfigError::file(&path, error))?;
         let file = Authority::with_key(&admin, &key)?.issue(role, expires, admin.regions)?;
-        self.record(&file, holder, expires)?;
-        Ok(ClusterFile { revoked: admin.revoked, ..file })
+        self.record(&file, holder, expires).map(|()| file)
     }
 }
 

@@ -12,6 +12,9 @@ use crate::tls::Identity;
 /// Where to dial in place of an address, as behind a NAT or through a proxy.
 pub type Routes = BTreeMap<String, String>;
 
+/// Begins a line beside the authority's certificate. PEM allows such text, so every release can read the file.
+const REVOKED: &str = "revoked ";
+
 /// The contents of `cluster.toml`. It holds a private key, so it is a secret.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -21,13 +24,10 @@ pub struct ClusterFile {
     /// The cluster's id.
     #[serde(with = "as_text")]
     pub id: ClusterId,
-    /// The certificate of the cluster's authority, in PEM.
+    /// The certificate of the cluster's authority, in PEM, and then a line for each [revoked](ClusterFile::revoked) serial.
     pub authority: String,
     /// This process's certificate and private key, in PEM.
     pub credential: String,
-    /// Revoked credentials of metadata nodes. The map lists them too, but the first map comes from such a node.
-    #[serde(default, with = "as_texts", skip_serializing_if = "BTreeSet::is_empty")]
-    pub revoked: BTreeSet<Serial>,
     /// The regions. A client that names none uses the first.
     pub regions: Vec<RegionEntry>,
     /// Addresses that this process reaches by way of others.
@@ -67,6 +67,23 @@ impl ClusterFile {
         Ok(Identity::new(self, Default::default())?.serial)
     }
 
+    /// Revoked credentials of metadata nodes. The map lists them too, but the first map comes from such a node.
+    pub fn revoked(&self) -> Result<BTreeSet<Serial>, ConfigError> {
+        let serials = self.authority.lines().filter_map(|line| line.trim().strip_prefix(REVOKED));
+        serials
+            .map(|it| it.trim().parse().map_err(|why| ConfigError::key("authority", why)))
+            .collect()
+    }
+
+    /// Adds one to those, unless it is there, and gives its line.
+    pub fn add_revoked(&mut self, serial: Serial) -> String {
+        let line = format!("{REVOKED}{serial}");
+        if !self.authority.contains(&line) {
+            self.authority = format!("{}\n{line}\n", self.authority.trim_end());
+        }
+        line
+    }
+
     /// The region of that name, or else the first.
     pub fn region(&self, name: Option<&str>) -> Result<&RegionEntry, ConfigError> {
         let found = self.regions.iter().find(|region| name.is_none_or(|name| name == region.name));
@@ -80,6 +97,7 @@ impl ClusterFile {
     /// Says what is wrong with it, if anything is.
     pub fn check(&self) -> Result<(), ConfigError> {
         self.role()?;
+        self.revoked()?;
         self.region(None)?;
         for region in &self.regions {
             if region.metadata.is_empty() {
@@ -110,23 +128,5 @@ mod as_text {
         T: FromStr<Err: Display>,
     {
         String::deserialize(from)?.parse().map_err(D::Error::custom)
-    }
-}
-
-/// Likewise for a set of serials.
-mod as_texts {
-    use std::collections::BTreeSet;
-
-    use serde::de::Error;
-    use serde::{Deserialize, Deserializer, Serializer};
-    use tidewater_protocol::Serial;
-
-    pub fn serialize<S: Serializer>(serials: &BTreeSet<Serial>, to: S) -> Result<S::Ok, S::Error> {
-        to.collect_seq(serials.iter().map(Serial::to_string))
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeSet<Serial>, D::Error> {
-        let texts = Vec::<String>::deserialize(from)?;
-        texts.iter().map(|text| text.parse().map_err(D::Error::custom)).collect()
     }
 }

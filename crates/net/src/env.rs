@@ -47,7 +47,7 @@ impl Env {
 
     fn real_with(file: &ClusterFile, solo: Option<Arc<Solo>>) -> Result<Env, ConfigError> {
         let revocations = Arc::new(Revocations::checked_by(Notary(file.clone())));
-        revocations.add(&file.revoked);
+        revocations.add(&file.revoked()?);
         Ok(Env {
             platform: Arc::new(RealPlatform::new(file, revocations.clone(), solo)?),
             revocations,

@@ -33,7 +33,10 @@ impl Sources {
     pub fn may_have(&self, file: FileId) -> bool {
         match self {
             Sources::None => false,
-            Sources::These(all) => all.contains(&file.veiled()),
+            Sources::These(all) => {
+                let file = file.veiled();
+                all.iter().any(|it| it.is_like(file))
+            }
             Sources::Many => true,
         }
     }

@@ -14,6 +14,9 @@ use crate::{
 /// It is the top bit of an id's birth, so no real id has it.
 const VEILED: u128 = 1 << 127;
 
+/// The next bit, which a veiled id has if masking has changed it.
+const MASKED: u128 = 1 << 126;
+
 /// The bits of a veiled id's hash that masking keeps: the two that an inode number lacks, and 18 more. So two versions
 /// of a file look alike once in a million times, and 2^44 ids fit each, which can be tried only by asking a node.
 const UNMASKED: u64 = 0b11 << 62 | ((1 << 18) - 1);
@@ -36,7 +39,15 @@ impl FileId {
     /// those could be found by 2^64 / *n* guesses that no node sees.
     pub fn masked(self, inode: InodeNumber) -> FileId {
         let (veiled, mask) = (u128::from_be_bytes(self.veiled().0), u128::from(!UNMASKED));
-        FileId((veiled & !mask | u128::from(inode.0) & mask).to_be_bytes())
+        let masked = veiled & !mask | u128::from(inode.0) & mask;
+        FileId(if masked == veiled { veiled } else { masked | MASKED }.to_be_bytes())
+    }
+
+    /// Whether the two stand for the same id, as far as they show it.
+    pub fn is_like(self, other: FileId) -> bool {
+        let [a, b] = [self, other].map(|it| u128::from_be_bytes(it.veiled().0));
+        let hidden = if (a | b) & MASKED == 0 { 0 } else { MASKED | u128::from(!UNMASKED) };
+        (a ^ b) & !hidden == 0
     }
 
     /// For a `user` who may not read the file. A writer needs the whole hash, to name the version that a save follows.
@@ -182,6 +193,8 @@ mod tests {
             assert_eq!(id.masked(InodeNumber::of(id)), id.veiled());
             let shown = id.masked(InodeNumber(5));
             assert_eq!([shown.masked(InodeNumber(5)), shown.veiled()], [shown; 2]);
+            assert!(shown.is_like(id) && shown.is_like(id.masked(InodeNumber(1 << 40))));
+            assert!(!shown.is_like(self::id(100)) && !id.is_like(self::id(100)));
         }
     }
 }

@@ -149,14 +149,10 @@ impl Revoke {
             ),
         }])?;
         let Some(deployment) = cluster.options.deployment() else { return Ok(()) };
-        let of_nodes = deployment.note_revoked(&map.revoked)?;
-        output::lines((!of_nodes.is_disjoint(&serials)).then(|| {
-            format!(
-                "A client that starts knows only what its cluster file says. Put this first in each that was issued before, \
-                 in place of any such line:\nrevoked = {:?}",
-                Vec::from_iter(of_nodes.iter().map(Serial::to_string))
-            )
-        }))
+        let lines = deployment.note_revoked(&serials)?;
+        let advice = "A client that starts knows only what its cluster file says. In each that was issued before, \
+                      add this to `authority`, below the certificate:";
+        output::lines(lines.first().map(|_| advice.to_owned()).into_iter().chain(lines))
     }
 
     fn serial_of(&self, cluster: &Cluster<'_>, given: &str) -> Result<Serial> {

@@ -225,6 +225,12 @@ fn a_new_client_believes_no_storage_node_and_no_revoked_metadata_node() {
     let told = cluster.ok("admin revoke --force tw/nodes/east-meta-2.toml");
     assert!(!is_taken_in(&cluster, &issue(&cluster, "host", "later"), &meta));
     let (path, line) = (cluster.local("earlier"), told.lines().last().unwrap());
-    fs::write(&path, format!("{line}\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    let (text, end) = (fs::read_to_string(&path).unwrap(), "-----END CERTIFICATE-----\n");
+    // Release 0.2.0 refuses a key that it does not know.
+    let keys = |text: &str| {
+        Vec::from_iter(text.lines().filter_map(|it| Some(it.split_once(" = ")?.0.to_owned())))
+    };
+    assert_eq!(keys(&text), keys(&fs::read_to_string(cluster.local("later")).unwrap()));
+    fs::write(&path, text.replacen(end, &format!("{end}{line}\n"), 1)).unwrap();
     assert!(!is_taken_in(&cluster, &ClusterFile::load(&path).unwrap(), &meta));
 }

@@ -51,7 +51,7 @@ impl Client {
             old => old?,
         };
         let file = file_of(&old)?;
-        let is_same = |id: FileId, size| (id.veiled(), size) == (file.id.veiled(), file.size());
+        let is_same = |id: FileId, size| id.is_like(file.id) && size == file.size();
         let current = self.present_file(&path).await?;
         let onto = match current.as_ref().map(file_of).transpose()? {
             // What a link leads to may have changed, and is not restored.

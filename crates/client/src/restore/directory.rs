@@ -187,6 +187,6 @@ struct Target {
 /// Nothing if what is `there` is the `wanted` file, or a copy of it, which keeps the time of modification.
 fn compare(there: Listed, wanted: &FileStat) -> Option<Difference> {
     let is_same = matches!(there, Listed::File(it) if (it.kind, it.size) == (wanted.kind, wanted.size)
-        && (it.id.veiled() == wanted.id.veiled() || it.times.mtime_ns == wanted.times.mtime_ns));
+        && (it.id.is_like(wanted.id) || it.times.mtime_ns == wanted.times.mtime_ns));
     (!is_same).then_some(Difference::Other)
 }

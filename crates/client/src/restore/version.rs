@@ -38,8 +38,7 @@ impl Client {
         onto: Onto,
     ) -> Result<Time> {
         let file = file_of(&old)?;
-        let has_its_bytes =
-            |it: &FileStat| it.id.veiled() == file.id.veiled() && it.size >= file.size();
+        let has_its_bytes = |it: &FileStat| it.id.is_like(file.id) && it.size >= file.size();
         if let Some((from, last)) = removed.iter().find(|(_, it)| has_its_bytes(it)) {
             let will_do = last.size == file.size()
                 && (last.ctime == old.value.ctime
@@ -94,7 +93,7 @@ impl Client {
     async fn turn_back(&self, path: impl AsPath, old: Timed<Found>) -> Result<Time> {
         let (then, found) = (file_of(&old)?.clone(), self.lookup(&path).await?);
         let now = file_of(&found)?;
-        if now.id.veiled() != then.id.veiled() {
+        if !now.id.is_like(then.id) {
             return Err(Error::FsError(FsError::Outdated, found.time));
         } else if now.size() != then.size() {
             self.copy_version(old, &path, Onto::Follow(now.version())).await?;

@@ -78,7 +78,6 @@ impl Authority {
             id: self.cluster,
             authority: self.certificate.clone(),
             credential: certificate.pem() + &key.serialize_pem(),
-            revoked: Default::default(),
             regions,
             routes: Routes::new(),
         })
