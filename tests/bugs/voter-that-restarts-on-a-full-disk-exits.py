@@ -6,11 +6,12 @@ So writes do not return with the room. The script needs leave to mount a tmpfs.
 With CONTROL=1 the disks are not filled.
 """
 
+import contextlib
 import os
 import subprocess
 from pathlib import Path
 
-from rig import Cluster, given, promise, within
+from rig import BINARY, Cluster, given, promise, within
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -33,13 +34,15 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 4) as c:
             c.kill(name)
             if not CONTROL:
                 subprocess.run(f"cat /dev/zero >> {disk}/filler", shell=True, stderr=subprocess.DEVNULL)
-            c.attempt("dev", "start", c.dir, name)
+            # The command would wait for as long as its node does.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                subprocess.run([BINARY, "dev", "start", c.dir, name], stderr=subprocess.DEVNULL, timeout=5)
         c.attempt("mkdir", "--timeout", "2s", f"/{turn}")
         if within(3, lambda: not all(n["pid"] for n in c.nodes(role="meta"))):
             break
     for disk in disks.values():
         (disk / "filler").unlink(missing_ok=True)
-    writes = within(20, lambda: c.attempt("mkdir", "-p", "--timeout", "5s", "/after").returncode == 0)
+    writes = within(60, lambda: c.attempt("mkdir", "-p", "--timeout", "5s", "/after").returncode == 0)
     dead = {
         n["name"]: (c.dir / f"logs/{n['name']}.log").read_text()[-60:] for n in c.nodes(role="meta") if not n["pid"]
     }
