@@ -16,9 +16,11 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
     mount = c.mount(*flags)
     os.write(os.open(mount / "f", os.O_WRONLY | os.O_CREAT), b"half")
     time.sleep(3)
+    within(20, lambda: any((c.root / "spool").glob("*.note")))  # On a busy machine the mount may be late.
     c.mounts[mount].send_signal(signal.SIGTERM if os.environ.get("CONTROL") == "1" else signal.SIGKILL)
     c.mounts[mount].wait()
     c.mount(*flags)
     promise(
         within(15, lambda: c.attempt("cat", "--unfinished", "/f").stdout == b"half"), "there is no unfinished version"
     )
+    promise(c.attempt("stat", "/f").returncode != 0, "half a file was saved")

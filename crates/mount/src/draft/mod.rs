@@ -6,7 +6,7 @@
 //! `outline` is what is known of it and `body` its bytes, of which `spool` and `held` keep those that are local, `sums` checks them, and `backing` finds the others.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
 //! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `cut_short` and `prefixes` keep a part of one from being published.
-//! `mapping` takes the pages of its shared mappings. `fate` is what errors do to it, and `foresight` fails the writes that could not be saved beside the `demands` of other drafts. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved.
+//! `mapping` takes the pages of its shared mappings. `fate` is what errors do to it, and `foresight` fails the writes that could not be saved beside the `demands` of other drafts. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved, by `insurance` also those of a killed mount.
 
 mod attributes;
 mod backing;
@@ -17,6 +17,7 @@ mod fate;
 mod following;
 mod foresight;
 mod held;
+mod insurance;
 mod locking;
 mod long_write;
 mod mapping;
@@ -109,6 +110,8 @@ struct Work {
     unchecked: BTreeMap<Handle, Steps>,
     fate: Fate,
     demand: Demand,
+    /// Whether it got its note as a private file.
+    has_private_note: bool,
     /// The path of its open, if an earlier mount has left that unconfirmed.
     route: Option<Route>,
     /// Whether a lock has been granted on it, and its file may have a later version that cannot be found.
@@ -193,6 +196,7 @@ impl Draft {
             claim,
             unsettled,
             undo: None,
+            has_private_note: false,
             demand: Demand::new(desk.demands.clone(), ino, outline.client.user().uid),
             unchecked: BTreeMap::new(),
             guards: Guards::default(),
@@ -426,6 +430,9 @@ impl Draft {
 
     /// Puts bytes in its body, for a `thread` that waits for that.
     async fn put(&self, work: &mut Work, thread: Pid, offset: u64, bytes: Bytes) -> Result<()> {
+        if offset < self.size() && work.has_private_note {
+            self.end_insurance(work);
+        }
         let (Work { upload, body, .. }, size) = (&mut *work, self.size());
         if offset < body.kept {
             self.prepare_rewrite(body);

@@ -59,6 +59,9 @@ struct Note {
     route: Option<Route>,
     #[serde(default, with = "Required::<2500>")]
     lacking: Lacking,
+    /// Whether it is no stream, and so becomes an unfinished version.
+    #[serde(default, with = "Required::<6204>")]
+    is_private: bool,
 }
 
 impl Note {
@@ -115,7 +118,8 @@ impl Draft {
 
     /// Where a stream belongs, if the death of the mount would now cost it bytes.
     fn place_to_note(&self, work: &Work) -> Option<Place> {
-        let is_wanted = work.body.spool.note_outlives().is_some() || self.is_stream();
+        let is_wanted =
+            work.body.spool.note_outlives().is_some() || work.has_private_note || self.is_stream();
         self.place().filter(|_| is_wanted && !work.fate.has_ended() && self.is_dirty())
     }
 
@@ -203,7 +207,7 @@ impl Draft {
     }
 
     fn note(&self, work: &Work, place: Place) -> Note {
-        let is_log = self.is_log();
+        let (is_log, is_private) = (self.is_log(), self.is_insured(work));
         let outline = self.outline.lock();
         let in_doubt = work.unsettled.as_ref().and_then(|Unsettled { writer, attempt }| {
             Some((writer.in_doubt()?.clone(), outline.being_saved?, attempt.from..attempt.size))
@@ -226,6 +230,7 @@ impl Draft {
             doubt: (outline.doubt.clone())
                 .map(|others| others.into_iter().map(|it| (it.dir, it.name)).collect()),
             is_output: !is_log,
+            is_private,
             route: work.route.clone(),
             lacking: work.body.lacking(),
         }
@@ -287,10 +292,19 @@ impl Desk {
             work.body.take_up(spool, note.spooled.end, &note.lacking);
             (work.unsettled, work.route) = (unsettled, note.route);
             work.body.spool.adopt();
-            work.fate.note_save(Err(Error(libc::EROFS)));
+            work.fate.note_save(Err(Error(if note.is_private {
+                libc::ENOTCONN
+            } else {
+                libc::EROFS
+            })));
         });
-        draft.writers.lock().take_up(!note.is_output);
-        tracing::info!(path = draft.path(), "took up a log that an earlier mount could not save");
+        if !note.is_private {
+            draft.writers.lock().take_up(!note.is_output);
+            tracing::info!(
+                path = draft.path(),
+                "took up a log that an earlier mount could not save"
+            );
+        }
         draft.release().await;
     }
 }

@@ -221,6 +221,7 @@ impl Draft {
 
     pub(super) async fn save(&self, work: &mut Work) -> Result<()> {
         work.demand.clear();
+        self.end_insurance(work);
         self.outline.lock().begin_save();
         let attempts = async {
             loop {

@@ -777,6 +777,17 @@ impl Spool {
         self.room.run(name).await
     }
 
+    /// Whether there are plenty of descriptors and room for a file of so many bytes that its draft could do without.
+    pub async fn can_spare_a_file(room: &Arc<Room>, bytes: u64) -> bool {
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let own = room.clone();
+        let is_low = move |file: File| (file.as_raw_fd() as u64) < limit / RESERVED_SHARE;
+        room.run(move || {
+            own.can_spare(bytes) && tempfile::tempfile_in(&own.directory).is_ok_and(is_low)
+        })
+        .await
+    }
+
     /// Its file, which is made if there is none yet.
     async fn file(&mut self) -> io::Result<Arc<File>> {
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);

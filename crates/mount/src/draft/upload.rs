@@ -348,6 +348,7 @@ impl Draft {
     /// those of which the spool has no copy are stored anew in good time.
     pub async fn tend_upload(self: Arc<Draft>) {
         let Ok(_alone) = self.tending.try_lock() else { return };
+        Box::pin(self.insure()).await;
         let Work { upload, body, fate, .. } = &mut *self.work.lock().await;
         if fate.has_ended() {
             return;
