@@ -26,7 +26,7 @@ The claim is an exclusive lease on all of a file's `fcntl` bytes and one more, b
 A fault can be refused only by `SIGBUS`. So each `O_RDWR` open reads the region's last known lock, which takes no trip, and asks the primary only if that is a claim.
 
 **A written page counts as a private write by each opener.** The old rules then give the rest: the opener's close saves, its death leaves an unfinished version, and a pool's `SIGTERM` to its workers harms nothing.
-A dying process waits while its pages are written back, and that is when the mount looks whether it was killed. With no changed page there is no such moment. From Linux 6.15 on [a pidfd tells](bugs/2860-a-killed-mapper-left-half-a-file.md).
+A dying process waits while its pages are written back, and that is when the mount looks whether it was killed. With no changed page there is no such moment. A pidfd [cannot tell whether an `munmap` came first](bugs/2921-a-finished-mapping-was-dropped.md).
 
 **A close saves although a mapping lives on**, since a close that returns 0 promises that. So a killed `open_memmap` leaves zeros. Waiting instead would take a look at `maps` at each close.
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Owed (M2): a killed writer never leaves half of a private file under the name.
 
-Instead: it does after the unlock of another file, and by a direct descriptor of an io_uring.
+Instead: it does after the unlock of another file, by a direct descriptor of an io_uring, and by a mapping whose
+descriptor it had closed.
 """
 
 import subprocess
@@ -17,6 +18,13 @@ fcntl.flock(lock, fcntl.LOCK_EX), os.write(fd, b'new'), fcntl.flock(lock, fcntl.
     "an io_uring": """
 files = ring.Files()
 files.open(pathlib.Path('f').resolve(), os.O_WRONLY | os.O_TRUNC), files.write(b'new')""",
+    "a mapping": """
+libc, fd = ctypes.CDLL(None), os.open('f', os.O_RDWR)
+libc.mmap.restype = ctypes.c_void_p
+pages = (ctypes.c_char * 3).from_address(libc.mmap(None, ctypes.c_size_t(3), 3, 1, fd, ctypes.c_long(0)))
+os.close(fd)
+pages[:] = b'new'
+os.waitpid(os.fork() or os._exit(0), 0)""",
 }
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 4) as c:

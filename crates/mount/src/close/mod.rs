@@ -19,7 +19,7 @@ pub use rules::{Decision, Rules};
 
 use crate::error::{Error, Result};
 use crate::fs::Handle;
-use crate::procfs::{Numbers, Pid, Pidfd, Processes, Thread, WRITING, unless_in_exec};
+use crate::procfs::{Numbers, Pid, Processes, Thread, WRITING, unless_in_exec};
 
 /// How many of a caller's ancestors are looked at. A guess: deeper than any real tree of processes.
 pub const MAX_ANCESTORS: usize = 64;
@@ -41,8 +41,6 @@ pub struct Writers {
     pub rules: Rules,
     /// The processes of the threads that have written since the last save. It saves reading `/proc` for each write.
     known_threads: HashMap<Pid, Pid>,
-    /// The processes that answer for unsaved pages of a mapping.
-    mappers: HashMap<Pid, Option<Pidfd>>,
     /// See [`Writers::is_log`].
     is_log: bool,
 }
@@ -61,14 +59,7 @@ impl Writers {
     pub fn new(processes: Arc<dyn Processes>, file: Numbers, opener: Pid) -> Writers {
         let mut rules = Rules::default();
         processes.thread(opener).inspect(|it| rules.begun_by(it.process));
-        Writers {
-            processes,
-            file,
-            rules,
-            known_threads: HashMap::new(),
-            mappers: HashMap::new(),
-            is_log: false,
-        }
+        Writers { processes, file, rules, known_threads: HashMap::new(), is_log: false }
     }
 
     /// A thread that is about to change the draft. A private file's is refused unless its close and its death can be told
@@ -113,27 +104,6 @@ impl Writers {
         Ok(())
     }
 
-    /// Notes that the kernel has written back pages of a mapping.
-    pub fn written_back(&mut self) {
-        self.rules.written_back(Instant::now());
-        for process in self.rules.mappers() {
-            // The release may come only after a death that has followed the `munmap`.
-            if self.processes.is_unmapping(process) {
-                self.mappers.remove(&process);
-            } else {
-                self.mappers.entry(process).or_insert_with(|| Pidfd::of(process));
-            }
-        }
-    }
-
-    /// A mapper that has closed its descriptors, and whose pages are all written back, dies without a request.
-    pub fn note_killed_mappers(&mut self) {
-        let is_killed = |&process: &Pid, pidfd: &mut Option<Pidfd>| {
-            self.processes.is_being_killed(process) || pidfd.as_ref().is_some_and(Pidfd::was_killed)
-        };
-        self.mappers.extract_if(is_killed).for_each(|(it, _)| self.rules.mapper_killed(it));
-    }
-
     /// Notes a change of length.
     pub fn resized_by(&mut self, thread: Pid, is_streamed: bool) -> Result<()> {
         if let Some(found) = self.admit(thread, |_| is_streamed)? {
@@ -150,7 +120,6 @@ impl Writers {
     /// Notes that the draft has been saved.
     pub fn start_afresh(&mut self) {
         self.known_threads.clear();
-        self.mappers.clear();
         self.rules.saved();
     }
 
@@ -218,7 +187,6 @@ impl Writers {
 
     /// A process that closes the file and ends later sends no flush, and its id may be used again.
     pub fn forget_ended(&mut self) {
-        self.note_killed_mappers();
         self.rules.forget(|it| self.processes.has_ended(it));
     }
 

@@ -28,8 +28,8 @@ impl Draft {
             return self.desk.note_outdated(place, own, Loss::Unheard);
         }
         self.desk.note_cut_short(place.clone());
-        // A file that the stream has failed to replace is as whole as it was.
-        let prefix = own.filter(|it| !overwrites || it.size == 0);
+        // A file that the stream has failed to replace, or has saved nothing to, is as whole as it was.
+        let prefix = own.filter(|it| (work.has_saved && !overwrites) || it.size == 0);
         let desk = self.desk.clone();
         work.marking = Some(self.desk.runtime.spawn(async move {
             if let Some(prefix) = prefix {

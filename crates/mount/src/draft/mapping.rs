@@ -4,6 +4,7 @@
 //! it pleases. Such a write comes from no thread, and the kernel does not repeat one that fails.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use tidewater_client::{Client, FsError, Inode};
@@ -113,7 +114,7 @@ impl Draft {
             let guards = work.guards.of(locks, process, || locks.guards_of(processes, process));
             work.guards.add(guards);
         }
-        self.writers.lock().written_back();
+        self.writers.lock().rules.written_back(Instant::now());
         killed.into_iter().for_each(|&it| self.writers.lock().rules.mapper_killed(it));
         let (size, written) = (self.size(), self.put(work, 0, offset, bytes).await);
         self.outline.lock().modified(

@@ -118,6 +118,8 @@ struct Work {
     is_outdated: bool,
     /// Whether its file is marked as a prefix whose rest is pending.
     is_marked: bool,
+    /// Whether any of its saves has succeeded.
+    has_saved: bool,
     /// Marks its file as a prefix for good.
     marking: Option<tokio::task::JoinHandle<()>>,
 }
@@ -204,6 +206,7 @@ impl Draft {
             route: None,
             is_outdated,
             is_marked: false,
+            has_saved: false,
             marking: None,
         };
         prepare(&mut outline, &mut work);

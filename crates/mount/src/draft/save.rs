@@ -155,7 +155,6 @@ impl Draft {
     /// An open file has been released. Nobody is told if a save fails now.
     pub async fn note_release(&self, handle: Handle) {
         self.readers.lock().forget(handle);
-        self.writers.lock().note_killed_mappers();
         let decision = self.writers.lock().rules.released(handle);
         if decision == Decision::Save {
             let mut work = self.work.lock().await;
@@ -408,6 +407,7 @@ impl Draft {
             self.desk.prefixes.unmark(&place);
             self.desk.prefixes.write_unwritten().await;
         }
+        work.has_saved = true;
         self.desk.stats.count_save(size - from);
         self.desk.note_saved(&place, matches!(onto, Onto::Append(_)));
         self.desk.locks.note_saved(Timed { time, value: version });

@@ -9,7 +9,6 @@ mod exec;
 mod kept;
 mod lineage;
 mod maps;
-mod pidfd;
 mod readers;
 mod real;
 mod system_call;
@@ -20,7 +19,6 @@ use std::path::Path;
 pub use exec::unless_in_exec;
 use futures::future::BoxFuture;
 pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
-pub use pidfd::Pidfd;
 pub use real::Procfs;
 pub use system_call::{Grip, SystemCall, Window};
 pub use writing_call::{Action, Finding, WritingCall};
@@ -122,11 +120,6 @@ pub trait Processes: Send + Sync {
 
     /// Whether a signal is seen to be ending the process. That shows from when it lets go of its memory until it is reaped.
     fn is_being_killed(&self, process: Pid) -> bool;
-
-    /// Whether its first thread is seen to wait in `munmap`.
-    fn is_unmapping(&self, _process: Pid) -> bool {
-        false
-    }
 
     /// Whether the thread has a shared mapping that can write to the draft. Nothing if that cannot be seen.
     fn maps_to_write(&self, thread: Pid, file: Numbers) -> BoxFuture<'static, Option<bool>>;

@@ -101,12 +101,6 @@ impl Processes for Procfs {
         status.is_some_and(|it| self.end_of(process, &it) == Some(Life::Killed))
     }
 
-    fn is_unmapping(&self, process: Pid) -> bool {
-        let look = move || read_text(&format!("/proc/{process}/syscall")).ok();
-        let call = unless_in_exec(self, process, look).flatten();
-        call.and_then(|it| it.split(' ').next()?.parse().ok()) == Some(libc::SYS_munmap)
-    }
-
     fn maps_to_write(&self, thread: Pid, file: Numbers) -> BoxFuture<'static, Option<bool>> {
         let device = self.device.get().cloned();
         Box::pin(async move { super::maps::can_write(thread, &device?, file).await })
