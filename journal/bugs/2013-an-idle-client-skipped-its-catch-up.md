@@ -6,7 +6,7 @@
 
 **Cause.** `catch_up` does nothing in the primary, and the client went by its old map. A walk also fixed at its start whether its reads may lag.
 
-**Fix.** The client notes that it has skipped a catch-up (`client/src/catch_up.rs`). No node answers it until it has the new map. A walk or an instant that then finds the primary elsewhere catches up, and starts over. Whether a no may be a lagging one is asked when the no comes.
+**Fix.** The client notes that it has skipped a catch-up (`client/src/catch_up.rs`). No node answers it until it has the new map. A walk or an instant that then finds the primary elsewhere catches up, and starts over. Whether a no may be a lagging one is asked when the no comes. At first that cost a write which had waited out a move one more round trip, though the new primary had already answered it, and a call of `the_primary_goes_round_all_regions…` took 3.05 s against a limit of 3. Such an answer now counts as its catch-up.
 
 **Options that lost.** Always asking a node is simpler, and would add a request to every such call in the primary. It was not built.
 

@@ -100,6 +100,9 @@ impl Walk<'_> {
                 self.in_doubt = Some(Box::new(request));
                 return outcome;
             }
+            if matches!(outcome, Err(Error::FsError(FsError::StalePath, at)) if at > Time::ZERO) {
+                self.note_no_from_primary();
+            }
             match (request.op.places().last(), &outcome) {
                 (Some(at), &Err(Error::FsError(FsError::Claimed, met))) => {
                     Box::pin(self.outwait_claim(at, met)).await?;

@@ -62,6 +62,7 @@ pub(crate) struct Walk<'a> {
     pub has_written: bool,
     /// Whether it has waited for what the primary had done when it began.
     has_caught_up: bool,
+    began_in_primary: bool,
     /// Whether the client had [skipped a catch-up](crate::catch_up) when this try began.
     follows_skip: bool,
     /// The era in which this try began. Its paths are good in no other.
@@ -97,6 +98,7 @@ impl<'a> Walk<'a> {
             detours: Vec::new(),
             has_written: false,
             has_caught_up: false,
+            began_in_primary: client.is_in_primary(),
             follows_skip: client.has_skipped_catch_up(),
             era: client.era(),
             entered: Mutex::default(),
@@ -392,6 +394,12 @@ impl<'a> Walk<'a> {
     /// Whether this try began before a skipped catch-up was made up for.
     fn may_have_read_too_soon(&self) -> bool {
         self.follows_skip && self.client.past.is_none() && !self.client.is_in_primary()
+    }
+
+    /// Notes that the primary has refused one of its requests. If the primary has moved since the walk began, this region
+    /// shows that outcome, and a call that has waited out the move is spared another round trip.
+    pub fn note_no_from_primary(&mut self) {
+        self.has_caught_up |= self.began_in_primary;
     }
 
     /// Does [`Client::catch_up`], once.

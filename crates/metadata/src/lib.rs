@@ -53,6 +53,7 @@ mod pass;
 mod paths;
 mod present;
 mod primary;
+mod primary_lease;
 mod pruning;
 mod quotas;
 mod racks;
@@ -180,6 +181,7 @@ impl MetadataServer {
             busiest::routes,
             vouch::routes,
             transition::routes,
+            primary_lease::routes,
         ] {
             routes(&node, &mut router);
         }
@@ -211,6 +213,7 @@ impl MetadataServer {
             reconcile::routes(&node, &mut router);
             tasks.push(env.spawn_owned(reserve::keep(node.clone(), store.clone())));
             tasks.push(env.spawn_owned(node.clone().found_if_new()));
+            tasks.push(env.spawn_owned(primary_lease::keep(node.clone())));
             tasks.push(env.spawn_owned(rival::watch(node.clone())));
             tasks.push(env.spawn_owned(vouch::KnownCommits::ask(node.clone(), stored_map)));
             tasks.push(env.spawn_owned(vouch::inform_storage_nodes(node.clone())));

@@ -47,6 +47,7 @@ impl Node {
             return self.until_caught_up().await;
         }
         let time = self.newest_time().await?;
+        crate::primary_lease::admit(self).await?;
         if crate::transition::may_have_handed_on(self) { Err(RpcError::Behind) } else { Ok(time) }
     }
 

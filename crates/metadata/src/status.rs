@@ -102,6 +102,7 @@ impl Node {
             high_water: self.host.marks(),
             is_fenced: self.transition.is_fenced(),
             is_deposed: self.transition.is_deposed(),
+            lacks_lease: self.transition.lease.is_lacking(&self.map()),
             yields_to: self.transition.rival.in_map(&self.map()),
         })
     }

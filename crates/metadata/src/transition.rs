@@ -25,6 +25,7 @@ use tokio::time::Instant;
 use crate::machine::TheRegistry;
 use crate::map::placement;
 use crate::node::Node;
+use crate::primary_lease::PrimaryLease;
 use crate::rival::Rival;
 use crate::tide::StoredMark;
 
@@ -63,6 +64,7 @@ pub struct Transition {
     patient_until: Mutex<Instant>,
     /// Set once a later epoch is stored. Nothing else is stored after that.
     pub is_over: SetOnce<()>,
+    pub lease: PrimaryLease,
     pub rival: Rival,
 }
 
@@ -79,7 +81,15 @@ impl Transition {
         let stored = stored.into();
         let (turn, is_over, rival) = Default::default();
         let patient_until = Instant::now().into();
-        Ok(Transition { store, stored, turn, patient_until, is_over, rival })
+        Ok(Transition {
+            store,
+            stored,
+            turn,
+            patient_until,
+            is_over,
+            lease: PrimaryLease::new(),
+            rival,
+        })
     }
 
     /// The map that the process starts with.
@@ -109,6 +119,13 @@ impl Transition {
         endings.filter(|it| it.primary == region).map(|it| it.time).max().unwrap_or_default()
     }
 
+    /// A time that no tide mark had passed when this epoch began.
+    pub fn began(&self) -> Time {
+        let stored = self.stored.lock();
+        let endings = stored.entered.iter().flat_map(|(record, _)| &record.endings);
+        endings.map(|it| it.clock).max().unwrap_or_default()
+    }
+
     /// Takes the clock that the process has started with, which tells whether its epoch has only just begun.
     pub fn handle_start(&self, now: Time) {
         let stored = self.stored.lock();
@@ -120,6 +137,10 @@ impl Transition {
 
     pub fn is_fenced(&self) -> bool {
         self.stored.lock().promises.fenced_at.is_some()
+    }
+
+    pub fn is_fenced_for_promotion(&self) -> bool {
+        self.stored.lock().promises.is_fenced_for_promotion
     }
 
     pub fn is_deposed(&self) -> bool {
@@ -238,7 +259,13 @@ impl<'a> Acceptor<'a> {
                 Stored { entered: Some((record, map)), has_void_mark, ..Stored::default() };
             self.sync().await?;
             _ = self.node.transition.is_over.set(());
-        } else if !std::mem::replace(&mut self.stored.is_deposed, true) {
+            return Ok(());
+        }
+        self.depose().await
+    }
+
+    async fn depose(&mut self) -> Result<(), RpcError> {
+        if !std::mem::replace(&mut self.stored.is_deposed, true) {
             tracing::error!(
                 "the cluster has gone on without this node; see `tidewater admin rejoin --help`"
             );
@@ -305,7 +332,8 @@ async fn standing(node: &Node, cut_at: Time) -> Result<Standing, RpcError> {
     let (map, record) = (map.unwrap_or_else(|| (*own).clone()), entered.map(|(record, _)| record));
     let (clock, tide) = (node.now(), node.tide.borrow());
     let (mark, shown) = (tide.mark(), tide.highest_known());
-    Ok(Standing { map, record, is_deposed, promises, clock, mark, shown, is_led, logs })
+    let lease_left = node.transition.lease.granted_for(&map);
+    Ok(Standing { map, record, is_deposed, promises, clock, mark, shown, is_led, logs, lease_left })
 }
 
 /// Whether another region may be the primary by now, for all that this node of the primary knows. Its voters still
@@ -322,6 +350,11 @@ pub fn may_have_handed_on(node: &Node) -> bool {
     let seats = node.host.seats();
     let is_leaderless = seats.borrow().values().map(|it| it.leader.is_none()).min() == Some(true);
     has_accepted || is_leaderless || node.transition.is_deposed()
+}
+
+/// Takes a neighbour's word that their region has been declared lost.
+pub async fn depose(node: &Node) -> Result<(), RpcError> {
+    Acceptor::of(node).await?.depose().await
 }
 
 /// Asks one metadata node of `map` whether this node's epoch has ended, or an attempt to end it has.

@@ -17,6 +17,11 @@
 //! *reach*: the latest time that some fenced replica of each group has. The cut is the highest reach of any region.
 //! And no learner has stored anything later, since its flushes wait for the mark (`consensus/node/held_flush.rs`).
 //!
+//! # Why the old primary has stopped
+//!
+//! With three regions or more it confirms writes only under a lease that other regions renew (`metadata/primary_lease.rs`).
+//! No survivor is told that a promotion was chosen until every grant of a fenced node has run out, or the old primary knows.
+//!
 //! # Why a planned move loses nothing
 //!
 //! Most voters are fenced, so every entry that is or ever will be committed is in one of their logs. The move goes
@@ -128,15 +133,12 @@ impl Operator {
     /// furthest becomes the primary first, and hands on to the one that was named.
     pub async fn promote(&mut self, promotion: &Promotion) -> Result<(), Refusal> {
         let attempt = async |it: &mut Operator| {
-            // An attempt can turn out to finish an earlier command's work, and leave this one's to do.
-            while let Some((standings, _)) = it.prepare(promotion).await? {
-                let choose =
-                    async |it: &Operator, fenced: &_| it.choose_cut(promotion, fenced).await;
-                it.end_epoch(&standings, &it.survivors(promotion), choose).await?;
-            }
-            Ok(())
+            let Some((standings, _)) = it.prepare(promotion).await? else { return Ok(false) };
+            let choose = async |it: &Operator, fenced: &_| it.choose_cut(promotion, fenced).await;
+            it.end_epoch(&standings, &it.survivors(promotion), choose).await.map(|()| true)
         };
-        self.insist(attempt).await?;
+        // An attempt can turn out to finish an earlier command's work, and leave this one's to do.
+        while self.insist(&attempt).await? {}
         self.move_primary(promotion.region).await
     }
 

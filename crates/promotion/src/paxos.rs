@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, pending};
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::transition::{Ballot, Conclude, EpochRecord, Fence, Propose, Resolution};
-use tidewater_protocol::{Call, NodeId, NodeKind, RegionId};
+use tidewater_protocol::transition::{
+    Ballot, Conclude, EpochRecord, Fence, GetStanding, Propose, Resolution,
+};
+use tidewater_protocol::{Call, NodeId, NodeKind, RegionId, Time};
+use tokio::time::timeout;
 
 use crate::{Operator, Refusal, Standings, cut};
 
@@ -60,10 +63,31 @@ impl Operator {
             cut::require_most(&self.map, &regions, has_accepted).map_err(Refusal::NoQuorum)?;
         }
 
+        let ending = resolution.next.as_ref().and_then(|it| it.endings.last());
+        if let Some(ending) = ending.filter(|it| !it.lost.is_empty()) {
+            let lease_left = fenced.values().map(|it| it.lease_left).max().unwrap_or_default();
+            self.until_stopped(ending.primary, &resolution, lease_left).await;
+        }
+
         // A lost region is told too, so that it takes no more writes if it is only cut off from the others.
         let all = self.map.nodes.iter().filter(|(_, it)| it.kind == NodeKind::Meta);
         self.ask(all.map(|(id, _)| id), &Conclude(resolution)).await;
         choice.map(drop)
+    }
+
+    /// Waits until the `old` primary confirms no more writes: its lease has run out, or all its nodes have heard the news.
+    async fn until_stopped(&self, old: RegionId, news: &Resolution, lease_left: Duration) {
+        let nodes = Vec::from_iter(self.map.nodes_in(old, NodeKind::Meta).map(|(id, _)| id));
+        let tell = async {
+            self.ask(nodes.iter(), &Conclude(news.clone())).await;
+            let mut told = self.ask(nodes.iter(), &GetStanding(Time::MAX)).await;
+            // A map that the survivors have not seen may have more nodes.
+            told.retain(|_, it| it.is_deposed && it.map.version <= self.map.version);
+            if told.len() < nodes.len() {
+                pending().await
+            }
+        };
+        _ = timeout(lease_left, tell).await;
     }
 
     /// The replies of those that answer.

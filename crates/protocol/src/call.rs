@@ -223,6 +223,8 @@ methods! {
     182 Fence: Admin,
     183 Propose: Admin,
     184 Conclude: Admin,
+    185 RenewPrimaryLease: Meta,
+    186 GoAlone: Admin,
 
     // Background work: 40 to 59.
     40 Chores: Meta | Storage,

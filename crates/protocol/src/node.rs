@@ -126,6 +126,9 @@ pub struct NodeStatus {
     /// Whether it has heard that another region was promoted without its own.
     #[serde(default, with = "Added::<3202>")]
     pub is_deposed: bool,
+    /// Whether it is in the primary, and refuses writes since too few other regions renew its lease.
+    #[serde(default, with = "Added::<5403>")]
+    pub lacks_lease: bool,
     /// A lost region that has been promoted too, and for whose sake it refuses writes.
     #[serde(default, with = "Added::<5404>")]
     pub yields_to: Option<RegionId>,

@@ -119,6 +119,9 @@ pub struct Standing {
     pub is_led: bool,
     /// Its replicas, but for those that are blank or have diverged.
     pub logs: BTreeMap<GroupId, LogExtent>,
+    /// How much longer the primary may rely on a [lease](RenewPrimaryLease) that this node has granted.
+    #[serde(default, with = "crate::codec::Added::<5402>")]
+    pub lease_left: Duration,
 }
 
 /// Asks a metadata node where its logs would be cut at this time. It changes nothing.
@@ -150,3 +153,31 @@ call!(Propose => bool);
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conclude(pub Resolution);
 call!(Conclude => ());
+
+/// A node of the primary asks another of its epoch for how long it may confirm writes. A node of another region grants
+/// [`RenewPrimaryLease::TERM`], unless a promotion has fenced it. One of the primary tells what it has itself.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RenewPrimaryLease;
+call!(RenewPrimaryLease => Grant);
+
+impl RenewPrimaryLease {
+    /// A cut that is a sixth shorter costs nothing, and a promotion may have to wait a tenth longer. It is a guess, and the term of a lock.
+    pub const TERM: Duration = Duration::from_secs(30);
+}
+
+/// The reply to [`RenewPrimaryLease`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grant {
+    /// For so long after the call was made, which may be zero.
+    For(Duration),
+    /// An operator has said [`GoAlone`].
+    Alone,
+    /// Another region has been promoted without this one.
+    Deposed,
+}
+
+/// An operator's word that no other region is being promoted. A node of the primary then confirms writes without a
+/// lease, until it is next granted one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GoAlone;
+call!(GoAlone => ());

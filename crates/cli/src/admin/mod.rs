@@ -57,6 +57,7 @@ enum Command {
     RetireRegion(regions::RetireRegion),
     MovePrimary(primary::MovePrimary),
     Promote(primary::Promote),
+    GoAlone(primary::GoAlone),
     LostFiles(lost_files::LostFiles),
     Rejoin(rejoin::Rejoin),
     Vouch(nodes::Vouch),
@@ -106,6 +107,9 @@ impl Command {
             }
             Command::MovePrimary(command) => command.run(options).await,
             Command::Promote(command) => command.run(options).await,
+            Command::GoAlone(command) => {
+                command.run(&Cluster { client: options.reader_anywhere().await?, options }).await
+            }
             Command::LostFiles(command) => {
                 command.run(&Cluster { client: options.reader_anywhere().await?, options }).await
             }

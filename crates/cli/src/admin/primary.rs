@@ -1,17 +1,17 @@
-//! `admin move-primary` and `admin promote`. The crate `promotion` does the work.
+//! `admin move-primary`, `promote` and `go-alone`. The crate `promotion` does the work.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures::future::select_ok;
+use futures::future::{join_all, select_ok};
 use tidewater_net::{Env, Peers};
 use tidewater_promotion::{Operator, Promotion, Refusal};
 use tidewater_protocol::DateOffset;
 use tidewater_protocol::node::Hello;
-use tidewater_protocol::transition::EpochRecord;
+use tidewater_protocol::transition::{self, EpochRecord};
 use tokio::time::{Instant, sleep};
 
-use super::{POLL_PERIOD, region_named, update_files};
+use super::{CALL_PATIENCE, Cluster, POLL_PERIOD, region_named, update_files};
 use crate::exit::Exit;
 use crate::options::Options;
 use crate::output;
@@ -43,7 +43,8 @@ impl MovePrimary {
 /// Make another region the primary, when the primary is gone for good
 ///
 /// All that a surviving region has shown or acknowledged is kept. What only the lost regions have is given up.
-/// Without --yes, this only says from when that is. If it is interrupted, run it again.
+/// Without --yes, this only says from when that is. If it is interrupted, run it again. With three regions or more, it
+/// waits until the primary's lease has run out, up to 33 seconds after the others last heard from it.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin promote west --lost east --yes")]
 pub struct Promote {
@@ -98,6 +99,37 @@ impl Promote {
         output::lines([format!(
             "{} is the primary. `tidewater admin lost-files` lists the files that cannot be read.",
             self.name
+        )])
+    }
+}
+
+/// Let the primary take writes while no other region is in its reach
+///
+/// With three regions or more, a primary that is cut off stops after 30 seconds, since another may be promoted. This is
+/// your word that none will be. If one is, the writes of this one are lost. It holds until another region is back.
+#[derive(Clone, clap::Args)]
+#[command(after_help = "Example:\n  tidewater --region east admin go-alone")]
+pub struct GoAlone {}
+
+impl GoAlone {
+    pub async fn run(self, Cluster { client, .. }: &Cluster<'_>) -> Result<()> {
+        let map = client.map();
+        let name = map.region_name(map.primary);
+        for set in map.sets(map.primary) {
+            let tell = |&id| {
+                client
+                    .peers()
+                    .node(id, &map.nodes[&id].address)
+                    .call_within(CALL_PATIENCE, &transition::GoAlone)
+            };
+            if join_all(set.iter().map(tell)).await.iter().flatten().count() <= set.len() / 2 {
+                bail!(Exit::no(format!(
+                    "too few metadata nodes of {name} have agreed; see `tidewater status`"
+                )));
+            }
+        }
+        output::lines([format!(
+            "{name} takes writes alone. Promote no other region until one is back in touch with it."
         )])
     }
 }

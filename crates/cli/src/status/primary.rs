@@ -36,6 +36,16 @@ pub fn troubles(status: &ClusterStatus) -> Vec<Trouble> {
             ),
             "Choose the one that stays. From there, export the other's writes with `tidewater admin rejoin`, and retire it.",
         );
+    } else if status.nodes.values().any(|it| it.lacks_lease && !it.is_deposed) {
+        note(
+            Verdict::Failing,
+            "the-primary-is-alone",
+            &format!(
+                "{} is the primary, and reaches too few other regions. It takes no writes, since one of those may be promoted.",
+                map.region_name(map.primary)
+            ),
+            "Bring another region back. If none will be promoted meanwhile, run `tidewater admin go-alone`.",
+        );
     }
     for lost in map.all_region_ids().filter(|&it| map.region_state(it) == RegionState::Lost) {
         let name = map.region_name(lost);

@@ -151,6 +151,7 @@ parts! {
     moving_the_primary: "Moving the primary",
     the_primary_region_is_lost: "The primary region is lost",
     a_lost_region_returns: "A lost region returns",
+    the_primary_is_alone: "The primary is alone",
     a_full_cluster: "A full cluster",
     a_stuck_shard: "A stuck shard",
     a_stuck_name: "A stuck name",

@@ -115,7 +115,10 @@ fn a_region_that_was_away_past_compaction_never_shows_a_torn_tree() {
 
 async fn read_at_once(caller: &Caller<'_>) -> Result<(), Violation> {
     for call in ["get /fixed", "ls -R /"] {
-        let read = caller.call(call).await;
+        // A read that hangs must fail before a cut has outlasted the primary's lease, and stopped its writers.
+        let read = caller
+            .call_as(tidewater_protocol::User::ROOT, call.into(), Duration::from_secs(20))
+            .await;
         assert!(matches!(read.result(), Some(Ok(_)) | None), "{read}");
         assert!(
             read.result().is_some() && read.ended - read.began < AT_ONCE,

@@ -1,5 +1,6 @@
 //! Another region becomes the primary.
 
+mod lease;
 mod moves;
 mod old_clients;
 mod promotions;

@@ -192,6 +192,35 @@ fn the_files_that_were_never_copied_are_named_and_come_back_with_their_region() 
 }
 
 #[test]
+fn a_file_that_was_called_lost_is_waited_for_as_soon_as_its_region_has_rejoined() {
+    check(0..4, Shape { regions: 2, sets: 1, storage_nodes: 3, ..shape() }, async |cluster| {
+        let cuts = cut_from_abroad(cluster, &cluster.nodes(EAST, NodeKind::Storage));
+        let data = Data { number: 1, size: 20_000 };
+        let save = Op::Save { path: "/file".into(), data, mode: 0o644, replace: false };
+        cluster.caller(EAST).await?.must(save).await?;
+        let west = cluster.caller(WEST).await?.client;
+        west.sync().await.unwrap();
+        power_off(cluster, EAST);
+        promote(cluster, without_east(WEST)).await?;
+        west.sync_contents().await.unwrap();
+        assert_eq!(west.status().await.unwrap().lost_files(WEST), 1);
+
+        let mut map = cluster.map();
+        map.regions[0].state = RegionState::Active;
+        cluster.set_map(map).await?;
+        // `admin rejoin` too returns only once the nodes go by that map.
+        while west.map().region_state(EAST) == RegionState::Lost {
+            west.refresh_map().await.unwrap();
+        }
+        let synced = west.with_timeout(5 * SECOND).sync_contents().await;
+        assert!(synced.is_err(), "east may have the file, and is out of reach");
+        cuts.into_iter().for_each(|cut| cluster.world.mend(cut));
+        cluster.nodes(EAST, NodeKind::Meta).iter().for_each(Node::start);
+        cluster.until_regions_keep_up().await
+    });
+}
+
+#[test]
 fn a_region_that_was_being_retired_can_take_over() {
     check(0..4, shape(), async |cluster| {
         let mut map = cluster.map();

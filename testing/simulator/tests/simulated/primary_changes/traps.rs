@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use tidewater_net::{Frame, Peers};
 use tidewater_protocol::node::ReadClock;
 use tidewater_protocol::planted::{Bug, plant};
-use tidewater_protocol::transition::{Conclude, GetStanding};
+use tidewater_protocol::transition::{Conclude, GetStanding, GoAlone};
 use tidewater_protocol::{GroupId, Method, ShardId, Time, User};
 use tidewater_simulator::cluster::Caller;
 use tidewater_simulator::sim::ABOVE_IT_ALL;
@@ -179,6 +179,10 @@ fn an_old_primary_that_ran_on_and_rebooted_changes_nothing_not_even_the_time() {
         power_off(cluster, EAST);
         cluster.nodes(EAST, NodeKind::Meta).iter().for_each(Node::start);
         sleep(40 * SECOND).await;
+        // Its lease has run out, so it runs on only by an operator's mistake.
+        for node in cluster.nodes(EAST, NodeKind::Meta) {
+            cluster.observer.call(node.machine.name(), &GoAlone).await.map_err(Violation::of)?;
+        }
         promote(cluster, without_east(WEST)).await?;
         east.must("mv /before /given-up").await?;
 

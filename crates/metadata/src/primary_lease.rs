@@ -1,0 +1,271 @@
+//! The lease without which the primary confirms no write, so that it has stopped before another region takes over.
+//!
+//! Each node of the primary holds the lease by itself. A region renews it when most of its first replica set grant it, and
+//! it takes so many regions that any majority of all regions, without the primary, has one of them. A promotion fences
+//! most of every set in the regions that survive. A fenced node grants nothing more, and tells the command how long its last
+//! grant lasts. So if the survivors are a majority, the command knows when the lease has run out at the latest.
+//!
+//! With two regions no renewal is needed, since the loss of either would otherwise stop all writes. But a node may have
+//! been restored from an image of an epoch that has ended. So a process must hear once that its epoch goes on: from the
+//! other region, from a neighbour that has heard it, or from its region's storage nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{join_all, join3, ready};
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tidewater_net::Router;
+use tidewater_protocol::transition::{GoAlone, Grant, RenewPrimaryLease};
+use tidewater_protocol::witness::AskWitness;
+use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId, RegionState, RpcError};
+use tokio::sync::watch;
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+
+use crate::node::Node;
+use crate::transition;
+
+const TERM: Duration = RenewPrimaryLease::TERM;
+
+/// A grantor counts a tenth more, for clocks that run at different rates.
+const TERM_FOR_GRANTOR: Duration = TERM.saturating_add(Duration::from_secs(TERM.as_secs() / 10));
+
+/// The lease is renewed when it is this old, and then tried at each tick, with at most so many tries under way. Guesses.
+const RENEW_AFTER: Duration = Duration::from_secs(3);
+const TICK: Duration = Duration::from_millis(250);
+const MAX_TRIES_UNDER_WAY: usize = 8;
+
+/// How long one node gets to answer. A guess, far above the delay of a congested link.
+const ASK_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Writers wait, and are not refused, for so many ticks without a renewal. They are counted, so that a node which has
+/// just started or woken gets five seconds to be heard.
+const PATIENT_TICKS: u32 = 20;
+
+pub struct PrimaryLease {
+    held: watch::Sender<Held>,
+    /// When this node last granted the lease. An earlier process may have done so until this one started.
+    granted: Mutex<Instant>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Held {
+    /// Whether this process has heard that its epoch goes on.
+    is_current: bool,
+    until: Option<Instant>,
+    /// When an operator let it go on alone. A renewal that was asked for later ends that.
+    alone_since: Option<Instant>,
+    ticks_in_vain: u32,
+}
+
+impl Held {
+    fn left(&self) -> Duration {
+        self.until.map_or(Duration::ZERO, |it| it.saturating_duration_since(Instant::now()))
+    }
+
+    fn is_alone(&self) -> bool {
+        self.alone_since.is_some_and(|since| self.until <= Some(since + TERM))
+    }
+
+    fn is_good(&self, map: &ClusterMap) -> bool {
+        let regions = map.regions.iter().filter(|it| it.state != RegionState::Retired);
+        match regions_needed(map) {
+            0 => self.is_current || regions.count() == 1,
+            _ => self.is_alone() || !self.left().is_zero(),
+        }
+    }
+
+    fn extend(&mut self, until: Instant) {
+        (self.is_current, self.until) = (true, self.until.max(Some(until)));
+    }
+
+    fn go_alone(&mut self, since: Instant) {
+        (self.is_current, self.alone_since) = (true, Some(since));
+    }
+}
+
+/// How many other regions must renew the lease.
+fn regions_needed(map: &ClusterMap) -> usize {
+    map.regions.iter().filter(|it| it.state.takes_part()).count().saturating_sub(1) / 2
+}
+
+impl PrimaryLease {
+    pub fn new() -> PrimaryLease {
+        PrimaryLease { held: watch::Sender::default(), granted: Instant::now().into() }
+    }
+
+    /// Whether writes are refused for want of it.
+    pub fn is_lacking(&self, map: &ClusterMap) -> bool {
+        let held = *self.held.borrow();
+        !held.is_good(map) && held.ticks_in_vain >= PATIENT_TICKS
+    }
+
+    /// How much longer the primary may rely on this node's last grant.
+    pub fn granted_for(&self, map: &ClusterMap) -> Duration {
+        let left = TERM_FOR_GRANTOR.saturating_sub(self.granted.lock().elapsed());
+        if regions_needed(map) > 0 { left } else { Duration::ZERO }
+    }
+}
+
+/// Whether this node of the primary may tell a client now what has become of a write.
+pub fn may_confirm(node: &Node) -> bool {
+    let held = *node.transition.lease.held.borrow();
+    !is_superseded(node) && held.is_good(&node.map.read())
+}
+
+fn is_superseded(node: &Node) -> bool {
+    node.transition.is_deposed() || node.transition.rival.in_map(&node.map.read()).is_some()
+}
+
+/// Refuses a write that could not be confirmed, before it is logged, and a catch-up likewise.
+pub async fn admit(node: &Node) -> Result<(), RpcError> {
+    let lease = &node.transition.lease;
+    if may_confirm(node) {
+        return Ok(());
+    } else if is_superseded(node) || lease.is_lacking(&node.map()) {
+        return Err(RpcError::PrimaryUnreachable);
+    }
+    let (mut held, map) = (lease.held.subscribe(), node.map());
+    Box::pin(timeout(2 * TICK, held.wait_for(|it| it.is_good(&map))))
+        .await
+        .map(drop)
+        .or(Err(RpcError::Behind))
+}
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, async |node, _, RenewPrimaryLease| grant(&node));
+    router.on(node, async |node, _, GoAlone| {
+        if !node.is_primary() || is_superseded(&node) {
+            return Err(RpcError::NotHere);
+        }
+        tracing::warn!("going on without a lease, on the operator's word");
+        node.transition.lease.held.send_modify(|held| held.go_alone(Instant::now()));
+        Ok(())
+    });
+}
+
+fn grant(node: &Node) -> Result<Grant, RpcError> {
+    let (transition, held) = (&node.transition, *node.transition.lease.held.borrow());
+    // This is locked before the fence is looked at, so the report that follows a fence covers every grant.
+    let mut granted = transition.lease.granted.lock();
+    match node.is_primary() {
+        _ if transition.is_deposed() => Ok(Grant::Deposed),
+        true if held.is_alone() => Ok(Grant::Alone),
+        true if held.is_current => Ok(Grant::For(held.left())),
+        true => Err(RpcError::Behind),
+        false if transition.is_fenced_for_promotion() => Ok(Grant::For(Duration::ZERO)),
+        false => {
+            *granted = Instant::now();
+            Ok(Grant::For(TERM))
+        }
+    }
+}
+
+/// Renews the lease of a node of the primary.
+pub async fn keep(node: Arc<Node>) {
+    let (held, mut tries) = (&node.transition.lease.held, FuturesUnordered::new());
+    let mut ticks = interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    while node.map().regions.len() > 1 && !node.transition.is_deposed() {
+        tokio::select! {
+            biased;
+            Some(_) = tries.next() => {}
+            _ = ticks.tick() => if is_due(&node) {
+                let is_needed = regions_needed(&node.map()) > 0;
+                held.send_modify(|it| {
+                    let counts = is_needed || !it.is_current;
+                    it.ticks_in_vain = if counts { it.ticks_in_vain.saturating_add(1) } else { 0 };
+                });
+                if tries.len() < MAX_TRIES_UNDER_WAY {
+                    tries.push(join3(ask_other_regions(&node), ask_neighbours(&node), ask_witnesses(&node)));
+                }
+            }
+        }
+    }
+}
+
+/// A lost region counts here, so that the lease is there when that region rejoins.
+fn is_due(node: &Node) -> bool {
+    let (held, map) = (*node.transition.lease.held.borrow(), node.map());
+    match map.regions.iter().filter(|it| it.state != RegionState::Retired).count() {
+        ..=2 => !held.is_good(&map),
+        _ => held.left() <= TERM - RENEW_AFTER,
+    }
+}
+
+async fn ask_other_regions(node: &Node) {
+    let (asked, map) = (Instant::now(), node.map());
+    let others = map.region_ids().filter(|&it| it != node.region);
+    if at_least(regions_needed(&map).max(1), others.map(|it| renews(node, &map, it)).collect())
+        .await
+    {
+        node.transition.lease.held.send_modify(|held| {
+            held.extend(asked + TERM);
+            held.ticks_in_vain = 0;
+        });
+    }
+}
+
+/// Only a region that is not the primary has a tide mark. So a storage node that has kept one from after this epoch
+/// began shows that the epoch has ended.
+async fn ask_witnesses(node: &Node) {
+    let (map, held) = (node.map(), &node.transition.lease.held);
+    if regions_needed(&map) > 0 || held.borrow().is_current {
+        return;
+    }
+    let began = node.transition.began();
+    let agrees = |id| async move {
+        node.call_node(id, &AskWitness).await.is_ok_and(|it| it.tide_mark <= began)
+    };
+    let answers: FuturesUnordered<_> =
+        map.nodes_in(node.region, NodeKind::Storage).map(|(id, _)| agrees(id)).collect();
+    if at_least(answers.len().div_ceil(2), answers).await {
+        held.send_modify(|it| it.is_current = true);
+    }
+}
+
+async fn renews(node: &Node, map: &ClusterMap, region: RegionId) -> bool {
+    let set = &map.sets(region)[0];
+    at_least(set.len() / 2 + 1, set.iter().map(|&id| grants(node, id)).collect()).await
+}
+
+/// A node of release 0.2.0 does not know the call, and must not stop the primary during an upgrade.
+async fn grants(node: &Node, id: NodeId) -> bool {
+    matches!(ask(node, id).await, Ok(Grant::For(TERM)) | Err(RpcError::Malformed(_)))
+}
+
+/// A node that has restarted during a cut, or has lost its own route, goes by what the others of its replica set know.
+async fn ask_neighbours(node: &Node) {
+    let (asked, map, held) = (Instant::now(), node.map(), &node.transition.lease.held);
+    let set = map.sets(node.region).iter().find(|it| it.contains(&node.id)).cloned();
+    let hear = |id| async move {
+        match ask(node, id).await {
+            // It takes somewhat less, so that it goes on asking for its own, and no lease grows by being passed round.
+            Ok(Grant::For(left)) => {
+                held.send_modify(|it| {
+                    it.extend(asked + left.min(TERM).saturating_sub(RENEW_AFTER))
+                });
+            }
+            // A node that has a lease may have had it renewed since the operator spoke.
+            Ok(Grant::Alone) => held.send_modify(|it| {
+                if it.left().is_zero() && !it.is_alone() {
+                    it.go_alone(asked);
+                }
+            }),
+            Ok(Grant::Deposed) => _ = transition::depose(node).await,
+            _ => {}
+        }
+    };
+    let others = Vec::from_iter(set.into_iter().flatten().filter(|&it| it != node.id));
+    join_all(others.into_iter().map(hear)).await;
+}
+
+async fn ask(node: &Node, id: NodeId) -> Result<Grant, RpcError> {
+    node.peer(id)?.call_within(ASK_PATIENCE, &RenewPrimaryLease).await
+}
+
+/// Whether so many of the `answers` are yes. It returns as soon as they are.
+async fn at_least(count: usize, answers: FuturesUnordered<impl Future<Output = bool>>) -> bool {
+    answers.filter(|&yes| ready(yes)).take(count).count().await == count
+}

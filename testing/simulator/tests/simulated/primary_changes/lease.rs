@@ -1,0 +1,138 @@
+//! A primary that is cut off from all other regions stops before one of those can take over.
+
+use futures::future::join;
+use tidewater_protocol::transition::GoAlone;
+
+use super::*;
+use crate::check;
+
+#[test]
+fn the_old_primary_confirms_no_write_once_the_new_one_has_begun() {
+    check(0..6, shape(), async |cluster| {
+        spread_out(cluster);
+        let (east, west) = (cluster.caller(EAST).await?.client, cluster.caller(WEST).await?.client);
+        let cut = cut_off(cluster, EAST);
+        let writing = async {
+            for number in 0..200 {
+                let has_begun = west.map().primary != EAST;
+                let made = east.with_timeout(SECOND).make_dir(format!("/{number}"), 0o755).await;
+                assert!(
+                    !has_begun || made.is_err(),
+                    "the old primary has confirmed write {number}"
+                );
+                _ = west.with_timeout(SECOND).refresh_map().await;
+                sleep(SECOND / 4).await;
+            }
+            assert_ne!(west.map().primary, EAST);
+        };
+        join(writing, promote(cluster, without_east(WEST))).await.1?;
+        cluster.world.mend(cut);
+        rejoin(cluster, EAST).await
+    });
+}
+
+#[test]
+fn neither_a_short_cut_nor_the_loss_of_one_other_region_stops_the_primary() {
+    check(0..4, shape(), async |cluster| {
+        let east = cluster.caller(EAST).await?;
+        for (region, seconds) in [(EAST, 20), (WEST, 60), (NORTH, 60)] {
+            sleep(10 * SECOND).await;
+            let cut = cut_off(cluster, region);
+            let restarted = cluster.world.pick(&cluster.nodes(EAST, NodeKind::Meta));
+            restarted.machine.stop(Death::Kill);
+            restarted.start();
+            sleep(seconds * SECOND).await;
+            east.must(format!("mkdir /{region}")).await?;
+            cluster.world.mend(cut);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lone_primary_goes_on_at_the_operators_word_until_another_region_is_back() {
+    check(0..4, shape(), async |cluster| {
+        let (east, map) = (cluster.caller(EAST).await?, cluster.map());
+        for round in 0..2 {
+            let cut = cut_off(cluster, EAST);
+            sleep(31 * SECOND).await;
+            assert_eq!(east.call("mkdir /refused").await.outcome, Outcome::Refused);
+            assert!(east.client.with_timeout(SECOND).sync().await.is_err());
+            east.must("ls /").await?;
+            let nodes = cluster.nodes(EAST, NodeKind::Meta);
+            for node in &nodes {
+                cluster.observer.call(&map.nodes[&node.id].address, &GoAlone).await.unwrap();
+            }
+            for node in &nodes {
+                node.machine.stop(Death::Kill);
+                node.start();
+                sleep(8 * SECOND).await;
+            }
+            east.must(format!("mkdir /{round}")).await?;
+            cluster.world.mend(cut);
+            sleep(15 * SECOND).await;
+        }
+        Ok(())
+    });
+}
+
+fn two_regions() -> Shape {
+    Shape { regions: 2, sets: 1, storage_nodes: 3, ..shape() }
+}
+
+#[test]
+fn a_former_primary_that_is_restored_from_before_the_move_confirms_no_write() {
+    check(0..4, two_regions(), async |cluster| {
+        let (voters, storage) =
+            (cluster.nodes(EAST, NodeKind::Meta), cluster.nodes(EAST, NodeKind::Storage));
+        let east = cluster.caller(EAST).await?;
+        east.must("mkdir /before").await?;
+        // They hear of no later entry, so only their tide marks can tell.
+        storage.iter().for_each(|it| it.machine.stop(Death::PowerCut));
+        sleep(SECOND).await;
+        let images = || Vec::from_iter(voters.iter().map(|it| cluster.meta_disks(it.id).image()));
+        let restore = |images: Vec<_>| {
+            power_off(cluster, EAST);
+            voters
+                .iter()
+                .zip(images)
+                .for_each(|(it, image)| cluster.meta_disks(it.id).restore_both(image));
+            voters.iter().for_each(Node::start);
+        };
+        let old = images();
+        move_primary(cluster, WEST).await?;
+        storage.iter().for_each(Node::start);
+        sleep(15 * SECOND).await;
+
+        let (cut, new) = (cut_off(cluster, EAST), images());
+        storage.iter().for_each(|it| it.machine.stop(Death::PowerCut));
+        restore(old);
+        let client = east.client.with_timeout(15 * SECOND);
+        for started in [&[][..], &storage] {
+            started.iter().for_each(Node::start);
+            sleep(10 * SECOND).await;
+            assert!(client.make_dir("/lost", 0o755).await.is_err());
+        }
+        restore(new);
+        cluster.world.mend(cut);
+        cluster.until_regions_keep_up().await
+    });
+}
+
+#[test]
+fn a_primary_of_two_regions_that_reboots_in_a_cut_goes_on() {
+    check(0..4, two_regions(), async |cluster| {
+        for region in [EAST, WEST, EAST] {
+            sleep(10 * SECOND).await;
+            move_primary(cluster, region).await?;
+            sleep(10 * SECOND).await;
+            let cut = cut_off(cluster, region);
+            power_off(cluster, region);
+            cluster.nodes(region, NodeKind::Meta).iter().for_each(Node::start);
+            sleep(40 * SECOND).await;
+            cluster.caller(region).await?.script(&["mkdir /a", "rmdir /a"]).await?;
+            cluster.world.mend(cut);
+        }
+        cluster.until_regions_keep_up().await
+    });
+}
