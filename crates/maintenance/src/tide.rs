@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewater_protocol::Time;
 use tidewater_protocol::node::Hello;
+use tidewater_protocol::witness::Testimony;
 use tokio::time::sleep;
 
 use crate::keeper::Maintenance;
@@ -28,7 +29,8 @@ impl Maintenance {
         loop {
             sleep(STORE_PERIOD).await;
             let mark = self.client.tide_mark();
-            if mark != stored && self.storage.add_tide_mark(mark).await.is_ok() {
+            let news = Testimony { tide_mark: mark, ..Testimony::default() };
+            if mark != stored && self.storage.add_testimony(news).await.is_ok() {
                 stored = mark;
             }
         }

@@ -1,29 +1,29 @@
 //! Keeping voters from going on without writes that are known to have been committed.
 //!
 //! Voters that were all restored from images cannot tell. So when a node of the primary starts, it asks every
-//! other metadata node in reach how far the groups have come, and its region's storage nodes, which it tells now
-//! and then. Its surveys wait for a log that has come as far, but for no number of answers.
+//! other metadata node in reach how far the groups have come, and its region's storage nodes, one of which it tells
+//! each second. Its surveys wait for a log that has come as far, but for no number of answers.
 //! An operator's `vouch` ends any such wait, but gives up known writes only if it says so.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tidewater_net::Router;
 use tidewater_protocol::node::{AskCommitted, Committed, KnownLoss, Vouch};
 use tidewater_protocol::witness::{AskWitness, Milestones, TellWitness, Testimony};
 use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RpcError};
 use tokio::sync::SetOnce;
-use tokio::time::{Instant, sleep};
+use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
 
-/// How often a node looks for news to tell, and tries the storage nodes again that lack it.
+/// How often a node looks for news to tell. A guess: it takes a sync from one disk, and a rollback of whole machines by
+/// less than this can go unnoticed.
 const TELL_PERIOD: Duration = Duration::from_secs(1);
 
-/// They are told this often without news too. A guess: it takes a sync from each disk, and a rollback of whole
-/// machines by less than this can go unnoticed.
-const REMIND_PERIOD: Duration = Duration::from_secs(300);
+/// So many storage nodes hear from each node of the last entry before a rest. A guess.
+const WITNESSES: usize = 3;
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, async |node, _, AskCommitted| node.host.committed().await);
@@ -43,30 +43,64 @@ async fn vouch(node: &Arc<Node>, word: Vouch) -> Result<Result<(), KnownLoss>, R
     Ok(Ok(()))
 }
 
-/// Tells the storage nodes how far the groups have come, whenever their members change or they leap. No write waits
-/// for that.
+/// Tells the storage nodes how far the groups have come. No write waits for that.
 pub async fn inform_storage_nodes(node: Arc<Node>) {
-    let (mut last_news, mut untold, mut remind_at) = (None, Vec::new(), Instant::now());
+    join(tell_of_changes(&node), tell_of_entries(&node)).await;
+}
+
+/// Tells them all whenever a group's members change or it leaps.
+async fn tell_of_changes(node: &Node) {
+    let (mut last_news, mut untold) = (None, Vec::new());
     loop {
         sleep(TELL_PERIOD).await;
         let (map, seats) = (node.map(), node.host.seats());
         let changes: Vec<_> = seats.borrow().values().map(|it| (it.members, it.leap)).collect();
         let news = Some((map.version, changes));
-        if last_news != news || Instant::now() >= remind_at {
+        if last_news != news {
             untold = map.nodes_in(node.region, NodeKind::Storage).map(|(id, _)| id).collect();
-            (last_news, remind_at) = (news, Instant::now() + REMIND_PERIOD);
+            last_news = news;
         }
         if !untold.is_empty()
-            && let Ok(committed) = node.host.committed().await
+            && let Ok(call) = testimony(node).await
         {
-            let milestones = |committed| Milestones { committed, ..Milestones::default() };
-            let groups = committed.into_iter().map(|(group, it)| (group, milestones(it))).collect();
-            let call = TellWitness(Testimony { groups, ..Testimony::default() });
             let replies = join_all(untold.iter().map(|&id| node.call_node(id, &call))).await;
             let failures = untold.into_iter().zip(replies).filter(|(_, reply)| reply.is_err());
             untold = failures.map(|(id, _)| id).collect();
         }
     }
+}
+
+/// Tells one after the other of new entries, so the cost does not grow with their number.
+async fn tell_of_entries(node: &Node) {
+    let (mut turn, mut last_call, mut told) = (node.id.0 as usize, None, 0);
+    loop {
+        sleep(TELL_PERIOD).await;
+        let Ok(call) = testimony(node).await else { continue };
+        if last_call.replace(call.clone()).as_ref() != Some(&call) {
+            told = 0;
+        }
+        let all =
+            Vec::from_iter(node.map().nodes_in(node.region, NodeKind::Storage).map(|(id, _)| id));
+        if told >= WITNESSES.min(all.len()) {
+            continue;
+        }
+        for _ in &all {
+            turn += 1;
+            if timeout(TELL_PERIOD, node.call_node(all[turn % all.len()], &call)).await
+                == Ok(Ok(()))
+            {
+                told += 1;
+                break;
+            }
+        }
+    }
+}
+
+async fn testimony(node: &Node) -> Result<TellWitness, RpcError> {
+    let milestones = |committed| Milestones { committed, ..Milestones::default() };
+    let groups =
+        node.host.committed().await?.into_iter().map(|(group, it)| (group, milestones(it)));
+    Ok(TellWitness(Testimony { groups: groups.collect(), ..Testimony::default() }))
 }
 
 /// What each of the other nodes knew to be committed when this process started.

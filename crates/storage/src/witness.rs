@@ -34,7 +34,7 @@ impl Storage {
         _: Context,
         TellWitness(news): TellWitness,
     ) -> Result<(), RpcError> {
-        self.on_all_disks(move |disk| disk.add_testimony(&news)).await.map(drop)
+        self.add_testimony(news).await
     }
 
     /// All that the disks can testify to.
@@ -44,15 +44,14 @@ impl Storage {
         Ok(all)
     }
 
-    /// Stores a tide mark. These come all the time, so each goes to one disk, which is drawn at random.
-    pub async fn add_tide_mark(&self, tide_mark: Time) -> Result<(), RpcError> {
-        let add =
-            move |disk: &Disk| disk.add_testimony(&Testimony { tide_mark, ..Testimony::default() });
+    /// Stores `news`. That comes all the time, so it goes to one disk, which is drawn at random.
+    pub async fn add_testimony(&self, news: Testimony) -> Result<(), RpcError> {
+        let add = move |disk: &Disk| disk.add_testimony(&news);
         let (mut disks, mut started) = (self.disks(), FuturesUnordered::new());
         let first = self.env.random() as usize % disks.len().max(1);
         disks.rotate_left(first);
         for disk in disks {
-            started.push(self.on_disk(disk, Urgency::Background, add));
+            started.push(self.on_disk(disk, Urgency::Background, add.clone()));
             if let Ok(Some(Ok(()))) = timeout(TURN_PATIENCE, started.next()).await {
                 return Ok(());
             }

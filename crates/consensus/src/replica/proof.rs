@@ -18,6 +18,7 @@
 //! it. So such a survey ends with a leap to terms that those entries cannot have had (`history.rs`).
 //! It also waits until some log has the last entry that a *witness* knows to be committed. Witnesses are the
 //! other nodes in reach, such as learners and storage nodes. Their word can only refuse a proof.
+//! A proof that rests on trusted marks takes it as its floor, since the marks may have been restored with the log.
 
 use std::collections::BTreeSet;
 
@@ -90,8 +91,25 @@ impl<M: Machine> Replica<M> {
     }
 
     pub(super) fn notice_voters_met(&mut self, cx: &Context<M>) {
-        self.has_met_most =
-            self.has_met_most || self.members().has_majority(|it| cx.links.has_met(it));
+        if !self.has_met_most && self.members().has_majority(|it| cx.links.has_met(it)) {
+            self.handle_most_met(cx);
+        }
+    }
+
+    /// Lets its proof count. One that rests on trust waits for the witnesses too.
+    fn handle_most_met(&mut self, cx: &Context<M>) {
+        if cx.rests_on_trust && !self.has_met_most {
+            let floor = self.witnessed(cx);
+            if cx.witnessed.is_none() {
+                return;
+            } else if self.tail().last() < floor
+                && let Some(proof) = &mut self.proof
+            {
+                proof.floor = proof.floor.max(floor);
+                self.durability.is_record_stale = true;
+            }
+        }
+        self.has_met_most = true;
     }
 
     pub fn seek_proof(&mut self, cx: &mut Context<M>) {
@@ -141,8 +159,11 @@ impl<M: Machine> Replica<M> {
     pub(super) fn handle_report(&mut self, cx: &mut Context<M>, from: NodeId, report: Report) {
         self.consider_leaving(cx, from, &report);
         // The voters that it last knew may have been replaced while it was away.
-        self.has_met_most |= report.members.index > self.state.applied.members.index
-            && report.members.placement.has_majority(|it| cx.links.has_met(it));
+        if report.members.index > self.state.applied.members.index
+            && report.members.placement.has_majority(|it| cx.links.has_met(it))
+        {
+            self.handle_most_met(cx);
+        }
         if self.is_unsure() && !self.has_diverged {
             self.reports.insert(from, report);
             self.conclude_survey(cx);

@@ -522,3 +522,51 @@ fn storage_nodes_cannot_speak_for_a_dead_metadata_node() {
         });
     }
 }
+
+/// Takes images of all voters, saves a file, and restores them so long after that.
+fn check_rollback_after(pause: Duration) {
+    check(0..4, shape(1, 3), async |cluster| {
+        let (all, east) = (voters(cluster), cluster.caller(EAST).await?);
+        sleep(A_WHILE).await;
+        let images = all.each_ref().map(|it| image(cluster, it));
+        east.client.put("/saved", &b"1"[..]).await.map_err(Violation::of)?;
+        sleep(pause).await;
+        reboot_with(cluster, &all, images);
+        sleep(A_WHILE).await;
+        assert!(status(cluster, &all[0]).await.knows_of_loss, "the rollback went unnoticed");
+        accept_loss(cluster, &all).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn storage_nodes_tell_of_a_rollback_by_two_seconds() {
+    check_rollback_after(Duration::from_secs(2));
+}
+
+#[test]
+#[should_panic = "the rollback went unnoticed"] // bug 2831
+fn storage_nodes_tell_of_a_rollback_just_after_the_only_write() {
+    check_rollback_after(Duration::ZERO);
+}
+
+#[test]
+fn under_trust_one_image_and_a_voter_that_was_away_wait_for_the_one_that_has_a_file() {
+    check(0..4, shape(1, 3), async |cluster| {
+        let ([restored, absent, sound], east) = (voters(cluster), cluster.caller(EAST).await?);
+        cluster.trust_marks(true).await?;
+        absent.machine.stop(Death::Kill);
+        sleep(A_WHILE).await;
+        let old = image(cluster, &restored);
+        east.must("put /saved 1").await?;
+        sleep(Duration::from_secs(2)).await;
+        sound.machine.stop(Death::PowerCut);
+        reboot_with(cluster, &[restored], [old]);
+        absent.start();
+        sleep(A_WHILE).await;
+        let read = east.call_as(User::ROOT, "get /saved".into(), A_WHILE).await;
+        assert!(read.result().is_none(), "{read}");
+        sound.start();
+        east.must("get /saved").await.map(drop)
+    });
+}

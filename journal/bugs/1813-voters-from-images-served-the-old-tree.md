@@ -1,0 +1,17 @@
+# 1813: voters that were restored from images served the old tree
+
+**Found by.** The review of f470ff93.
+
+**Showed.** All voters came back from images of their whole machines, and denied a file that had been saved 20 s before they stopped. Under `--trust-marks`, one image and a voter that had been away were enough, and the file stayed lost when the third came back.
+
+**Cause.** The storage nodes, which are the only witnesses in one region, were told how far the logs went every five minutes. And a proof by trusted marks asked no witness.
+
+**Fix.** Each voter tells one storage node a second, in turn, while there are new entries. That node syncs one disk, where it used to sync all. A rebooted voter that rests on trust counts only once the witnesses in reach have answered, and takes their word as its floor: it helps to elect no log that is behind it.
+
+**Options that lost.** Neither was built. Telling all storage nodes each second costs a sync of every disk of the fleet. Distrusting the disk of a voter that is behind the witnesses would stop the case that trust is for: it may only have been away, while a running voter has everything.
+
+**Cost.** Up to one sync a second on some storage disk, for each node of the primary. Under trust, a rebooted voter waits half a second more if a witness is silent.
+
+**Left, as 2831.** A rollback goes unnoticed if all that it loses was written in the last second before the voters stopped, or if no witness that was told is in reach. To close that, every write would have to wait for a machine outside its set, and every reboot for that machine. It would then be one more voter, and could be restored with the others.
+
+**Test.** `storage_nodes_tell_of_a_rollback_by_two_seconds` and `under_trust_one_image_and_a_voter_that_was_away…` in `simulated/reboots.rs`; `voters-restored-from-images-serve-the-old-tree.py` and `one-image-loses-a-file-under-trust-marks.py`. `storage_nodes_tell_of_a_rollback_just_after_the_only_write` is expected to fail.
