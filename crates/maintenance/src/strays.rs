@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_protocol::block::{BlockId, BlockServiceError, SpanId};
+use tidewater_protocol::losses::ReportLosses;
 use tidewater_protocol::registry::ConfirmSite;
 use tidewater_protocol::volume::{DiskAt, Epoch, Site};
 use tidewater_protocol::{DiskId, GroupId, NodeId, VolumeId};
@@ -265,6 +266,12 @@ impl Maintenance {
         let wanted = strays.into_iter().filter(|&(_, need)| need == Need::Wanted);
         let wanted: Vec<_> = wanted.map(|(block, _)| (block, is_saved(block.span))).collect();
         let give = |(block, is_saved): (BlockId, bool)| async move {
+            let geometry = self.mirror.volume(block.span.volume).map(|it| it.geometry);
+            if let Some(geometry) = geometry.filter(|&it| it != block.span.geometry) {
+                let as_read = SpanId { geometry, ..block.span };
+                let judged = if is_saved { self.report_if_stranded(as_read).await } else { Ok(()) };
+                return (block, judged.map(|()| false));
+            }
             let given = self.hand_back(disk, block, site).await;
             // With this block the span may have enough to rebuild the others. For an open file that is
             // left to its close, since this would fence it.
@@ -289,6 +296,18 @@ impl Maintenance {
         fenced.map(drop)
     }
 
+    /// A stray of another geometry than its volume's is made up if `span`, which has the volume's, can be read. Otherwise
+    /// a restored registry has given the number to another volume. The span is then lost, and the stray stays owed.
+    async fn report_if_stranded(&self, span: SpanId) -> Result<(), TaskError> {
+        let recovered = self.recover(span).await;
+        if matches!(recovered, Err(TaskError::BeyondRepair)) {
+            let mut report = ReportLosses::new(self.region);
+            report.add_lost(span);
+            self.report_losses(&report).await?;
+        }
+        recovered.map(drop)
+    }
+
     /// Gives a stray to the disks of its place that lack it. Succeeds if any of them then has it, or
     /// if there is nothing sound to give. Returns whether it was given just now.
     async fn hand_back(
@@ -297,8 +316,6 @@ impl Maintenance {
         block: BlockId,
         site: &Site,
     ) -> Result<bool, TaskError> {
-        let is_of_volume =
-            self.mirror.site(block.span.volume, self.region)?.0 == block.span.geometry;
         let give = async |at: DiskAt| match self.read_authentic(at, block, Lane::Background).await {
             Err(TaskError::Disk(BlockServiceError::Missing | BlockServiceError::Damaged)) => {
                 match self.on_disk(disk, move |disk| disk.read_block(block)).await {
@@ -310,9 +327,6 @@ impl Maintenance {
             }
             read => read.map(|_| false),
         };
-        if !is_of_volume {
-            return Ok(false);
-        }
         let mut outcome = Err(TaskError::NoSite);
         for (_, at) in site.holders().filter(|&(index, _)| index == usize::from(block.index)) {
             outcome = outcome.or(self.pace.at_once(block.span, give(at)).await);

@@ -78,6 +78,7 @@ mod transition;
 mod upkeep;
 mod uptime;
 mod vitals;
+mod volume_search;
 mod vouch;
 mod watches;
 mod window;

@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::census::{health, survey, survey_aside, survey_in_turn};
 use crate::machine::TheRegistry;
 use crate::node::{Node, permit};
+use crate::volume_search::VolumeSearch;
 
 /// How long the leader waits after a plan that had nothing in it, or could not be carried out.
 const PLAN_PERIOD: Duration = Duration::from_millis(250);
@@ -196,30 +197,43 @@ impl Node {
 
     /// Logs plans for as long as this node leads the registry, and they get somewhere.
     pub async fn plan_volumes(self: Arc<Self>) {
-        let mut settled = None;
+        let (mut settled, mut search) = Default::default();
         loop {
-            if self.log_plan(&mut settled).await != Ok(true) {
+            if self.log_plan(&mut settled, &mut search).await != Ok(true) {
                 sleep(PLAN_PERIOD).await;
             }
         }
     }
 
     /// `settled` has the inputs of the last plan that was empty.
-    async fn log_plan(&self, settled: &mut Option<PlanInputs>) -> Result<bool, RpcError> {
+    async fn log_plan(
+        &self,
+        settled: &mut Option<PlanInputs>,
+        search: &mut VolumeSearch,
+    ) -> Result<bool, RpcError> {
         self.require_leader(GroupId::Registry)?;
         // What is placed must bear the mark of this epoch, and none of it be in a region that was given up.
         if self.read(TheRegistry, |it, _, _| Ok(it.map().epoch))? != self.map().epoch {
             return Ok(false);
         }
+        if search.advance(self).await? {
+            *settled = None;
+        }
         let inputs = Some(survey(self, |survey| survey.plan_inputs()).await?);
         if inputs == *settled {
             return Ok(false);
         }
-        let (seed, began) = (self.env.random(), Instant::now());
-        let entries = survey_aside(self, move |survey| log_entries(survey.plan(seed))).await?;
+        let (seed, began, forgotten) = (self.env.random(), Instant::now(), search.found.clone());
+        let plan = move |survey: StorageView| log_entries(survey.plan_with(seed, &forgotten));
+        let entries = survey_aside(self, plan).await?;
+        let rested = Instant::now() + began.elapsed() * REST_PER_PLANNING;
+        // The plan may go by a node that was first heard just now.
+        if search.advance(self).await? {
+            *settled = None;
+            return Ok(true);
+        }
         *settled = inputs.filter(|_| entries.is_empty());
-        let (mut is_any_done, rested) =
-            (false, Instant::now() + began.elapsed() * REST_PER_PLANNING);
+        let mut is_any_done = false;
         let rests = entries.len() > 1 && self.census.has_writers();
         for entry in entries {
             let rest = REST_PER_AMENDMENT * entry.len() as u32;

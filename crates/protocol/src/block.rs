@@ -316,6 +316,16 @@ pub struct ListBlocks {
 }
 call!(ListBlocks => Result<Listing, BlockServiceError>);
 
+/// Asks a storage node in which volumes, from this one on, its disks have blocks. Each comes with the geometry of one of those.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListVolumes(pub VolumeId);
+call!(ListVolumes => Vec<(VolumeId, Geometry)>);
+
+impl ListVolumes {
+    /// Only the first so many of each disk are listed. A guess, ten times the places that a disk is given.
+    pub const MAX_PER_DISK: usize = 1024;
+}
+
 /// The reply to [`ListBlocks`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {

@@ -275,6 +275,7 @@ methods! {
     84 ReplaceBlock: Meta | Storage,
     85 EnforceEpoch: Meta | Storage,
     86 ListBlocks: Meta | Storage,
+    189 ListVolumes: Meta,
     87 EraseBlocks: Meta | Storage,
     88 ReportLeftover: Writer,
     90 ConfirmBlock: Writer | Storage,

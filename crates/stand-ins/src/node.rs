@@ -66,6 +66,7 @@ impl StandIn {
         router
             .on(&self, async |_, _, AskWitness| Ok(Default::default()))
             .on(&self, async |_, _, TellWitness(_)| Ok(()))
+            .on(&self, async |_, _, tidewater_protocol::block::ListVolumes(_)| Ok(Vec::new()))
             .on(&self, async |node, _, Vitals| Ok(node.vitals()))
             .on(&self, async |node, _, GetVolume { region, id }| {
                 Ok(node.table.get(id).map(|volume| volume.seen_from(region)))

@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use tidewater_blocks::{Block, Disk, cross_checksum};
 use tidewater_net::{Context, Router};
-use tidewater_protocol::RpcError;
 use tidewater_protocol::block::{
-    BlockServiceError, ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, Listing, PAGE_BYTES,
-    ReadBehindUsers, ReadBlock, ReplaceBlock, ReportDamage, ReportLeftover, TryReadBlock,
-    WriteBlock,
+    BlockServiceError, ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, ListVolumes, Listing,
+    PAGE_BYTES, ReadBehindUsers, ReadBlock, ReplaceBlock, ReportDamage, ReportLeftover,
+    TryReadBlock, WriteBlock,
 };
 use tidewater_protocol::node::{AskPast, Past};
-use tidewater_protocol::volume::Epoch;
+use tidewater_protocol::volume::{Epoch, Geometry};
+use tidewater_protocol::{RpcError, VolumeId};
 use tokio::time::{Instant, timeout};
 
 use crate::{Storage, Urgency};
@@ -60,6 +61,7 @@ impl Storage {
             .on(self, Storage::store_all)
             .on(self, Storage::enforce)
             .on(self, Storage::list)
+            .on(self, Storage::list_volumes)
             .on(self, Storage::erase)
             .on(self, Storage::past)
             .on(self, Storage::ask_witness)
@@ -67,6 +69,27 @@ impl Storage {
             .on_notice(move |_, report| for_leftovers.note_leftover(report))
             .on_notice(move |_, report| for_damage.take_report(report));
         router
+    }
+
+    /// A disk that fails is left out. Others have blocks of the same volumes.
+    async fn list_volumes(
+        self: Arc<Self>,
+        _: Context,
+        ListVolumes(from): ListVolumes,
+    ) -> Result<Vec<(VolumeId, Geometry)>, RpcError> {
+        let list = move |disk: &Disk| {
+            let (volumes, mut found) =
+                (disk.volumes()?.into_iter().filter(|&it| it >= from), Vec::new());
+            for volume in volumes.take(ListVolumes::MAX_PER_DISK) {
+                found.extend(
+                    disk.list(volume, None)?.blocks.last().map(|it| (volume, it.span.geometry)),
+                );
+            }
+            Ok(found)
+        };
+        let lists =
+            self.disks().into_iter().map(|disk| self.on_disk(disk, Urgency::Background, list));
+        Ok(join_all(lists).await.into_iter().flatten().flatten().collect())
     }
 
     async fn past(self: Arc<Self>, _: Context, _: AskPast) -> Result<Past, RpcError> {

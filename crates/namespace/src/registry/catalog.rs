@@ -413,6 +413,10 @@ impl Catalog {
         Some((first..recent.len()).map(|position| &recent[position]))
     }
 
+    pub(super) fn first_epoch(&self) -> Epoch {
+        self.first_epoch
+    }
+
     pub(super) fn next_id(&self) -> VolumeId {
         VolumeId(self.volumes.len() as u32)
     }

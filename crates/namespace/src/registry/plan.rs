@@ -15,10 +15,10 @@ use super::disks::Disk;
 use super::pool::{Member, Pool};
 use super::racks::SPARE_MACHINES;
 use super::survey::has_slack;
-use super::{CatalogChange, StorageView};
+use super::{CatalogChange, ForgottenVolumes, StorageView};
 
 /// A plan stops growing at this many amendments, so that what is urgent never waits long for the next plan.
-const MAX_AMENDMENTS: usize = 8192;
+pub(super) const MAX_AMENDMENTS: usize = 8192;
 
 /// A log entry ends after this many amendments, which are applied in about 3 ms at 60,000 disks. Saves wait meanwhile.
 const ENTRY_AMENDMENTS: usize = 128;
@@ -54,6 +54,16 @@ pub(super) const PROBATION: Duration = Duration::from_secs(3 * 24 * 60 * 60);
 /// stops. That is a guess at what costs nothing.
 const GENERATIONS_PER_HEARTBEAT: usize = 4;
 
+/// No cluster of so many disks has opened more volumes: for each geometry, twice those that are wanted.
+pub(super) fn most_volumes(disks: usize) -> usize {
+    Geometry::ALL.into_iter().map(|geometry| 2 * wanted_volumes(disks, geometry)).sum()
+}
+
+fn wanted_volumes(disks: usize, geometry: Geometry) -> usize {
+    let places = if geometry == Geometry::Copies { COPIES_PLACES } else { CODED_PLACES };
+    (disks * places / geometry.width()).max(MIN_VOLUMES)
+}
+
 /// Changes whenever something happens that may call for a plan.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct PlanInputs {
@@ -67,10 +77,11 @@ pub struct PlanInputs {
 
 /// Cuts a plan into log entries. A node's first disks stay together, and so does a new volume with its sites.
 pub fn log_entries(plan: Vec<CatalogChange>) -> Vec<Vec<CatalogChange>> {
-    use CatalogChange::{Enrol, Open, Place, Relocate};
+    use CatalogChange::{Enrol, Open, PassEpoch, Place, Relocate, ReportLosses};
     let belong_together = |a: &CatalogChange, b: &CatalogChange| match (a, b) {
         (Enrol { at: a, .. }, Enrol { at: b, .. }) => a.node == b.node,
         (Open { id: a, .. } | Place { volume: a, .. }, Place { volume: b, .. }) => a == b,
+        (_, PassEpoch(_) | ReportLosses(_)) => true,
         _ => false,
     };
     let (mut entries, mut room) = (Vec::<Vec<_>>::new(), 0usize);
@@ -103,6 +114,11 @@ impl StorageView<'_> {
 
     /// The amendments to log next, the most urgent first. `seed` makes its random choices.
     pub fn plan(&self, seed: u64) -> Vec<CatalogChange> {
+        self.plan_with(seed, &ForgottenVolumes::default())
+    }
+
+    /// The same, for a registry that may have `forgotten` volumes.
+    pub fn plan_with(&self, seed: u64, forgotten: &ForgottenVolumes) -> Vec<CatalogChange> {
         let enrolled = |(at, heard): (DiskAt, _)| {
             Some((self.catalog.disk(at.disk).filter(|disk| disk.at == at)?, heard))
         };
@@ -130,9 +146,14 @@ impl StorageView<'_> {
                 Geometry::ALL.into_iter().for_each(|geometry| plan.rebalance(pool, geometry));
             }
         }
-        plan.open(&mut pools);
+        match forgotten.openings(self.catalog) {
+            openings if openings.is_empty() => plan.open(&mut pools),
+            // Too few disks have been heard to know which volumes have no blocks.
+            _ if pools.is_empty() => {}
+            openings => plan.amendments.extend(openings),
+        }
         plan.log_generations();
-        plan.amendments
+        plan.amendments.into_iter().flat_map(|it| forgotten.complete(self.catalog, it)).collect()
     }
 }
 
@@ -489,8 +510,7 @@ impl<'a> Plan<'a> {
         for geometry in self.survey.geometries() {
             let able = pools.iter().filter(|pool| pool.can_hold(geometry, &[]));
             let Some(disks) = able.map(|pool| pool.members.len()).max() else { continue };
-            let places = if geometry == Geometry::Copies { COPIES_PLACES } else { CODED_PLACES };
-            let wanted = (disks * places / geometry.width()).max(MIN_VOLUMES);
+            let wanted = wanted_volumes(disks, geometry);
             let have = catalog.volumes_of(geometry).len();
             let count = if is_even || have < wanted / 2 { wanted.saturating_sub(have) } else { 0 };
             // For each volume to open, the machines that it must keep off in each region.

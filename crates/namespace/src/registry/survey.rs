@@ -40,6 +40,11 @@ impl StorageView<'_> {
         self.seen_from(call.region, call.id)
     }
 
+    /// The id that the next volume will get.
+    pub fn next_volume(&self) -> VolumeId {
+        self.catalog.next_id()
+    }
+
     /// Answers [`GetVolumes`].
     pub fn volumes(&self, call: &GetVolumes) -> Vec<Volume> {
         let first = call.around.0 - call.around.0 % GetVolumes::PAGE;

@@ -36,6 +36,7 @@ mod replacements;
 mod restored_directories;
 mod restored_primary;
 mod restores_in_quotas;
+mod restored_registry;
 mod returning_disks;
 mod shelf;
 mod snapshot_races;
