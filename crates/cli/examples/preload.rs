@@ -221,6 +221,7 @@ impl Loader<'_> {
                     tail: None,
                     may_share_tail: false,
                     earlier_branches: Vec::new(),
+                    pieces: None,
                     appended: 0,
                     ever_appended: 0,
                     is_overwrite: false,

@@ -9,8 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_protocol::codec::Since;
+use tidewater_protocol::format::Level;
 use tidewater_protocol::reconcile::{
-    Bookmark, FindPurged, GetBookmark, ListSuspects, OldVersion, Progress, Step, Suspects,
+    Bookmark, FindPurged, GetBookmark, ListSuspects, ListedJoin, OldVersion, Progress, Step,
+    Suspects,
 };
 use tidewater_protocol::{File, FileId, ShardId, Time, Timed};
 use tokio::time::{Instant, sleep};
@@ -99,15 +102,20 @@ impl Pass<'_> {
 
     /// Gives the homes what they may have lost of files that only a snapshot may list. Each comes with when its version began.
     pub async fn keep(&self, files: &[Timed<File>]) -> Result<(), Superseded> {
-        let (mut wholes, mut tails) = (Vec::new(), Vec::new());
-        for Timed { time, value: file } in files {
-            if self.homes.get(&file.id.home()).is_some_and(|lost_after| time >= lost_after) {
-                wholes.extend(file.listed_whole());
-                tails.extend(file.listed_tail());
-            }
+        let (mut wholes, mut tails, mut joins) = (Vec::new(), Vec::new(), Vec::new());
+        for Timed { value: file, .. } in files.iter().filter(|it| self.may_have_lost(it)) {
+            wholes.extend(file.listed_whole());
+            tails.extend(file.listed_tail());
+            joins.extend(file.listed_join());
         }
         self.tell_homes(wholes, Step::Keep).await?;
+        self.tell_homes(joins, keep_joins).await?;
         self.tell_homes(tails, Step::KeepTails).await
+    }
+
+    /// Whether the home of a file may have lost a part of the version that began then.
+    pub fn may_have_lost(&self, Timed { time, value: file }: &Timed<File>) -> bool {
+        self.homes.get(&file.id.home()).is_some_and(|lost_after| time >= lost_after)
     }
 
     async fn read(&self, shard: ShardId, mut bookmark: Bookmark) -> Result<(), Superseded> {
@@ -129,6 +137,7 @@ impl Pass<'_> {
     /// Tells the homes what `shard` lists, and then has it remove what they or the disks no longer have.
     async fn reconcile(&self, shard: ShardId, at: Time, page: Suspects) -> Result<(), Superseded> {
         self.tell_homes(page.files, Step::Keep).await?;
+        self.tell_homes(page.joins, keep_joins).await?;
         self.tell_homes(page.tails, Step::KeepTails).await?;
         self.tell_homes(page.owners, Step::Count).await?;
         let purged = self.purged_among(at, &page.old).await?;
@@ -184,6 +193,13 @@ impl Pass<'_> {
         let is_heeded = self.node.take_step(shard, step(began)).await.began == Some(began);
         is_heeded.then_some(()).ok_or(Superseded)
     }
+}
+
+fn keep_joins(began: Time, joins: Vec<ListedJoin>) -> Step {
+    Step::KeepJoins(
+        began,
+        Since::new(Level(1), joins).expect("entries have pieces from that level on"),
+    )
 }
 
 pub fn by_home<T>(

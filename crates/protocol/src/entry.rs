@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::Added;
+use crate::codec::{Added, Since};
 use crate::link::LinkId;
+use crate::reconcile::Piece;
 use crate::write::AccessChanges;
 use crate::{Access, Branch, Date, DirId, FileId, Inode, RegionId, Tail, Time, VolumeId, Xattrs};
 
@@ -20,7 +21,7 @@ pub const MAX_SPANS: usize = 1 << 16;
 /// An entry repeats its file's spans if there are at most this many, so that one lookup opens it.
 pub const MAX_REPEATED_SPANS: usize = 4;
 
-/// How many branches an entry remembers, in 25 bytes each. It is as many leaps as a replica remembers.
+/// How many branches an entry remembers at the first format level, in 25 bytes each.
 pub const MAX_EARLIER_BRANCHES: usize = 64;
 
 /// What a name leads to.
@@ -84,9 +85,13 @@ pub struct File {
     /// Whether writes may have been lost since the last append, so that the next must begin a [`Branch`].
     pub may_share_tail: bool,
     /// The branches that its tail has left, but for the trunk, oldest first. A home that has lost them all
-    /// needs these to find the way back to what it has. Only the last [`MAX_EARLIER_BRANCHES`] are kept.
+    /// needs these to find the way back to what it has. Only failures of nodes make branches.
     #[serde(default, with = "Added::<165>")]
     pub earlier_branches: Vec<Branch>,
+    /// What its tail began with, if that was joined from at most [`Piece::MAX_REPEATED`] records of other files. A home that
+    /// has lost the join makes it again from these.
+    #[serde(default, with = "Added::<5900>")]
+    pub pieces: Option<Since<1, Vec<Piece>>>,
     /// How many of its last bytes were saved as appends, by writers that did not care where they went.
     pub appended: u64,
     /// How many bytes have been added at its end, in all its versions.

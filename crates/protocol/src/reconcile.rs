@@ -9,8 +9,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::Since;
-use crate::{Branch, Contents, DirId, File, FileId, Layout, Name, ShardId, Tail, Time, call};
+use crate::block::hash;
+use crate::codec::{Added, Since};
+use crate::{
+    Branch, Contents, DirId, Extent, File, FileId, Layout, Name, ShardId, Tail, Time, call,
+};
 
 /// A file with blocks, and its layout if its entry repeats that.
 pub type ListedFile = (FileId, Option<Layout>);
@@ -18,7 +21,51 @@ pub type ListedFile = (FileId, Option<Layout>);
 /// A version of a tail under its id, with the [earlier branches](crate::File::earlier_branches) that its entry knows.
 pub type ListedTail = (FileId, (Tail, Vec<Branch>));
 
+/// A joined file by its id, with the id of its tail and its [pieces](File::pieces).
+pub type ListedJoin = (FileId, (FileId, Vec<Piece>));
+
+/// One extent of a joined file, as its entry repeats it. It does not give the record's id away, since whoever reads a copy
+/// must not be able to lock the original. Only the home, which has the ids, can tell which record is meant.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// When the record was [born](FileId::born).
+    pub born: Time,
+    /// A hash of its id and the tail's.
+    pub check: u64,
+    /// Where in the record the extent begins, if it is a slice.
+    pub start: Option<u64>,
+    /// How long the extent is.
+    pub len: u64,
+}
+
+impl Piece {
+    /// An entry repeats as many pieces as spans.
+    pub const MAX_REPEATED: usize = crate::MAX_REPEATED_SPANS;
+
+    /// The piece for an extent of `tail`, if a record has its bytes.
+    pub fn of(tail: FileId, extent: &Extent) -> Option<Piece> {
+        let (record, _) = extent.record()?;
+        let start = matches!(extent, Extent::Slice { .. }).then(|| extent.start_in_record());
+        Some(Piece {
+            born: record.born(),
+            check: Piece::check(tail, record),
+            start,
+            len: extent.size(),
+        })
+    }
+
+    /// The check of any piece of `tail` that is of `record`.
+    pub fn check(tail: FileId, record: FileId) -> u64 {
+        hash(&[&b"piece"[..], &tail.0, &record.0].concat())
+    }
+}
+
 impl File {
+    /// What it was joined from, if its entry repeats that.
+    pub fn listed_join(&self) -> Option<ListedJoin> {
+        Some((self.id, (self.tail?.id, self.pieces.clone()?.into_inner())))
+    }
+
     /// Its last whole save, if that has blocks.
     pub fn listed_whole(&self) -> Option<ListedFile> {
         let Contents::Stored(stored) = &self.contents else { return None };
@@ -65,6 +112,8 @@ pub enum Step {
     Vouched,
     /// This shard may have lost writes under release 0.2, whose pass overlooked owners. A new pass is needed.
     Recount(Since<1, ()>),
+    /// These joined files of this home are listed.
+    KeepJoins(Time, Since<1, Vec<ListedJoin>>),
 }
 
 /// How far a pass has read one shard.
@@ -156,6 +205,9 @@ pub struct Suspects {
     pub files: Vec<ListedFile>,
     /// The tails whose last extents may be missing.
     pub tails: Vec<ListedTail>,
+    /// The joined files whose first extents may be missing.
+    #[serde(default, with = "Added::<5901>")]
+    pub joins: Vec<ListedJoin>,
     /// The versions that may have been purged.
     pub old: Vec<OldVersion>,
     /// Whether the shard has logged [`Step::Vouched`] since the last pass ended.

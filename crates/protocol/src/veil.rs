@@ -115,7 +115,7 @@ impl Found {
                 (tail.id, tail.key) = (FileId::new(tail.id.home(), Time::ZERO, 0), 0);
                 tail.branch = crate::Branch::default();
             }
-            (file.xattrs, file.earlier_branches) = Default::default();
+            (file.xattrs, file.earlier_branches, file.pieces) = Default::default();
         }
     }
 }

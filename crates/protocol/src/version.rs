@@ -231,6 +231,11 @@ impl Tail {
         FileId::derived(extent.home(), time, &((extent, onto, last_key), place.dir.id, &place.name))
     }
 
+    /// The first version of the tail of a joined file.
+    pub fn joined(id: FileId, len: u64) -> Tail {
+        Tail { id, len, key: id.random(), branch: Branch::default() }
+    }
+
     fn fork(self) -> Fork {
         let words = [self.id.random(), self.branch.id].map(u64::to_le_bytes);
         Fork(crate::block::hash(words.as_flattened()))

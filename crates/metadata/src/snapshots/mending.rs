@@ -1,7 +1,8 @@
 //! The last stage of a [`Pass`]: holding again the files of the snapshots that a shard has lost its part of.
 //!
 //! Nothing is purged or fenced until the pass has ended. After a mere reboot the checksums of all parts still add
-//! up, and no manifest is read. Pages that were lost cannot be made again, so their snapshot is marked as damaged.
+//! up, and no manifest is read. Pages that were lost cannot be made again, nor can some records and extents. Their
+//! snapshot is marked as damaged.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,10 +15,12 @@ use tidewater_namespace::shard::snapshots::builds::{Standing, Update};
 use tidewater_namespace::shard::snapshots::parts::{Part, PartStep, Parts, Phase};
 use tidewater_net::Router;
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::read::When;
+use tidewater_protocol::read::{GetExtents, GetLayout, When};
 use tidewater_protocol::snapshot::manifest::Stretch;
 use tidewater_protocol::snapshot::{CATALOG, ListSnapshots, Snapshot};
-use tidewater_protocol::{Entry, FileId, ShardId, SnapshotId, Time, Timed, User, call, codec};
+use tidewater_protocol::{
+    Entry, File, FileId, ShardId, SnapshotId, Time, Timed, User, call, codec,
+};
 
 use super::leader::UpdateCatalog;
 use super::pages::ReadManifest;
@@ -102,7 +105,11 @@ async fn mend(node: &Node, pass: &Pass<'_>, snapshot: &Snapshot) -> Result<(), S
         match node.insist(shard, &ReadManifest(id, number, Time::ZERO)).await {
             Some(Page::Leaf(leaf)) => match codec::decode(&leaf) {
                 Ok(leaf) => {
-                    checksum = checksum.wrapping_add(hold(node, pass, snapshot, leaf).await?)
+                    let files = files_in(leaf);
+                    checksum = checksum.wrapping_add(hold(node, pass, snapshot, &files).await?);
+                    for file in files.iter().filter(|it| pass.may_have_lost(it)) {
+                        is_damaged = is_damaged || !is_whole(node, file).await;
+                    }
                 }
                 Err(_) => is_damaged = true,
             },
@@ -115,20 +122,39 @@ async fn mend(node: &Node, pass: &Pass<'_>, snapshot: &Snapshot) -> Result<(), S
     Ok(())
 }
 
-/// Holds the files of one page, and returns what that adds to the checksums.
-async fn hold(
-    node: &Node,
-    pass: &Pass<'_>,
-    snapshot: &Snapshot,
-    leaf: Vec<Stretch>,
-) -> Result<u64, Superseded> {
+fn files_in(leaf: Vec<Stretch>) -> Vec<Timed<File>> {
     let mut files = Vec::new();
     for (_, found) in leaf.into_iter().flat_map(|stretch| stretch.entries) {
         if let Entry::File(value) = found.entry {
             files.push(Timed { time: found.since, value });
         }
     }
-    pass.keep(&files).await?;
+    files
+}
+
+/// Whether the home of a file has its record and all its extents.
+async fn is_whole(node: &Node, Timed { time: seen, value: file }: &Timed<File>) -> bool {
+    let (home, seen, mut next) = (file.id.home(), *seen, Some(0));
+    while let Some((tail, offset)) = file.tail.zip(next) {
+        let Ok(page) = node.insist(home, &GetExtents { tail, offset, seen }).await else {
+            return false;
+        };
+        next = tail.goes_on_at(&page);
+    }
+    match file.whole_record() {
+        Some(file) => node.insist(home, &GetLayout { file, seen }).await.is_ok(),
+        None => true,
+    }
+}
+
+/// Holds the files of one page, and returns what that adds to the checksums.
+async fn hold(
+    node: &Node,
+    pass: &Pass<'_>,
+    snapshot: &Snapshot,
+    files: &[Timed<File>],
+) -> Result<u64, Superseded> {
+    pass.keep(files).await?;
     let has_counted = snapshot.instant <= pass.instant();
     let homes = by_home(files.iter().flat_map(|file| file.value.records()).map(|id| (id, ())));
     let hold = |(home, ids): (ShardId, Vec<(FileId, ())>)| async move {

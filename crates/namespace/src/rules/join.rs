@@ -6,11 +6,11 @@
 //!
 //! A *patched* file is joined from slices of its last version's records, and of one new record with the spans that changed.
 
+use tidewater_protocol::codec::Since;
+use tidewater_protocol::reconcile::Piece;
 use tidewater_protocol::txn::Effect;
 use tidewater_protocol::write::{NewContents, NewFile};
-use tidewater_protocol::{
-    Branch, Extent, File, FileId, FsError, Layout, MAX_INLINE_BYTES, Place, Tail,
-};
+use tidewater_protocol::{Extent, File, FileId, FsError, Layout, MAX_INLINE_BYTES, Place, Tail};
 
 use super::OpContext;
 
@@ -63,9 +63,14 @@ impl OpContext<'_> {
         let Some(extents) = new.joined() else { return file };
         // As for an append, only those who may read the file know its id, so nobody else can work out the key.
         let id = FileId::derived(new.id.home(), self.now, &(new.id, at.dir.id, &at.name));
-        let len = extents.iter().map(Extent::size).sum();
-        let tail = Tail { id, len, key: id.random(), branch: Branch::default() };
+        let tail = Tail::joined(id, extents.iter().map(Extent::size).sum());
         effects.push(Effect::Join(new.id, tail, extents.to_vec()));
-        File { tail: Some(tail), ..file }
+        // A patched file has a record of its own, which would be lost with the join.
+        let is_repeated = extents.len() <= Piece::MAX_REPEATED
+            && extents.iter().all(|it| it.record().is_some_and(|(record, _)| record != new.id));
+        let pieces =
+            is_repeated.then(|| extents.iter().filter_map(|it| Piece::of(id, it)).collect());
+        let pieces = pieces.and_then(|it| Since::new(self.level, it).ok());
+        File { tail: Some(tail), pieces, ..file }
     }
 }

@@ -203,6 +203,7 @@ impl OpContext<'_> {
             tail: None,
             may_share_tail: false,
             earlier_branches: Vec::new(),
+            pieces: None,
             appended: 0,
             ever_appended: 0,
             moved_size: 0,
@@ -222,6 +223,7 @@ impl OpContext<'_> {
             contents,
             tail,
             earlier_branches,
+            pieces: None,
             ..self.written(old, new)
         })
     }
@@ -274,7 +276,9 @@ impl OpContext<'_> {
                 if new.remembers_branch {
                     let branches = &mut file.earlier_branches;
                     branches.push(before.branch);
-                    branches.drain(..branches.len().saturating_sub(MAX_EARLIER_BRANCHES));
+                    if self.level == Level::FIRST {
+                        branches.drain(..branches.len().saturating_sub(MAX_EARLIER_BRANCHES));
+                    }
                 }
             }
         }

@@ -13,7 +13,7 @@
 //! version from its leap on, and the same pass shows each home the owners of its files: see `files/owners.rs`.
 //! A purge that has yet to be relayed stands for an owner, so it too stays where it is until the pass has ended.
 //!
-//! The pass also gives a home the keys and the branches of its listed tails, and removes the versions that came
+//! The pass also gives a home the keys, the branches and the joins of its listed tails, and removes the versions that came
 //! back with a backup after their files were purged. Those go to the history, like any that a user removes.
 
 use tidewater_kv::{KvError, State};
@@ -87,6 +87,7 @@ impl Shard {
             }
             Step::Keep(began, _)
             | Step::KeepTails(began, _)
+            | Step::KeepJoins(began, _)
             | Step::Count(began, _)
             | Step::Unlist(began, _)
             | Step::Bookmark(began, _)
@@ -100,6 +101,11 @@ impl Shard {
             Step::KeepTails(_, listed) => {
                 for (_, (tail, earlier)) in listed {
                     tails::keep_listed(state, tail, &earlier)?;
+                }
+            }
+            Step::KeepJoins(_, joins) => {
+                for join in joins.into_inner() {
+                    self.files.keep_joined(state, join, self.intents.locks())?;
                 }
             }
             Step::Count(began, seen) => owners::count(state, began, seen)?,
@@ -184,6 +190,7 @@ impl Shard {
             time: now,
             files: suspects().filter_map(File::listed_whole).collect(),
             tails: suspects().filter_map(File::listed_tail).collect(),
+            joins: suspects().filter_map(File::listed_join).collect(),
             old,
             was_vouched_for: WAS_VOUCHED_FOR.load(state)?,
             owners,

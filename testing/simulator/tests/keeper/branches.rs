@@ -98,14 +98,13 @@ fn and_those_before_a_lost_last_append() {
 }
 
 #[test]
-#[should_panic = "the backup's bytes are out of reach"] // bug 2591
 fn the_bytes_before_any_number_of_lost_branches_can_be_read() {
     keeps_what_the_backup_had(MAX_EARLIER_BRANCHES + 2);
 }
 
 #[test]
 fn a_tail_whose_beginning_is_out_of_reach_is_not_restored_as_empty() {
-    check(0..1, forgetful(two_sets(1, 3)), async |shelf| {
+    check(0..1, Shape { level: Level::FIRST, ..forgetful(two_sets(1, 3)) }, async |shelf| {
         let (client, lost) = (shelf.client(EAST), MAX_EARLIER_BRANCHES + 2);
         let date = lose_branches(shelf, lost).await;
         let restored = client.restore_as_of(LOG, date).await;

@@ -548,7 +548,6 @@ fn a_file_has_a_bounded_number_of_names_and_one_change_reaches_them_all() {
 }
 
 #[test]
-#[should_panic = "bug 2590"]
 fn a_link_can_be_read_after_the_home_of_its_bytes_has_gone_back() {
     run(0..1, shape(1), async |shelf| {
         let east = shelf.client(EAST);
@@ -559,7 +558,12 @@ fn a_link_can_be_read_after_the_home_of_its_bytes_has_gone_back() {
         shelf.cluster.until_at_rest().await?;
         restore(shelf.cluster, backup).await;
         pass_s(20).await;
-        assert!(east.get("/away/f").await.expect("bug 2590") == vec![7; 5000]);
+        assert!(east.get("/away/f").await.unwrap() == vec![7; 5000]);
+        // It has its share of them again, too.
+        east.remove("/home/f").await.unwrap();
+        pass_s(120).await;
+        let reader = shelf.cluster.caller(EAST).await?.client;
+        assert!(reader.get("/away/f").await.unwrap() == vec![7; 5000]);
         Ok(())
     });
 }
@@ -589,8 +593,7 @@ fn check_finds_the_half_of_a_link_that_a_backup_leaves_and_the_source_can_be_men
                 "{found:?}"
             );
             if goes_back == FIRST {
-                // The home has lost the link's extents, as it loses what was appended.
-                assert!(found.contains(&Problem::BrokenTail { path: marked.into() }));
+                assert!(!found.contains(&Problem::BrokenTail { path: marked.into() }));
                 east.remove(marked).await.unwrap();
             }
             east.chmod("/home/f", 0o644).await.unwrap();

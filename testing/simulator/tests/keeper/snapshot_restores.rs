@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{join, try_join3};
 use tidewater_check::{Depth, Findings, Problem};
-use tidewater_client::{Error, FsError, Snapshots};
+use tidewater_client::{Error, Excerpt, FsError, Snapshots};
 use tidewater_protocol::planted::Bug;
 use tidewater_protocol::{FileId, Method, NodeKind, ShardId};
 use tidewater_simulator::cluster::Shape;
@@ -36,6 +36,9 @@ async fn snapshot_elsewhere(shelf: &Shelf<'_>, source: &str) -> String {
     let (snapshots, mut names) = (Snapshots::of(shelf.client(EAST)), 0..);
     loop {
         let name = names.next().unwrap().to_string();
+        if snapshots.find(&name).await.is_ok() {
+            continue;
+        }
         snapshots.create(source, &name).await.unwrap();
         if snapshots.find(&name).await.unwrap().id.0 % 3 == 2 {
             return name;
@@ -282,6 +285,30 @@ fn none_is_wrong_or_loses_a_file_in_silence_among_moves_purges_and_restores() {
                 east.layout(id, east.seen()).await.is_err_and(|it| it.is(FsError::NotFound)),
                 "{id} is left"
             );
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn one_with_a_copy_that_its_home_has_lost_is_whole_and_one_with_a_lost_append_is_damaged() {
+    run(0..2, three_sets(), async |shelf| {
+        let east = shelf.client(EAST);
+        prepare(shelf, SECOND).await;
+        east.put("/home/f", vec![7; 5000]).await.unwrap();
+        let backup = back_up_at_rest(shelf, shelf.cluster.voters(SECOND.into())).await;
+        let mut copy = east.create("/away/f").await.unwrap();
+        copy.join(&[Excerpt::whole(east.lookup("/home/f").await.unwrap())]).await.unwrap();
+        copy.close().await.unwrap();
+        let whole = snapshot_elsewhere(shelf, "/away").await;
+        append(shelf, EAST, "/away/f", b"lost").await;
+        let damaged = snapshot_elsewhere(shelf, "/away").await;
+        restore(shelf.cluster, backup).await;
+        pass_s(60).await;
+        let reader = shelf.cluster.caller(EAST).await?.client;
+        assert!(reader.get(format!("/.snapshots/{whole}/f")).await.unwrap() == vec![7; 5000]);
+        for (name, is_damaged) in [(whole, false), (damaged, true)] {
+            assert_eq!(Snapshots::of(&reader).find(&name).await.unwrap().is_damaged, is_damaged);
         }
         Ok(())
     });

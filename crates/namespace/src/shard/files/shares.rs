@@ -10,9 +10,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::{Extent, FileId, FsError, MAX_REPEATED_SPANS, MAX_SPANS, Tail};
+use tidewater_protocol::reconcile::{ListedJoin, Piece};
+use tidewater_protocol::txn::Lock;
+use tidewater_protocol::{Extent, FileId, FsError, MAX_REPEATED_SPANS, MAX_SPANS, Stored, Tail};
 
-use super::{Files, tails};
+use super::{Files, RECORDS, tails};
+use crate::locks::Locks;
 use crate::table::Table;
 
 /// Only records that have a share have a row.
@@ -80,6 +83,45 @@ impl Files {
         assert_eq!(len, tail.len, "a tail is its extents");
         Ok(())
     }
+
+    /// Makes the join of a listed file again, if this shard has lost that and still has all its records.
+    pub(crate) fn keep_joined(
+        &self,
+        state: &mut dyn State,
+        (file, (id, pieces)): ListedJoin,
+        locks: &Locks,
+    ) -> Result<(), KvError> {
+        let tail = Tail::joined(id, pieces.iter().map(|it| it.len).sum());
+        // An intent may be about to make it.
+        if file.home() != self.shard
+            || locks.on(&Lock::Record(file)).is_some()
+            || tails::file_of(state, id)?.is_some()
+        {
+            return Ok(());
+        }
+        let extents = pieces.into_iter().map(|piece| extent_of(state, id, piece));
+        match extents.collect::<Result<_, _>>()? {
+            Some(extents) => self.join(state, file, tail, extents),
+            None => Ok(()),
+        }
+    }
+}
+
+/// The extent that a `piece` of `tail` stands for, if its record is here. Records are in the order of their birth.
+fn extent_of(state: &dyn State, tail: FileId, piece: Piece) -> Result<Option<Extent>, KvError> {
+    for row in RECORDS.scan(state, &(), &FileId::new(tail.home(), piece.born, 0)) {
+        let (id, record) = row?;
+        if id.born() > piece.born {
+            break;
+        } else if Piece::check(tail, id) == piece.check {
+            let stored = Stored { size: record.layout.size(), layout: None };
+            return Ok(Some(match piece.start {
+                Some(start) => Extent::Slice { id, stored, start, len: piece.len },
+                None => Extent::Stored(id, stored),
+            }));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns whether `id` has shares, and will be purged with the last.
