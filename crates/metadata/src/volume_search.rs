@@ -17,8 +17,8 @@ use crate::node::Node;
 
 /// How many nodes are asked at once, how long a plan waits for them, and how soon one that has not answered is asked again. Guesses.
 const ASKS_AT_ONCE: usize = 256;
-const PATIENCE: Duration = Duration::from_secs(30);
-const RETRY_AFTER: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_AFTER: Duration = Duration::from_secs(30);
 
 /// A node that has been silent for longer is not asked. A guess of a few heartbeats.
 const HEARD_WITHIN: Duration = Duration::from_secs(2);

@@ -569,6 +569,21 @@ fn a_link_can_be_read_after_the_home_of_its_bytes_has_gone_back() {
 }
 
 #[test]
+#[should_panic = "bug 2833"]
+fn so_can_a_link_of_a_file_that_is_younger_than_the_backup() {
+    run(0..1, shape(1), async |shelf| {
+        let (east, backup) = (shelf.client(EAST), prepare(shelf, FIRST).await);
+        east.put("/home/f", vec![7; 5000]).await.unwrap();
+        east.link("/home/f", "/away/f").await.unwrap();
+        shelf.cluster.until_at_rest().await?;
+        restore(shelf.cluster, backup).await;
+        pass_s(20).await;
+        assert!(east.get("/away/f").await.expect("bug 2833") == vec![7; 5000]);
+        Ok(())
+    });
+}
+
+#[test]
 fn check_finds_the_half_of_a_link_that_a_backup_leaves_and_the_source_can_be_mended() {
     for goes_back in [FIRST, SECOND] {
         run(0..2, shape(1), async |shelf| {

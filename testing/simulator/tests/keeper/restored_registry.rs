@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use tidewater_protocol::registry::{Drain, ListDisks};
-use tidewater_protocol::volume::Health;
-use tidewater_protocol::{GroupId, NodeKind};
+use tidewater_protocol::{GroupId, Method, NodeKind};
 use tidewater_simulator::cluster::{Node, add_node};
 use tidewater_simulator::sim::{Death, Route, Trouble};
 
+use crate::last_copies::until_health;
 use crate::lost_records::{FIRST, back_up_at_rest, prepare, two_sets};
 use crate::restored_primary::{Backup, restore};
 use crate::shelf::violation;
@@ -35,7 +35,11 @@ async fn grow_to(shelf: &Shelf<'_>, nodes: usize) -> Outcome {
 
 async fn save_files(shelf: &Shelf<'_>) -> Outcome {
     for number in 0..FILES {
-        shelf.client(EAST).put(format!("/away/{number}"), contents(number)).await.map_err(violation)?;
+        shelf
+            .client(EAST)
+            .put(format!("/away/{number}"), contents(number))
+            .await
+            .map_err(violation)?;
     }
     Ok(())
 }
@@ -43,7 +47,9 @@ async fn save_files(shelf: &Shelf<'_>) -> Outcome {
 async fn read_files(shelf: &Shelf<'_>) -> Outcome {
     for client in [shelf.client(EAST), &shelf.cluster.caller(EAST).await?.client] {
         for number in 0..FILES {
-            assert!(client.get(format!("/away/{number}")).await.map_err(violation)? == contents(number));
+            assert!(
+                client.get(format!("/away/{number}")).await.map_err(violation)? == contents(number)
+            );
         }
     }
     Ok(())
@@ -72,12 +78,10 @@ fn they_are_called_lost_if_no_disk_could_say_so_before_the_numbers_were_given_ou
     run(0..1, two_sets(1, 5), async |shelf| {
         let backup = back_up_registry(shelf).await;
         save_in_new_volumes(shelf).await?;
-        DROP_LIST_VOLUMES
+        shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ListVolumes));
         restore(shelf.cluster, backup).await;
         pass_s(90).await;
-        let health = shelf.client(EAST).call_replica(GroupId::Registry, &Health).await.map_err(violation)?;
-        assert_eq!(LOST_SPANS, u32::from(FILES));
-        Ok(())
+        until_health(shelf, EAST, |it| it.lost_spans == FILES.into()).await
     });
 }
 
@@ -90,7 +94,7 @@ fn a_file_that_was_open_in_a_forgotten_volume_can_be_read_as_soon_as_it_is_saved
         writer.write(data.clone()).await.map_err(violation)?;
         shelf.until("a span is stored", || shelf.blocks(EAST).len() >= 6).await?;
         grow_to(shelf, 16).await?;
-        DROP_LIST_VOLUMES
+        shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ListVolumes));
         restore(shelf.cluster, backup).await;
         pass_s(70).await;
         writer.close().await.map_err(violation)?;
@@ -109,10 +113,15 @@ fn files_are_found_though_all_the_disks_that_it_knows_have_been_drained_and_remo
         shelf.add(EAST, 12).await?;
         let backup = back_up_at_rest(shelf, cluster.voters(GroupId::Registry)).await;
         let admin = cluster.operator().await?;
-        let disks = admin.call_replica(GroupId::Registry, &ListDisks(EAST)).await.map_err(violation)?;
+        let disks =
+            admin.call_replica(GroupId::Registry, &ListDisks(EAST)).await.map_err(violation)?;
         grow_to(shelf, 9).await?;
         let drain = Drain { disks: disks.iter().map(|it| it.at.disk).collect(), draining: true };
-        admin.call_leader(GroupId::Registry, &drain).await.map_err(violation)?.map_err(violation)?;
+        admin
+            .call_leader(GroupId::Registry, &drain)
+            .await
+            .map_err(violation)?
+            .map_err(violation)?;
         let is_empty = |node: &Node| shelf.disk(node).blocks().is_empty();
         shelf.until("they are empty", || old.iter().all(is_empty)).await?;
         pass_s(20).await;

@@ -298,7 +298,7 @@ fn one_with_a_copy_that_its_home_has_lost_is_whole_and_one_with_a_lost_append_is
         east.put("/home/f", vec![7; 5000]).await.unwrap();
         let backup = back_up_at_rest(shelf, shelf.cluster.voters(SECOND.into())).await;
         let mut copy = east.create("/away/f").await.unwrap();
-        copy.join(&[Excerpt::whole(east.lookup("/home/f").await.unwrap())]).await.unwrap();
+        copy.join(&[Excerpt::whole(east.find_readable("/home/f").await.unwrap())]).await.unwrap();
         copy.close().await.unwrap();
         let whole = snapshot_elsewhere(shelf, "/away").await;
         append(shelf, EAST, "/away/f", b"lost").await;
