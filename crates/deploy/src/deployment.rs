@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use serde::Serialize;
 use tidewater_net::{Authority, ClusterFile, ConfigError, RegionEntry, read_toml};
-use tidewater_protocol::{ClusterId, ClusterMap, NodeId, NodeKind, Role, Serial};
+use tidewater_protocol::{ClusterId, ClusterMap, NodeId, NodeKind, RegionState, Role, Serial};
 
 use crate::{Disk, Host, Hosts, Issued, NodeConfig};
 
@@ -134,13 +134,32 @@ impl Deployment {
         write_toml(&path, &config)
     }
 
-    /// Brings the files up to date with `map`: they name its metadata nodes, and no node that has left.
+    /// The id in the configuration of this name, if there is one.
+    pub fn id_of(&self, name: &str) -> Result<Option<NodeId>, ConfigError> {
+        let path = self.node_config(name);
+        path.exists().then(|| read_toml::<NodeConfig>(&path)?.id()).transpose()
+    }
+
+    /// Removes the configuration of a node that has left, if that is still there.
+    pub fn remove_node(&self, name: &str) -> Result<(), ConfigError> {
+        let own = self.node_configs()?.into_iter().find(|it| *it == self.node_config(name));
+        own.map_or(Ok(()), |path| {
+            std::fs::remove_file(&path).map_err(|it| ConfigError::file(&path, it))
+        })
+    }
+
+    /// Brings the files up to date with `map`: they name its metadata nodes, and none is of a retired region. Any other
+    /// node that `map` lacks keeps its file. It may have been added since, or by a map that a restore has lost.
     pub fn follow(&self, map: &ClusterMap) -> Result<(), ConfigError> {
         let turn = self.lock()?;
         for path in self.node_configs()? {
             let mut config: NodeConfig = read_toml(&path)?;
             config.cluster.regions = entries(map);
-            match map.nodes.contains_key(&config.id()?) {
+            match map
+                .regions
+                .iter()
+                .any(|it| it.name == config.region && it.state != RegionState::Retired)
+            {
                 true => write_toml(&path, &config)?,
                 false => std::fs::remove_file(&path).map_err(|it| ConfigError::file(&path, it))?,
             }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_consensus::{Disks, EpochConfig, SERVER_KEY};
 use tidewater_kv::{KvError, Store};
 use tidewater_net::Router;
+use tidewater_protocol::node::MarkFound;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::transition::{
     Ballot, Conclude, EpochRecord, Fence, GetStanding, PauseWrites, Promises, Propose, Resolution,
@@ -333,7 +334,20 @@ async fn standing(node: &Node, cut_at: Time) -> Result<Standing, RpcError> {
     let (clock, tide) = (node.now(), node.tide.borrow());
     let (mark, shown) = (tide.mark(), tide.highest_known());
     let lease_left = node.transition.lease.granted_for(&map);
-    Ok(Standing { map, record, is_deposed, promises, clock, mark, shown, is_led, logs, lease_left })
+    let is_behind_its_mark = node.host.marks().found == MarkFound::AheadOfLog;
+    Ok(Standing {
+        map,
+        record,
+        is_deposed,
+        promises,
+        clock,
+        mark,
+        shown,
+        is_led,
+        logs,
+        lease_left,
+        is_behind_its_mark,
+    })
 }
 
 /// Whether another region may be the primary by now, for all that this node of the primary knows. Its voters still

@@ -10,6 +10,8 @@ use crate::{Operator, Refusal, cut};
 pub enum OwnHistory {
     /// Nothing, since its metadata disks are empty.
     Empty,
+    /// Its metadata disks are empty, but its marks show that it has had others. Those may only be unmounted.
+    Missing,
     /// A tree, in which it confirms no more writes.
     Ended,
     /// A tree that has gone on from this time in an epoch of its own. It cannot rejoin.
@@ -32,8 +34,11 @@ impl Operator {
             let standings = it.ask(nodes.iter(), &GetStanding(Time::MAX)).await;
             let answers = |node: &NodeId| standings.contains_key(node);
             cut::require_most(&it.map, &[region], answers).map_err(Refusal::NoQuorum)?;
-            if standings.len() == nodes.len() && standings.values().all(|it| it.logs.is_empty()) {
-                return Ok(OwnHistory::Empty);
+            // A founding voter has logs even on an empty disk, which end where every group begins.
+            let mut logs = standings.values().flat_map(|it| it.logs.values());
+            if standings.len() == nodes.len() && logs.all(|log| log.last <= (1, 1)) {
+                let is_missing = standings.values().any(|it| it.is_behind_its_mark);
+                return Ok(if is_missing { OwnHistory::Missing } else { OwnHistory::Empty });
             }
             let theirs = standings.values().filter_map(|it| it.record.as_ref());
             let mut endings = theirs.flat_map(|it| it.endings.iter().zip(&record.endings));

@@ -122,6 +122,9 @@ pub struct Standing {
     /// How much longer the primary may rely on a [lease](RenewPrimaryLease) that this node has granted.
     #[serde(default, with = "crate::codec::Added::<5402>")]
     pub lease_left: Duration,
+    /// Whether its durable high-water mark showed, at its start, that its disk lacks writes.
+    #[serde(default, with = "crate::codec::Added::<5902>")]
+    pub is_behind_its_mark: bool,
 }
 
 /// Asks a metadata node where its logs would be cut at this time. It changes nothing.

@@ -10,8 +10,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tidewater_client::ClusterStatus;
-use tidewater_deploy::{Disk, Host};
-use tidewater_protocol::{ClusterMap, GroupId, Node, NodeId, NodeKind, RegionId, RpcError, node};
+use tidewater_deploy::{Deployment, Disk, Host};
+use tidewater_protocol::{
+    ClusterMap, GroupId, Node, NodeId, NodeKind, RegionId, Role, RpcError, node,
+};
 use tokio::time::{Instant, sleep};
 
 use super::{Cluster, POLL_PERIOD, deployment, disks, node_named, require_not_lost, wait};
@@ -80,13 +82,13 @@ impl Add {
             (Node { name, region, kind, address, rack }, deployment.node_config(&host.name));
         match map.nodes.iter().find(|(_, it)| it.name == new.name || it.address == new.address) {
             None => {
-                let id = NodeId(map.epoch.id(FIRST_ADDED_ID + ClusterMap::ordinal(map.version)));
+                let id = unused_id(&deployment, &map)?;
                 map.nodes.insert(id, new);
                 cluster.set_map(map.clone()).await?;
                 deployment.add_node(id, &host, &map)?;
             }
             // An earlier run was interrupted, before or after it wrote the file.
-            Some((&id, node)) if *node == new && !config.exists() => {
+            Some((&id, node)) if *node == new && deployment.id_of(&host.name)? != Some(id) => {
                 deployment.add_node(id, &host, &map)?
             }
             Some((&id, node)) if *node == new && deployment.has_node(id, &host, &map)? => {}
@@ -100,6 +102,16 @@ impl Add {
         deployment.follow(&map)?;
         output::lines([format!("Start it with `tidewater node {}`.", config.display())])
     }
+}
+
+/// A restore from a backup can lose maps, whose ordinals then come again. The nodes that those added have credentials.
+fn unused_id(deployment: &Deployment, map: &ClusterMap) -> Result<NodeId> {
+    let issued =
+        deployment.issued()?.into_values().filter_map(|it| it.role.parse::<Role>().ok()?.node());
+    let used: BTreeSet<_> = issued.chain(map.nodes.keys().copied()).collect();
+    let mut ids =
+        (FIRST_ADDED_ID + ClusterMap::ordinal(map.version)..).map(|it| NodeId(map.epoch.id(it)));
+    Ok(ids.find(|id| !used.contains(id)).expect("few ids are used"))
 }
 
 /// Put a metadata node that stands by in the place of another, dead or alive, and remove that one
@@ -127,7 +139,7 @@ impl Replace {
             }
             // An earlier run changed the map for the last time, but may not have got to the files.
             Err(_) if sets.concat().contains(&new) => {
-                cluster.update_files(&map)?;
+                cluster.update_files_without(&map, &self.old)?;
                 let Replace { old, new } = self;
                 return output::lines([format!("{new} has a place, and there is no node {old}.")]);
             }
@@ -314,6 +326,11 @@ impl Cluster<'_> {
         super::update_files(self.options, map)
     }
 
+    fn update_files_without(&self, map: &ClusterMap, removed: &str) -> Result<()> {
+        self.options.deployment().map_or(Ok(()), |it| it.remove_node(removed))?;
+        self.update_files(map)
+    }
+
     /// Why a node cannot be removed, if it cannot.
     async fn use_of(&self, map: &ClusterMap, id: NodeId) -> Result<Option<Use>> {
         let Node { kind, region, .. } = map.nodes[&id];
@@ -351,7 +368,7 @@ impl Cluster<'_> {
         let id = match node_named(&map, name) {
             // An earlier run changed the map, but may not have got to the files.
             Err(_) if self.has_had_node(name)? => {
-                return self.update_files(&map).and_then(|()| is_gone());
+                return self.update_files_without(&map, name).and_then(|()| is_gone());
             }
             found => found?,
         };
@@ -367,7 +384,7 @@ impl Cluster<'_> {
         }
         map.nodes.remove(&id);
         self.set_map(map.clone()).await?;
-        self.update_files(&map)?;
+        self.update_files_without(&map, name)?;
         is_gone()
     }
 

@@ -137,7 +137,11 @@ impl Rejoin {
         };
         let own = operator(cluster).depose(region, record).await;
         let unseen = match own {
-            Ok(OwnHistory::Empty) => None,
+            Ok(OwnHistory::Empty) => {
+                eprintln!("the metadata disks of {} are empty, so it has no writes to give up", self.name);
+                None
+            }
+            Ok(OwnHistory::Missing) => Some("its metadata disks are empty, but its marks show that it had others, which may only be unmounted".into()),
             Ok(OwnHistory::Ended) => match compare(cut).await {
                 Err(error) if error.is::<Error>() => {
                     Some(format!("its tree cannot be read: {error:#}"))
