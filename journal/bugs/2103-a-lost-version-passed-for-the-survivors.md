@@ -10,6 +10,8 @@
 
 **Options that lost.** Logging the fork would let the shard compare it in the step that writes, which is the better rule. It was not built, since it changes what is stored and would leave the loss in place until `finalize`.
 
-**Cost.** Such a client makes one more lookup for each conditional save of an appended file. The ETags of appended or joined files that the gateway has not hashed change once, at the upgrade. A version whose fork is unknown is still compared by id and length: one from a stored outcome, from a mount's spool after a restart, or of a file that its writer may not read.
+**Cost.** Such a client makes one more lookup for each conditional save of an appended file. The ETags of appended or joined files that the gateway has not hashed change once, at the upgrade.
+
+**Left, as 2832.** A version whose fork is unknown is still compared by id and length: one from a stored outcome, from a mount's spool after a restart, or of a file that its writer may not read. `nor_is_one_whose_fork_is_unknown` is expected to fail.
 
 **Test.** `a_version_from_a_lost_history_is_not_taken_for_another_of_its_length`, and `tests/bugs/version-from-a-lost-history-passes-for-the-survivors.py`.

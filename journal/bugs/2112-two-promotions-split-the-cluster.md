@@ -10,6 +10,6 @@
 
 **Options that lost.** A second flag for a promotion without most regions. It was not built: the documents say that the last region can be promoted as it is, and two operators who are cut off would both give the flag.
 
-**Cost.** While they are cut off both still confirm writes, and so does the lower for a moment after a restart. No rule can prevent that and still let a last region be promoted.
+**Cost.** While they are cut off both still confirm writes. No rule can prevent that and still let a last region be promoted: see [2830](2830-no-lease-with-two-regions.md). At first the lower also confirmed writes for a moment after each restart. A process now asks once before it takes any, which holds its writes for up to 3 s while a lost region is out of reach.
 
-**Test.** `tests/bugs/two-promotions-split-the-cluster.py`.
+**Test.** `tests/bugs/two-promotions-split-the-cluster.py`, and `the_lower_of_two_primaries_takes_no_write_after_a_restart`.

@@ -120,7 +120,10 @@ fn is_superseded(node: &Node) -> bool {
 
 /// Refuses a write that could not be confirmed, before it is logged, and a catch-up likewise.
 pub async fn admit(node: &Node) -> Result<(), RpcError> {
-    let lease = &node.transition.lease;
+    let (lease, has_looked) = (&node.transition.lease, &node.transition.rival.has_looked);
+    if !has_looked.initialized() {
+        Box::pin(timeout(2 * TICK, has_looked.wait())).await.or(Err(RpcError::Behind))?;
+    }
     if may_confirm(node) {
         return Ok(());
     } else if is_superseded(node) || lease.is_lacking(&node.map()) {

@@ -11,6 +11,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_protocol::node::Hello;
 use tidewater_protocol::{ClusterMap, NodeId, PrimaryEpoch, RegionId, RegionState};
+use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
 use crate::node::Node;
@@ -21,12 +22,16 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 /// The primary that this node has met and yields to.
 #[derive(Default)]
-pub struct Rival(Mutex<Option<RegionId>>);
+pub struct Rival {
+    met: Mutex<Option<RegionId>>,
+    /// Set once this process has looked. An earlier one may have yielded, so no write is taken before.
+    pub has_looked: SetOnce<()>,
+}
 
 impl Rival {
     /// That region, for as long as it is lost in `map`.
     pub fn in_map(&self, map: &ClusterMap) -> Option<RegionId> {
-        self.0.lock().filter(|&it| map.region_state(it) == RegionState::Lost)
+        self.met.lock().filter(|&it| map.region_state(it) == RegionState::Lost)
     }
 }
 
@@ -36,15 +41,21 @@ fn rank(map: &ClusterMap, other: &ClusterMap) -> (bool, PrimaryEpoch, Reverse<Re
 }
 
 pub async fn watch(node: Arc<Node>) {
+    let has_looked = &node.transition.rival.has_looked;
+    // The first writes after a promotion do not wait for the region that was just given up.
+    if node.transition.is_changing() {
+        _ = has_looked.set(());
+    }
     // Only a new epoch, and so a new process, has more lost regions.
     loop {
         let map = node.map();
         let lost = map.regions.iter().filter(|it| it.state == RegionState::Lost);
         let nodes = Vec::from_iter(lost.flat_map(|it| it.sets[0].clone()));
+        join_all(nodes.iter().map(|&id| ask(&node, &map, id))).await;
+        _ = has_looked.set(());
         if nodes.is_empty() {
             return;
         }
-        join_all(nodes.into_iter().map(|id| ask(&node, &map, id))).await;
         sleep(PERIOD).await;
     }
 }
@@ -54,7 +65,7 @@ async fn ask(node: &Node, own: &ClusterMap, id: NodeId) -> Option<()> {
     let theirs = hello.await.ok()?.map?;
     if !theirs.region_state(own.primary).takes_part()
         && rank(&theirs, own) > rank(own, &theirs)
-        && node.transition.rival.0.lock().replace(theirs.primary).is_none()
+        && node.transition.rival.met.lock().replace(theirs.primary).is_none()
     {
         let rival = theirs.region_name(theirs.primary);
         tracing::error!(rival, "another region has been promoted too, so this one takes no writes");

@@ -150,8 +150,12 @@ impl Transition {
 
     /// What a writer is told while the primary has no leaders.
     pub fn without_primary(&self) -> RpcError {
-        let is_patient = Instant::now() < *self.patient_until.lock();
-        if is_patient { RpcError::Behind } else { RpcError::PrimaryUnreachable }
+        if self.is_changing() { RpcError::Behind } else { RpcError::PrimaryUnreachable }
+    }
+
+    /// Whether the epoch has only just begun, or is about to end.
+    pub fn is_changing(&self) -> bool {
+        Instant::now() < *self.patient_until.lock()
     }
 
     /// How much of its safe time the node may report. A cut is chosen by what fenced nodes have said, and the tide

@@ -102,6 +102,23 @@ fn the_replacement_of_any_running_voter_outlasts_any_fault() {
 }
 
 #[test]
+#[should_panic = "bug 2834"]
+fn the_replacement_of_a_running_voter_outlasts_the_loss_of_the_rack_that_has_both() {
+    for steps in 0.. {
+        let (mut cluster, wanted) = (Cluster::of(3), placement(2, &[1, 2, 4], &[]));
+        cluster.write("before");
+        cluster.start(4);
+        cluster.run(1000);
+        cluster.place(&wanted);
+        if !run_steps(&mut cluster, &wanted, steps) {
+            return;
+        }
+        [3, 4].into_iter().for_each(|id| cluster.kill(id));
+        assert!(serves(&mut cluster), "bug 2834");
+    }
+}
+
+#[test]
 fn growing_to_five_outlasts_any_fault() {
     strike_at_each_step(&[1, 2, 3, 4, 5], None);
 }

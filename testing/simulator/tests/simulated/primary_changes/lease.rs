@@ -2,6 +2,7 @@
 
 use futures::future::join;
 use tidewater_protocol::transition::GoAlone;
+use tidewater_simulator::sim::{Detail, World};
 
 use super::*;
 use crate::check;
@@ -135,4 +136,36 @@ fn a_primary_of_two_regions_that_reboots_in_a_cut_goes_on() {
         }
         cluster.until_regions_keep_up().await
     });
+}
+
+/// The two histories cannot be checked as one.
+#[test]
+fn the_lower_of_two_primaries_takes_no_write_after_a_restart() {
+    let report = World::run(0, Detail::from_environment(), async |world| {
+        let cluster = Cluster::found(world, Shape { sets: 1, ..shape() }).await?;
+        cluster.until_regions_keep_up().await?;
+        let north = cluster.caller(NORTH).await?.client.with_timeout(20 * SECOND);
+        power_off(&cluster, EAST);
+        let cut = cut_off(&cluster, NORTH);
+        for (region, other) in [(WEST, NORTH), (NORTH, WEST)] {
+            let promotion = Promotion { lost: vec![EAST, other], ..without_east(region) };
+            operator(&cluster, region).promote(&promotion).await.map_err(Violation::of)?;
+        }
+        north.make_dir("/apart", 0o755).await.map_err(Violation::of)?;
+        cluster.world.mend(cut);
+        sleep(20 * SECOND).await;
+
+        let cut = cut_off(&cluster, NORTH);
+        for node in cluster.nodes(NORTH, NodeKind::Meta) {
+            node.machine.stop(Death::Kill);
+            node.start();
+        }
+        let slow_answer = async {
+            sleep(2 * SECOND).await;
+            cluster.world.mend(cut);
+        };
+        assert!(join(north.make_dir("/again", 0o755), slow_answer).await.0.is_err());
+        Ok::<_, Violation>(())
+    });
+    report.assert_passed();
 }

@@ -130,6 +130,19 @@ fn a_version_from_a_lost_history_is_not_taken_for_another_of_its_length() {
     }
 }
 
+/// A stored outcome, a mount's spool and a writer who may not read the file all have a version without its fork.
+#[test]
+#[should_panic = "bug 2832"]
+fn nor_is_one_whose_fork_is_unknown() {
+    with_old_client(async |cluster, old| {
+        save(&old, Onto::Nothing, "head").await.unwrap();
+        let lost = lose(cluster, save(&old, Onto::Append(None), "lost")).await.unwrap();
+        save(&new_client(cluster).await, Onto::Append(None), "kept").await.unwrap();
+        let answer = save(&old, Onto::Follow(Version { fork: None, ..lost }), "late").await;
+        assert!(answer.is_err(), "bug 2832");
+    });
+}
+
 #[test]
 fn a_catch_up_counts_though_its_client_has_not_heard_that_the_primary_has_moved() {
     with_old_client(async |cluster, old| {
