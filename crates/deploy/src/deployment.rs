@@ -263,7 +263,7 @@ fn write_secret(path: &Path, text: &str) -> Result<(), ConfigError> {
             std::fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        std::fs::rename(draft, path)
+        std::fs::rename(draft, path).inspect(|()| tracing::debug!(?path, "written"))
     };
     write().map_err(|error| ConfigError::file(path, error))
 }

@@ -228,6 +228,7 @@ impl Peer {
         call: &C,
         payload: Bytes,
     ) -> impl Future<Output = Result<(C::Reply, Bytes), RpcError>> + Send + use<C> {
+        tracing::trace!(method = ?C::METHOD, "calling");
         let answer = frame(FrameKind::Call, call, payload).map(|frame| self.send(frame));
         async move { read_reply(answer?.await?) }
     }

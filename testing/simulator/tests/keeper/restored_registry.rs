@@ -81,7 +81,7 @@ fn they_are_called_lost_if_no_disk_could_say_so_before_the_numbers_were_given_ou
         shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ListVolumes));
         restore(shelf.cluster, backup).await;
         pass_s(90).await;
-        until_health(shelf, EAST, |it| it.lost_spans == FILES.into()).await
+        until_health(shelf, EAST, |it| it.lost_spans as usize == usize::from(FILES)).await
     });
 }
 
