@@ -10,8 +10,8 @@
 
 **Options that lost.** A set of all directories seen: it would also refuse a directory with two names, which can be copied. An error of its own: a build's failure is stored, so that would wait for `finalize`. The text of `ELOOP` speaks of symbolic links.
 
-**Left.** `chmod -R` and S3's listings end only at their limits on a path's length. The export of `admin rejoin` has no such check.
+**Elsewhere.** `chmod -R` had ended at its limit on a path's length, and went round for ever once [2032](2032-chmod-r-stopped-at-2048-levels.md) had lifted that. It now lists each directory once, as the export of `admin rejoin` does. S3's listings end at the longest key, and each key that they give does lead to its object.
 
 **Cost.** Each waiting directory holds the ids of those above it.
 
-**Tests.** `restored_loops::walks_end_with_an_error`; `snapshot-of-a-restored-loop-never-ends.py`.
+**Tests.** `restored_loops::walks_end_with_an_error`; `snapshot-of-a-restored-loop-never-ends.py`, and `chmod-r-of-a-restored-loop-never-ends.py`.

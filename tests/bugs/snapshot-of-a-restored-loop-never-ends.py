@@ -50,7 +50,8 @@ with Cluster(
         return within(25, lambda: b"{" not in c.attempt("history", "/scratch", "--json").stdout)
 
     given(prunes(), "nothing is pruned even before the snapshot")
-    command = ["du", "/"] if os.environ.get("HOW") == "du" else ["snapshot", "create", "/", "nightly"]
+    others = {"du": ["du", "/"], "chmod": ["chmod", "-R", "750", "/"]}
+    command = others.get(os.environ.get("HOW"), ["snapshot", "create", "/", "nightly"])
     try:
         subprocess.run([BINARY, "--timeout", "5s", *command], env=c.env(), timeout=40)
     except subprocess.TimeoutExpired:

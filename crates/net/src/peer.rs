@@ -228,7 +228,6 @@ impl Peer {
         call: &C,
         payload: Bytes,
     ) -> impl Future<Output = Result<(C::Reply, Bytes), RpcError>> + Send + use<C> {
-        tracing::trace!(method = ?C::METHOD, "calling");
         let answer = frame(FrameKind::Call, call, payload).map(|frame| self.send(frame));
         async move { read_reply(answer?.await?) }
     }
@@ -385,6 +384,7 @@ fn read_answer<T: DeserializeOwned>(message: &[u8], if_newer: RpcError) -> Resul
 }
 
 pub(crate) fn frame<C: Call>(kind: FrameKind, call: &C, payload: Bytes) -> Result<Frame, RpcError> {
+    tracing::trace!(method = ?C::METHOD, "calling");
     let message = codec::encode_message(call);
     Frame::check_size(message.len(), payload.len())?;
     Ok(Frame { method: C::METHOD as u8, message, payload, ..Frame::empty(kind, 0) })

@@ -94,10 +94,13 @@ impl Editor<'_> {
         for _ in 0..MAX_PASSES {
             let instant = self.client.snapshot().await.map_err(Error::before_write)?;
             let mut level = vec![Unlisted { id, path: top.into(), instant }];
+            let mut met = BTreeSet::from([id]);
             while !level.is_empty() {
                 let steps = level.into_iter().map(|dir| self.edit_entries(dir)).collect();
                 level =
                     run_steps(steps, PARALLEL_DIRECTORIES).await?.into_iter().flatten().collect();
+                // A restore from a backup can leave a directory inside itself.
+                level.retain(|dir: &Unlisted| met.insert(dir.id));
             }
             if self.sought.insert(self.missed.take()).paths.is_empty() {
                 return Ok(());

@@ -182,8 +182,11 @@ impl<M: Machine> Replica<M> {
         (!self.has_diverged).then_some((term, index))
     }
 
+    /// A leap past that entry's term has settled whether it is lost. So an operator's word holds even if the power goes
+    /// before the first entry that follows it.
     fn witnessed(&self, cx: &Context<M>) -> Position {
         let entry = cx.witnessed.as_ref().and_then(|all| all.get(&self.group));
+        let entry = entry.filter(|(term, _)| self.raft.term.saturating_sub(*term) < LEAP_TERMS);
         entry.map_or_else(Position::default, |&(term, index)| Position { term, index })
     }
 

@@ -126,7 +126,8 @@ struct Logs(Arc<Trace>);
 
 impl<S: Subscriber> Layer<S> for Logs {
     fn enabled(&self, metadata: &Metadata<'_>, _: Context<'_, S>) -> bool {
-        metadata.target().starts_with("tidewater")
+        // The lowest level has only the calls, which the frames show better.
+        metadata.target().starts_with("tidewater") && *metadata.level() != tracing::Level::TRACE
     }
 
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {

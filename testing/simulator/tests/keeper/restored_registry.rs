@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use tidewater_protocol::registry::{Drain, ListDisks};
 use tidewater_protocol::{GroupId, Method, NodeKind};
-use tidewater_simulator::cluster::{Node, add_node};
+use tidewater_simulator::cluster::{Node, Shape, add_node};
 use tidewater_simulator::sim::{Death, Route, Trouble};
 
 use crate::last_copies::until_health;
 use crate::lost_records::{FIRST, back_up_at_rest, prepare, two_sets};
 use crate::restored_primary::{Backup, restore};
 use crate::shelf::violation;
-use crate::{EAST, Outcome, Shelf, pass_s, run};
+use crate::{EAST, Outcome, Shelf, pass_s, run, shape};
 
 const FILES: u8 = 8;
 
@@ -87,7 +87,7 @@ fn they_are_called_lost_if_no_disk_could_say_so_before_the_numbers_were_given_ou
 
 #[test]
 fn a_file_that_was_open_in_a_forgotten_volume_can_be_read_as_soon_as_it_is_saved() {
-    run(0..2, two_sets(1, 5), async |shelf| {
+    run(0..2, Shape { sets: 2, ..shape(1, 5) }, async |shelf| {
         let (backup, data) = (back_up_registry(shelf).await, Bytes::from(vec![7; 45_000_000]));
         grow_to(shelf, 6).await?;
         let mut writer = shelf.client(EAST).create("/away/open").await.map_err(violation)?;

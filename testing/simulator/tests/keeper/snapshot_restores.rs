@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::RangeFrom;
 use std::time::Duration;
 
 use futures::future::{join, try_join3};
@@ -33,12 +34,17 @@ fn three_sets() -> Shape {
 
 /// Makes a snapshot of `source` that has no page in the second of three sets, and returns its name.
 async fn snapshot_elsewhere(shelf: &Shelf<'_>, source: &str) -> String {
-    let (snapshots, mut names) = (Snapshots::of(shelf.client(EAST)), 0..);
+    snapshot_elsewhere_named(shelf, source, 0..).await
+}
+
+async fn snapshot_elsewhere_named(
+    shelf: &Shelf<'_>,
+    source: &str,
+    mut names: RangeFrom<u32>,
+) -> String {
+    let snapshots = Snapshots::of(shelf.client(EAST));
     loop {
         let name = names.next().unwrap().to_string();
-        if snapshots.find(&name).await.is_ok() {
-            continue;
-        }
         snapshots.create(source, &name).await.unwrap();
         if snapshots.find(&name).await.unwrap().id.0 % 3 == 2 {
             return name;
@@ -302,7 +308,7 @@ fn one_with_a_copy_that_its_home_has_lost_is_whole_and_one_with_a_lost_append_is
         copy.close().await.unwrap();
         let whole = snapshot_elsewhere(shelf, "/away").await;
         append(shelf, EAST, "/away/f", b"lost").await;
-        let damaged = snapshot_elsewhere(shelf, "/away").await;
+        let damaged = snapshot_elsewhere_named(shelf, "/away", 1000..).await;
         restore(shelf.cluster, backup).await;
         pass_s(60).await;
         let reader = shelf.cluster.caller(EAST).await?.client;

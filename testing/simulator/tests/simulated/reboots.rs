@@ -6,6 +6,7 @@ use tidewater_consensus::memory::{Image, MemoryDisks};
 use tidewater_net::Peers;
 use tidewater_protocol::node::{KnownLoss, NodeStatus, Status, Vouch};
 use tidewater_protocol::planted::Bug;
+use tidewater_protocol::transition::GoAlone;
 use tidewater_protocol::witness::{Milestones, TellWitness, Testimony};
 use tidewater_protocol::{GroupId, NodeId, NodeKind, Role, ShardId, User};
 use tidewater_simulator::check::Violation;
@@ -420,20 +421,30 @@ fn a_storage_node_of_another_region_cannot_hold_up_the_primary() {
     });
 }
 
+/// But where there is another region, they may be images of a former primary, and so take writes only once somebody has said otherwise.
 #[test]
 fn a_power_cut_of_all_voters_needs_no_witness() {
-    check(0..4, shape(2, 3), async |cluster| {
-        let east = cluster.caller(EAST).await?;
-        east.must("mkdir /a").await?;
-        let (storage, west) = (cluster.nodes(EAST, NodeKind::Storage), Side::Region(WEST));
-        let cut = cluster.world.afflict(Route::around(west), Trouble::Cut);
-        storage.iter().for_each(|node| node.machine.stop(Death::Kill));
-        reboot_with(cluster, &voters(cluster), []);
-        east.must("mkdir /a/b").await?;
-        storage.iter().for_each(Node::start);
-        cluster.world.mend(cut);
-        Ok(())
-    });
+    for regions in [1, 2] {
+        check(0..4, shape(regions, 3), async |cluster| {
+            let east = cluster.caller(EAST).await?;
+            east.must("mkdir /a").await?;
+            let (storage, west) = (cluster.nodes(EAST, NodeKind::Storage), Side::Region(WEST));
+            let cut = cluster.world.afflict(Route::around(west), Trouble::Cut);
+            storage.iter().for_each(|node| node.machine.stop(Death::Kill));
+            reboot_with(cluster, &voters(cluster), []);
+            east.must("ls /a").await?;
+            if regions == 2 {
+                assert_eq!(east.call("mkdir /a/refused").await.outcome, Outcome::Refused);
+                for node in voters(cluster) {
+                    cluster.observer.call(node.machine.name(), &GoAlone).await.unwrap();
+                }
+            }
+            east.must("mkdir /a/b").await?;
+            storage.iter().for_each(Node::start);
+            cluster.world.mend(cut);
+            Ok(())
+        });
+    }
 }
 
 /// Otherwise the shards would go on refusing the coordinator, and the disks the registry.

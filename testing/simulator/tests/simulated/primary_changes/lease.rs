@@ -77,6 +77,29 @@ fn a_lone_primary_goes_on_at_the_operators_word_until_another_region_is_back() {
     });
 }
 
+#[test]
+fn a_primary_without_its_lease_purges_nothing() {
+    let mut shape = Shape { sets: 1, storage_nodes: 3, retention: 2 * SECOND, ..shape() };
+    shape.care.region_grace = 40 * SECOND;
+    let report = World::run(0, Detail::from_environment(), async |world| {
+        let cluster = Cluster::found(world, shape).await?;
+        let east = cluster.caller(EAST).await?.client;
+        east.put("/file", vec![7; 5000]).await.map_err(Violation::of)?;
+        cut_off(&cluster, EAST);
+        east.remove("/file").await.map_err(Violation::of)?;
+        let disk = cluster.storage_disks(cluster.nodes(EAST, NodeKind::Storage)[0].id).remove(0);
+        sleep(80 * SECOND).await;
+        assert!(!disk.blocks().is_empty(), "the other regions may list that file");
+        for node in cluster.nodes(EAST, NodeKind::Meta) {
+            cluster.observer.call(node.machine.name(), &GoAlone).await.map_err(Violation::of)?;
+        }
+        sleep(80 * SECOND).await;
+        assert!(disk.blocks().is_empty());
+        Ok::<_, Violation>(())
+    });
+    report.assert_passed();
+}
+
 fn two_regions() -> Shape {
     Shape { regions: 2, sets: 1, storage_nodes: 3, ..shape() }
 }
@@ -161,7 +184,7 @@ fn the_lower_of_two_primaries_takes_no_write_after_a_restart() {
             node.start();
         }
         let slow_answer = async {
-            sleep(2 * SECOND).await;
+            sleep(SECOND * 3 / 2).await;
             cluster.world.mend(cut);
         };
         assert!(join(north.make_dir("/again", 0o755), slow_answer).await.0.is_err());

@@ -1,0 +1,48 @@
+"""Kills an `admin` command at one of its steps, and runs it again.
+
+A step is a call that changes the cluster, or a file that is written. The command's log says when it takes one. Of a run of like
+steps, such as one call to each node, the first two count.
+"""
+
+import itertools
+import re
+import subprocess
+
+from rig import BINARY, given, promise
+
+CHANGES = "SetMap|Drain|AcceptDisks|Revoke|SetTrust|Vouch|Bootstrap|GoAlone|PauseWrites|Fence|Propose|Conclude"
+STEP = re.compile(rf"calling method=({CHANGES})\b|written path=\S*/(issued|nodes|cluster.toml)")
+
+
+def kill_at(cluster, number, words, region):
+    """Whether the command got as far as the step with that number."""
+    env = {**cluster.env(region), "TIDEWATER_LOG": "tidewater_net::peer=trace,tidewater_deploy=debug"}
+    command, steps = [BINARY, "admin", *map(str, words)], []
+    with subprocess.Popen(command, env=env, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as run:
+        line = ""
+        for line in run.stderr:
+            if (found := STEP.search(line)) and steps[-2:] != [found.groups()] * 2:
+                steps.append(found.groups())
+                if len(steps) == number:
+                    run.kill()
+                    return True
+    promise(run.returncode == 0, f"{words} exits with {run.returncode}, though it was not killed: {line}")
+    given(steps, f"{words} has logged no step")
+    return False
+
+
+def at_each_step(scenario):
+    """Runs `scenario(admin, number)` for each number, until no command has so many steps. It must leave room for the next run."""
+    for number in itertools.count(1):
+        killed = []
+
+        def admin(cluster, *words, region="east", number=number, killed=killed):
+            if kill_at(cluster, number, words, region):
+                killed.append(words[0])
+                done = cluster.attempt("admin", *words, region=region)
+                promise(done.returncode == 0, f"{words}, run again after a kill at step {number}: {done.stderr}")
+
+        scenario(admin, number)
+        print(f"killed at step {number}:", *killed, flush=True)
+        if not killed:
+            return
