@@ -24,6 +24,10 @@ const _: () = assert!(HeldVersion::BATCH <= AreReplicated::MAX_FILES);
 /// The most records in a reply to [`ListHeld`], which keeps it within a frame.
 const MAX_HELD_RECORDS: usize = 32_768;
 
+/// A home is asked about so many replacements in one call. Each can take several reads of its disk, and a call that outlasts
+/// its caller's patience would do so in every round. A guess.
+const REPLACEMENTS_PER_CALL: usize = 16;
+
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, Node::are_replicated).on(node, Node::find_tails).on(node, Node::are_kept);
     router.on(node, async |node: Arc<Node>, _, ListHeld(shard)| held_files(&node, shard).await);
@@ -187,8 +191,13 @@ impl Node {
             }
         }
         // A shard that does not answer holds back only the versions that wait for it.
-        let files =
-            join_all(files.into_iter().map(|(home, waits)| self.settled_among(home, waits)));
+        let files = join_all(files.into_iter().map(|(home, waits)| async move {
+            let mut settled = Vec::new();
+            for few in waits.chunks(REPLACEMENTS_PER_CALL) {
+                settled.extend(self.settled_among(home, few.to_vec()).await?);
+            }
+            Ok::<_, RpcError>(settled)
+        }));
         let dirs = join_all(dirs.into_iter().map(|(shard, waits)| self.gone_among(shard, waits)));
         let answers = files.await.into_iter().chain(dirs.await);
         let settled = Vec::from_iter(answers.flat_map(Result::unwrap_or_default));
