@@ -7,14 +7,15 @@ steps, such as one call to each node, the first two count.
 import itertools
 import re
 import subprocess
+from collections.abc import Callable
 
-from rig import BINARY, given, promise
+from rig import BINARY, Cluster, given, promise
 
 CHANGES = "SetMap|Drain|AcceptDisks|Revoke|SetTrust|Vouch|Bootstrap|GoAlone|PauseWrites|Fence|Propose|Conclude"
 STEP = re.compile(rf"calling method=({CHANGES})\b|written path=\S*/(issued|nodes|cluster.toml)")
 
 
-def kill_at(cluster, number, words, region):
+def kill_at(cluster: Cluster, number: int, words: tuple, region: str) -> bool:
     """Whether the command got as far as the step with that number."""
     env = {**cluster.env(region), "TIDEWATER_LOG": "tidewater_net::peer=trace,tidewater_deploy=debug"}
     command, steps = [BINARY, "admin", *map(str, words)], []
@@ -31,12 +32,14 @@ def kill_at(cluster, number, words, region):
     return False
 
 
-def at_each_step(scenario):
+def at_each_step(scenario: Callable[[Callable, int], None]) -> None:
     """Runs `scenario(admin, number)` for each number, until no command has so many steps. It must leave room for the next run."""
     for number in itertools.count(1):
         killed = []
 
-        def admin(cluster, *words, region="east", number=number, killed=killed):
+        def admin(
+            cluster: Cluster, *words: object, region: str = "east", number: int = number, killed: list = killed
+        ) -> None:
             if kill_at(cluster, number, words, region):
                 killed.append(words[0])
                 done = cluster.attempt("admin", *words, region=region)

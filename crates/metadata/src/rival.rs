@@ -2,6 +2,8 @@
 //!
 //! Neither can know of that while they are cut off. So a primary keeps asking the regions that it has given up for their
 //! maps. Of two primaries that meet, the one that [ranks](rank) lower refuses writes, until an operator retires the other.
+//!
+//! A lost region may also have come as far by moves that this one missed. It sees no later epoch to ask about, so it is told.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -10,7 +12,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_protocol::node::Hello;
-use tidewater_protocol::{ClusterMap, NodeId, PrimaryEpoch, RegionId, RegionState};
+use tidewater_protocol::transition::{Ballot, Conclude, Resolution};
+use tidewater_protocol::{ClusterMap, NodeId, NodeKind, PrimaryEpoch, RegionId, RegionState};
 use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
@@ -63,8 +66,15 @@ pub async fn watch(node: Arc<Node>) {
 async fn ask(node: &Node, own: &ClusterMap, id: NodeId) -> Option<()> {
     let hello = node.peer(id).ok()?.call_within(PATIENCE, &Hello { map_version: 0 });
     let theirs = hello.await.ok()?.map?;
-    if !theirs.region_state(own.primary).takes_part()
-        && rank(&theirs, own) > rank(own, &theirs)
+    if theirs.region_state(own.primary).takes_part() {
+        let next = Some(node.transition.record()?);
+        let news = Conclude(Resolution { ballot: Ballot::default(), next });
+        let nodes = own.nodes_in(own.nodes.get(&id)?.region, NodeKind::Meta);
+        join_all(
+            nodes.map(|(id, it)| node.peers.node(id, &it.address).call_within(PATIENCE, &news)),
+        )
+        .await;
+    } else if rank(&theirs, own) > rank(own, &theirs)
         && node.transition.rival.met.lock().replace(theirs.primary).is_none()
     {
         let rival = theirs.region_name(theirs.primary);

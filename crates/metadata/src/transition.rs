@@ -120,6 +120,11 @@ impl Transition {
         endings.filter(|it| it.primary == region).map(|it| it.time).max().unwrap_or_default()
     }
 
+    /// How this epoch began, unless it is the first.
+    pub fn record(&self) -> Option<EpochRecord> {
+        self.stored.lock().entered.as_ref().map(|(record, _)| record.clone())
+    }
+
     /// A time that no tide mark had passed when this epoch began.
     pub fn began(&self) -> Time {
         let stored = self.stored.lock();
@@ -248,20 +253,28 @@ impl<'a> Acceptor<'a> {
     async fn enter(&mut self, record: EpochRecord, map: ClusterMap) -> Result<(), RpcError> {
         self.validate(&record)?;
         let known = self.stored.entered.as_ref().map_or(&[][..], |(own, _)| &own.endings);
-        if record.endings.len() <= known.len() || !record.endings.starts_with(known) {
+        let shared = known.iter().zip(&record.endings).take_while(|(own, it)| own == it).count();
+        let (own, news) = (&known[shared..], &record.endings[shared..]);
+        let was_lost = news.iter().any(|it| it.lost.contains(&self.node.region));
+        // A region that was away during moves can be promoted. Those moves are then given up with the regions that made them.
+        let gives_way = own.iter().all(|it| it.lost.is_empty() && was_lost);
+        if news.is_empty() || !gives_way {
             return Ok(());
         }
-        if map.region_state(self.node.region).takes_part() && map.nodes.contains_key(&self.node.id)
+        if news.len() > own.len()
+            && map.region_state(self.node.region).takes_part()
+            && map.nodes.contains_key(&self.node.id)
         {
             self.node.levels.adopt(map.level).await.map_err(|fault| self.node.stop(fault))?;
             tracing::warn!(
                 primary = map.region_name(map.primary),
                 "the primary region has changed"
             );
-            let has_void_mark =
-                record.endings[known.len()..].iter().any(|it| it.lost.contains(&self.node.region));
-            self.stored =
-                Stored { entered: Some((record, map)), has_void_mark, ..Stored::default() };
+            self.stored = Stored {
+                entered: Some((record, map)),
+                has_void_mark: was_lost,
+                ..Stored::default()
+            };
             self.sync().await?;
             _ = self.node.transition.is_over.set(());
             return Ok(());

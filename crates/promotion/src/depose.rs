@@ -41,6 +41,10 @@ impl Operator {
                 return Ok(if is_missing { OwnHistory::Missing } else { OwnHistory::Empty });
             }
             let theirs = standings.values().filter_map(|it| it.record.as_ref());
+            // Moves alone make no rival.
+            let theirs = theirs.filter(|it| {
+                it.endings.iter().any(|it| !it.lost.is_empty() && !record.endings.contains(it))
+            });
             let mut endings = theirs.flat_map(|it| it.endings.iter().zip(&record.endings));
             if let Some((theirs, ours)) = endings.find(|(theirs, ours)| theirs != ours) {
                 return Ok(OwnHistory::Rival(theirs.time.min(ours.time)));
@@ -49,5 +53,17 @@ impl Operator {
             has_ended.then_some(OwnHistory::Ended).ok_or_else(|| Refusal::NoQuorum(name.clone()))
         };
         self.insist(attempt).await
+    }
+
+    /// Makes sure that the cluster's epoch is later than that of the lost `region`, whose nodes and clients take no other.
+    /// It is not if that region made moves which the survivors missed. The primary then hands on to itself.
+    pub async fn outrank(&mut self, region: RegionId) -> Result<(), Refusal> {
+        let theirs = self.ask(self.map.sets(region).concat().iter(), &GetStanding(Time::MAX)).await;
+        while theirs.values().any(|it| it.is_deposed && it.map.epoch >= self.map.epoch) {
+            let (primary, epoch) = (self.map.primary, self.map.epoch);
+            self.insist(async |it| it.try_move(primary, Some(epoch)).await).await?;
+            self.move_primary(primary).await?;
+        }
+        Ok(())
     }
 }

@@ -49,7 +49,7 @@ pub use depose::OwnHistory;
 use tidewater_net::{Env, Peers};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::transition::{EpochRecord, GetStanding, PauseWrites, Standing};
-use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId, RegionState, Time};
+use tidewater_protocol::{ClusterMap, NodeId, NodeKind, PrimaryEpoch, RegionId, RegionState, Time};
 use tokio::time::{Instant, sleep};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -147,13 +147,17 @@ impl Operator {
     pub async fn move_primary(&mut self, region: RegionId) -> Result<(), Refusal> {
         let mut has_moved = true;
         while has_moved {
-            has_moved = self.insist(async |it| it.try_move(region).await).await?;
+            has_moved = self.insist(async |it| it.try_move(region, None).await).await?;
         }
         Ok(())
     }
 
-    /// Returns whether the epoch has changed.
-    async fn try_move(&mut self, region: RegionId) -> Result<bool, Refusal> {
+    /// Returns whether the epoch has changed. The epoch `to_end` ends even if `region` is its primary.
+    async fn try_move(
+        &mut self,
+        region: RegionId,
+        to_end: Option<PrimaryEpoch>,
+    ) -> Result<bool, Refusal> {
         let all = self.hear(&Vec::from_iter(self.map.region_ids())).await?;
         self.require_active(region)?;
         let fenced = all.iter().filter(|(_, it)| it.promises.fenced_at.is_some());
@@ -182,7 +186,7 @@ impl Operator {
         cut::require_quorum(&self.map, &regions, &nodes)?;
         let is_led = |node: &NodeId| nodes.get(node).is_some_and(|it| it.is_led);
         cut::require_most(&self.map, &regions, is_led).map_err(Refusal::Leaderless)?;
-        if self.map.primary == region {
+        if self.map.primary == region && to_end != Some(self.map.epoch) {
             return Ok(false);
         }
         // Writers are not kept waiting for a region that cannot even get where the primary was a moment ago.

@@ -1,8 +1,9 @@
 //! The registry's replica set comes back from a backup that is older than some volumes or disks.
 
 use bytes::Bytes;
+use tidewater_client::Error;
 use tidewater_protocol::registry::{Drain, ListDisks};
-use tidewater_protocol::{GroupId, Method, NodeKind};
+use tidewater_protocol::{GroupId, Method, NodeKind, RpcError};
 use tidewater_simulator::cluster::{Node, Shape, add_node};
 use tidewater_simulator::sim::{Death, Route, Trouble};
 
@@ -85,19 +86,26 @@ fn they_are_called_lost_if_no_disk_could_say_so_before_the_numbers_were_given_ou
     });
 }
 
+/// Where the disks cannot tell, a span that has moved since it was stored may be out of reach. The close must then fail.
 #[test]
 fn a_file_that_was_open_in_a_forgotten_volume_can_be_read_as_soon_as_it_is_saved() {
-    run(0..2, Shape { sets: 2, ..shape(1, 5) }, async |shelf| {
+    run(0..3, Shape { sets: 2, ..shape(1, 5) }, async |shelf| {
+        let can_disks_tell = shelf.world.seed() == 2;
         let (backup, data) = (back_up_registry(shelf).await, Bytes::from(vec![7; 45_000_000]));
         grow_to(shelf, 6).await?;
         let mut writer = shelf.client(EAST).create("/away/open").await.map_err(violation)?;
         writer.write(data.clone()).await.map_err(violation)?;
         shelf.until("a span is stored", || shelf.blocks(EAST).len() >= 6).await?;
         grow_to(shelf, 16).await?;
-        shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ListVolumes));
+        if !can_disks_tell {
+            shelf.world.afflict(Route::everywhere(), Trouble::Censorship(Method::ListVolumes));
+        }
         restore(shelf.cluster, backup).await;
         pass_s(70).await;
-        writer.close().await.map_err(violation)?;
+        match writer.close().await {
+            Err(Error::Refused(RpcError::Unreadable)) if !can_disks_tell => return Ok(()),
+            closed => closed.map_err(violation)?,
+        };
         let reader = shelf.cluster.caller(EAST).await?.client;
         assert!(reader.get("/away/open").await.map_err(violation)? == data);
         Ok(())

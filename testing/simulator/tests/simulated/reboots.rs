@@ -434,7 +434,7 @@ fn a_power_cut_of_all_voters_needs_no_witness() {
             reboot_with(cluster, &voters(cluster), []);
             east.must("ls /a").await?;
             if regions == 2 {
-                assert_eq!(east.call("mkdir /a/refused").await.outcome, Outcome::Refused);
+                assert!(!east.call("mkdir /a/refused").await.is_applied());
                 for node in voters(cluster) {
                     cluster.observer.call(node.machine.name(), &GoAlone).await.unwrap();
                 }

@@ -47,7 +47,7 @@ pub struct Rejoin {
 
 impl Rejoin {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
-        let (map, name, options) = (cluster.next_map().await?, &self.name, cluster.options);
+        let (mut map, name, options) = (cluster.next_map().await?, &self.name, cluster.options);
         let (region, file) = (region_named(&map, name)?, options.cluster_file()?);
         let connect = |timeout| Client::from_file(&file, Some(name), timeout);
         let record = operator(cluster).record().await.map_err(Exit::no)?;
@@ -64,6 +64,12 @@ impl Rejoin {
             shown.with_context(|| format!("{name} stays as it is"))?;
             match (self.yes, &self.export) {
                 (true, _) => {
+                    let mut operator = operator(cluster);
+                    let before = operator.map().epoch;
+                    operator.outrank(region).await.map_err(Exit::no)?;
+                    if before == map.epoch {
+                        map.epoch = operator.map().epoch;
+                    }
                     cluster
                         .change_state(region, map.epoch, RegionState::Lost, RegionState::Active)
                         .await?

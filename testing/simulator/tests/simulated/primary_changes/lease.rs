@@ -1,6 +1,8 @@
 //! A primary that is cut off from all other regions stops before one of those can take over.
 
 use futures::future::join;
+use tidewater_protocol::GroupId;
+use tidewater_protocol::node::SetMap;
 use tidewater_protocol::transition::GoAlone;
 use tidewater_simulator::sim::{Detail, World};
 
@@ -191,4 +193,38 @@ fn the_lower_of_two_primaries_takes_no_write_after_a_restart() {
         Ok::<_, Violation>(())
     });
     report.assert_passed();
+}
+
+#[test]
+fn a_region_that_has_missed_moves_is_promoted_and_the_others_rejoin() {
+    for (seed, moves) in [(0, &[NORTH][..]), (1, &[NORTH, EAST])] {
+        let report = World::run(seed, Detail::from_environment(), async |world| {
+            let cluster = Cluster::found(world, Shape { sets: 1, ..shape() }).await?;
+            cluster.until_regions_keep_up().await?;
+            let (north, west) = (
+                cluster.caller(NORTH).await?.client,
+                cluster.caller_as(WEST, Role::Admin).await?.client,
+            );
+            let (cut, mut operator) = (cut_off(&cluster, WEST), operator(&cluster, WEST));
+            for &region in moves {
+                move_primary(&cluster, region).await?;
+            }
+            north.make_dir("/lost", 0o755).await.map_err(Violation::of)?;
+            let promotion = Promotion { lost: vec![EAST, NORTH], ..without_east(WEST) };
+            operator.promote(&promotion).await.map_err(Violation::of)?;
+            cluster.world.mend(cut);
+            sleep(10 * SECOND).await;
+            assert!(north.make_dir("/late", 0o755).await.is_err());
+
+            operator.outrank(NORTH).await.map_err(Violation::of)?;
+            let mut map = operator.map().successor().map_err(Violation::of)?;
+            map.regions.iter_mut().for_each(|it| it.state = RegionState::Active);
+            west.call_leader(GroupId::Registry, &SetMap(map)).await.unwrap().unwrap();
+            sleep(20 * SECOND).await;
+            north.make_dir("/lost", 0o755).await.map_err(Violation::of)?;
+            west.sync().await.map_err(Violation::of)?;
+            west.stat("/lost").await.map(drop).map_err(Violation::of)
+        });
+        report.assert_passed();
+    }
 }
