@@ -173,11 +173,14 @@ impl Maintenance {
     }
 
     /// Tells the registry if the disk enforces a later epoch than the site has. Usually the mirror is
-    /// only behind, and then nothing comes of it.
+    /// only behind. The job then waits for it, since no later one may come to ask again.
     async fn report_lost_epoch(&self, Place { volume, disk, .. }: Place) -> Result<(), TaskError> {
         let epoch = self.on_disk(disk, move |disk| disk.enforce(volume, Epoch::default())).await?;
         let known = self.mirror.site(volume, self.region)?.1.epoch;
-        if epoch > known && self.is_site_current(volume, self.region, Some(known)).await? {
+        if epoch > known {
+            if !self.is_site_current(volume, self.region, Some(known)).await? {
+                return Err(BlockServiceError::StaleEpoch.into());
+            }
             // The registry has lost a move, so the blocks may be on disks that it knows nothing of.
             let mut report = ReportLosses::new(self.region);
             report.suspect.insert(volume);

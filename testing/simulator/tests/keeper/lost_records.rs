@@ -529,6 +529,8 @@ fn a_file_with_two_names_outlives_either_among_moves_and_reboots() {
         client.rename("/home/log", "/away/log").await.unwrap();
         cluster.until_at_rest().await?;
         roll_back(shelf, backup);
+        voters.iter().for_each(Node::start);
+        vouch(cluster, &voters).await;
         let which = world.draw(0..2) as usize;
         let [removed, kept] = [which, 1 - which].map(|it| ["/home/log", "/away/log"][it]);
         let places = [kept, "/home/other", "/away/other"];
@@ -542,8 +544,6 @@ fn a_file_with_two_names_outlives_either_among_moves_and_reboots() {
             Ok(())
         };
         let storm = async {
-            voters.iter().for_each(Node::start);
-            vouch(cluster, &voters).await;
             reboot_at_random(shelf, 4).await;
             pass_s(20).await;
             is_over.set(true);
