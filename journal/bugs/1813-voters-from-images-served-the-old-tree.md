@@ -12,6 +12,8 @@
 
 **What it uncovered.** With prompt witnesses, seed 11 of `no_file_is_missed_or_left_over_among_moves_and_power_cuts` stopped for good. The power went 0.25 s after `vouch --accept-loss`, before any new entry, and the witnesses objected again. The leap's term had been stored, though. So a replica now disregards what was witnessed before its last leap.
 
+`a_file_with_two_names_outlives_either…` relied on its restored set serving unnoticed. While that now waited for `vouch`, the other set rightly purged the removed file. The test now begins its removals after the `vouch`.
+
 **Cost.** Up to one sync a second on some storage disk, for each node of the primary. Under trust, a rebooted voter waits half a second more if a witness is silent.
 
 **Left, as 2831.** A rollback goes unnoticed if all that it loses was written in the last second before the voters stopped, or if no witness that was told is in reach. To close that, every write would have to wait for a machine outside its set, and every reboot for that machine. It would then be one more voter, and could be restored with the others.

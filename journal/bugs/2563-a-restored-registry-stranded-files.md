@@ -18,6 +18,6 @@ A writer can store a block under any number. So none is believed beyond what a c
 
 **Cost.** One call to each storage node after most of the registry's voters have rebooted. A node that does not answer holds up plans for up to 10 s in every 40. Only existing log entries are used, so it needs no `finalize`. If no disk of a forgotten volume answers before its number is given out again, its files are still lost, but `status` says so.
 
-**A lead.** A registry from before all its disks were drained and removed needed no fix: the new disks hand everything back.
+**A lead.** A registry from before all its disks were drained and removed loses no file: the new disks hand everything back. In one seed a volume stayed degraded, though. By reading, a repair that found a later epoch on its disk while its mirror was behind went on without reporting it. It now waits and tries again, and that seed passes.
 
 **Test.** `keeper/restored_registry.rs`, and `tests/bugs/restored-registry-strands-another-sets-files-and-status-says-ok.py`.

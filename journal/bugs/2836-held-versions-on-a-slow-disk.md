@@ -8,6 +8,8 @@
 
 **Fix.** It asks about 16 at a time.
 
+**Elsewhere.** With that mended, the same seed met the same mistake in the pass after a reboot. Since [1810](1810-removing-a-copy-erased-its-restored-original.md), a home reads its disk for each owner of a page, which took over 5 s at every try. So the pass never ended, and nothing was purged. A count that fails is now made again in parts of 16.
+
 **Options that lost.** A longer patience would only move the limit, and let a hung home hold up pruning for longer. It was not built.
 
 **Cost.** Up to 16 times as many calls while many versions are held.

@@ -27,6 +27,9 @@ use crate::reads::PATIENCE;
 /// How often a shard's leader asks for a pass, and how soon a call that failed is made again. A guess.
 const ASK_PERIOD: Duration = Duration::from_millis(500);
 
+/// A count that has failed is made again for so many owners at a time. A guess.
+const OWNERS_AFTER_A_FAILURE: usize = 16;
+
 /// Tells the coordinator's leader that some shard needs a pass, or the end of one.
 #[derive(Serialize, Deserialize)]
 struct WantPass;
@@ -105,7 +108,18 @@ impl Node {
     }
 
     pub async fn take_step(&self, shard: ShardId, step: Step) -> Progress {
-        self.insist(shard, &Reconcile { shard, step }).await
+        let call = Reconcile { shard, step };
+        let Step::Count(began, owners) = &call.step else { return self.insist(shard, &call).await };
+        if let Ok(progress) = self.call_leader(shard.into(), &call).await {
+            return progress;
+        }
+        // The home reads its disk for each owner, so the whole may outlast a call's patience at every try.
+        let mut progress = Progress::default();
+        for few in owners.chunks(OWNERS_AFTER_A_FAILURE) {
+            let step = Step::Count(*began, few.to_vec());
+            progress = self.insist(shard, &Reconcile { shard, step }).await;
+        }
+        progress
     }
 
     /// A pass can be long, so it outlasts elections.
