@@ -1,13 +1,16 @@
 """Kills an `admin` command at one of its steps, and runs it again.
 
-A step is a call that changes the cluster, or a file that is written. The command's log says when it takes one. Of a run of like
-steps, such as one call to each node, the first two count.
+A step is a call that changes the cluster, or a file that is written. The command's log says when it takes one, and the kernel stops
+it at each line, so that it cannot run ahead of its reader. Of a run of like steps, one for each node, the first two count.
 """
 
+import fcntl
 import itertools
+import os
 import re
+import signal
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from rig import BINARY, Cluster, given, promise
 
@@ -15,14 +18,30 @@ CHANGES = "SetMap|Drain|AcceptDisks|Revoke|SetTrust|Vouch|Bootstrap|GoAlone|Paus
 STEP = re.compile(rf"calling method=({CHANGES})\b|written path=\S*/(issued|nodes|cluster.toml)")
 
 
+def lines_in_lockstep(run: subprocess.Popen) -> Iterator[str]:
+    """The lines of a process's standard error. It stays stopped while the caller looks at one."""
+    pipe, rest = run.stderr, b""
+    fcntl.fcntl(pipe, fcntl.F_SETOWN, run.pid)
+    fcntl.fcntl(pipe, fcntl.F_SETSIG, signal.SIGSTOP)
+    fcntl.fcntl(pipe, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
+    while True:
+        event = os.waitid(os.P_PID, run.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        *lines, rest = (rest + (pipe.read() or b"")).split(b"\n")
+        yield from map(bytes.decode, lines)
+        if event.si_code != os.CLD_STOPPED:
+            return
+        os.kill(run.pid, signal.SIGCONT)
+
+
 def kill_at(cluster: Cluster, number: int, words: tuple, region: str) -> bool:
     """Whether the command got as far as the step with that number."""
     env = {**cluster.env(region), "TIDEWATER_LOG": "tidewater_net::peer=trace,tidewater_deploy=debug"}
     command, steps = [BINARY, "admin", *map(str, words)], []
-    with subprocess.Popen(command, env=env, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as run:
+    with subprocess.Popen(command, env=env, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as run:
         line = ""
-        for line in run.stderr:
-            if (found := STEP.search(line)) and steps[-2:] != [found.groups()] * 2:
+        for line in lines_in_lockstep(run):
+            found = STEP.search(line)
+            if found and (found[1] == "SetMap" or steps[-2:] != [found.groups()] * 2):
                 steps.append(found.groups())
                 if len(steps) == number:
                     run.kill()

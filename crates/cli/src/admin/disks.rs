@@ -214,7 +214,7 @@ impl Cluster<'_> {
     async fn disks_named(&self, what: &str) -> Result<Vec<DiskAt>> {
         let (map, asked) = (self.client.map(), Instant::now());
         let node = map.nodes.iter().find(|(_, it)| it.name == what && it.kind == NodeKind::Storage);
-        node.map_or(Ok(()), |(&id, _)| require_not_lost(&map, id))?;
+        node.map_or(Ok(()), |(_, it)| require_not_lost(&map, what, it.region))?;
         loop {
             let mut disks = self.disks().await?;
             disks.retain(|it| {

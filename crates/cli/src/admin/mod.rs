@@ -219,8 +219,7 @@ fn node_named(map: &ClusterMap, name: &str) -> Result<NodeId, Exit> {
 }
 
 /// Refuses a node of a lost region. Nobody knows what that holds, and it may have the only copy of a file.
-fn require_not_lost(map: &ClusterMap, id: NodeId) -> Result<(), Exit> {
-    let (node, region) = (&map.nodes[&id].name, map.nodes[&id].region);
+fn require_not_lost(map: &ClusterMap, node: &str, region: RegionId) -> Result<(), Exit> {
     match map.region_state(region) {
         RegionState::Lost => Err(Exit::no(format!(
             "{node} is in {0}, which is lost, and may have what no other region has; run `tidewater admin rejoin {0}` or `retire-region {0}` first",

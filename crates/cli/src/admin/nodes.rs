@@ -10,13 +10,15 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tidewater_client::ClusterStatus;
-use tidewater_deploy::{Deployment, Disk, Host};
+use tidewater_deploy::{Deployment, Disk, Host, NodeConfig};
 use tidewater_protocol::{
     ClusterMap, GroupId, Node, NodeId, NodeKind, RegionId, Role, RpcError, node,
 };
 use tokio::time::{Instant, sleep};
 
-use super::{Cluster, POLL_PERIOD, deployment, disks, node_named, require_not_lost, wait};
+use super::{
+    Cluster, POLL_PERIOD, deployment, disks, node_named, region_named, require_not_lost, wait,
+};
 use crate::exit::Exit;
 use crate::output;
 
@@ -368,11 +370,20 @@ impl Cluster<'_> {
         let id = match node_named(&map, name) {
             // An earlier run changed the map, but may not have got to the files.
             Err(_) if self.has_had_node(name)? => {
+                // Or else only a lost region's own map has it.
+                let file = deployment(self.options)?.node_config(name);
+                if file.exists() {
+                    require_not_lost(
+                        &map,
+                        name,
+                        region_named(&map, &NodeConfig::load(&file)?.region)?,
+                    )?;
+                }
                 return self.update_files_without(&map, name).and_then(|()| is_gone());
             }
             found => found?,
         };
-        require_not_lost(&map, id)?;
+        require_not_lost(&map, name, map.nodes[&id].region)?;
         let deadline = Instant::now() + DOUBT_PATIENCE.min(self.options.timeout);
         while let Some(found) = self.use_of(&map, id).await? {
             match found {
