@@ -67,7 +67,9 @@ impl Client {
             }
             Some(_) => Onto::Replace,
             None => {
-                self.require_restorable(&old)?;
+                if self.place_of(&path).await.is_no(FsError::NotFound) {
+                    self.require_restorable(&old)?;
+                }
                 self.remake_parents(&path, time).await.map(|()| Onto::Replace)?
             }
         };
