@@ -4,7 +4,7 @@
 
 **Cause and fix.** As in [2731](2731-a-siblings-lock-moved-a-reader.md). An open that is left behind gets `ESTALE` for a change at an offset.
 
-**The option that lost, and what is left.** Refusing every such open would break `flock FILE command`, where the command writes through a descriptor that it inherits. So after an exclusive grant an open that has read nothing may still write.
+**The option that lost, and what is left.** Refusing every such open would break `flock FILE command`, where the command writes through a descriptor that it inherits. So an exclusive grant takes along the opens of a process that has read through none.
 
 **Cost.** Such a command gets `ESTALE` if the descriptor had read an earlier version. `flock 9` on that descriptor works.
 

@@ -1,5 +1,6 @@
 //! What a lock needs of a draft: a file that all mounts agree on, and the newest version of it.
 
+use std::collections::HashMap;
 use std::time::Instant;
 
 use tidewater_client::{Found, FsError, Guard, Inode, InodeNumber, Located, Onto, Timed, Version};
@@ -15,8 +16,8 @@ use crate::procfs::Pid;
 /// The open files that share a draft with a lock's holder, and have no part in that lock. They keep their version.
 #[derive(Default)]
 pub struct Bystanders {
-    pub handles: Vec<Handle>,
-    /// Whether one that has read nothing may write to the new version, as the command of `flock FILE command` does.
+    pub openers: HashMap<Handle, Pid>,
+    /// Whether those of an opener go along all the same if none has read, for the command of `flock FILE command`.
     pub may_write: bool,
 }
 
@@ -184,7 +185,7 @@ impl Draft {
         bystanders: &Bystanders,
     ) -> Result<bool> {
         let mut work = self.work.lock().await;
-        self.reunite(|it| !bystanders.handles.contains(&it));
+        self.reunite(|it| !bystanders.openers.contains_key(&it));
         let (last, longer) = {
             let outline = self.outline.lock();
             (outline.version().zip(outline.place.clone()), outline.longer_version().cloned())
@@ -205,15 +206,14 @@ impl Draft {
             && old.version.id != new.id
             && old.version.size + new.size > 0
         {
-            let has_read = |it: &Handle| self.readers.lock().has_read(*it);
-            let behind: Vec<_> = bystanders
-                .handles
-                .iter()
-                .copied()
-                .filter(|it| !bystanders.may_write || has_read(it))
-                .collect();
-            self.readers.lock().leave_behind(old, |it| bystanders.handles.contains(&it));
-            self.writers.lock().rules.set_behind(true, |it| behind.contains(&it));
+            let mut behind = bystanders.openers.clone();
+            let has_read = |process: Pid| {
+                let readers = self.readers.lock();
+                bystanders.openers.iter().any(|(&it, &by)| by == process && readers.has_read(it))
+            };
+            behind.retain(|_, &mut process| !bystanders.may_write || has_read(process));
+            self.readers.lock().leave_behind(old, |it| behind.contains_key(&it));
+            self.writers.lock().rules.set_behind(true, |it| behind.contains_key(&it));
         }
         Ok(has_moved)
     }

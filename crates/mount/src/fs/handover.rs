@@ -213,9 +213,14 @@ impl FileSystem {
                 && it.file_number() == file
                 && !held.iter().any(|held| held.handle == *handle)
         };
-        let handles =
-            self.files.numbered().into_iter().filter(is_bystander).map(|it| it.0).collect();
-        let bystanders = Bystanders { handles, may_write: wanted.is_exclusive };
+        let openers = self
+            .files
+            .numbered()
+            .into_iter()
+            .filter(is_bystander)
+            .map(|it| (it.0, it.1.process))
+            .collect();
+        let bystanders = Bystanders { openers, may_write: wanted.is_exclusive };
         let mut drafts = self.drafts_of_file(file);
         drafts.retain(|draft| draft.is_kin(wanted.thread));
         drafts.extend(own.iter().filter_map(|it| it.draft().cloned()));
