@@ -37,3 +37,6 @@ Each ran beside compilers or other tests, at a load average of 60 to 300 on 32 c
 | 630000 | f470ff93 | 115,228; 18 | 1909 four times, 1910 twice, 1914 four times, 1809 twenty times. And **two confirmed appends were lost** beside a link, with no `fsync`, which we take for 1901 |
 | 630001 | cfca9c3e, a debug build | 104,547; 17 | The rest of 1809, now 2597, 32 times. Two strangers on one mount mapped a file in an outage: 2593 |
 | 630002 | all fixes but that of 2661, a debug build | 80,660; 20 | 2593 once. And SQLite said "malformed" once, on a mount that had been paused for about 46 s while another committed: 2598. The database was whole afterwards, with every commit |
+| 640000 | f07cf1b2 | 98,473; 18 | 2597 four times, 2593 once |
+| 640001 | f07cf1b2 | 105,296; 17 | 2597 twelve times |
+| 640002 | a merge that had the primary's lease and most fixes up to 2906, a debug build | 84,375; 20 | Nothing. It has boto3's retries through paused gateways too. No round met 2851, which is open |

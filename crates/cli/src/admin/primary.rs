@@ -115,6 +115,11 @@ impl GoAlone {
     pub async fn run(self, Cluster { client, .. }: &Cluster<'_>) -> Result<()> {
         let map = client.map();
         let name = map.region_name(map.primary);
+        if client.status().await?.nodes.values().any(|it| it.is_fenced) {
+            bail!(Exit::no(
+                "a change of the primary has begun, and may have been decided; run `admin promote` or `move-primary` again"
+            ));
+        }
         for set in map.sets(map.primary) {
             let tell = |&id| {
                 client

@@ -36,7 +36,9 @@ pub fn troubles(status: &ClusterStatus) -> Vec<Trouble> {
             ),
             "Choose the one that stays. From there, export the other's writes with `tidewater admin rejoin`, and retire it.",
         );
-    } else if status.nodes.values().any(|it| it.lacks_lease && !it.is_deposed) {
+    } else if status.nodes.values().any(|it| it.lacks_lease && !it.is_deposed)
+        && !status.nodes.values().any(|it| it.is_fenced)
+    {
         note(
             Verdict::Failing,
             "the-primary-is-alone",

@@ -322,6 +322,9 @@ async fn settled(
         }
     };
     let (Err(Error::OutcomeUnknown(_)), Some(last)) = (&answer, last) else { return answer };
+    if client.is_in_primary() {
+        return answer;
+    }
     // So dated, it can no longer run.
     let (question, deadline) =
         (Mutate { not_after: Time::ZERO, ..*last }, Instant::now() + OUTLASTS_FAULTS);

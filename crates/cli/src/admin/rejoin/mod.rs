@@ -143,8 +143,11 @@ impl Rejoin {
         };
         let own = operator(cluster).depose(region, record).await;
         let unseen = match own {
+            Ok(OwnHistory::Empty) if export.is_some() => {
+                Some("its metadata disks are empty, and may only be unmounted".into())
+            }
             Ok(OwnHistory::Empty) => {
-                eprintln!("the metadata disks of {} are empty, so it has no writes to give up", self.name);
+                eprintln!("the metadata disks of {} are empty, so no writes of its own can be listed", self.name);
                 None
             }
             Ok(OwnHistory::Missing) => Some("its metadata disks are empty, but its marks show that it had others, which may only be unmounted".into()),
