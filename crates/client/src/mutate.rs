@@ -88,6 +88,8 @@ impl Walk<'_> {
         let mut request = self.client.request(op, self.deadline).await?;
         request.terms = terms;
         request.spares_history = self.client.spares_history();
+        request.restores_newest =
+            matches!(request.op, Op::Restore { last_as_of: Some(_), .. }) && self.may_starve();
         request.detours.clone_from(&self.detours);
         request.bulk = self.client.bulk;
         self.client.mark_copy(&mut request);

@@ -176,7 +176,7 @@ impl Node {
 
     /// Whether a restore would give `user` a right to a file, or a way to it, that they have lost since. Or else let
     /// them read a version that was closed to them, because the file has been handed to them or to their group.
-    async fn would_reopen(&self, user: &User, from: &Removed) -> Result<bool, RpcError> {
+    pub async fn would_reopen(&self, user: &User, from: &Removed) -> Result<bool, RpcError> {
         let time = from.until.previous();
         if !self.has_way_to(user, &Original::File(from.clone()), time).await? {
             return Ok(true);

@@ -67,6 +67,9 @@ pub struct Mutate {
     /// Whether it is refused where it would fit in a quota only if history gave way.
     #[serde(default, with = "crate::codec::Unstored::<5701>")]
     pub spares_history: bool,
+    /// Whether the leader may have a restore of a name's last version take a file that has been removed since.
+    #[serde(default, with = "crate::codec::Unstored::<6102>")]
+    pub restores_newest: bool,
 }
 call!(Mutate => Outcome);
 
@@ -117,6 +120,7 @@ impl Mutate {
             grant: None,
             leap: None,
             spares_history: false,
+            restores_newest: false,
         }
     }
 

@@ -229,7 +229,7 @@ impl Walk<'_> {
             });
             return Ok(Last::Directories(directories.collect()));
         };
-        let dir = to.dir.id;
+        let (dir, name) = (to.dir.id, to.name.clone());
         let from = Removed { dir, name: to.name.clone(), until: *until };
         let access = self.client.restored_access(Original::File(from.clone()), file.access).await?;
         // Until an upgrade is finalized, a shard can hand a file over only with its old permissions.
@@ -248,8 +248,21 @@ impl Walk<'_> {
             }
             restored => restored?.time,
         };
-        let value = Listed::File(FileStat { ctime: self.client.date_of(time), ..file });
+        let value = match self.may_starve() {
+            false => Listed::File(FileStat { ctime: self.client.date_of(time), ..file }),
+            true => match Box::pin(self.client.at(time).lookup((dir, &name))).await {
+                Ok(found) => Listed::from(&found.value),
+                Err(_) => return Err(Error::OutcomeUnknown(tidewater_protocol::RpcError::Behind)),
+            },
+        };
         Ok(Last::Restored(Timed { time, value }))
+    }
+
+    /// Whether it has lost a race from afar. A name that changes more often than once a round trip would overtake every try.
+    pub(crate) fn may_starve(&self) -> bool {
+        self.stale_tries > 0
+            && !self.client.is_in_primary()
+            && self.client.map().level > Level::FIRST
     }
 
     /// All that can be restored from `dir`, under `only` that name or under any.

@@ -46,6 +46,9 @@ impl Node {
     /// On the leader that is about to log `request`, adds what the rules of a restore need from the history, in place of
     /// anything that the client has put there.
     pub async fn complete_restore(&self, request: &mut Mutate) -> Result<(), RpcError> {
+        if std::mem::take(&mut request.restores_newest) {
+            Box::pin(self.aim_at_newest(request)).await?;
+        }
         let restoring = match (&request.op, request.original()) {
             (Op::Restore { from, .. }, _) | (_, Some(Original::File(from))) => {
                 Box::pin(self.restoring_file(from.clone(), request)).await?
@@ -60,6 +63,24 @@ impl Node {
             Some(given) => Some(given.map(|_| Box::new(restoring))),
             None => Since::new(self.map().level, Box::new(restoring)).ok(),
         };
+        Ok(())
+    }
+
+    /// The shard still checks that the version is the last. Whatever is left alone here makes the client look again.
+    async fn aim_at_newest(&self, Mutate { op, user, .. }: &mut Mutate) -> Result<(), RpcError> {
+        let Op::Restore { from, last_as_of: Some(as_of), .. } = op else { return Ok(()) };
+        let shard = self.shards.of(from.dir);
+        if !self.holds(shard) {
+            return Ok(());
+        }
+        let asked = from.clone();
+        let later = self.read_or_fetch(shard, |it, state, _| it.later_removal(state, &asked));
+        if let Some(until) = later.await? {
+            let newest = Removed { until, ..asked };
+            if user.is_root() || !self.would_reopen(user, &newest).await? {
+                (*from, *as_of) = (newest, until);
+            }
+        }
         Ok(())
     }
 

@@ -330,11 +330,32 @@ pub fn owned(state: &dyn State, removed: &Removed) -> Result<Option<(File, Time)
     })
 }
 
+/// More versions than one name can get while a request is on its way.
+const MAX_NEWER: usize = 1024;
+
+impl super::Shard {
+    /// When the last version under the name of `removed` ended, if that is a later one, and a file that can be restored.
+    pub fn later_removal(
+        &self,
+        state: &dyn State,
+        removed: &Removed,
+    ) -> Result<Option<Time>, KvError> {
+        let (Removed { dir, name, until }, mut last) = (removed, None);
+        for row in versions(state, *dir, Some(name), Some((name.clone(), *until))).take(MAX_NEWER) {
+            let (_, until, past) = row?;
+            match (past.ending, past.found.entry) {
+                (Ending::Removed, Entry::File(_)) => last = Some(until),
+                (Ending::Removed | Ending::Purged, _) => last = None,
+                _ => {}
+            }
+        }
+        Ok(last)
+    }
+}
+
 /// Whether a version can be restored, and no later one of its name can, given that none could
 /// `as_of` some time. If the name has had many versions since then, the answer is no.
 pub fn is_last_removed(state: &dyn State, removed: &Removed, as_of: Time) -> Result<bool, KvError> {
-    /// More than one name can get while a request is on its way.
-    const MAX_NEWER: usize = 1024;
     let Removed { dir, name, until } = removed;
     let newer = versions(state, *dir, Some(name), Some((name.clone(), as_of.max(*until))));
     for (count, row) in newer.enumerate() {

@@ -333,3 +333,23 @@ fn a_client_that_is_idle_or_paused_outlives_every_node_that_it_began_with() {
         });
     }
 }
+
+#[test]
+fn a_restore_from_afar_is_not_starved_by_a_name_that_keeps_changing() {
+    check(0..4, Shape { regions: 2, ..Shape::default() }, async |cluster| {
+        let (east, west) = (cluster.caller(EAST).await?, cluster.caller(crate::WEST).await?);
+        east.must("put /f 1").await?;
+        east.must("put --replace /f 2").await?;
+        let is_over = std::cell::Cell::new(false);
+        let replace = async {
+            for number in (3..400).take_while(|_| !is_over.get()) {
+                east.must(format!("put --replace /f {number}").as_str()).await?;
+                sleep(Duration::from_millis(20)).await;
+            }
+            assert!(is_over.get(), "the restore has lost every race");
+            Ok(())
+        };
+        let restore = async { west.must("restore /f").await.map(|_| is_over.set(true)) };
+        futures::future::try_join(replace, restore).await.map(drop)
+    });
+}
