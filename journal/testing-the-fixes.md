@@ -22,7 +22,7 @@ Each tester was a model that had written none of the code. It read a mechanism, 
 
 **Twenty-four of the first 31 finds in the fixes were new faults, and 26 of the next 57.** Each of those fixes had passed its own script and the tests near it.
 
-The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full quota in its load. It has passed since.
+The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full quota in its load. One later run, at a load average of 200, failed: an old `ln` under a quota ended as unknown, "the node has not caught up". Nobody has found out why. The next, on later code, passed.
 
 ## Suspicions that were settled
 
