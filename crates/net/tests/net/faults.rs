@@ -53,7 +53,13 @@ async fn a_dead_server_loses_sent_calls_and_is_found_again() {
     assert_eq!(sent.await, Err(RpcError::Lost));
     assert_eq!(echo(&peer).await, Err(RpcError::Unreachable));
 
-    let _server = fixture.service.serve(&env, &address).unwrap();
+    // The old server's sockets close in the background, and any other test may be given the port meanwhile.
+    let mut server = None;
+    eventually(async || {
+        server = fixture.service.serve(&env, &address).ok();
+        server.is_some()
+    })
+    .await;
     eventually(async || echo(&peer).await.is_ok()).await;
 }
 
