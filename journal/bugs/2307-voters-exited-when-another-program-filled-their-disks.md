@@ -15,6 +15,8 @@
 
 **Cost.** One restart once there is room. Any failure of fjall's workers now gets such a restart too, since fjall does not say what it was. A node that is started on a full disk waits.
 
+**Open again.** In one of two full runs of the tests, its script found no read served, though no voter had exited. The cause is not known.
+
 **Left.** Reads last for as long as the 8 to 16 MiB that the log holds. Elections and seals take a little of that, and how long it lasts was not measured.
 
 **Tests.** `voters-exit-when-another-program-fills-their-disks.py`; `a_node_with_a_full_disk_says_so_and_returns_with_the_room_having_lost_nothing`, which used to require the exit.
