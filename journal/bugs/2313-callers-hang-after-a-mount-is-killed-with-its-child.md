@@ -1,0 +1,11 @@
+# 2313: callers hang after a mount is killed with its child
+
+**Found by.** The review of f470ff93.
+
+**Showed.** Callers can hang if a mount and its child are both killed, and a drain can wait for ever. The script has not shown that here.
+
+**Cause.** It has not been established.
+
+**Open.** No fix has been built for it.
+
+**Test.** `mount-that-is-killed-with-its-child-leaves-callers-hanging.py`.

@@ -1,0 +1,11 @@
+# 2820: a writer's seek cuts a copy short
+
+**Found by.** The author of the fix of [2732](2732-a-copy-of-a-log-was-cut-short.md), which leaves it.
+
+**Showed.** A log's writer seeks to its end after a shorter file has replaced it, and a relative's `sendfile` ends early.
+
+**Cause.** The reader shares the draft's inode, and so its length, as in 2923.
+
+**Open.** No fix has been built for it.
+
+**Test.** `copy-of-a-log-is-cut-short-by-its-writers-seek.py`.
