@@ -8,6 +8,7 @@
 
 **The option that lost.** Moving the appender to a new draft: an open file cannot change its inode.
 
-**Cost, and what is left.** One notification for such a `stat`. The kernel must be given the length for a `SEEK_END`, so one of those in the middle of the copy still cuts it short: 2820, `copy-of-a-log-is-cut-short-by-its-writers-seek.py`.
+**Cost, and what is left.** One notification for such a `stat`. The kernel must be given the length for a `SEEK_END`, so one of those still cut the copy short, which was 2820.
+Since [2923](2923-a-reader-left-behind-mixes-two-versions.md) a log's reader has an inode of its own, and this fix serves only the readers of [3100](3100-reader-beside-an-updater.md).
 
 **Test.** `copy-of-a-parents-log-is-cut-short.py`.

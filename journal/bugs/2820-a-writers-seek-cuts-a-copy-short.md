@@ -6,6 +6,6 @@
 
 **Cause.** The reader shares the draft's inode, and so its length, as in 2923.
 
-**Open.** No fix has been built for it.
+**Fix and cost.** Those of [2923](2923-a-reader-left-behind-mixes-two-versions.md): the reader has an inode, and so a length, of its own.
 
 **Test.** `copy-of-a-log-is-cut-short-by-its-writers-seek.py`.

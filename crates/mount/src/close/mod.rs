@@ -256,9 +256,17 @@ impl Writers {
 
     /// How far the thread's process descends from the nearest writer: 0 if it is one.
     pub fn generations_to(&self, thread: Pid) -> Option<usize> {
+        self.lineage(thread).position(|it| self.rules.is_writer(it.process))
+    }
+
+    /// Whether the thread's process, or an ancestor, has opened the draft to read and to write at offsets.
+    pub fn may_be_mapped_by_ancestor(&self, thread: Pid) -> bool {
+        self.rules.is_mappable() && self.lineage(thread).any(|it| self.rules.updates(it.process))
+    }
+
+    fn lineage(&self, thread: Pid) -> impl Iterator<Item = Thread> {
         let find = |id| self.processes.thread(id);
-        let lineage = std::iter::successors(find(thread), move |child| find(child.parent));
-        lineage.take(MAX_ANCESTORS).position(|it| self.rules.is_writer(it.process))
+        std::iter::successors(find(thread), move |child| find(child.parent)).take(MAX_ANCESTORS)
     }
 
     fn process_of(&self, thread: Pid) -> Option<Pid> {

@@ -440,6 +440,13 @@ impl Rules {
         self.opens.values().any(|it| it.mode == libc::O_RDWR)
     }
 
+    /// Whether the process has opened such a file, and not to append.
+    pub fn updates(&self, process: Pid) -> bool {
+        self.opens
+            .values()
+            .any(|it| (it.opener, it.mode, it.appends) == (process, libc::O_RDWR, false))
+    }
+
     /// Whether one is known to have had such a mapping.
     pub fn is_mapped(&self) -> bool {
         self.opens.values().any(|it| it.is_mapped)

@@ -14,7 +14,7 @@ use tidewater_protocol::Entry;
 use super::{Base, Draft, Origin};
 use crate::changes::Stamp;
 use crate::error::{Error, Result};
-use crate::inodes::{Place, stat_of_found};
+use crate::inodes::{Ino, Place, stat_of_found};
 use crate::procfs::Pid;
 
 /// As for the reader of a saved version: how long the length is trusted, and how long a call waits that must answer.
@@ -82,6 +82,13 @@ impl Draft {
         let is_written = self.writers.lock().rules.has_opens();
         let is_idle = !is_written && self.readers.lock().following.idle_looks >= looks;
         if is_idle { Err(Error::CONFLICT) } else { Ok(()) }
+    }
+
+    /// Whether `ino` is a view, and its file is known to have a later rewrite than it shows.
+    pub fn is_rewritten_for(&self, ino: Ino) -> bool {
+        let has_found_one = self.readers.lock().following.idle_looks > 0;
+        ino != self.ino
+            && ((has_found_one && self.may_follow()) || self.readers.lock().kept_by(ino).is_some())
     }
 
     /// Where the bytes begin that it has followed since the last call.

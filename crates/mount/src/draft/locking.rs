@@ -185,13 +185,7 @@ impl Draft {
         bystanders: &Bystanders,
     ) -> Result<bool> {
         let mut work = self.work.lock().await;
-        self.reunite(|it| !bystanders.openers.contains_key(&it));
-        let (last, longer) = {
-            let outline = self.outline.lock();
-            (outline.version().zip(outline.place.clone()), outline.longer_version().cloned())
-        };
-        let old =
-            longer.or_else(|| last.map(|(version, place)| self.old_base(&work, version, place)));
+        let has_reunited = self.reunite(|it| !bystanders.openers.contains_key(&it));
         let is_abandoned = !work.fate.has_ended() && self.writers.lock().have_abandoned_it();
         // It may have been saved or renamed since.
         let (place, as_of) =
@@ -199,12 +193,26 @@ impl Draft {
         let found =
             found.filter(|it| self.is_listed() && it.place == place && it.found.time >= as_of);
         let abandoned = is_abandoned.then_some(Error::WRITER_KILLED);
-        let has_moved = self.move_to_newest(&mut work, abandoned, found).await?;
+        Ok(self.move_without(bystanders, &mut work, abandoned, found).await? || has_reunited)
+    }
+
+    /// [`Draft::move_to_newest`], for a lock or a claim in which the `bystanders` have no part.
+    pub(super) async fn move_without(
+        &self,
+        bystanders: &Bystanders,
+        work: &mut Work,
+        abandoned: Option<Error>,
+        found: Option<&Located>,
+    ) -> Result<bool> {
+        let last = self.outline.lock().version();
+        let old =
+            last.zip(self.place()).map(|(version, place)| self.old_base(work, version, place));
+        let has_moved = self.move_to_newest(work, abandoned, found).await?;
         let new = self.outline.lock().version();
         // Lock files are often emptied again, and nobody can tell such versions apart.
         if let Some((old, new)) = old.zip(new)
-            && old.version.id != new.id
-            && old.version.size + new.size > 0
+            && old.base.version.id != new.id
+            && old.base.version.size + new.size > 0
         {
             let mut behind = bystanders.openers.clone();
             let has_read = |process: Pid| {
@@ -212,8 +220,7 @@ impl Draft {
                 bystanders.openers.iter().any(|(&it, &by)| by == process && readers.has_read(it))
             };
             behind.retain(|_, &mut process| !bystanders.may_write || has_read(process));
-            self.readers.lock().leave_behind(old, |it| behind.contains_key(&it));
-            self.writers.lock().rules.set_behind(true, |it| behind.contains_key(&it));
+            self.leave_behind(old, |it| behind.contains_key(&it));
         }
         Ok(has_moved)
     }

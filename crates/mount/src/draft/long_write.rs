@@ -89,6 +89,11 @@ impl Draft {
             .is_some_and(|(it, _)| it.thread == thread && it.is_seen)
     }
 
+    /// Whether any append may have more pieces to come.
+    pub fn is_amid_write(&self) -> bool {
+        self.long_writes.paused.lock().as_ref().is_some_and(|it| it.1.elapsed() < ENDED_AFTER)
+    }
+
     /// Takes `work` for a call by `thread` that may save.
     pub(super) async fn between_writes(&self, thread: Pid) -> MutexGuard<'_, Work> {
         let LongWrites { turn, paused } = &self.long_writes;

@@ -9,7 +9,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use tidewater_client::{Client, FsError, Inode};
 
-use super::Draft;
+use super::{Bystanders, Draft};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::fs::Handle;
@@ -47,6 +47,22 @@ impl Draft {
         self.desk.processes.maps_to_write(thread, file).await
     }
 
+    /// Whether a mapping by the thread may have to share the pages of one that writes. Few programs map a log, so one that
+    /// is open to append counts only if it is mapped already.
+    pub async fn may_share_pages_with(&self, thread: Pid) -> bool {
+        if self.is_mapped() || self.writers.lock().may_be_mapped_by_ancestor(thread) {
+            return true;
+        }
+        let mappers = self.writers.lock().rules.mappers();
+        let heir = self.writers.lock().rules.is_mappable().then_some(thread);
+        for process in mappers.into_iter().chain(heir) {
+            if self.is_mapped_by(process).await == Some(true) {
+                return true;
+            }
+        }
+        false
+    }
+
     pub fn mappable_handles(&self) -> Vec<Handle> {
         self.writers.lock().rules.mappable_handles()
     }
@@ -69,12 +85,12 @@ impl Draft {
 
     /// Moves it to the newest version for a first mapping. The kernel has dropped its pages at that `mmap`. One that began
     /// without a claim has pages of this version, and must stay on it.
-    pub async fn catch_up_unless_mapped(&self) -> Result<()> {
+    pub async fn catch_up_unless_mapped(&self, bystanders: &Bystanders) -> Result<()> {
         let mut work = self.work.lock().await;
         if self.is_mapped() {
             Ok(())
         } else {
-            self.move_to_newest(&mut work, None, None).await.map(drop)
+            self.move_without(bystanders, &mut work, None, None).await.map(drop)
         }
     }
 

@@ -101,6 +101,8 @@ pub struct Outline {
     pub unsaved: Option<Unsaved>,
     /// The changes that a save has taken, until its outcome is known.
     pub being_saved: Option<Unsaved>,
+    /// From which offset on its views may have outdated pages, and whether it has outgrown their length.
+    pub unshown: Option<(u64, bool)>,
     /// Whether `stat` has shown the date of its last write. Programs such as git remember that.
     pub is_date_shown: bool,
     /// Whether it has been opened to write since its last save.
@@ -170,6 +172,7 @@ impl Outline {
             saved_len: 0,
             unsaved: None,
             being_saved: None,
+            unshown: None,
             is_date_shown: false,
             is_reopened: false,
             is_left: false,
@@ -188,6 +191,7 @@ impl Outline {
 
     /// Makes it a draft of `file`, with nothing changed yet.
     pub fn move_to(&mut self, stat: Stat, file: &File) {
+        self.note_unshown(0, file.size());
         self.stat = Stat { size: file.size(), ..stat };
         (self.xattrs, self.saved_len, self.unsaved) = (file.xattrs.clone(), file.size(), None);
         (self.pending, self.has_pending_xattrs, self.is_overwrite) = Default::default();
@@ -308,7 +312,16 @@ impl Outline {
     /// Notes that other writers have made the file `size` bytes long.
     pub fn overtaken(&mut self, size: u64) {
         self.is_overtaken |= size != self.stat.size && self.own_end == Some(self.stat.size);
+        if size != self.stat.size {
+            self.note_unshown(self.saved_len, size);
+        }
         self.stat.size = size;
+    }
+
+    /// Comes before its bytes change `from` an offset on, and it gets that `size`.
+    fn note_unshown(&mut self, from: u64, size: u64) {
+        let (first, has_grown) = self.unshown.unwrap_or((from, false));
+        self.unshown = Some((first.min(from), has_grown || size > self.stat.size));
     }
 
     /// Where a write at `offset` goes. A log's writer that goes on where it had stopped means the end.
@@ -384,6 +397,7 @@ impl Outline {
 
     /// Notes that `caller` may have changed the bytes `from` an offset on, and that there are now `size`.
     pub fn modified(&mut self, caller: &Caller, from: u64, size: u64, is_append: bool) {
+        self.note_unshown(from, size);
         let now = self.client.date();
         (self.stat.size, self.stat.ctime, self.stat.times.mtime_ns) = (size, now, now.0);
         let had_one = self.is_dirty() && self.opened.has_unprivileged_write;

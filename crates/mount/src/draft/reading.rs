@@ -7,24 +7,25 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_client::Version;
+use tidewater_client::{Stat, Version};
 
 use super::body::Fetch;
 use super::following::{FOLLOW_TIMEOUT, Following};
 use super::{Base, Draft, Work};
+use crate::attributes::Attributes;
 use crate::error::{Error, Result};
 use crate::fs::Handle;
-use crate::inodes::Place;
+use crate::inodes::{Ino, Place};
 use crate::procfs::Pid;
 
-/// A reader that polls the end of a version which is gone gets an error after so many reads, so that `tail -F` opens the name again.
+/// A reader on the draft's own inode is shown the draft's length. One that polls the end of a version which is gone gets an error after so many reads, so that `tail -F` opens the name again.
 const MAX_READS_AT_END: u8 = 3;
 
 /// Who reads a draft.
 #[derive(Default)]
 pub struct Readers {
-    /// The open files that can only read.
-    pub(super) reading: HashSet<Handle>,
+    /// The open files that can only read, and the inode of each: a view, or the draft's own.
+    pub(super) reading: HashMap<Handle, Ino>,
     pub(super) following: Following,
     /// Those that have been given unsaved bytes of a log.
     early: HashSet<Handle>,
@@ -32,30 +33,46 @@ pub struct Readers {
     misled: HashSet<Handle>,
     /// The open files that have read.
     have_read: HashSet<Handle>,
-    /// Those that an append has left behind, by landing on another writer's rewrite, or a relative's lock has. One that only reads keeps its version,
-    /// and counts how often in a row it has read at the end.
-    left_behind: HashMap<Handle, Option<(Arc<Base>, u8)>>,
+    /// Those that an append has left behind, by landing on another writer's rewrite, or a relative's lock has. One that only reads keeps its version.
+    left_behind: HashMap<Handle, Option<Kept>>,
     /// Whether `sendfile` or a mapping has had the kernel cache a page, and the least length at which that was the last.
     is_cached: bool,
     cached_end: Option<u64>,
 }
 
+/// What a reader has been left behind with.
+#[derive(Clone)]
+pub(super) struct Kept {
+    pub base: Arc<Base>,
+    stat: Stat,
+    /// How often in a row it has read at the end.
+    reads_at_end: u8,
+}
+
 impl Readers {
     pub fn forget(&mut self, handle: Handle) {
-        for handles in [&mut self.reading, &mut self.early, &mut self.misled, &mut self.have_read] {
+        for handles in [&mut self.early, &mut self.misled, &mut self.have_read] {
             handles.remove(&handle);
         }
+        self.reading.remove(&handle);
         self.left_behind.remove(&handle);
     }
 
-    /// The draft has left the `old` version for another writer's, and the chosen open files do not go along.
-    pub fn leave_behind(&mut self, old: Arc<Base>, is_chosen: impl Fn(Handle) -> bool) {
-        let stays = |it: &&Handle| old.version.size > 0 && is_chosen(**it);
-        for handle in self.reading.union(&self.have_read).filter(stays) {
-            self.left_behind
-                .entry(*handle)
-                .or_insert_with(|| self.reading.contains(handle).then(|| (old.clone(), 0)));
-        }
+    /// The read-only opens of one inode.
+    fn on(&self, ino: Ino) -> impl Iterator<Item = Handle> {
+        self.reading.iter().filter(move |it| *it.1 == ino).map(|it| *it.0)
+    }
+
+    /// The longest version that one of those has been left behind with.
+    pub(super) fn kept_by(&self, ino: Ino) -> Option<&Kept> {
+        let kept = self.on(ino).filter_map(|it| self.left_behind.get(&it)?.as_ref());
+        kept.max_by_key(|it| it.stat.size)
+    }
+
+    /// The opens that must show the same version as `handle`. A view has several if it was opened again through `/proc`.
+    fn alike(&self, handle: Handle, draft: Ino) -> Vec<Handle> {
+        let view = self.reading.get(&handle).filter(|&&it| it != draft);
+        view.map_or(vec![handle], |&it| self.on(it).collect())
     }
 
     pub fn has_read(&self, handle: Handle) -> bool {
@@ -75,8 +92,56 @@ impl Readers {
 }
 
 impl Draft {
-    pub fn note_reader(&self, handle: Handle) {
-        self.readers.lock().reading.insert(handle);
+    /// Notes that an open to read, of that inode, has been given a `handle`.
+    pub fn note_reader(&self, handle: Handle, ino: Ino) {
+        let mut readers = self.readers.lock();
+        if let Some(kept) = readers.kept_by(ino).filter(|_| ino != self.ino).cloned() {
+            readers.left_behind.insert(handle, Some(kept));
+        }
+        readers.reading.insert(handle, ino);
+    }
+
+    pub fn can_be_read(&self) -> bool {
+        let has_reader = !self.readers.lock().reading.is_empty();
+        has_reader || self.writers.lock().rules.is_mappable()
+    }
+
+    /// Those of its views that are open, and have not been left behind.
+    pub fn views(&self) -> Vec<Ino> {
+        let readers = self.readers.lock();
+        let following = readers.reading.iter().filter(|it| !readers.left_behind.contains_key(it.0));
+        following.map(|it| *it.1).filter(|&it| it != self.ino).collect()
+    }
+
+    /// See [`Outline::unshown`](super::Outline::unshown).
+    pub fn take_unshown_change(&self) -> Option<(u64, bool)> {
+        self.outline.lock().unshown.take()
+    }
+
+    /// What its own inode shows, or one of its views.
+    pub fn attributes_of(&self, ino: Ino) -> Attributes {
+        let own = self.attributes();
+        if ino == self.ino {
+            return own;
+        }
+        let kept = self.readers.lock().kept_by(ino).map_or(own.stat, |it| it.stat);
+        let stat = Stat { size: kept.size, times: kept.times, ctime: kept.ctime, ..own.stat };
+        Attributes { ino, stat, ..own }
+    }
+
+    /// It has left the `old` version for another writer's, and the chosen open files do not go along.
+    pub(super) fn leave_behind(&self, old: Kept, is_chosen: impl Fn(Handle) -> bool) {
+        self.writers.lock().rules.set_behind(true, &is_chosen);
+        let mut readers = self.readers.lock();
+        let stays = |it: &Handle| {
+            old.stat.size > 0 && readers.alike(*it, self.ino).into_iter().all(&is_chosen)
+        };
+        let staying: Vec<_> =
+            readers.reading.keys().chain(&readers.have_read).copied().filter(stays).collect();
+        for handle in staying {
+            let kept = readers.reading.contains_key(&handle).then(|| old.clone());
+            readers.left_behind.entry(handle).or_insert(kept);
+        }
     }
 
     pub async fn read(
@@ -88,7 +153,9 @@ impl Draft {
     ) -> Result<Bytes> {
         let end = offset.saturating_add(len.into());
         self.readers.lock().following.note_read();
-        if end > self.shown_size() {
+        let has_view = self.readers.lock().reading.get(&handle).is_some_and(|&it| it != self.ino);
+        let was_behind = self.readers.lock().left_behind.contains_key(&handle);
+        if end > self.shown_size() && !was_behind {
             // The kernel reads into its cache only up to the length that it has been told.
             self.follow_for(is_direct.then_some(thread)).await?;
         }
@@ -106,9 +173,11 @@ impl Draft {
             return Err(Error::CONFLICT);
         }
         let left_behind = self.readers.lock().left_behind.get_mut(&handle).map(|it| {
-            let (old, at_end) = it.as_mut().filter(|_| is_direct)?;
-            *at_end = if offset < old.version.size { 0 } else { at_end.saturating_add(1) };
-            (*at_end <= MAX_READS_AT_END).then(|| old.clone())
+            // If a view's length has been raised during this read, the kernel would fill up the page with zeros.
+            let Kept { base, stat, reads_at_end } =
+                it.as_mut().filter(|_| is_direct || (has_view && was_behind))?;
+            *reads_at_end = if offset < stat.size { 0 } else { reads_at_end.saturating_add(1) };
+            (has_view || *reads_at_end <= MAX_READS_AT_END).then(|| base.clone())
         });
         if let Some(old) = left_behind {
             let old = old.ok_or(Error::CONFLICT)?;
@@ -130,21 +199,30 @@ impl Draft {
         self.desk.outages.ride_out(thread, || fetch.finish()).await
     }
 
-    /// A lock or a truncation has brought the chosen open files to its version.
-    pub(super) fn reunite(&self, is_chosen: impl Fn(Handle) -> bool) {
-        self.readers.lock().left_behind.retain(|&it, _| !is_chosen(it));
-        self.writers.lock().rules.set_behind(false, is_chosen);
+    /// A lock or a truncation has brought the chosen open files to its version. Returns whether any had another.
+    pub(super) fn reunite(&self, is_chosen: impl Fn(Handle) -> bool) -> bool {
+        self.writers.lock().rules.set_behind(false, &is_chosen);
+        let mut readers = self.readers.lock();
+        let comes = |it: &Handle| readers.alike(*it, self.ino).into_iter().any(&is_chosen);
+        let coming: Vec<_> = readers.left_behind.keys().copied().filter(comes).collect();
+        readers.left_behind.retain(|it, _| !coming.contains(it));
+        !coming.is_empty()
     }
 
-    /// The length of the longest version that a reader which was left behind has kept.
+    /// The length of the longest version that a reader on its own inode has been left behind with.
     pub fn longest_left_behind(&self) -> Option<u64> {
-        self.readers.lock().left_behind.values().flatten().map(|it| it.0.version.size).max()
+        self.readers.lock().kept_by(self.ino).map(|it| it.stat.size)
     }
 
     /// A `version` that it has had at `place`, for those who stay with that.
-    pub(super) fn old_base(&self, work: &Work, version: Version, place: Place) -> Arc<Base> {
-        let known = work.body.base().filter(|it| it.version == version);
-        known.unwrap_or_else(|| Base::saved(version, place, self.outline.lock().stat.as_of).into())
+    pub(super) fn old_base(&self, work: &Work, version: Version, place: Place) -> Kept {
+        let outline = self.outline.lock();
+        let known = outline
+            .longer_version()
+            .cloned()
+            .or(work.body.base().filter(|it| it.version == version));
+        let base = known.unwrap_or_else(|| Base::saved(version, place, outline.stat.as_of).into());
+        Kept { stat: Stat { size: base.version.size, ..outline.stat }, base, reads_at_end: 0 }
     }
 
     /// Whether a change through `handle` could undo a rewrite that it has not seen.

@@ -419,8 +419,7 @@ impl Draft {
             && (last.size > 0 || size > from)
         {
             let old = self.old_base(work, last, place.clone());
-            self.readers.lock().leave_behind(old, |_| true);
-            self.writers.lock().rules.set_behind(true, |_| true);
+            self.leave_behind(old, |_| true);
         }
         let mut outline = self.outline.lock();
         (outline.being_saved, outline.stat.as_of, outline.truncates_exactly) = (None, time, false);

@@ -6,7 +6,7 @@
 //! the second, and is held until the open arrives.
 //!
 //! An open to read takes a detour if the draft that it found has ended meanwhile, so that this cannot happen twice.
-//! It also takes one, to an inode of its own, if the file is a database that another process has open.
+//! It also takes one, to an inode of its own, if the file is a database that another process has open, or a draft: see `views`.
 
 use std::collections::HashMap;
 use std::sync::Arc;

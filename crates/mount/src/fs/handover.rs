@@ -156,8 +156,8 @@ impl FileSystem {
         // Such a lock has kept no writer out, so only staying on one version keeps what it reads consistent.
         let pinning: Vec<_> =
             held.iter().filter(|it| it.is_exposed && it.is_outdated).filter_map(through).collect();
-        let is_pinned = |ino| pinning.iter().any(|it| it.draft().is_some() && it.ino == ino);
-        if is_pinned(open.ino) {
+        let is_pinned = |ino| pinning.iter().any(|it| it.draft().is_some_and(|it| it.ino == ino));
+        if open.draft().is_some_and(|it| is_pinned(it.ino)) {
             return Ok(false);
         }
         let (file, mut own) = (open.file_number(), self.files.all());
@@ -207,20 +207,7 @@ impl FileSystem {
             }
         }
 
-        // After `flock 9` the lock is the opener's.
-        let is_bystander = |(handle, it): &(_, Arc<Open>)| {
-            ![wanted.process, open.process].contains(&it.process)
-                && it.file_number() == file
-                && !held.iter().any(|held| held.handle == *handle)
-        };
-        let openers = self
-            .files
-            .numbered()
-            .into_iter()
-            .filter(is_bystander)
-            .map(|it| (it.0, it.1.process))
-            .collect();
-        let bystanders = Bystanders { openers, may_write: wanted.is_exclusive };
+        let bystanders = self.bystanders(open, wanted, &held);
         let mut drafts = self.drafts_of_file(file);
         drafts.retain(|draft| draft.is_kin(wanted.thread));
         drafts.extend(own.iter().filter_map(|it| it.draft().cloned()));
@@ -242,6 +229,25 @@ impl FileSystem {
             self.client.env().blocking(move || processes.refresh_length(thread, ino)).await;
         }
         Ok(true)
+    }
+
+    /// The opens of a file that have no part in the lock that is `wanted` through `open`, nor in one that is `held`.
+    pub(super) fn bystanders(&self, open: &Open, wanted: &Lock, held: &[Lock]) -> Bystanders {
+        let file = open.file_number();
+        // After `flock 9` the lock is the opener's.
+        let is_bystander = |(handle, it): &(_, Arc<Open>)| {
+            ![wanted.process, open.process].contains(&it.process)
+                && it.file_number() == file
+                && !held.iter().any(|held| held.handle == *handle)
+        };
+        let openers = self
+            .files
+            .numbered()
+            .into_iter()
+            .filter(is_bystander)
+            .map(|it| (it.0, it.1.process))
+            .collect();
+        Bystanders { openers, may_write: wanted.is_exclusive }
     }
 
     /// Brings a saved version's inode to the `newest`. All who have it open share its pages, so it follows a rewrite

@@ -123,6 +123,7 @@ impl Linking<'_> {
     ) -> Result<u32> {
         let draft = self.0.written(handle).await?;
         let copied = draft.share(caller, handle, original, range).await?;
+        self.0.show_change(&draft).await;
         if self.0.files.get(handle)?.is_synchronous {
             draft.sync_change(caller.thread).await?;
         }

@@ -80,7 +80,8 @@ impl FileSystem {
         interrupted: Option<&Notify>,
     ) -> Result<()> {
         let (file, locks) = self.locks_of(caller, &open).await?;
-        let wanted = Lock { ino: open.ino, opener: open.process, ..wanted };
+        let draft = open.draft().map_or(open.ino, |it| it.ino);
+        let wanted = Lock { ino: open.ino, draft, opener: open.process, ..wanted };
         let is_flock = matches!(wanted.owner, Owner::Flock(_));
         open.takes_record_locks.fetch_or(!is_flock, SeqCst);
         self.mappings().before_lock(&open, &wanted).await?;

@@ -253,7 +253,7 @@ impl Mappings<'_> {
         if !is_new {
             return Ok(());
         }
-        let caught_up = self.catch_up(draft, &claim, locks).await;
+        let caught_up = self.catch_up((open, draft), &claim, locks).await;
         if caught_up.is_ok() {
             locks.table.lock().insert(claim);
             self.fs.desk.locks.note_grant();
@@ -265,12 +265,18 @@ impl Mappings<'_> {
 
     /// Gives a first claim what its last holder has left. For SQLite that is the database and the log as well: it has
     /// opened both already, and takes no further lock on them.
-    async fn catch_up(self, draft: &Draft, claim: &Lock, locks: &FileLocks) -> Result<()> {
+    async fn catch_up(
+        self,
+        (open, draft): (&Open, &Draft),
+        claim: &Lock,
+        locks: &FileLocks,
+    ) -> Result<()> {
         if locks.table.lock().any(Lock::is_claim) {
             return Ok(());
         }
         if let Owner::Mapping(_) = claim.owner {
-            return draft.catch_up_unless_mapped().await;
+            let held: Vec<_> = locks.table.lock().all().collect();
+            return draft.catch_up_unless_mapped(&self.fs.bystanders(open, claim, &held)).await;
         }
         let is_own = |it: &Arc<Open>| it.may_be_database && it.process == claim.process;
         let is_indexed = |it: &Arc<Open>| {
@@ -378,6 +384,7 @@ fn claim_by(owner: Owner, handle: Handle, open: &Open) -> Lock {
     let (ino, process) = (open.ino, open.process);
     Lock {
         ino,
+        draft: ino,
         process,
         opener: process,
         thread: process,

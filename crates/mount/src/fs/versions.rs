@@ -18,10 +18,8 @@ use tokio::sync::OwnedMutexGuard;
 use super::files::{Open, are_sqlites};
 use super::names::unpack;
 use super::{FileSystem, OpenFile};
-use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::changes::Stamp;
-use crate::draft::Draft;
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Inode, Place, Trail, is_veiled, number_of, stat_of_found};
 use crate::procfs::Pid;
@@ -190,6 +188,12 @@ impl FileSystem {
     /// Unless a caller `has_asked`, a look that finds no append leaves no trace but the trail.
     pub(super) async fn follow(&self, ino: Ino, has_asked: bool) -> Result<()> {
         let inode = self.inode(ino)?;
+        if inode.draft.as_ref().is_some_and(|it| it.is_rewritten_for(ino))
+            && inode.found_at.elapsed() >= TRUST_LENGTH_FOR
+            && let Ok(view) = self.desk.inodes.lock().get(ino)
+        {
+            (view.idle_looks, view.found_at) = (view.idle_looks.saturating_add(1), Instant::now());
+        }
         let (Some(own), Some(place)) = (&inode.file, &inode.place) else { return Ok(()) };
         let first = || Trail { place: place.clone(), since: inode.stat.as_of, has_ended: false };
         let mut trail = inode.trail.as_deref().cloned().unwrap_or_else(first);
@@ -307,57 +311,6 @@ impl FileSystem {
         self.store(ino, last, self.byte_at(ino, last).await?).await
     }
 
-    /// The same for a draft that has moved to another version.
-    pub(super) async fn show_draft(&self, draft: &Draft) -> Result<()> {
-        let _alone = self.lock_length(draft.ino).await?;
-        self.show_draft_from(draft, 0).await
-    }
-
-    /// Comes before each reply that gives the kernel these attributes. If they are a draft's that has grown, its last page
-    /// may be cached with zeros beyond the old end, and another reader could get those before the kernel has dropped it.
-    pub(super) async fn drop_old_end(&self, shown: Attributes) {
-        let draft = self.desk.inodes.lock().get(shown.ino).ok().and_then(|it| it.draft.clone());
-        let Some(draft) = draft.filter(|it| it.is_cached() && !it.is_mapped()) else { return };
-        let drop_it = async {
-            let _alone = self.lock_length(draft.ino).await?;
-            match draft.take_cached_end_before(shown.stat.size) {
-                Some(old_end) => self.show_draft_from(&draft, old_end).await,
-                None => Ok(()),
-            }
-        };
-        let _ = tokio::time::timeout(self.client.timeout(), drop_it).await;
-    }
-
-    /// Keeps the kernel from taking a draft's length out of the reply that is under way, if some of its readers have a
-    /// longer version. `sendfile` would end there in silence. The caller is still shown the reply.
-    pub(super) async fn keep_longer_end(&self, shown: Attributes) {
-        let draft = self.desk.inodes.lock().get(shown.ino).ok().and_then(|it| it.draft.clone());
-        if draft.is_some_and(|it| it.longest_left_behind() > Some(shown.stat.size)) {
-            // As an offset this is -1, which drops no page.
-            _ = self.drop_pages(shown.ino, u64::MAX).await;
-        }
-    }
-
-    /// Looks for appends to a draft for the sake of `sendfile` and mappings, which go by the kernel's length.
-    pub(super) async fn follow_draft(&self, draft: &Draft) -> Result<()> {
-        draft.follow_unasked().await?;
-        let _alone = self.lock_length(draft.ino).await?;
-        match draft.take_untold_growth() {
-            Some(old_end) => self.show_draft_from(draft, old_end).await,
-            None => Ok(()),
-        }
-    }
-
-    async fn show_draft_from(&self, draft: &Draft, first_changed: u64) -> Result<()> {
-        self.drop_pages(draft.ino, first_changed).await?;
-        let Some(last) = draft.shown_size().checked_sub(1) else { return Ok(()) };
-        let is_read = self.files.all().iter().any(|it| it.ino == draft.ino && it.can_read());
-        let byte = if is_read { draft.bytes_at(last, 1).await } else { None };
-        // A zero will do if nobody can read the page.
-        self.store(draft.ino, last, byte.unwrap_or(Bytes::from_static(&[0]))).await?;
-        self.drop_pages(draft.ino, last).await
-    }
-
     async fn store(&self, ino: Ino, offset: u64, bytes: Bytes) -> Result<()> {
         let Some(kernel) = self.kernel.get().cloned() else { return Ok(()) };
         Ok(self.client.env().blocking(move || kernel.store(INodeNo(ino), offset, &bytes)).await?)
@@ -422,7 +375,7 @@ impl FileSystem {
         Ok(found)
     }
 
-    async fn lock_length(&self, ino: Ino) -> Result<OwnedMutexGuard<()>> {
+    pub(super) async fn lock_length(&self, ino: Ino) -> Result<OwnedMutexGuard<()>> {
         let growing = self.desk.inodes.lock().get(ino)?.growing.get_or_insert_default().clone();
         Ok(growing.lock_owned().await)
     }

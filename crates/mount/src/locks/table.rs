@@ -33,6 +33,8 @@ pub struct Lock {
     pub owner: Owner,
     /// The open file through which it was taken. No lock outlives that.
     pub handle: Handle,
+    /// The inode of that file's draft, if it has one, or else its own.
+    pub draft: Ino,
     /// That file's inode, who opened it, and whether the kernel has let go of it.
     pub ino: Ino,
     pub opener: Pid,
@@ -72,6 +74,7 @@ impl Lock {
             owner,
             handle,
             ino,
+            draft: ino,
             opener,
             is_closed,
             outlives_close: false,
@@ -107,12 +110,12 @@ impl Lock {
             }
             (Owner::Flock(_), _) | (_, Owner::Flock(_)) => false,
             (Owner::Record(_), _) | (_, Owner::Record(_)) => {
-                self.ino != other.ino && self.process != other.process
+                self.draft != other.draft && self.process != other.process
             }
             (Owner::WalIndex(_), Owner::WalIndex(_)) => {
-                self.ino != other.ino || self.process != other.process
+                self.draft != other.draft || self.process != other.process
             }
-            _ => self.ino != other.ino,
+            _ => self.draft != other.draft,
         }
     }
 
@@ -224,7 +227,7 @@ mod tests {
 
     #[test]
     fn a_claim_keeps_out_those_who_have_other_pages() {
-        let by = |owner, ino, process| Lock { ino, process, ..lock(owner, 0, END, true) };
+        let by = |owner, ino, process| Lock { draft: ino, process, ..lock(owner, 0, END, true) };
         for (claim, kin_may_map) in [(Owner::Mapping as fn(_) -> _, true), (Owner::WalIndex, false)]
         {
             let mut table = Table::default();

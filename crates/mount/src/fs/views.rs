@@ -1,0 +1,127 @@
+//! The kernel inodes through which a writer's relatives read its draft.
+//!
+//! An append or a lock can take a draft to another writer's rewrite, while a reader must keep its version. But the kernel
+//! has one length and one set of pages for all who have an inode open. So an open that only reads a draft is led to an
+//! inode of its own, a *view*. That shows the draft until the reader is left behind, and then the version that it keeps.
+//!
+//! Mappings share pages only within one inode. So a reader stays on the draft's if it may have to share a writer's mapping.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::INodeNo;
+use tokio::time::timeout;
+
+use super::FileSystem;
+use super::files::permissions_for;
+use crate::attributes::Attributes;
+use crate::caller::Caller;
+use crate::draft::Draft;
+use crate::error::Result;
+use crate::inodes::Ino;
+
+impl FileSystem {
+    /// Takes in the inode to which a detour leads an open of `draft` with those `flags`.
+    pub(super) async fn inode_for_open(
+        &self,
+        caller: &Caller,
+        draft: &Arc<Draft>,
+        flags: i32,
+    ) -> Attributes {
+        match needs_view(caller, draft, flags).await {
+            true => self.desk.inodes.lock().view(draft),
+            false => self.desk.inodes.lock().found_draft(draft),
+        }
+    }
+
+    /// Tells the kernel of a draft that has moved to another version. `sendfile` and mappings do not ask.
+    pub(super) async fn show_draft(&self, draft: &Draft) -> Result<()> {
+        let _alone = self.lock_length(draft.ino).await?;
+        self.show_draft_from(draft, 0).await
+    }
+
+    /// Follows each call that may have changed a draft. The kernel itself sees to the inode that the call came through.
+    pub(super) async fn show_change(&self, draft: &Draft) {
+        let show = async {
+            let _alone = self.lock_length(draft.ino).await?;
+            let Some((from, has_grown)) = draft.take_unshown_change() else { return Ok(()) };
+            self.tell_kernel(draft, draft.views(), from, has_grown).await
+        };
+        // A read waits for the last piece of an append, and keeps its page locked meanwhile.
+        if !draft.views().is_empty() && !draft.is_amid_write() {
+            _ = Box::pin(timeout(self.client.timeout(), show)).await;
+        }
+    }
+
+    /// Comes before each reply that gives the kernel these attributes. If they are a draft's that has grown, its last page
+    /// may be cached with zeros beyond the old end, and another reader could get those before the kernel has dropped it.
+    pub(super) async fn drop_old_end(&self, shown: Attributes) {
+        let draft = self.desk.inodes.lock().get(shown.ino).ok().and_then(|it| it.draft.clone());
+        let Some(draft) = draft.filter(|it| it.is_cached() && !it.is_mapped()) else { return };
+        let drop_it = async {
+            let _alone = self.lock_length(draft.ino).await?;
+            match draft.take_cached_end_before(shown.stat.size) {
+                Some(old_end) => self.show_draft_from(&draft, old_end).await,
+                None => Ok(()),
+            }
+        };
+        let _ = timeout(self.client.timeout(), drop_it).await;
+    }
+
+    /// Keeps the kernel from taking a draft's length out of the reply that is under way, if readers on its own inode have a
+    /// longer version. `sendfile` would end there in silence. The caller is still shown the reply.
+    pub(super) async fn keep_longer_end(&self, shown: Attributes) {
+        let draft = self.desk.inodes.lock().get(shown.ino).ok().and_then(|it| it.draft.clone());
+        if draft.is_some_and(|it| it.longest_left_behind() > Some(shown.stat.size)) {
+            // As an offset this is -1, which drops no page.
+            _ = self.drop_pages(shown.ino, u64::MAX).await;
+        }
+    }
+
+    /// Looks for appends to a draft for the sake of `sendfile` and mappings, which go by the kernel's length.
+    pub(super) async fn follow_draft(&self, draft: &Draft) -> Result<()> {
+        self.show_change(draft).await;
+        draft.follow_unasked().await?;
+        let _alone = self.lock_length(draft.ino).await?;
+        match draft.take_untold_growth() {
+            Some(old_end) => self.show_draft_from(draft, old_end).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn show_draft_from(&self, draft: &Draft, first_changed: u64) -> Result<()> {
+        let inodes = [draft.views(), vec![draft.ino]].concat();
+        self.tell_kernel(draft, inodes, first_changed, true).await
+    }
+
+    /// Drops the pages of those of a draft's `inodes`, `from` an offset on. If it `has_grown`, a stored byte raises their length.
+    async fn tell_kernel(
+        &self,
+        draft: &Draft,
+        inodes: Vec<Ino>,
+        from: u64,
+        has_grown: bool,
+    ) -> Result<()> {
+        let Some(kernel) = self.kernel.get().cloned() else { return Ok(()) };
+        let last = draft.shown_size().checked_sub(1).filter(|_| has_grown);
+        let byte = match last.filter(|_| draft.can_be_read()) {
+            Some(last) => draft.bytes_at(last, 1).await,
+            None => None,
+        };
+        // A zero will do if nobody can read the page.
+        let byte = byte.unwrap_or(Bytes::from_static(&[0]));
+        let tell = move |ino| {
+            kernel.inval_inode(INodeNo(ino), from.cast_signed(), 0)?;
+            let Some(last) = last else { return Ok(()) };
+            kernel.store(INodeNo(ino), last, &byte)?;
+            kernel.inval_inode(INodeNo(ino), last.cast_signed(), 0)
+        };
+        Ok(self.client.env().blocking(move || inodes.into_iter().try_for_each(tell)).await?)
+    }
+}
+
+/// One that runs the file stays on the draft's inode too, where the kernel refuses that with `ETXTBSY`.
+pub(super) async fn needs_view(caller: &Caller, draft: &Draft, flags: i32) -> bool {
+    permissions_for(flags) == tidewater_protocol::Access::READ
+        && !Box::pin(draft.may_share_pages_with(caller.thread)).await
+}
