@@ -1,11 +1,13 @@
-# 2942: a primary without its lease still confirms changes of the map
+# 2942: a primary without its lease still confirmed changes of the map
 
 **Found by.** A tester of the fix of 2111.
 
 **Showed.** After a promotion, the cut-off east refused `mkdir` but confirmed `admin set --retention 30d`. The rejoin dropped that unseen.
 
-**Cause.** `SetMap` and `Drain` never ask for the lease.
+**Cause.** `SetMap`, `Drain` and `AcceptDisks` never asked for the lease.
 
-**Open, and nothing was built.** They should, before and after they are logged. A primary that yields to a rival must still be able to retire it.
+**Fix.** The registry's leader asks before it logs any of them, and again before it answers, as for a write. A primary that yields to a rival takes only the map that retires that rival, or one that changes nothing. Revocations need no lease: each node keeps them by itself, and they must work in a cut.
 
-**Test.** `old-primary-confirms-settings-after-a-promotion.py`.
+**Cost.** A lone primary of three regions needs `go-alone` before it can replace a node, drain a disk or retire a region.
+
+**Test.** `a_primary_without_its_lease_changes_neither_the_map_nor_a_disk`, and `old-primary-confirms-settings-after-a-promotion.py`.

@@ -30,6 +30,7 @@ mod dates;
 mod detached;
 mod detour;
 mod divergence;
+mod electorate;
 mod epoch_gate;
 mod erased;
 mod fetcher;
@@ -144,6 +145,11 @@ impl MetadataServer {
         let stored_map = stored_map::load(&*store)?;
         let node = Arc::new(Node::start(env, &config, disks).await?);
         node.transition.handle_start(node.now());
+        if node.is_primary() {
+            let first = node.map();
+            let last = stored_map.as_ref().filter(|it| it.epoch == first.epoch);
+            node.transition.lease.electorate.follow(last.unwrap_or(&first));
+        }
 
         let inherited = node.inherit_open_files(&*store)?;
 
@@ -215,6 +221,7 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(reserve::keep(node.clone(), store.clone())));
             tasks.push(env.spawn_owned(node.clone().found_if_new()));
             tasks.push(env.spawn_owned(primary_lease::keep(node.clone())));
+            tasks.push(env.spawn_owned(electorate::announce_retirements(node.clone())));
             tasks.push(env.spawn_owned(rival::watch(node.clone())));
             tasks.push(env.spawn_owned(vouch::KnownCommits::ask(node.clone(), stored_map)));
             tasks.push(env.spawn_owned(vouch::inform_storage_nodes(node.clone())));

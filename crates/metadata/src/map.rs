@@ -33,8 +33,14 @@ impl Node {
                 }
                 tracing::info!(version = map.version, "the cluster map has changed");
                 self.env.revocations().add(&map.revoked);
-                self.news.send_replace(codec::encode(&map).into());
+                // On its way from the first map, a process may pass some that an earlier one has left behind.
+                let is_past = |it: &ClusterMap| it.version >= map.version;
+                if self.is_primary() && !stored.as_ref().is_some_and(is_past) {
+                    self.transition.lease.electorate.follow(&map);
+                }
+                let encoded = codec::encode(&map).into();
                 *self.map.write() = Arc::new(map);
+                self.news.send_replace(encoded);
                 self.place_groups().await;
             }
             if self.transition.lacks_news(&self.map()) {

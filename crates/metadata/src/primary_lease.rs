@@ -23,6 +23,7 @@ use tidewater_protocol::{ClusterMap, NodeId, NodeKind, RegionId, RegionState, Rp
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
+use crate::electorate::Electorate;
 use crate::node::Node;
 use crate::transition;
 
@@ -47,6 +48,7 @@ pub struct PrimaryLease {
     held: watch::Sender<Held>,
     /// When this node last granted the lease. An earlier process may have done so until this one started.
     granted: Mutex<Instant>,
+    pub electorate: Electorate,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -68,9 +70,9 @@ impl Held {
         self.alone_since.is_some_and(|since| self.until <= Some(since + TERM))
     }
 
-    fn is_good(&self, map: &ClusterMap) -> bool {
+    fn is_good(&self, map: &ClusterMap, electorate: &Electorate) -> bool {
         let regions = map.regions.iter().filter(|it| it.state != RegionState::Retired);
-        match regions_needed(map) {
+        match electorate.quorum(map) {
             0 => self.is_current || regions.count() == 1,
             _ => self.is_alone() || !self.left().is_zero(),
         }
@@ -85,33 +87,40 @@ impl Held {
     }
 }
 
-/// How many other regions must renew the lease.
-fn regions_needed(map: &ClusterMap) -> usize {
-    map.regions.iter().filter(|it| it.state.takes_part()).count().saturating_sub(1) / 2
-}
-
 impl PrimaryLease {
     pub fn new() -> PrimaryLease {
-        PrimaryLease { held: watch::Sender::default(), granted: Instant::now().into() }
+        PrimaryLease {
+            held: watch::Sender::default(),
+            granted: Instant::now().into(),
+            electorate: Electorate::default(),
+        }
+    }
+
+    /// Whether the node goes by an operator's word.
+    pub fn is_alone(&self) -> bool {
+        self.held.borrow().is_alone()
+    }
+
+    /// Whether the node has the lease, or needs none.
+    pub fn is_held(&self, map: &ClusterMap) -> bool {
+        self.held.borrow().is_good(map, &self.electorate)
     }
 
     /// Whether writes are refused for want of it.
     pub fn is_lacking(&self, map: &ClusterMap) -> bool {
-        let held = *self.held.borrow();
-        !held.is_good(map) && held.ticks_in_vain >= PATIENT_TICKS
+        !self.is_held(map) && self.held.borrow().ticks_in_vain >= PATIENT_TICKS
     }
 
     /// How much longer the primary may rely on this node's last grant.
     pub fn granted_for(&self, map: &ClusterMap) -> Duration {
         let left = TERM_FOR_GRANTOR.saturating_sub(self.granted.lock().elapsed());
-        if regions_needed(map) > 0 { left } else { Duration::ZERO }
+        if self.electorate.quorum(map) > 0 { left } else { Duration::ZERO }
     }
 }
 
 /// Whether this node of the primary may tell a client now what has become of a write.
 pub fn may_confirm(node: &Node) -> bool {
-    let held = *node.transition.lease.held.borrow();
-    !is_superseded(node) && held.is_good(&node.map.read())
+    !is_superseded(node) && node.transition.lease.is_held(&node.map.read())
 }
 
 fn is_superseded(node: &Node) -> bool {
@@ -130,7 +139,7 @@ pub async fn admit(node: &Node) -> Result<(), RpcError> {
         return Err(RpcError::PrimaryUnreachable);
     }
     let (mut held, map) = (lease.held.subscribe(), node.map());
-    Box::pin(timeout(2 * TICK, held.wait_for(|it| it.is_good(&map))))
+    Box::pin(timeout(2 * TICK, held.wait_for(|it| it.is_good(&map, &lease.electorate))))
         .await
         .map(drop)
         .or(Err(RpcError::Behind))
@@ -150,10 +159,14 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 
 fn grant(node: &Node) -> Result<Grant, RpcError> {
     let (transition, held) = (&node.transition, *node.transition.lease.held.borrow());
+    let (map, electorate) = (node.map(), &transition.lease.electorate);
     // This is locked before the fence is looked at, so the report that follows a fence covers every grant.
     let mut granted = transition.lease.granted.lock();
     match node.is_primary() {
         _ if transition.is_deposed() => Ok(Grant::Deposed),
+        true if electorate.quorum(&map) == 0 && held.is_good(&map, electorate) => {
+            Ok(Grant::Needless { map_version: map.version })
+        }
         true if held.is_alone() => Ok(Grant::Alone),
         true if held.is_current => Ok(Grant::For(held.left())),
         true => Err(RpcError::Behind),
@@ -175,7 +188,7 @@ pub async fn keep(node: Arc<Node>) {
             biased;
             Some(_) = tries.next() => {}
             _ = ticks.tick() => if is_due(&node) {
-                let is_needed = regions_needed(&node.map()) > 0;
+                let is_needed = node.transition.lease.electorate.quorum(&node.map()) > 0;
                 held.send_modify(|it| {
                     let counts = is_needed || !it.is_current;
                     it.ticks_in_vain = if counts { it.ticks_in_vain.saturating_add(1) } else { 0 };
@@ -190,19 +203,18 @@ pub async fn keep(node: Arc<Node>) {
 
 /// A lost region counts here, so that the lease is there when that region rejoins.
 fn is_due(node: &Node) -> bool {
-    let (held, map) = (*node.transition.lease.held.borrow(), node.map());
+    let (lease, map) = (&node.transition.lease, node.map());
     match map.regions.iter().filter(|it| it.state != RegionState::Retired).count() {
-        ..=2 => !held.is_good(&map),
-        _ => held.left() <= TERM - RENEW_AFTER,
+        ..=2 if lease.electorate.quorum(&map) == 0 => !lease.is_held(&map),
+        _ => lease.held.borrow().left() <= TERM - RENEW_AFTER,
     }
 }
 
 async fn ask_other_regions(node: &Node) {
     let (asked, map) = (Instant::now(), node.map());
     let others = map.region_ids().filter(|&it| it != node.region);
-    if at_least(regions_needed(&map).max(1), others.map(|it| renews(node, &map, it)).collect())
-        .await
-    {
+    let quorum = node.transition.lease.electorate.quorum(&map).max(1);
+    if at_least(quorum, others.map(|it| renews(node, &map, it)).collect()).await {
         node.transition.lease.held.send_modify(|held| {
             held.extend(asked + TERM);
             held.ticks_in_vain = 0;
@@ -214,7 +226,7 @@ async fn ask_other_regions(node: &Node) {
 /// began shows that the epoch has ended.
 async fn ask_witnesses(node: &Node) {
     let (map, held) = (node.map(), &node.transition.lease.held);
-    if regions_needed(&map) > 0 || held.borrow().is_current {
+    if node.transition.lease.electorate.quorum(&map) > 0 || held.borrow().is_current {
         return;
     }
     let began = node.transition.began();
@@ -242,8 +254,15 @@ async fn grants(node: &Node, id: NodeId) -> bool {
 async fn ask_neighbours(node: &Node) {
     let (asked, map, held) = (Instant::now(), node.map(), &node.transition.lease.held);
     let set = map.sets(node.region).iter().find(|it| it.contains(&node.id)).cloned();
+    let map = &map;
     let hear = |id| async move {
         match ask(node, id).await {
+            Ok(Grant::Needless { map_version }) => {
+                if map_version >= map.version {
+                    node.transition.lease.electorate.settle(map);
+                }
+                held.send_modify(|it| it.is_current = true);
+            }
             // It takes somewhat less, so that it goes on asking for its own, and no lease grows by being passed round.
             Ok(Grant::For(left)) => {
                 held.send_modify(|it| {
@@ -269,6 +288,6 @@ async fn ask(node: &Node, id: NodeId) -> Result<Grant, RpcError> {
 }
 
 /// Whether so many of the `answers` are yes. It returns as soon as they are.
-async fn at_least(count: usize, answers: FuturesUnordered<impl Future<Output = bool>>) -> bool {
+pub async fn at_least(count: usize, answers: FuturesUnordered<impl Future<Output = bool>>) -> bool {
     answers.filter(|&yes| ready(yes)).take(count).count().await == count
 }

@@ -20,7 +20,7 @@ use tidewater_protocol::volume::{
 };
 use tidewater_protocol::write::Op;
 use tidewater_protocol::{
-    Call, ClusterMap, GroupId, MAX_SPANS, RegionId, Role, RpcError, Timed, VolumeId,
+    Call, ClusterMap, GroupId, MAX_SPANS, RegionId, RegionState, Role, RpcError, Timed, VolumeId,
 };
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::census::{health, survey, survey_aside, survey_in_turn};
 use crate::machine::TheRegistry;
 use crate::node::{Node, permit};
+use crate::primary_lease;
 use crate::volume_search::VolumeSearch;
 
 /// How long the leader waits after a plan that had nothing in it, or could not be carried out.
@@ -263,7 +264,32 @@ impl Node {
         if self.must_forward(&context, GroupId::Registry) {
             return self.forward(GroupId::Registry, &call).await;
         }
-        self.change_map(call.0).await
+        if self.only_retires_rival(&call.0)? && self.transition.lease.is_held(&self.map()) {
+            return self.change_map(call.0).await;
+        }
+        self.under_lease(self.change_map(call.0)).await
+    }
+
+    /// Whether this primary yields to a rival, and `next` changes nothing but to retire that region.
+    fn only_retires_rival(&self, next: &ClusterMap) -> Result<bool, RpcError> {
+        let Some(rival) = self.transition.rival.in_map(&self.map()) else { return Ok(false) };
+        let mut map = self.read(TheRegistry, |it, _, _| Ok(it.map().clone()))?;
+        let is_repeat_or_outdated = next.version <= map.version;
+        if next.regions.get(usize::from(rival.0)).is_some_and(|it| it.state == RegionState::Retired)
+        {
+            map.retire(rival);
+        }
+        Ok(is_repeat_or_outdated || *next == ClusterMap { version: next.version, ..map })
+    }
+
+    /// Runs a `change` of the registry as any write: another region may have been promoted before it, or meanwhile.
+    async fn under_lease<T>(
+        &self,
+        change: impl Future<Output = Result<T, RpcError>>,
+    ) -> Result<T, RpcError> {
+        primary_lease::admit(self).await?;
+        let result = change.await?;
+        primary_lease::may_confirm(self).then_some(result).ok_or(RpcError::Lost)
     }
 
     /// Logs the next map, if this node leads the registry.
@@ -301,7 +327,7 @@ impl Node {
         if let Err(objection) = survey_in_turn(self, move |it| it.check_drain(&checked)).await? {
             return Ok(Err(objection));
         }
-        Ok(match self.amend(vec![CatalogChange::Drain(call)]).await?.pop() {
+        Ok(match self.under_lease(self.amend(vec![CatalogChange::Drain(call)])).await?.pop() {
             Some(Amended::Refused(objection)) => Err(objection),
             _ => Ok(()),
         })
@@ -349,7 +375,10 @@ impl Node {
         context: Context,
         call: AcceptDisks,
     ) -> Result<(), RpcError> {
-        self.log_call(&context, call, CatalogChange::AcceptDisks, drop).await
+        if self.must_forward(&context, GroupId::Registry) {
+            return self.forward(GroupId::Registry, &call).await;
+        }
+        self.under_lease(self.amend(vec![CatalogChange::AcceptDisks(call)])).await.map(drop)
     }
 
     /// Logs a call as one amendment, from any region. `reply` is told whether it took effect.

@@ -1,6 +1,6 @@
 //! The newest map that the node has heard of, kept so that it knows whom to ask after a restart.
 //!
-//! The node takes only addresses and its witnesses from it. A map only ever gives way to a higher version, so if the registry was
+//! The node takes only addresses, its witnesses and its [electorate](crate::electorate) from it. A map only ever gives way to a higher version, so if the registry was
 //! restored from a backup, a stored map would stand in the way of the real one for good.
 
 use std::sync::Arc;
@@ -24,9 +24,16 @@ impl Node {
     pub async fn store_maps(self: Arc<Self>, store: Arc<dyn Store>) {
         let mut news = self.news.subscribe();
         news.mark_changed();
-        while news.changed().await.is_ok() {
-            let (store, map) = (store.clone(), news.borrow_and_update().clone());
-            if !map.is_empty() {
+        let electorate = &self.transition.lease.electorate;
+        loop {
+            let is_news = tokio::select! {
+                biased;
+                _ = news.changed() => !news.borrow_and_update().is_empty(),
+                () = electorate.has_shrunk.notified() => true,
+            };
+            if is_news {
+                let (store, map) =
+                    (store.clone(), codec::encode(&electorate.to_store(&self.map())).into());
                 let write = move || store.write(vec![(key().into(), Some(map))], true);
                 drop(self.env.blocking(write).await.map_err(|fault| self.stop(fault)));
             }

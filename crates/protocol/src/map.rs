@@ -155,6 +155,15 @@ impl ClusterMap {
         Ok(ClusterMap { version: self.version + 1, ..self.clone() })
     }
 
+    /// Takes `region` out for good, with all its nodes.
+    pub fn retire(&mut self, region: RegionId) {
+        let retired = &mut self.regions[usize::from(region.0)];
+        retired.state = RegionState::Retired;
+        retired.sets.clear();
+        retired.next_sets.clear();
+        self.nodes.retain(|_, node| node.region != region);
+    }
+
     /// The id of every region that is neither retired nor lost.
     pub fn region_ids(&self) -> impl Iterator<Item = RegionId> + Clone + use<> {
         let ids = self.all_region_ids().filter(|&id| self.region_state(id).takes_part());

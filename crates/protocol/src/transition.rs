@@ -177,6 +177,11 @@ pub enum Grant {
     Alone,
     /// Another region has been promoted without this one.
     Deposed,
+    /// The epoch goes on, and a neighbour knows that too few regions count for a lease.
+    Needless {
+        /// The version of that node's map.
+        map_version: u64,
+    },
 }
 
 /// An operator's word that no other region is being promoted. A node of the primary then confirms writes without a

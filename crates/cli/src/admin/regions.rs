@@ -59,6 +59,12 @@ impl RetireRegion {
         cluster.update_files(&cluster.client.map())?;
         // A save that was under way when writes were stopped may have got past the first look.
         let others = cluster.other_regions(region).await?;
+        if others.len() == 1 && state.takes_part() && cluster.client.map().region_ids().count() > 1
+        {
+            eprintln!(
+                "no other region has heard of this. If none does within 30 seconds, writes wait for one, or for `tidewater admin go-alone`"
+            );
+        }
         if !self.lose_files && list_lacking(&others, Depth::Tree).await? > 0 {
             bail!(Exit::no(format!("{name} is retired, but only its disks have these files")));
         }
@@ -139,12 +145,10 @@ impl Cluster<'_> {
         decide: impl Fn(&ClusterMap) -> Result<RegionState, Exit>,
     ) -> Result<()> {
         let version = loop {
-            let (mut map, index) = (self.next_map().await?, usize::from(region.0));
-            map.regions[index].state = decide(&map)?;
-            if map.regions[index].state == RegionState::Retired {
-                map.regions[index].sets.clear();
-                map.regions[index].next_sets.clear();
-                map.nodes.retain(|_, node| node.region != region);
+            let mut map = self.next_map().await?;
+            match decide(&map)? {
+                RegionState::Retired => map.retire(region),
+                state => map.regions[usize::from(region.0)].state = state,
             }
             let version = map.version;
             match self.set_map(map).await {
@@ -169,7 +173,8 @@ impl Cluster<'_> {
         let connect = async |map: &ClusterMap, region| {
             let name = Some(map.region_name(region));
             let client = Client::from_file(&file, name, self.options.timeout).await?;
-            client.sync().await.map(|_| client)
+            // A primary that yields to a rival answers no catch-up, and has nothing to catch up with.
+            if region == map.primary { Ok(client) } else { client.sync().await.map(|_| client) }
         };
         let primary = connect(&map, map.primary).await?;
         // Two regions that are retired at once must not each rely on the other's copies.

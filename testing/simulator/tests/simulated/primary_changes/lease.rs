@@ -1,8 +1,10 @@
 //! A primary that is cut off from all other regions stops before one of those can take over.
 
 use futures::future::join;
+use tidewater_client::Client;
 use tidewater_protocol::GroupId;
 use tidewater_protocol::node::SetMap;
+use tidewater_protocol::registry::{AcceptDisks, Drain};
 use tidewater_protocol::transition::GoAlone;
 use tidewater_simulator::sim::{Detail, World};
 
@@ -100,6 +102,86 @@ fn a_primary_without_its_lease_purges_nothing() {
         Ok::<_, Violation>(())
     });
     report.assert_passed();
+}
+
+async fn retire(cluster: &Cluster, region: RegionId) -> Result<(), Violation> {
+    let mut map = cluster.map();
+    map.retire(region);
+    cluster.set_map(map).await
+}
+
+async fn go_alone(cluster: &Cluster) {
+    for node in cluster.nodes(EAST, NodeKind::Meta) {
+        cluster.observer.call(node.machine.name(), &GoAlone).await.unwrap();
+    }
+}
+
+/// Whether the primary confirms a write after a term, and then again after it has been restarted whole.
+async fn confirms_later(cluster: &Cluster, client: &Client) -> [bool; 2] {
+    let confirms = async || {
+        sleep(40 * SECOND).await;
+        let path = format!("/{}", client.env().random());
+        client.with_timeout(5 * SECOND).make_dir(path, 0o755).await.is_ok()
+    };
+    let at_first = confirms().await;
+    power_off(cluster, EAST);
+    cluster.nodes(EAST, NodeKind::Meta).iter().for_each(Node::start);
+    [at_first, confirms().await]
+}
+
+#[test]
+fn a_retired_region_counts_for_the_lease_until_another_has_heard_of_that() {
+    let report = World::run(0, Detail::from_environment(), async |world| {
+        let cluster = Cluster::found(world, Shape { storage_nodes: 3, ..shape() }).await?;
+        cluster.until_regions_keep_up().await?;
+        let east = cluster.caller(EAST).await?.client;
+        let cut = cut_off(&cluster, EAST);
+        retire(&cluster, NORTH).await?;
+        assert_eq!(confirms_later(&cluster, &east).await, [false; 2]);
+        cluster.world.mend(cut);
+        sleep(20 * SECOND).await;
+        cut_off(&cluster, EAST);
+        assert_eq!(confirms_later(&cluster, &east).await, [true; 2]);
+        Ok::<_, Violation>(())
+    });
+    report.assert_passed();
+}
+
+#[test]
+fn a_primary_that_retires_all_others_in_a_cut_needs_the_operators_word_once() {
+    let report = World::run(0, Detail::from_environment(), async |world| {
+        let cluster = Cluster::found(world, shape()).await?;
+        cluster.until_regions_keep_up().await?;
+        let east = cluster.caller(EAST).await?.client;
+        cut_off(&cluster, EAST);
+        retire(&cluster, NORTH).await?;
+        retire(&cluster, WEST).await?;
+        assert_eq!(confirms_later(&cluster, &east).await, [false; 2]);
+        go_alone(&cluster).await;
+        assert_eq!(confirms_later(&cluster, &east).await, [true; 2]);
+        Ok::<_, Violation>(())
+    });
+    report.assert_passed();
+}
+
+#[test]
+fn a_primary_without_its_lease_changes_neither_the_map_nor_a_disk() {
+    check(0..1, shape(), async |cluster| {
+        let admin = cluster.caller_as(EAST, Role::Admin).await?.client.with_timeout(5 * SECOND);
+        let cut = cut_off(cluster, EAST);
+        sleep(40 * SECOND).await;
+        let set_map = SetMap(cluster.map().successor().unwrap());
+        let drain = Drain { disks: Vec::new(), draining: false };
+        assert!(admin.call_leader(GroupId::Registry, &set_map).await.is_err());
+        assert!(admin.call_leader(GroupId::Registry, &drain).await.is_err());
+        assert!(admin.call_leader(GroupId::Registry, &AcceptDisks(Vec::new())).await.is_err());
+        assert_eq!(cluster.survey().await.map_version(), cluster.map().version);
+        go_alone(cluster).await;
+        admin.call_leader(GroupId::Registry, &drain).await.unwrap().unwrap();
+        cluster.set_map(cluster.map()).await?;
+        cluster.world.mend(cut);
+        Ok(())
+    });
 }
 
 fn two_regions() -> Shape {
