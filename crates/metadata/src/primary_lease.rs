@@ -163,7 +163,10 @@ fn grant(node: &Node) -> Result<Grant, RpcError> {
     // This is locked before the fence is looked at, so the report that follows a fence covers every grant.
     let mut granted = transition.lease.granted.lock();
     match node.is_primary() {
-        _ if transition.is_deposed() => Ok(Grant::Deposed),
+        // A node that has yet to enter this epoch may only have been removed, which says nothing of its region.
+        _ if transition.is_deposed() => {
+            transition.has_entered(&map).then_some(Grant::Deposed).ok_or(RpcError::NotHere)
+        }
         true if electorate.quorum(&map) == 0 && held.is_good(&map, electorate) => {
             Ok(Grant::Needless { map_version: map.version })
         }

@@ -298,6 +298,14 @@ impl Node {
             Some(seat) if seat.leader == Some(self.id) => seat.term,
             seat => return Err(RpcError::NotLeader { hint: seat.and_then(|seat| seat.leader) }),
         };
+        // A new epoch's map is logged only once the epoch has begun, and would replace a change that came before it.
+        let (epoch, version) =
+            self.read(TheRegistry, |it, _, _| Ok((it.map().epoch, it.map().version)))?;
+        if epoch != self.map().epoch {
+            return Err(RpcError::Behind);
+        } else if map.epoch < epoch {
+            return Ok(Err(BadMap::Outdated(version)));
+        }
         // A level that no server knows would stop them all for good.
         if map.level > self.levels.marked()
             && map.level > self.read(TheRegistry, |it, _, _| Ok(it.map().level))?

@@ -172,9 +172,13 @@ impl Transition {
 
     /// Whether the node waits to hear how an epoch has ended: its own, or one from before it was added.
     pub fn lacks_news(&self, map: &ClusterMap) -> bool {
+        self.is_fenced() || !self.has_entered(map)
+    }
+
+    /// Whether the node knows how the epoch of `map` began.
+    pub fn has_entered(&self, map: &ClusterMap) -> bool {
         let stored = self.stored.lock();
-        let known = stored.entered.as_ref().map(|(record, _)| record.map.epoch).unwrap_or_default();
-        stored.promises.fenced_at.is_some() || known < map.epoch
+        stored.entered.as_ref().map(|(record, _)| record.map.epoch).unwrap_or_default() >= map.epoch
     }
 }
 
@@ -252,6 +256,14 @@ impl<'a> Acceptor<'a> {
     /// Takes the record of an epoch that has begun, and a map of that epoch.
     async fn enter(&mut self, record: EpochRecord, map: ClusterMap) -> Result<(), RpcError> {
         self.validate(&record)?;
+        // A node that was added in an epoch is in none of the maps from before that, which a peer may still go by.
+        let own = self.node.map();
+        if self.stored.entered.is_none() && map.epoch < own.epoch {
+            return Ok(());
+        }
+        let is_older =
+            (map.epoch, map.primary) == (own.epoch, own.primary) && map.version < own.version;
+        let map = if is_older { (*own).clone() } else { map };
         let known = self.stored.entered.as_ref().map_or(&[][..], |(own, _)| &own.endings);
         let shared = known.iter().zip(&record.endings).take_while(|(own, it)| own == it).count();
         let (own, news) = (&known[shared..], &record.endings[shared..]);

@@ -1,6 +1,7 @@
 //! Another region becomes the primary.
 
 mod lease;
+mod maps;
 mod moves;
 mod old_clients;
 mod promotions;
