@@ -12,6 +12,6 @@
 
 **Cost.** Such a client makes one more lookup for each conditional save of an appended file. The ETags of appended or joined files that the gateway has not hashed change once, at the upgrade.
 
-**Left, as 2832.** A version whose fork is unknown is still compared by id and length: one from a stored outcome, from a mount's spool after a restart, or of a file that its writer may not read. `nor_is_one_whose_fork_is_unknown` is expected to fail.
+**Left.** A version whose fork was unknown was still compared by id and length. That was [2832](2832-a-version-without-its-fork-passes-for-another.md), and is mended.
 
 **Test.** `a_version_from_a_lost_history_is_not_taken_for_another_of_its_length`, and `tests/bugs/version-from-a-lost-history-passes-for-the-survivors.py`.

@@ -10,21 +10,26 @@
 //! and still stands, so nothing is reordered if the client was wrong to suspect a loss.
 
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use tidewater_protocol::node::{CatchUp, ClockReading};
 use tidewater_protocol::read::Lookup;
 use tidewater_protocol::write::{Onto, Op, RequestId};
-use tidewater_protocol::{Entry, FsError, GroupId, Place, Time, Version};
+use tidewater_protocol::{Entry, FsError, GroupId, Place, Time, Timed, Version};
 use tokio::time::Instant;
 
+use crate::path::Path;
+use crate::read::LastLink;
 use crate::walk::Walk;
 use crate::{Client, Error, Result};
 
 /// A clock that is less far behind soon catches up. A guess, above the delays between regions.
 const FAR_BEHIND: Duration = Duration::from_secs(2);
+
+/// How long a save that has succeeded waits to learn its fork. A guess, above a failover.
+const FORK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A stretch of a client's life in which it has heard of no loss of writes. Later ones are greater.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +45,7 @@ pub(crate) struct Eras {
     leap: AtomicU64,
     rewinds: AtomicU64,
     rewound_at_sequence: AtomicU64,
+    has_inherited: AtomicBool,
     on_rewind: OnceLock<Box<dyn Fn(Time) + Send + Sync>>,
 }
 
@@ -59,6 +65,22 @@ impl Client {
     /// that the client gave out until then belong to writes that were given up. A client keeps only the first such hook.
     pub fn on_rewind(&self, follow: impl Fn(Time) + Send + Sync + 'static) {
         _ = self.shared.eras.on_rewind.set(Box::new(follow));
+    }
+
+    /// Says that this client's saves may follow versions which an earlier process has learnt, perhaps from lost writes.
+    pub fn inherit_versions(&self) {
+        self.shared.eras.has_inherited.store(true, SeqCst);
+    }
+
+    /// Gives the version that a save has `made` at `path` its fork, which the answer to a repeated request lacks.
+    pub(crate) async fn find_fork(&self, path: &Path, made: &mut Timed<Version>) {
+        let then = self.with_timeout(FORK_PATIENCE.min(self.timeout)).at(made.time);
+        if let Ok(Entry::File(file)) =
+            then.find(path, LastLink::Keep).await.map(|it| it.value.entry)
+            && file.version() == made.value
+        {
+            made.value.fork = file.version().fork;
+        }
     }
 
     /// Whether a request was made before the last rewind.
@@ -125,20 +147,25 @@ impl Walk<'_> {
 
     /// Whether this client can have learnt anything from writes that were lost.
     pub(crate) fn has_outlived_an_era(&self) -> bool {
-        self.era != self.client.shared.eras.first
+        let eras = &self.client.shared.eras;
+        self.era != eras.first || (self.era.leap > 0 && eras.has_inherited.load(SeqCst))
     }
 
     /// Whether the file `at` a name lacks appends that `version` has, and could be taken for it now or once it has grown.
     async fn has_lost(&self, at: &Place, version: Version) -> Result<bool> {
-        if version.fork.is_none() {
-            return Ok(false);
-        }
         let call =
             Lookup { scope: self.scope(at.dir.clone()), name: at.name.clone(), is_of_walk: false };
         match self.ask(&call.scope, &call).await.map(|found| found.value.entry) {
             Ok(Entry::File(file)) => {
                 let now = file.version();
-                Ok(now.id == version.id && now.size <= version.size && now != version)
+                // A version that has no fork cannot be shown to be the same. But no spool of release 0.2.0 has one.
+                let is_in_doubt = version.fork.is_none()
+                    && now.fork.is_some()
+                    && file.ever_appended > 0
+                    && self.era != self.client.shared.eras.first;
+                Ok(now.id == version.id
+                    && now.size <= version.size
+                    && (now != version || is_in_doubt))
             }
             Ok(Entry::Directory(_)) | Err(Error::FsError(FsError::NotFound, _)) => Ok(false),
             Err(error) => Err(error),

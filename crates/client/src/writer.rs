@@ -551,9 +551,11 @@ impl Writer {
     /// [`HORIZON`](tidewater_protocol::write::HORIZON), and after that never applies it.
     pub async fn save(&mut self) -> Result<Timed<Version>> {
         let size = self.contents.as_ref().and_then(NewContents::size);
+        let is_joined =
+            self.patch.is_some() || matches!(self.contents, Some(NewContents::Joined(_)));
         let made = self.commit().await?;
         let shared = self.patch.as_ref().map_or(0, Patch::shared_bytes);
-        self.version_of(made, size.unwrap_or(self.upload.len() + shared))
+        self.version_of(made, size.unwrap_or(self.upload.len() + shared), is_joined).await
     }
 
     /// Like [`Writer::save`], for a caller that keeps a write-ahead log. Each new request is sent only if `record` has
@@ -589,7 +591,8 @@ impl Writer {
             self.in_doubt.as_ref().zip(self.contents.as_ref()).ok_or(FsError::Invalid)?;
         let spent = Mutate { not_after: Time::ZERO, ..Mutate::clone(request) };
         let made = self.client.resend(&spent, deadline_after(self.client.timeout)).await?;
-        self.version_of(made, contents.size().unwrap_or_default())
+        let is_joined = matches!(contents, NewContents::Joined(_) | NewContents::Patched(..));
+        self.version_of(made, contents.size().unwrap_or_default(), is_joined).await
     }
 
     /// The version that it makes with so many bytes, if it is saved as a new file.
@@ -597,7 +600,12 @@ impl Writer {
         Version::first(self.id, self.secret.salt, size)
     }
 
-    fn version_of(&self, made: Timed<Option<Made>>, size: u64) -> Result<Timed<Version>> {
+    async fn version_of(
+        &self,
+        made: Timed<Option<Made>>,
+        size: u64,
+        is_joined: bool,
+    ) -> Result<Timed<Version>> {
         let Timed { time, value } = made;
         let value = match value {
             Some(Made::Version(version)) => version,
@@ -607,7 +615,12 @@ impl Writer {
                 return Err(Error::OutcomeUnknown(unreadable));
             }
         };
-        Ok(Timed { time, value })
+        let has_tail = is_joined || (size > 0 && value.id != self.id.veiled());
+        let mut made = Timed { time, value };
+        if has_tail && value.fork.is_none() && !self.onto.is_new_file() {
+            Box::pin(self.client.find_fork(&self.path, &mut made)).await;
+        }
+        Ok(made)
     }
 
     /// If this future is dropped the contents go with it, so they cannot be saved a second time.

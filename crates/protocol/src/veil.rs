@@ -108,11 +108,12 @@ impl Found {
     pub fn veil_anyway(&mut self, user: &User) {
         if let Entry::File(file) = &mut self.entry {
             let (inode, may_lock) = (file.inode(), file.access.allows(user, Access::WRITE));
+            let fork = file.version().fork.filter(|_| may_lock).map_or(0, |it| it.0);
             file.inherited = Some(if may_lock { inode } else { inode.without_secret() });
             file.id = file.id.hidden_from(user, file.access, inode.number());
             file.contents = Contents::Stored(Stored { size: file.contents.size(), layout: None });
             if let Some(tail) = &mut file.tail {
-                (tail.id, tail.key) = (FileId::new(tail.id.home(), Time::ZERO, 0), 0);
+                (tail.id, tail.key) = (FileId::new(tail.id.home(), Time::ZERO, 0), fork);
                 tail.branch = crate::Branch::default();
             }
             (file.xattrs, file.earlier_branches, file.pieces) = Default::default();

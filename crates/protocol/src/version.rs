@@ -97,7 +97,7 @@ pub struct Version {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fork(#[serde(with = "postcard::fixint::le")] pub u64);
 
-/// Forks count only where both are known. No log stores one, and a user who may not read the file is shown none.
+/// Forks count only where both are known. No log stores one, and a user who may neither read nor write the file is shown none.
 impl PartialEq for Version {
     fn eq(&self, other: &Version) -> bool {
         let stored = |it: &Version| (it.inode, it.id, it.size, it.home);
@@ -125,7 +125,8 @@ pub struct Tail {
     /// How many of its bytes belong to this version.
     pub len: u64,
     /// To know this is to be allowed to read that many bytes. Each append has a key of its own, so a
-    /// user who could read an earlier version cannot read what is appended after a `chmod`.
+    /// user who could read an earlier version cannot read what is appended after a `chmod`. A veiled entry
+    /// has its [`Fork`] here for a user who may write the file, and else zero.
     #[serde(with = "postcard::fixint::le")]
     pub key: u64,
     /// The branch that this version ends on.
@@ -294,7 +295,10 @@ impl File {
             id,
             size: self.size(),
             home: self.id.home(),
-            fork: self.tail.filter(|_| self.id != id).map(Tail::fork),
+            fork: self.tail.and_then(|tail| match self.id == id {
+                true => (tail.key != 0).then_some(Fork(tail.key)),
+                false => Some(tail.fork()),
+            }),
         }
     }
 }

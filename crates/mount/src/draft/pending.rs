@@ -255,6 +255,7 @@ impl Desk {
 
     async fn take_up(self: &Arc<Desk>, note: Note, spool: Spool) {
         let (client, (dir, name)) = (self.client.as_user(note.user), note.place);
+        client.inherit_versions();
         let place = Place { dir, name };
         let caller = Caller::new(0, self, client.clone(), None);
         let _occupancy = (note.origin == Origin::Free).then(|| self.occupy(&client, dir));

@@ -128,15 +128,27 @@ fn checksum(note: &impl Serialize, sums: &Sums) -> u32 {
     crc32_iscsi(&codec::encode(&(note, sums)))
 }
 
+/// A note is encoded as a message is, so that its versions keep their forks.
 pub fn seal(note: &impl Serialize, sums: &Sums) -> Vec<u8> {
-    codec::encode(&Sealed { note, seal: Some((checksum(note, sums), sums.clone())) })
+    codec::as_message(|| {
+        codec::encode(&Sealed { note, seal: Some((checksum(note, sums), sums.clone())) })
+    })
 }
 
 /// Nothing if the note is damaged. That of an earlier release has no checksums.
 pub fn unseal<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<(T, Option<Sums>)> {
-    let Sealed { note, seal } = codec::decode(bytes).ok()?;
-    let is_sound = seal.as_ref().is_none_or(|(crc, sums)| *crc == checksum(&note, sums));
-    is_sound.then(|| (note, seal.map(|(_, sums)| sums)))
+    codec::as_message(|| {
+        let Sealed { note, seal } = codec::decode(bytes).ok()?;
+        let is_sound = seal.as_ref().is_none_or(|(crc, sums)| *crc == checksum(&note, sums));
+        is_sound.then(|| (note, seal.map(|(_, sums)| sums)))
+    })
+}
+
+#[test]
+fn a_version_in_a_note_keeps_its_fork() {
+    use tidewater_protocol::{FileId, Fork, Version};
+    let version = Version { fork: Some(Fork(7)), ..Version::first(FileId([0; 16]), None, 1) };
+    assert_eq!(unseal::<Version>(&seal(&version, &Sums::default())).unwrap().0.fork, version.fork);
 }
 
 #[test]

@@ -11,8 +11,9 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use added::as_message;
 pub use added::{ADDED_FIELD, Added, Field, Required, UNSTORED_FIELD, Unstored};
-use added::{as_message, decode_with, first_pass, trailer_of};
+use added::{decode_with, first_pass, trailer_of};
 pub use since::{Since, level_needed_by};
 
 /// Most calls and replies are shorter than this.

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use tidewater_client::{Client, Onto};
 use tidewater_protocol::node::Vouch;
-use tidewater_protocol::{Entry, FsError, Version};
+use tidewater_protocol::{Entry, FsError, User, Version};
 use tidewater_simulator::sim::{Detail, World};
 use tidewater_simulator::sweep::{cores, sweep};
 
@@ -130,16 +130,67 @@ fn a_version_from_a_lost_history_is_not_taken_for_another_of_its_length() {
     }
 }
 
-/// A stored outcome, a mount's spool and a writer who may not read the file all have a version without its fork.
 #[test]
-#[should_panic = "bug 2832"]
 fn nor_is_one_whose_fork_is_unknown() {
     with_old_client(async |cluster, old| {
         save(&old, Onto::Nothing, "head").await.unwrap();
         let lost = lose(cluster, save(&old, Onto::Append(None), "lost")).await.unwrap();
         save(&new_client(cluster).await, Onto::Append(None), "kept").await.unwrap();
         let answer = save(&old, Onto::Follow(Version { fork: None, ..lost }), "late").await;
-        assert!(answer.is_err(), "bug 2832");
+        assert!(answer.is_err_and(|it| it.is(FsError::Outdated)));
+    });
+}
+
+#[test]
+fn nor_is_one_that_an_earlier_process_has_left() {
+    with_old_client(async |cluster, old| {
+        save(&old, Onto::Nothing, "head").await.unwrap();
+        let lost = lose(cluster, save(&old, Onto::Append(None), "lost")).await.unwrap();
+        let kept = save(&new_client(cluster).await, Onto::Append(None), "kept").await.unwrap();
+        let heir = new_client(cluster).await;
+        heir.inherit_versions();
+        let answer = save(&heir, Onto::Extend(lost), "late").await;
+        assert!(answer.is_err_and(|it| it.is(FsError::Outdated)));
+        save(&heir, Onto::Extend(kept), "more").await.unwrap();
+    });
+}
+
+#[test]
+fn nor_is_one_of_a_file_that_its_writer_may_not_read() {
+    with_old_client(async |cluster, old| {
+        save(&old, Onto::Nothing, "head").await.unwrap();
+        old.chmod("/file", 0o622).await.unwrap();
+        let writer = old.as_user(User { uid: 7, gid: 7, ..User::ROOT });
+        let append_and_look = async |client: &Client, bytes| {
+            save(client, Onto::Append(None), bytes).await.unwrap();
+            writer.sync().await.unwrap();
+            match writer.lookup("/file").await.unwrap().value.entry {
+                Entry::File(file) => file.version(),
+                Entry::Directory(_) => unreachable!("it was saved as a file"),
+            }
+        };
+        let lost = lose(cluster, append_and_look(&old, "lost")).await;
+        let kept = append_and_look(&new_client(cluster).await, "kept").await;
+        let answer = save(&writer, Onto::Follow(lost), "late").await;
+        assert!(answer.is_err_and(|it| it.is(FsError::Outdated)));
+        save(&writer, Onto::Extend(kept), "more").await.unwrap();
+    });
+}
+
+#[test]
+fn a_repeated_append_gives_its_version_with_the_fork() {
+    with_old_client(async |_, client| {
+        save(&client, Onto::Nothing, "head").await.unwrap();
+        let mut writer = client.writer("/file", Onto::Append(None)).await.unwrap();
+        writer.write("once").await.unwrap();
+        let sent = RefCell::new(None);
+        let record = |request| {
+            sent.replace(Some(request));
+            std::future::ready(true)
+        };
+        let first = writer.save_recorded(record).await.unwrap().value;
+        let again = client.resume(sent.take().unwrap()).unwrap().save().await.unwrap().value;
+        assert!(first.fork.is_some() && again.fork == first.fork);
     });
 }
 
