@@ -104,6 +104,16 @@ pub trait Log: Send + Sync {
     /// The last entry of each group that keeps the log above the small size that it should have while
     /// no follower is behind.
     fn old_entries(&self) -> Vec<(GroupId, u64)>;
+
+    /// Takes some room in advance, in case another program fills the disk. After the start, [`Log::tidy`] does that.
+    fn reserve_room(&self) -> Result<(), KvError> {
+        Ok(())
+    }
+
+    /// Whether the disk is full, and that room nearly used up.
+    fn is_out_of_room(&self) -> bool {
+        false
+    }
 }
 
 /// Names one write to a node's log, among all that it ever makes.

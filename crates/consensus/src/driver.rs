@@ -96,6 +96,7 @@ impl<M: Machine> Driver<M> {
             }
             // After the envelopes, so that nobody is thought silent whose beat was waiting here.
             if pulse_is_due {
+                self.node.handle_room(self.disks.log.is_out_of_room());
                 self.node.handle_pulse(self.env.wall_time());
             }
             if tick_is_due {

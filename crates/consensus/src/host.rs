@@ -78,7 +78,10 @@ impl<M: Machine> Host<M> {
         let addresses = Arc::new(Addresses::new(peers.clone(), &config));
         let reads = Arc::new(Reads::new(config.node));
         let (boot, shown, used) = (env.random(), shared.clone(), disks.clone());
-        let recover = move || Node::recover(&config, &used, boot, shown, Box::new(load));
+        let recover = move || {
+            let node = Node::recover(&config, &used, boot, shown, Box::new(load))?;
+            used.log.reserve_room().map(|()| node)
+        };
         let node = env.blocking(recover).await?;
 
         let (requests, queued_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);

@@ -279,6 +279,11 @@ impl<M: Machine> Node<M> {
         }
     }
 
+    /// Takes in what [`Log::is_out_of_room`](crate::Log::is_out_of_room) says.
+    pub fn handle_room(&mut self, is_out_of_room: bool) {
+        self.cx.links.is_out_of_room = is_out_of_room;
+    }
+
     pub fn poll_envelope(&mut self, wall: Date) -> Option<(NodeId, Envelope)> {
         let Context { links, shared, willing, is_relied_on, .. } = &mut self.cx;
         let (to, mut envelope) = links.poll_envelope(&shared.clock, wall, *willing)?;

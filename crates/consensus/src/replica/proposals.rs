@@ -91,7 +91,7 @@ impl<M: Machine> Replica<M> {
                 proposal.fail(RpcError::NotHere);
             } else if !is_open {
                 proposal.fail(RpcError::NotLeader { hint });
-            } else if self.is_full() {
+            } else if self.is_full() || !self.can_be_logged(cx) {
                 proposal.fail(RpcError::Busy);
             } else {
                 let command = std::mem::take(&mut proposal.command);
@@ -110,6 +110,11 @@ impl<M: Machine> Replica<M> {
 
     pub(super) fn other_leader(&self) -> Option<NodeId> {
         self.leader().filter(|_| !self.is_leader())
+    }
+
+    /// An entry that full disks keep from being committed would stop the group's reads too.
+    fn can_be_logged(&self, cx: &Context<M>) -> bool {
+        cx.links.can_log(cx.me) && self.members().has_majority(|voter| cx.links.can_log(voter))
     }
 
     fn is_full(&self) -> bool {

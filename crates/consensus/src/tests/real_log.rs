@@ -359,3 +359,14 @@ fn entries_that_look_like_frames_are_not_taken_for_damage_when_their_segment_is_
         write(&log, Bytes::new());
     });
 }
+
+#[test]
+fn a_segment_that_a_process_left_early_does_not_pass_for_a_spare() {
+    let site = Site::new(NodeId(1));
+    let write = |log: &FileLog| log.write(LogWrite { header: "h".into(), groups: Vec::new() });
+    write(&open(&site)).unwrap();
+    let log = open(&site);
+    write(&log).and_then(|()| log.tidy(0)).unwrap();
+    let files = files_under(&site.path().join("log"));
+    assert!(files.iter().any(|it| it.metadata().unwrap().len() >= RING.segment_bytes));
+}

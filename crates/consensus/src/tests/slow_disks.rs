@@ -171,3 +171,28 @@ fn a_voter_whose_log_hangs_does_not_keep_the_others_from_electing() {
     cluster.run(6000);
     assert!(cluster.groups.iter().all(|&group| cluster.leader_of(group).is_some()));
 }
+
+#[test]
+fn logs_that_are_out_of_room_are_given_no_entry_that_would_stop_reads() {
+    for first_full in 0..2 {
+        let mut cluster = Cluster::of(3);
+        let voters = cluster.cast::<3>();
+        cluster.write("a");
+        voters[first_full..].iter().for_each(|&id| cluster.process(id).node.handle_room(true));
+        cluster.run(500);
+        voters[first_full..].iter().for_each(|&id| cluster.server(id).is_log_stuck = true);
+        let refused = cluster.propose(voters[0], FIRST, "b");
+        assert_eq!(cluster.answer(refused), Err(RpcError::Busy));
+        cluster.run(20_000);
+        voters.into_iter().for_each(|id| cluster.expect(id, &["a"]));
+    }
+}
+
+#[test]
+fn a_leader_that_alone_is_out_of_room_hands_over() {
+    let mut cluster = Cluster::of(3);
+    let [leader] = cluster.cast();
+    cluster.process(leader).node.handle_room(true);
+    cluster.write("a");
+    assert_ne!(cluster.cast(), [leader]);
+}

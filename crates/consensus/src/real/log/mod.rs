@@ -70,6 +70,9 @@ const SEGMENTS_FOR_STORE: usize = 20;
 /// The most segments that are filled with zeros at once.
 const MAX_SPARES: u64 = 8;
 
+/// The last of so many parts of a segment is kept for elections, and for the entries that are on their way. A guess.
+const RESERVED_PART: u64 = 4;
+
 /// How far beyond the newest sound segment a damaged one is looked for. Few other bytes then pass for
 /// the head of a frame.
 const SEQUENCES_AHEAD: Sequence = 1024;
@@ -105,6 +108,9 @@ struct State {
     last_name: u64,
     /// Since the last tidying.
     written_bytes: u64,
+    /// What the newest segment can take before it has to grow.
+    left_bytes: u64,
+    is_out_of_room: bool,
 }
 
 impl FileLog {
@@ -160,7 +166,22 @@ impl FileLog {
             Some(Err(error)) if !NoRoom::is(&error) => return Err(error),
             _ => self.append_by(self.next_writer()?, &write)?,
         });
+        self.measure_room()
+    }
+
+    fn measure_room(&self) -> io::Result<()> {
+        let state = self.state.lock();
+        let own_bytes = state.left_bytes + state.free.last().map_or(0, |it| it.size_bytes());
+        drop(state);
+        let lacking = (self.ring.segment_bytes / RESERVED_PART).saturating_sub(own_bytes);
+        let is_out_of_room = lacking > 0 && self.free_disk_bytes()? < lacking;
+        self.state.lock().is_out_of_room = is_out_of_room;
         Ok(())
+    }
+
+    fn free_disk_bytes(&self) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(&self.directory)?;
+        Ok(disk.f_bavail * disk.f_frsize)
     }
 
     fn append_by(&self, mut writer: Writer, write: &LogWrite) -> io::Result<Writer> {
@@ -171,13 +192,15 @@ impl FileLog {
         let mut state = self.state.lock();
         state.written_bytes += frame.bytes.len() as u64;
         state.index.add(frame, offset).ok_or(io::ErrorKind::InvalidInput)?;
+        state.left_bytes =
+            segment.size_bytes().min(self.ring.segment_bytes).saturating_sub(writer.offset);
         state.used.entry(sequence).or_insert(segment);
         Ok(writer)
     }
 
     fn next_writer(&self) -> io::Result<Writer> {
         let mut state = self.state.lock();
-        state.release();
+        state.release(self.ring);
         let (sequence, free) = (state.newest().max(state.lost.unwrap_or(0)) + 1, state.free.pop());
         let secret = *state.secret.get_or_insert_with(|| RandomState::new().hash_one(()));
         drop(state);
@@ -198,7 +221,7 @@ impl FileLog {
     /// only an outage needed.
     fn stock_up(&self, allowed: usize) -> io::Result<()> {
         let mut state = self.state.lock();
-        state.release();
+        state.release(self.ring);
         let recent_bytes = std::mem::take(&mut state.written_bytes);
         let wanted = MAX_SPARES.min((2 * recent_bytes).div_ceil(self.ring.segment_bytes)) as usize;
         // The segment that takes the ring beyond what is `allowed` is the last that is worth its room. But one
@@ -207,13 +230,29 @@ impl FileLog {
         let wanted = wanted.min(most);
         let room = wanted.max(self.standing_segments().saturating_sub(state.used.len()));
         let free = state.free.len();
-        let surplus = state.free.split_off(free.min(room + MAX_SPARES as usize).min(most));
+        let kept = free.min(room + MAX_SPARES as usize).min(most);
+        let surplus: Vec<_> = state.free.drain(..free - kept).collect();
         drop(state);
         surplus.iter().try_for_each(|segment| fs::remove_file(&segment.path))?;
-        for _ in free..wanted {
-            match self.create(self.ring.segment_bytes) {
+        self.make_spares(wanted)
+    }
+
+    /// Has so many free segments of full length, if the disk has room. One that a process left early is short.
+    fn make_spares(&self, wanted: usize) -> io::Result<()> {
+        let is_short = |it: &Arc<Segment>| it.size_bytes() < self.ring.segment_bytes;
+        let spares = self.state.lock().free.iter().filter(|it| !is_short(it)).count();
+        for _ in spares..wanted {
+            let short = self.state.lock().free.extract_if(.., |it| is_short(it)).next();
+            let spare = match &short {
+                Some(it) => it.grow(self.ring.segment_bytes).map(|()| it.clone()),
+                None => self.create(self.ring.segment_bytes),
+            };
+            match spare {
                 Ok(spare) => self.state.lock().free.push(spare),
-                Err(error) if NoRoom::is(&error) => break,
+                Err(error) if NoRoom::is(&error) => {
+                    self.state.lock().free.splice(..0, short);
+                    break;
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -237,9 +276,9 @@ impl FileLog {
     /// no more than it leaves free.
     fn allowed_segments(&self, extra_bytes: u64) -> io::Result<usize> {
         let in_segments = |bytes: u64| (bytes / self.ring.segment_bytes) as usize;
-        let disk = rustix::fs::statvfs(&self.directory)?;
+        let free_bytes = self.free_disk_bytes()?;
         let state = self.state.lock();
-        let room = state.used.len() + state.free.len() + in_segments(disk.f_bavail * disk.f_frsize);
+        let room = state.used.len() + state.free.len() + in_segments(free_bytes);
         let wanted = self.ring.segments + in_segments(extra_bytes);
         Ok(wanted
             .min(max_open_files())
@@ -308,12 +347,13 @@ impl State {
         self.used.last_key_value().map_or(0, |(&sequence, _)| sequence)
     }
 
-    /// Frees the segments that hold no entry any more, except for the newest.
-    fn release(&mut self) {
+    /// Frees the segments that hold no entry any more, except for the newest. The longest will be used first.
+    fn release(&mut self, ring: WalConfig) {
         let extents: BTreeSet<_> = self.index.extents().collect();
         let is_needed = |it| extents.iter().any(|&(first, last)| (first..=last).contains(&it));
         let needless = self.used.extract_if(..self.newest(), |&sequence, _| !is_needed(sequence));
         self.free.extend(needless.map(|(_, segment)| segment));
+        self.free.sort_by_key(|it| it.size_bytes().min(ring.segment_bytes));
     }
 }
 
@@ -354,6 +394,17 @@ impl Log for FileLog {
         let allowed =
             self.allowed_segments(extra_bytes).and_then(|it| self.stock_up(it).map(|()| it));
         Ok(self.entries_beyond(allowed.map_err(|error| self.fault(error))?))
+    }
+
+    fn reserve_room(&self) -> Result<(), KvError> {
+        // Each start uses a spare up, and a node that starts again and again must not fill its disk.
+        let wanted = |allowed| usize::from(self.state.lock().used.len() <= allowed);
+        let made = self.allowed_segments(0).and_then(|allowed| self.make_spares(wanted(allowed)));
+        made.map_err(|error| self.fault(error))
+    }
+
+    fn is_out_of_room(&self) -> bool {
+        self.state.lock().is_out_of_room
     }
 
     fn old_entries(&self) -> Vec<(GroupId, u64)> {

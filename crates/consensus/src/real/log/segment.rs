@@ -1,10 +1,12 @@
 //! One file of the log.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidewater_kv::is_lack_of_room;
 
@@ -35,25 +37,43 @@ impl NoRoom {
 pub struct Segment {
     pub path: PathBuf,
     pub file: File,
+    size_bytes: AtomicU64,
 }
 
 impl Segment {
     pub fn open(path: PathBuf) -> io::Result<Segment> {
-        Ok(Segment { file: OpenOptions::new().read(true).write(true).open(&path)?, path })
+        let file = OpenOptions::new().read(true).write(true).open(&path)?;
+        Ok(Segment { size_bytes: file.metadata()?.len().into(), file, path })
     }
 
     /// A new file that will survive a power cut, with at least so many zeros.
     pub fn create(path: PathBuf, zero_bytes: u64) -> io::Result<Segment> {
-        let mut file = File::create_new(&path)?;
-        for piece in 1..=zero_bytes.div_ceil(ZEROS.len() as u64) {
-            file.write_all(ZEROS).map_err(NoRoom::mark)?;
+        let segment = Segment { file: File::create_new(&path)?, path, size_bytes: 0.into() };
+        segment.grow(zero_bytes)?;
+        File::open(segment.path.parent().unwrap_or(&segment.path))?.sync_all()?;
+        Ok(segment)
+    }
+
+    /// Adds zeros until it is at least that long.
+    pub fn grow(&self, size_bytes: u64) -> io::Result<()> {
+        for piece in 1..=size_bytes.saturating_sub(self.size_bytes()).div_ceil(ZEROS.len() as u64) {
+            self.write(ZEROS, self.size_bytes())?;
             if piece.is_multiple_of(PIECES_PER_SYNC) {
-                file.sync_data()?;
+                self.file.sync_data()?;
             }
         }
-        file.sync_all()?;
-        File::open(path.parent().unwrap_or(&path))?.sync_all()?;
-        Ok(Segment { path, file })
+        self.file.sync_all()
+    }
+
+    /// So much can be written without taking more of the disk.
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes.load(Relaxed)
+    }
+
+    fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset).map_err(NoRoom::mark)?;
+        self.size_bytes.fetch_max(offset + bytes.len() as u64, Relaxed);
+        Ok(())
     }
 
     /// Its bytes from `offset` on.
@@ -102,7 +122,7 @@ impl Writer {
             summary,
             entries,
         );
-        self.segment.file.write_all_at(frame.bytes, self.offset).map_err(NoRoom::mark)?;
+        self.segment.write(frame.bytes, self.offset)?;
         self.segment.file.sync_data()?;
         (self.offset, self.checksum) = (self.offset + frame.bytes.len() as u64, frame.checksum);
         Ok(frame)
