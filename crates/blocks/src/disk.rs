@@ -304,6 +304,13 @@ impl Disk {
         Block::check(block, sums, data)
     }
 
+    /// Checks a whole block against its span's digest. Returns whether the record of where it is had to be mended.
+    pub fn scrub(&self, id: BlockId) -> Result<bool, BlockServiceError> {
+        let block = self.read_block(id)?.authenticate()?;
+        let _turn = self.lock([id]);
+        self.attempt(|| self.store.keep_listed(&block))
+    }
+
     /// Durably erases those of `blocks` that are there.
     pub fn erase(&self, blocks: &[BlockId]) -> Result<(), BlockServiceError> {
         let blocks: BTreeSet<_> = blocks.iter().copied().filter(|it| it.is_valid()).collect();

@@ -202,6 +202,23 @@ impl Packs {
         }
     }
 
+    /// Writes a block's slot again unless it is sound, and says whether it had to. Only a boot needs the slot.
+    pub fn mend_slot(&self, block: BlockId) -> io::Result<bool> {
+        let find = || self.index.read().get(&block).copied();
+        let is_damaged = |&Place { segment, spot }: &Place| {
+            let file = self.files.open(&path_of(segment), Wait::AsNeeded);
+            !file.and_then(|it| it.read(spot.slot())).is_ok_and(|it| it[..] == spot.encode(block))
+        };
+        let Some(place) = find().filter(is_damaged) else { return Ok(false) };
+        let _segments = self.segments.lock();
+        if find() != Some(place) {
+            return Ok(false);
+        }
+        let mut file = self.files.edit(&path_of(place.segment))?;
+        file.write_at(place.spot.slot().start, &[&place.spot.encode(block)])?;
+        file.sync().map(|()| true)
+    }
+
     /// Durably stores blocks, in place of any with their ids.
     pub fn put(&self, blocks: &[&Block]) -> io::Result<()> {
         let segments = &mut *self.segments.lock();

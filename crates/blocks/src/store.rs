@@ -142,6 +142,12 @@ impl Store {
         if packing.is_empty() { Ok(()) } else { self.packs.put(&packing) }
     }
 
+    /// Sees to it that a boot would find a sound block, and says whether it would not have.
+    pub fn keep_listed(&self, block: &Block) -> io::Result<bool> {
+        // A slot in a sector that cannot be read cannot be written alone, so then the block moves.
+        self.packs.mend_slot(block.id()).or_else(|_| self.packs.put(&[block]).map(|()| true))
+    }
+
     /// Removes those of `blocks` that are there. `gone` is told of each, even if it then fails.
     pub fn remove(&self, blocks: &[BlockId], gone: impl Fn(BlockId)) -> io::Result<()> {
         let (packed, others): (Vec<_>, Vec<_>) =

@@ -107,15 +107,15 @@ impl Maintenance {
         while let Some(blocks) = self.own_blocks(place.disk, place.volume, &mut after).await? {
             for block in blocks.into_iter().filter(|block| usize::from(block.index) == place.index)
             {
-                let check = move |disk: &Disk| disk.read_block(block)?.authenticate().map(drop);
-                let read = self.on_disk(place.disk, check);
+                let read = self.on_disk(place.disk, move |disk: &Disk| disk.scrub(block));
                 match self.pace.behind_users(place.disk, block.span, read).await {
                     Err(TaskError::Disk(BlockServiceError::Missing)) => {}
                     Err(TaskError::Disk(BlockServiceError::Damaged)) => {
                         self.storage.note_damage(place.disk, block);
                         self.mend_block(place.disk, block).await.unwrap_or_else(note);
                     }
-                    read => read?,
+                    Ok(true) => self.storage.note_damage(place.disk, block),
+                    read => _ = read?,
                 }
             }
         }
