@@ -17,6 +17,10 @@
 
 **Cost.** While a voter is down and its groups have no leader, their reads wait for the election. After a write with a timeout below about 6 s has timed out on a set that is down, the client's next writes wait up to 3.5 s longer, or are refused.
 
-**Left.** This rests on timers. A leader that keeps committing but is over 3.5 s behind, and cannot be reached for the cancellation, can still commit the entry after a read has missed it. Voters of 0.2.0 count as before.
+**A second fix.** A leader that is only slow never steps down. Two tests showed a read that missed an entry 3.5 s old, which was then committed: with disks that take 1.2 s for a write, and with a link whose delay grows to 5 s.
+- A leader's word to readers now covers its *overdue* entries, which it has held for 1.25 to 2.5 s. So a read waits for a write in flight only if that is so old.
+- A voter whose leader's envelopes are over a second old on arrival counts as one with no leader. The leader is then asked.
 
-**Tests.** `an_old_entry_that_a_read_has_missed_is_never_committed`; `timed-out-write-lands-after-the-next-write.py`.
+Voters of 0.2.0 count as before, until they are upgraded.
+
+**Tests.** The two named `no_read_misses_an_old_entry…`; `an_old_entry_that_a_read_has_missed_is_never_committed`; `timed-out-write-lands-after-the-next-write.py`.

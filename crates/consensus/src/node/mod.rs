@@ -168,8 +168,12 @@ impl<M: Machine> Node<M> {
         self.hear_trust(envelope.trust);
         self.show_generations();
         self.suspicion.handle_envelope(&self.cx.links, from, envelope.from_boot);
+        let was_delayed = self.cx.links.is_delayed(from);
         if self.cx.links.handle_envelope(from, &envelope, &self.cx.shared.clock) {
             self.wake_all(|replica, cx| replica.handle_restart(cx, from));
+        } else if was_delayed != self.cx.links.is_delayed(from) && self.votes_with(from) {
+            // They show readers another stance.
+            self.wake_all(|_, _| {});
         }
         if envelope.to_boot != Some(self.cx.boot) {
             return;

@@ -11,7 +11,8 @@
 //!
 //! A deposed leader may hold an entry that no other log has, and commit it if it is elected again. Its client has long given
 //! that write up and gone on, so no read may have missed it by then. So the first finding also takes a voter that follows a
-//! leader, whose term rules such entries out, or else the logs of all voters.
+//! leader, whose term rules such entries out, or else the logs of all voters. A leader that is only slow has such entries
+//! too. So its claim covers them, and a voter that hears it late does not count as following it.
 //!
 //! Both go by terms as well as indexes, since this replica's entries may be of a history that the
 //! others have given up (`history.rs`).
@@ -36,7 +37,7 @@ pub struct ReadVote {
     /// Where its log ends, if it also holds all that it has ever acknowledged.
     pub last: Option<Position>,
     pub claim: Option<LeaderCommit>,
-    /// Whether it knows no leader, or has no entry of that leader's term.
+    /// Whether it knows no leader, hears it late, or has no entry of that leader's term.
     #[serde(default, with = "Added::<5002>")]
     pub is_leaderless: bool,
 }
@@ -55,6 +56,7 @@ pub struct LeaderCommit {
     pub term: u64,
     /// The entry that set the voters that it goes by. A reader must count the same ones.
     pub members_index: u64,
+    /// Its commit index, or its last overdue entry if that is later.
     pub commit: u64,
 }
 

@@ -58,6 +58,7 @@ impl<M: Machine> Replica<M> {
     pub(super) fn run_election_timers(&mut self, cx: &mut Context<M>) {
         if self.is_leader() {
             self.timers.hear_leader(self.raft.term);
+            self.age_entries(cx);
             if !self.members().has_majority(|voter| cx.links.is_in_touch(voter))
                 || self.is_stuck(cx)
             {

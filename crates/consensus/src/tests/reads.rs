@@ -202,3 +202,39 @@ fn an_old_entry_that_a_read_has_missed_is_never_committed() {
         cluster.expect(reader, &["first"]);
     }
 }
+
+/// How long a client holds its next write back for one that it has given up.
+const IN_FLIGHT_MS: u64 = 3500;
+
+/// Whether a read misses an entry that has been logged for that long, and is committed all the same.
+fn lands_after_a_read(cluster: &mut Cluster, leader: u32, reader: u32) -> bool {
+    let _given_up = cluster.propose(leader, FIRST, "late");
+    cluster.run(IN_FLIGHT_MS);
+    let is_missed = cluster.read(reader).is_ok_and(|lines| !lines.contains(&"late".into()));
+    cluster.run(10_000);
+    is_missed && cluster.witness.lines(FIRST).contains(&"late".into())
+}
+
+#[test]
+fn no_read_misses_an_old_entry_of_a_leader_that_commits_slowly() {
+    for delay_ms in (1000..3000).step_by(100) {
+        let mut cluster = Cluster::of(3);
+        let voters @ [leader, ..] = cluster.cast::<3>();
+        voters.into_iter().for_each(|id| cluster.server(id).disk_delay_ms = delay_ms);
+        let _ahead = cluster.propose(leader, FIRST, "first");
+        cluster.run(100);
+        assert!(!lands_after_a_read(&mut cluster, leader, leader), "{delay_ms} ms");
+    }
+}
+
+#[test]
+fn no_read_misses_an_old_entry_that_is_still_on_its_way_to_the_followers() {
+    let mut cluster = Cluster::of(3);
+    let [leader, reader] = cluster.cast();
+    // The delay grows so slowly that the leader never falls silent.
+    for _ in 0..100 {
+        cluster.server(leader).distance_ms += 50;
+        cluster.run(200);
+    }
+    assert!(!lands_after_a_read(&mut cluster, leader, reader));
+}

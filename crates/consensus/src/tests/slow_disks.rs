@@ -181,7 +181,8 @@ fn logs_that_are_out_of_room_are_given_no_entry_that_would_stop_reads() {
         voters[first_full..].iter().for_each(|&id| cluster.process(id).node.handle_room(true));
         cluster.run(500);
         voters[first_full..].iter().for_each(|&id| cluster.server(id).is_log_stuck = true);
-        let refused = cluster.propose(voters[0], FIRST, "b");
+        let [leader] = cluster.cast();
+        let refused = cluster.propose(leader, FIRST, "b");
         assert_eq!(cluster.answer(refused), Err(RpcError::Busy));
         cluster.run(20_000);
         voters.into_iter().for_each(|id| cluster.expect(id, &["a"]));
