@@ -10,6 +10,6 @@
 
 **Options that lost.** Putting off the tail's purge needs no table. But two removed copies would then keep each other, and their room, for as long as a region is away. It was not built.
 
-**Cost.** While a shard has a backlog, the purge of a tail reads its extents once more. A quota's own purge of the first name still lets the older version go with it.
+**Cost.** While a shard has a backlog, the purge of a tail reads its extents once more. A quota's own purge had the same mistake: [3141](3141-a-purge-gave-up-a-version-whose-replacement-lived-on.md).
 
 **Test.** `old-version-is-erased-once-its-replacement-moves-by-link.py`.

@@ -367,10 +367,11 @@ impl Ledger {
             return Ok(granted);
         }
         self.node.wait_for_clock(call.asked).await?;
-        let began = Instant::now();
+        // However long the first sums take, the call is judged by them.
+        let mut began = None;
         loop {
             self.refresh().await?;
-            let is_late = began.elapsed() >= PATIENCE;
+            let is_late = began.get_or_insert_with(Instant::now).elapsed() >= PATIENCE;
             let verdict = self.book()?.decide(&call, is_late);
             let (answer, pause) = match verdict {
                 Verdict::Answer(answer) => return Ok(answer),

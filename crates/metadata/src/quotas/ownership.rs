@@ -110,6 +110,7 @@ async fn trace_name(
         let mut last_before = listed(&stages);
         let (mut present, mut followed) = (Present { owner: 0, is_listed: false }, HashSet::new());
         let (mut later, mut is_later_purged) = (None::<&Stage>, false);
+        let mut is_later_shared = false;
         for stage in stages.iter().rev() {
             if later.is_none_or(|it| !it.inherits_from(stage)) {
                 present = Present { owner: stage.uid, is_listed: stage.fate == Fate::Listed };
@@ -117,11 +118,15 @@ async fn trace_name(
             if later.take_if(|it| it.is_after_gap).is_some() {
                 (last_before, present.is_listed) = (None, false);
             }
-            let sequel = follow_heirs(node, stage, &mut present, &mut followed).await?;
+            let (sequel, is_shared) =
+                follow_heirs(node, stage, &mut present, &mut followed).await?;
             if stage.fate == Fate::Restorable {
                 let finding = Finding {
                     last_before: last_before.take(),
-                    waits_for: later.filter(|_| !is_later_purged).map(|it| it.file),
+                    waits_for: later
+                        .filter(|_| !is_later_purged || is_later_shared)
+                        .map(|it| it.file),
+                    is_replacement_shared: is_later_shared,
                     is_needed: stage.until > purgeable,
                 };
                 if ends.remove(&stage.until) {
@@ -129,8 +134,9 @@ async fn trace_name(
                 }
             }
             if stage.fate != Fate::HandedOn || later.is_none_or(|it| it.file != stage.file) {
-                is_later_purged = stage.fate == Fate::Purged;
+                (is_later_purged, is_later_shared) = (stage.fate == Fate::Purged, false);
             }
+            is_later_shared |= is_shared;
             (later, last_before) = (Some(stage), last_before.or(sequel));
         }
         ends.remove(&oldest);
@@ -139,15 +145,15 @@ async fn trace_name(
 }
 
 /// Adds what has become of the heirs of `stage` to the `present`. Returns the contents of one that is listed and has no
-/// earlier version of its own.
+/// earlier version of its own, and whether any is listed.
 async fn follow_heirs(
     node: &Node,
     stage: &Stage,
     present: &mut Present,
     followed: &mut HashSet<Removed>,
-) -> Result<Option<FileId>, RpcError> {
+) -> Result<(Option<FileId>, bool), RpcError> {
     let mut ahead: Vec<_> = stage.heirs.iter().map(|it| (it.clone(), false)).collect();
-    let mut sequel = None;
+    let (mut sequel, mut is_any_listed) = (None, false);
     while let Some((heir, mut has_earlier)) = ahead.pop() {
         if !followed.insert(heir.clone()) {
             continue;
@@ -163,10 +169,11 @@ async fn follow_heirs(
         if let Some(given) = own.last().filter(|it| it.uid != stage.uid) {
             present.owner = given.uid;
         }
-        present.is_listed |= listed(own).is_some();
+        is_any_listed |= listed(own).is_some();
         sequel = sequel.or(listed(own).filter(|_| !has_earlier));
     }
-    Ok(sequel)
+    present.is_listed |= is_any_listed;
+    Ok((sequel, is_any_listed))
 }
 
 /// The contents that a lineage ends in, if they are listed.

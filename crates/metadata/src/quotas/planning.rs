@@ -31,6 +31,9 @@ pub const PURGE_ORDER: [(PurgeKind, Duration); 7] = [
 const COPY_PATIENCE: Duration = Duration::from_secs(4);
 const CLOSE_PATIENCE: Duration = OPEN_IS_KNOWN;
 
+/// Vetting that takes this long may outlast a try of the write, which the ledger gives two seconds.
+const SLOW_VETTING: Duration = Duration::from_millis(500);
+
 /// For how long a survey that found many versions serves further writes. A guess.
 pub const SURVEY_LIFE: Duration = Duration::from_mins(1);
 
@@ -44,6 +47,7 @@ pub struct Survey {
     steps: usize,
     cursors: Vec<(ShardId, PurgeCursor)>,
     offers: Vec<Offer>,
+    is_slow: bool,
 }
 
 struct Offer {
@@ -66,7 +70,16 @@ pub enum Plan {
 impl Survey {
     /// `shards` are those on which the quota had history when it `began`.
     pub fn new(quota: DirId, uid: u32, began: Time, shards: Vec<ShardId>) -> Survey {
-        Survey { quota, uid, began, shards, steps: 0, cursors: Vec::new(), offers: Vec::new() }
+        Survey {
+            quota,
+            uid,
+            began,
+            shards,
+            steps: 0,
+            cursors: Vec::new(),
+            offers: Vec::new(),
+            is_slow: false,
+        }
     }
 
     /// Whether it is worth using for a write that is younger than it. It may then lack some versions.
@@ -91,7 +104,7 @@ impl Survey {
         let mut waiting = BTreeMap::<FileId, Candidate>::new();
         let (mut patience, mut asked_until, mut least_batch) = (Duration::ZERO, 0, 1);
         // A long search takes several of the client's tries.
-        let fresh = if self.is_long() { write.asked } else { now };
+        let fresh = if self.is_long() || self.is_slow { write.asked } else { now };
         for at in 0.. {
             if lacking == 0 {
                 return Ok(Plan::Purge(chosen));
@@ -100,6 +113,7 @@ impl Survey {
             }
             if self.offers[at].needs_vetting(write, fresh, now) {
                 self.vet_from(node, write, at, lacking, least_batch).await?;
+                self.is_slow |= node.now().since(now) >= SLOW_VETTING;
                 least_batch = PURGE_BATCH.min(least_batch * 4);
             }
             let offer = &self.offers[at];

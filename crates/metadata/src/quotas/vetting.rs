@@ -30,7 +30,9 @@ pub struct Finding {
     pub last_before: Option<FileId>,
     /// Its replacement, if that is not in two regions. It may then be purged only together with that.
     pub waits_for: Option<FileId>,
-    /// Whether it must stay for now, because a snapshot is being built, or a restore or a pass is under way.
+    /// Whether that replacement is listed as a link or a copy, so that no purge gives it up.
+    pub is_replacement_shared: bool,
+    /// Whether it must stay for now: for such a replacement, a snapshot that is being built, a restore or a pass.
     pub is_needed: bool,
 }
 
@@ -76,8 +78,9 @@ pub async fn vet(
     let waiting = waiting.collect();
     let copied = node.releasable(waiting).await;
     for (it, finding) in batch.iter().zip(&mut findings) {
-        if let Some(finding) = finding.as_mut().filter(|_| copied.contains(&it.version)) {
-            finding.waits_for = None;
+        if let Some(finding) = finding {
+            finding.waits_for.take_if(|_| copied.contains(&it.version));
+            finding.is_needed |= finding.is_replacement_shared && finding.waits_for.is_some();
         }
     }
     Ok(findings)
