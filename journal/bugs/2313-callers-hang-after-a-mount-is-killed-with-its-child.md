@@ -2,7 +2,7 @@
 
 **Found by.** The review of f470ff93.
 
-**Showed.** Callers can hang if a mount and its child are both killed, and a drain can wait for ever. The script has not shown that here.
+**Showed.** Callers can hang if a mount and its child are both killed. The script has not shown that here. The drain that waited for ever is [3144](3144-a-drain-waited-for-ever-once-its-room-was-taken.md).
 
 **Cause.** It has not been established.
 

@@ -138,7 +138,8 @@ pub fn disk(text: &str) -> Result<Disk> {
 
 /// Move everything off a storage node or a disk, and wait until it can be switched off
 ///
-/// This is refused if the rest of the region has too few machines or too little room.
+/// This is refused if the rest of the region has too few machines or too little room. If the room runs out later, it
+/// exits with 75, and the drain goes on by itself once there is more.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin drain east-storage-3")]
 pub struct Drain {
@@ -171,11 +172,13 @@ impl Drain {
         if self.cancel || self.no_wait {
             return Ok(());
         }
+        let mut standstill = Standstill { since: Instant::now(), state: None };
         wait(async || {
             let mut disks = Vec::new();
             for &region in &regions {
                 disks.extend(cluster.confirmed_disks(region).await?);
             }
+            let has_stalled = standstill.has_lasted(cluster.client.timeout(), &disks);
             let is_named = |it: &DiskStatus| self.what.contains(&describe(&map, it).node);
             disks.retain(|it| named.contains(&it.at.disk) || is_named(it) && !it.is_unaccepted);
             let in_service = disks.iter().filter(|it| !it.draining && it.owed_blocks.is_some());
@@ -188,6 +191,9 @@ impl Drain {
                 return Ok(Some("a disk has come back, and is drained too".into()));
             }
             let left: u32 = disks.iter().map(|it| it.volumes).sum();
+            if has_stalled && left > 0 {
+                require_room(cluster, named.clone()).await?;
+            }
             let owed: Option<u64> = disks.iter().map(|disk| disk.owed_blocks.map(u64::from)).sum();
             Ok(match (left, owed) {
                 (0, Some(0)) => None,
@@ -206,6 +212,39 @@ impl Drain {
         let call = registry::Drain { disks, draining: !self.cancel };
         Ok(cluster.client.call_leader(GroupId::Registry, &call).await?.map_err(Exit::no)?)
     }
+}
+
+/// Tells when a drain has stopped though every disk answers.
+struct Standstill {
+    since: Instant,
+    /// The volumes that were left to move then, and the bytes on the disks that stay.
+    state: Option<(u32, u64)>,
+}
+
+impl Standstill {
+    /// Says yes at most once in each `period`.
+    fn has_lasted(&mut self, period: Duration, disks: &[DiskStatus]) -> bool {
+        let left = disks.iter().filter(|it| it.draining).map(|it| it.volumes).sum();
+        let bytes = disks.iter().filter(|it| !it.draining).map(|it| it.used_bytes).sum();
+        let is_still = self.state.is_some_and(|then| left == then.0 && bytes <= then.1)
+            && disks.iter().all(|it| it.draining || !it.is_silent());
+        let has_lasted = is_still && self.since.elapsed() >= period;
+        if has_lasted || !is_still {
+            *self = Standstill { since: Instant::now(), state: Some((left, bytes)) };
+        }
+        has_lasted
+    }
+}
+
+/// Has a drain that is under way judged again.
+async fn require_room(cluster: &Cluster<'_>, disks: Vec<DiskId>) -> Result<()> {
+    let call = registry::Drain { disks, draining: true };
+    if let Err(why) = cluster.client.call_leader(GroupId::Registry, &call).await? {
+        bail!(Exit::retry_later(format!(
+            "the drain has stopped: {why}. It goes on once there is room, unless you run this with --cancel"
+        )));
+    }
+    Ok(())
 }
 
 impl Cluster<'_> {
