@@ -12,7 +12,14 @@ pub fn os_error(errno: i32, message: impl ToString, path: &OsStr) -> PyErr {
 
 /// Turns the client's error into an `OSError` about `path`.
 pub fn about(path: &OsStr) -> impl Fn(Error) -> PyErr {
-    move |error| os_error(error.errno(), error, path)
+    move |error| {
+        let raised = os_error(error.errno(), &error, path);
+        if let Error::RetryLater(_) = error.before_write() {
+            // It is no sign of an outage, which `before_write` in `_errors.py` must know.
+            _ = Python::attach(|py| raised.value(py).setattr("is_overload", true));
+        }
+        raised
+    }
 }
 
 /// One of the results of a batch, where an error is a value like any other.

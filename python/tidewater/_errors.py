@@ -57,10 +57,12 @@ def by_path(call: Callable[P, T]) -> Callable[P, T]:
 
 @contextmanager
 def before_write() -> Iterator[None]:
-    """For the reads that prepare a write: if one cannot be served, the write is refused."""
+    """For the reads that prepare a write: if an outage keeps one from being served, the write is refused."""
     try:
         yield
     except BlockingIOError as error:
+        if getattr(error, "is_overload", False):
+            raise
         message = "write refused, and nothing was changed"
         raise os_error(errno.EROFS, error.filename, message) from error
 

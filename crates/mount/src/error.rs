@@ -51,9 +51,18 @@ impl Error {
         }
     }
 
+    /// For a change that was not made, because the cluster did not answer. Only an outage is `EROFS`.
+    pub fn unserved(is_overloaded: bool) -> Error {
+        if is_overloaded { Error::OUT_OF_REACH } else { Error(libc::EROFS) }
+    }
+
     /// What `write` returns for it. An unbuffered file of Python raises nothing for `EAGAIN`.
-    pub fn for_write(self) -> Error {
-        if self == Error::OUT_OF_REACH { Error(libc::EROFS) } else { self }
+    pub fn for_write(self, is_overloaded: bool) -> Error {
+        match self {
+            Error::OUT_OF_REACH if is_overloaded => Error(libc::EBUSY),
+            Error::OUT_OF_REACH => Error(libc::EROFS),
+            other => other,
+        }
     }
 }
 
@@ -89,4 +98,14 @@ impl From<Error> for fuser::Errno {
     fn from(error: Error) -> fuser::Errno {
         fuser::Errno::from_i32(error.0)
     }
+}
+
+#[test]
+fn only_an_outage_is_erofs_and_no_write_says_eagain() {
+    let errnos = |is_overloaded| {
+        let error = Error::unserved(is_overloaded);
+        [error.0, error.for_write(is_overloaded).0]
+    };
+    assert_eq!(errnos(false), [libc::EROFS; 2]);
+    assert_eq!(errnos(true), [libc::EAGAIN, libc::EBUSY]);
 }

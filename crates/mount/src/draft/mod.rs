@@ -478,6 +478,10 @@ impl Draft {
             Err(Error::OUT_OF_REACH) if began.elapsed() >= self.desk.client.timeout() => Ok(None),
             fetched => fetched.map(Some),
         };
-        self.desk.outages.ride_out(thread, attempt).await?.ok_or(Error(libc::EROFS))
+        self.desk
+            .outages
+            .ride_out(thread, attempt)
+            .await?
+            .ok_or_else(|| Error::unserved(self.desk.client.is_overloaded()))
     }
 }

@@ -212,7 +212,7 @@ impl Draft {
             error = self.desk.until_outage(place.dir) => Err(error.into()),
         };
         match found {
-            Err(Error::OUT_OF_REACH) => Err(Error(libc::EROFS)),
+            Err(Error::OUT_OF_REACH) => Err(Error::unserved(self.desk.client.is_overloaded())),
             found => Ok(found?.and_then(|(found, place)| Some((version_of(&found)?, place)))),
         }
     }

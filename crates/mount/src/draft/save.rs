@@ -363,7 +363,7 @@ impl Draft {
             self.note_ahead(work).await;
         }
         if self.settle(work).await.is_err() && !work.fate.has_ended() {
-            return Err(Error(libc::EROFS));
+            return Err(Error::unserved(self.desk.client.is_overloaded()));
         }
         self.finish_if_left(work).await;
         Ok(())

@@ -21,9 +21,13 @@ impl Draft {
         let look = async {
             // Only the primary can say no to a write.
             self.desk.client.catch_up().await?;
-            self.newest()
-                .await
-                .map_err(|it| if it == Error::OUT_OF_REACH { Error(libc::EROFS) } else { it })
+            self.newest().await.map_err(|it| {
+                if it == Error::OUT_OF_REACH {
+                    Error::unserved(self.desk.client.is_overloaded())
+                } else {
+                    it
+                }
+            })
         };
         match Box::pin(look).await?.map(|it| it.found.value.entry) {
             Some(Entry::File(file)) if file.link.is_none() => {
