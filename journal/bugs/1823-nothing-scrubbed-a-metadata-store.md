@@ -12,6 +12,8 @@
 
 **Cost.** At least one table is read every five minutes.
 
-**Left.** A table that is in the page cache is read from there. `check` still does not add up a quota's sums.
+**The sums.** `check` now has a replica of each shard add its usage up again: by directory, by owner and by quota. Sums have no history, so they cannot be compared with rows that are read page by page. The replica counts a frozen copy of its state in the background (`metadata/src/recount.rs`). That reads each shard's entries once more in a check. It does not test that a directory is labelled with the right quotas, which changes while labels spread. A node of 0.2.0 is passed over.
 
-**Tests.** `rot-in-an-idle-metadata-store-is-never-found.py`.
+**The page cache breaks no promise.** A table that is cached is read from there, by the scrub as by every other reader, so no answer is wrong. Rot beneath it is found by the first scrub after its pages have left the cache.
+
+**Tests.** `rot-in-an-idle-metadata-store-is-never-found.py`; `a_check_finds_a_quota_that_has_lost_its_sum`.

@@ -10,6 +10,8 @@
 
 **Options that lost.** Neither was built. Keeping outcomes while a region is away needs a new log entry, and helps neither a single machine that is cut off nor a mount that is restarted. Taking an equal line from the request's few seconds for one's own fails just where it matters: ranks that all print `done`.
 
-**Cost.** About 35 local reads for each append of the same length in those seconds, once. A save that is in doubt for longer than the history lasts, and is not found, now fails where it was repeated. One case is left by reading, and was not run: another writer creates the file, this save goes into it, and it leaves the name again, all within the request's few seconds. The search does not meet that file, so the save is repeated.
+**Cost.** About 35 local reads for each append of the same length in those seconds, once. A save that is in doubt for longer than the history lasts, and is not found, now fails where it was repeated.
 
-**Test.** `saves-in-doubt-are-doubled-or-dropped-after-a-long-cut.py`, and `a_save_whose_answer_is_forgotten_is_found_in_the_file` in the simulator.
+**A second fix.** Another writer can create the file, this save go into it, and the file leave the name again, all within the request's few seconds. The search did not meet that file, so the save was repeated. It now lists the versions that left the name in those seconds, by a move too, and searches back from each. That takes leave to list the directory: without it such a save ends as unknown. A server of 0.2.0 does not list the moves.
+
+**Test.** `saves-in-doubt-are-doubled-or-dropped-after-a-long-cut.py`, and `a_save_whose_answer_is_forgotten_is_found_in_the_file` and `a_forgotten_save_is_found_in_anothers_file…` in the simulator.

@@ -22,6 +22,7 @@ mod stages;
 mod survey;
 mod tails;
 mod tree;
+mod usage;
 mod walk;
 mod workspace;
 

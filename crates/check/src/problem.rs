@@ -50,6 +50,8 @@ pub enum Problem {
     Span { file: FileId, span: usize, volume: VolumeId, damage: Damage },
     #[error("the list of the hard links of {path} is wrong; `touch` each of its names to mend it")]
     MiscountedLinks { path: String, link: LinkId },
+    #[error("on shard {shard}, the sums that quotas go by are not those of the files")]
+    MiscountedUsage { shard: ShardId },
 }
 
 /// What is wrong with a span.
@@ -126,6 +128,7 @@ impl Problem {
             Problem::Unheld { .. } => "unheld-file",
             Problem::Diverged { .. } => "diverged-node",
             Problem::MiscountedLinks { .. } => "miscounted-links",
+            Problem::MiscountedUsage { .. } => "miscounted-usage",
             Problem::TooMany => "too-many",
             Problem::Garbled { .. } => "garbled-file",
             Problem::Span { damage: Damage::NoSite | Damage::Missing(_), .. } => "missing-block",

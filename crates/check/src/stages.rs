@@ -201,6 +201,7 @@ impl Check<'_> {
     async fn end_round(&self, state: &mut State) -> Result<Stage> {
         let problems = &mut state.findings.problems;
         problems.extend(diverged(self.client).await?);
+        problems.extend(crate::usage::miscounted(self.client, state.time).await?);
         if let Some(first) = &mut state.first {
             problems.retain(|it| it.follows_suspicion() || it.was_among(&first.problems));
             problems.extend(first.problems.take(&Problem::TooMany));

@@ -4,12 +4,15 @@
 //! [drawn](Tail::draw) from its id. It can have taken effect only between its request's `seen` and `not_after`. So if no
 //! version of that time has the mark, it never did. Bytes prove nothing, since two writers may append the same line.
 
-use tidewater_protocol::read::{Found, GetTailAt};
+use tidewater_protocol::read::{Found, GetTailAt, ListRemoved};
 use tidewater_protocol::write::{HORIZON, Mutate, Onto, Op};
 use tidewater_protocol::{
-    Entry, File, FileId, FsError, Inode, Place, RpcError, Tail, Time, Timed, Version,
+    Entry, File, FileId, FsError, Inode, Place, Resolved, RpcError, Tail, Time, Timed, Version,
 };
 
+use crate::path::Path;
+use crate::retry::Purpose;
+use crate::walk::Walk;
 use crate::{Client, Error, Result};
 
 type Saved = Option<Timed<Version>>;
@@ -71,16 +74,40 @@ impl Search<'_> {
         let first = self.file_at(self.after, None).await?.map(|(_, it)| it.inode());
         let others = [None].into_iter().chain(first.map(Some)).filter(|_| last.is_none());
         for inode in Vec::from_iter([Some(self.inode)].into_iter().chain(others)) {
-            if let Some(saved) = self.find_in_history(inode).await? {
+            if let Some(saved) = self.find_in_history(inode, self.until).await? {
+                return Ok(Some(saved));
+            }
+        }
+        if last.is_some() || matches!(self.onto, Onto::Nothing | Onto::Replace) {
+            return Ok(None);
+        }
+        // It may have gone into another's file, which came and left again meanwhile.
+        for end in self.departures().await? {
+            if let Some(saved) = self.find_in_history(None, end.previous()).await? {
                 return Ok(Some(saved));
             }
         }
         Ok(None)
     }
 
-    /// Goes back through the versions of `inode`, or else of whatever had the name.
-    async fn find_in_history(&self, inode: Option<Inode>) -> Result<Saved> {
-        let (mut time, mut searched) = (self.until, None);
+    /// When files left the name, while the save could take effect.
+    async fn departures(&self) -> Result<Vec<Time>> {
+        let (path, name) = (Path::new(self.place.dir.id)?, self.place.name.clone());
+        let walk = Walk::new(self.client, &path, Purpose::Read);
+        let call = ListRemoved {
+            scope: walk.scope(Resolved::handle(self.place.dir.id)),
+            after: Some((name.clone(), self.after)),
+            only: Some(name),
+            with_purged: true,
+            with_moved: true,
+        };
+        let ends = walk.all_pages(call).await?.value.entries.into_iter().map(|it| it.0);
+        Ok(ends.filter(|&it| it <= self.until).collect())
+    }
+
+    /// Goes back from `time` through the versions of `inode`, or else of whatever had the name.
+    async fn find_in_history(&self, inode: Option<Inode>, mut time: Time) -> Result<Saved> {
+        let mut searched = None;
         while time > self.after
             && let Some((since, file)) = self.file_at(time, inode).await?
         {

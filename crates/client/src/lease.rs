@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_net::Task;
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::lease::{
     LIST_CLAIM_AFTER, LastKnownLock, Lease, Leased, LockRequest, Ranges, TERM,
 };
@@ -160,10 +161,19 @@ impl Client {
     /// Has the saves of the file at `path` wait for a few seconds, so that an [`Onto::Carry`](crate::Onto::Carry) is not
     /// overtaken. Once it returns, this region shows all that came before. Nothing but progress depends on it.
     pub async fn pause(&self, path: impl AsPath) -> Result<Pause> {
+        self.pause_with(path, None).await
+    }
+
+    /// From format level 1 on, whatever would replace the file waits too.
+    pub(crate) async fn pause_for_link(&self, path: impl AsPath) -> Result<Pause> {
+        self.pause_with(path, Since::new(self.map().level, ()).ok()).await
+    }
+
+    async fn pause_with(&self, path: impl AsPath, for_link: Option<Since<1, ()>>) -> Result<Pause> {
         let path = Path::new(path)?;
         let mut walk = self.walk_to_write(&path)?;
         loop {
-            let pause = walk.pause().await;
+            let pause = walk.pause(for_link).await;
             if walk.stands(&pause).await? {
                 return pause;
             }
@@ -201,7 +211,7 @@ impl Client {
 }
 
 impl Walk<'_> {
-    async fn pause(&mut self) -> Result<Pause> {
+    async fn pause(&mut self, for_link: Option<Since<1, ()>>) -> Result<Pause> {
         let (at, id) =
             (self.file_place(FsError::IsDirectory).await?, LeaseId(self.client.env().random()));
         let held = Held::new(
@@ -209,7 +219,7 @@ impl Walk<'_> {
             Lease { on: Leased::Name(at.dir.id, at.name.clone()), id },
             None,
         );
-        let paused = self.mutate(Op::Pause { at, id }).await;
+        let paused = self.mutate(Op::Pause { at, id, for_link }).await;
         held.is_over.store(paused.as_ref().is_err_and(|it| !it.may_have_applied()), Relaxed);
         paused.map(|_| Pause(held)).map_err(without_doubt)
     }

@@ -69,7 +69,7 @@ impl Client {
             }
             // A file that changes more often than once a round trip would overtake every try.
             if pause.is_none() && !is_purged {
-                *pause = self.pause(named).await.ok();
+                *pause = self.pause_for_link(named).await.ok();
             }
             let tried = std::mem::replace(&mut source, find_source(self, &from, only).await?);
             if tried.found.value == source.found.value {

@@ -17,7 +17,7 @@
 //! 5. In the background: `pruning`, which waits for `replication` and `holds`, the `upkeep` of blocks, the
 //!    `registry` with its `census`, `racks`, `map` and `stored_map`, `dates`, `founding`, `vouch`, `divergence`, and `reconcile`
 //!    with its `pass` and `erased`.
-//! 6. For operators: `status`, `data_disk`, `vitals`, `busiest` and `inspect`.
+//! 6. For operators: `status`, `data_disk`, `vitals`, `busiest`, `inspect` and `recount`.
 //! 7. `snapshots` and `quotas`, which have types of their own.
 //! 8. `transition` to another primary region, and the `epoch_gate` that keeps epochs apart.
 //! 9. The format `levels`, which let servers of two releases work together.
@@ -60,6 +60,7 @@ mod quotas;
 mod racks;
 mod reads;
 mod reconcile;
+mod recount;
 mod registry;
 mod replication;
 mod reserve;
@@ -159,6 +160,7 @@ impl MetadataServer {
         node.host.routes(&mut router);
         node.levels.routes(&mut router);
         env.revocations().routes(&mut router);
+        recount::routes(&node, store.clone(), &mut router);
         for routes in [
             founding::routes,
             dates::routes,

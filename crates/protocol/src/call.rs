@@ -204,6 +204,7 @@ methods! {
     240 UpdateCatalog: Meta,
     241 AreIdsUnused: Meta,
     242 FindUnheld: Admin,
+    197 RecountUsage: Admin,
 
     // The time, from any metadata node.
     28 ReadClock: Reader | Storage,

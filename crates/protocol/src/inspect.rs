@@ -41,6 +41,16 @@ impl FindUnheld {
     pub const MAX_IDS: usize = 256;
 }
 
+/// Asks a replica whether a shard's sums of usage are those of its rows. While it is counting the reply is `None`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecountUsage {
+    /// The shard.
+    pub shard: ShardId,
+    /// The state that is counted must be of this time or later.
+    pub seen: Time,
+}
+call!(RecountUsage => Option<bool>);
+
 /// The reply to [`Inspect`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rows {

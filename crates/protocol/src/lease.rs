@@ -88,6 +88,9 @@ pub struct Grant {
     pub ranges: Ranges,
     /// For a lock, the [`LockRequest::turn`] that set those.
     pub turn: u64,
+    /// For a pause, whether it keeps the file from being replaced.
+    #[serde(default, with = "crate::codec::Added::<6503>")]
+    pub for_link: Option<crate::codec::Since<1, ()>>,
 }
 
 impl Grant {

@@ -247,7 +247,13 @@ pub enum Op {
     ListClaim { at: Place, met: Time },
     /// Has saves onto the file at a name wait, but for an [`Onto::Carry`]. They are told [`FsError::Claimed`] until the
     /// file is rewritten, or for [`MAX_PAUSE`](crate::lease::MAX_PAUSE).
-    Pause { at: Place, id: LeaseId },
+    /// With `for_link`, whatever would replace the file waits too.
+    Pause {
+        at: Place,
+        id: LeaseId,
+        #[serde(default, with = "crate::codec::Added::<6502>")]
+        for_link: Option<Since<1, ()>>,
+    },
     /// Takes a lock on a file, or changes what it covers.
     Lock(LockRequest),
     /// Begins another term of a lock or claim.

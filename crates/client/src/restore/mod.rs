@@ -204,6 +204,7 @@ impl Client {
             only: None,
             after,
             with_purged: false,
+            with_moved: false,
         };
         Ok(walk.ask(&call.scope, &call).await?.value)
     }
@@ -272,7 +273,14 @@ impl Walk<'_> {
         only: Option<&Name>,
     ) -> Result<Timed<RemovedPage>> {
         let (scope, only) = (self.scope(dir), only.cloned());
-        self.all_pages(ListRemoved { scope, only, after: None, with_purged: false }).await
+        self.all_pages(ListRemoved {
+            scope,
+            only,
+            after: None,
+            with_purged: false,
+            with_moved: false,
+        })
+        .await
     }
 
     /// The same from `after` a version on, with those that were purged to make room.
@@ -283,10 +291,13 @@ impl Walk<'_> {
         after: Option<(Name, Time)>,
     ) -> Result<RemovedPage> {
         let (scope, only) = (self.scope(dir), only.cloned());
-        Ok(self.all_pages(ListRemoved { scope, only, after, with_purged: true }).await?.value)
+        Ok(self
+            .all_pages(ListRemoved { scope, only, after, with_purged: true, with_moved: false })
+            .await?
+            .value)
     }
 
-    async fn all_pages(&self, mut call: ListRemoved) -> Result<Timed<RemovedPage>> {
+    pub(crate) async fn all_pages(&self, mut call: ListRemoved) -> Result<Timed<RemovedPage>> {
         let mut entries = Vec::new();
         loop {
             let Timed { time, value: mut page } = self.ask(&call.scope, &call).await?;

@@ -1,5 +1,6 @@
 //! What taking, keeping and ending a lock or a claim means.
 
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::lease::{Grant, Lease, Leased, LockRequest, MAX_PAUSE};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact};
@@ -59,12 +60,25 @@ impl OpContext<'_> {
         Ok(vec![Effect::Lease(on, Some(Grant { unlisted, ..self.new_grant(id) }))])
     }
 
-    pub(super) fn pause(&self, at: &Place, id: LeaseId) -> OpPlan {
-        // All may write a link, by its mode.
-        let file = Some(self.file(at, None)?).filter(|it| it.contents.kind() == Kind::File);
-        self.may_write(file.ok_or(FsError::Invalid)?)?;
+    pub(super) fn pause(&self, at: &Place, id: LeaseId, for_link: Option<Since<1, ()>>) -> OpPlan {
+        let file = self.file(at, None)?;
+        // Only one who could both link and replace the file may keep others from replacing it.
+        let for_link = for_link.filter(|_| {
+            file.access.is_owned_by(self.user) && self.require(at.dir.id, Access::WRITE).is_ok()
+        });
+        if for_link.is_none() {
+            // All may write a symbolic link, by its mode.
+            let file = Some(file).filter(|it| it.contents.kind() == Kind::File);
+            self.may_write(file.ok_or(FsError::Invalid)?)?;
+        }
         self.require_unclaimed(at)?;
-        Ok(vec![Effect::Lease(Leased::Name(at.dir.id, at.name.clone()), Some(self.new_grant(id)))])
+        let grant = Grant { for_link, ..self.new_grant(id) };
+        Ok(vec![Effect::Lease(Leased::Name(at.dir.id, at.name.clone()), Some(grant))])
+    }
+
+    pub(super) fn require_no_link_under_way(&self, at: &Place) -> Result<(), FsError> {
+        let is_paused = self.claim_on(at).is_some_and(|it| it.for_link.is_some());
+        if is_paused { self.require_unclaimed(at) } else { Ok(()) }
     }
 
     /// Whoever is told that a name exists must be able to find it, so the claim's file is listed.
@@ -139,7 +153,16 @@ impl OpContext<'_> {
     }
 
     fn new_grant(&self, id: LeaseId) -> Grant {
-        let (unlisted, ranges, turn) = Default::default();
-        Grant { id, uid: self.user.uid, since: self.now, renewed: self.now, unlisted, ranges, turn }
+        let (unlisted, ranges, turn, for_link) = Default::default();
+        Grant {
+            id,
+            uid: self.user.uid,
+            since: self.now,
+            renewed: self.now,
+            unlisted,
+            ranges,
+            turn,
+            for_link,
+        }
     }
 }

@@ -143,7 +143,7 @@ impl OpContext<'_> {
             Op::ChangeDirXattr { dir, change } => self.change_dir_xattr(dir.id, change),
             Op::Claim { at, file, id } => self.claim(at, file, *id),
             Op::ListClaim { at, met } => self.list_claim(at, *met),
-            Op::Pause { at, id } => self.pause(at, *id),
+            Op::Pause { at, id, for_link } => self.pause(at, *id, *for_link),
             Op::Lock(request) => self.lock(request),
             // The catalog has rules of its own, and decides alone.
             Op::Snapshot(_) => Err(FsError::Invalid),
@@ -300,7 +300,9 @@ impl OpContext<'_> {
             None => {
                 self.require(at.dir.id, Access::WRITE).and(self.may_take_free_name(at, replace))
             }
-            Some(old) if replace => self.may_remove_file(at, old),
+            Some(old) if replace => {
+                self.may_remove_file(at, old).and_then(|()| self.require_no_link_under_way(at))
+            }
             Some(_) => Err(FsError::Exists),
         }
     }

@@ -249,7 +249,8 @@ impl Query for ListRemoved {
                 break;
             }
             let is_wanted = past.ending.was_restorable_at(view.time)
-                || (self.with_purged && past.ending == Ending::Purged);
+                || (self.with_purged && past.ending == Ending::Purged)
+                || (self.with_moved && matches!(past.ending, Ending::MovedTo(..)));
             if until <= view.time && is_wanted {
                 page.entries.push((until, name, past.bulk, Listed::from(&past.found)));
             } else if count == STEP_ROWS {

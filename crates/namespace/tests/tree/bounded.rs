@@ -29,6 +29,7 @@ fn list_removed(dir: DirId) -> ListRemoved {
         only: None,
         after: None,
         with_purged: false,
+        with_moved: false,
     }
 }
 

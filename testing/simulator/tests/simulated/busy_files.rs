@@ -54,3 +54,11 @@ fn the_attributes_of_an_often_replaced_file_can_be_changed() {
         west.change_xattr("/f", None, change).await.unwrap();
     });
 }
+
+#[test]
+fn an_often_replaced_file_can_be_linked() {
+    while_saving(Onto::Replace, async |west| {
+        west.link("/f", "/kept").await.unwrap();
+        assert_eq!(west.get("/kept").await.unwrap(), [7][..]);
+    });
+}

@@ -64,7 +64,7 @@ impl Sender<'_> {
         })
         .await;
         self.send(Op::ChangeFileXattr { at: at("f"), only: None, change: xattr() }).await;
-        self.send(Op::Pause { at: at("f"), id: LeaseId(1) }).await;
+        self.send(Op::Pause { at: at("f"), id: LeaseId(1), for_link: None }).await;
         self.send(Op::Release(on_name("f"))).await;
         self.send(Op::Move { from: at("f"), to: at("g"), replace: false, maybe_directory: false })
             .await;

@@ -32,6 +32,7 @@ mod paths;
 mod patience;
 mod pauses;
 mod primary_changes;
+mod quotas;
 mod races;
 mod read_port;
 mod reboots;

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use tidewater_protocol::node::Status;
+use tidewater_protocol::write::HORIZON;
 use tidewater_protocol::{NodeKind, ShardId};
-use tidewater_simulator::cluster::{Shape, add_node};
+use tidewater_simulator::cluster::{Cluster, Shape, add_node};
 use tidewater_simulator::faults::{Fault, Nemesis};
 use tidewater_simulator::seed::Load;
-use tidewater_simulator::sim::{Death, Route, Side, Trouble};
+use tidewater_simulator::sim::{Death, Detail, Route, Side, Trouble, World};
 use tidewater_simulator::workload::Mix;
 use tokio::time::{Instant, sleep};
 
@@ -119,4 +120,31 @@ fn a_set_finds_the_map_after_a_restart_though_all_that_it_was_founded_with_are_g
         }
         Ok(())
     });
+}
+
+#[test]
+#[should_panic = "bug 3145"]
+fn the_outcome_of_a_write_does_not_expire_while_its_set_is_down() {
+    let report = World::run(0, Detail::from_environment(), async |world| {
+        let cluster = Cluster::found(world, Shape { sets: 2, ..Shape::default() }).await?;
+        let caller = cluster.caller(EAST).await?;
+        caller.mkdir_on("/a", ShardId(1)).await?;
+        let (recorder, mut requests) = tokio::sync::mpsc::channel(1);
+        let client = caller.client.recording(recorder);
+        let record = async {
+            let (request, go_on) = requests.recv().await.unwrap();
+            go_on.send(true).map(|()| request).unwrap()
+        };
+        let (saved, request) = tokio::join!(client.put("/a/f", "x"), record);
+        saved.unwrap();
+        let ask = async || client.resend(&request, Instant::now() + Duration::from_secs(30)).await;
+        let (outcome, set) = (ask().await.unwrap(), cluster.voters(ShardId(1).into()));
+        set.iter().for_each(|node| node.machine.stop(Death::Kill));
+        sleep(2 * HORIZON).await;
+        set.iter().for_each(|node| node.start());
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(ask().await, Ok(outcome), "bug 3145");
+        Ok(())
+    });
+    report.assert_passed();
 }

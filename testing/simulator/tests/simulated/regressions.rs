@@ -37,6 +37,7 @@ fn a_version_is_still_removed_as_of_a_time_before_its_restore() {
             only: None,
             after: None,
             with_purged: false,
+            with_moved: false,
         };
         let removed = caller.client.call_replica(ShardId(0).into(), &list).await.unwrap();
         assert_eq!(removed.value.unwrap().entries.len(), 1);

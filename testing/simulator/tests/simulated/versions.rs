@@ -365,3 +365,31 @@ fn a_save_whose_answer_is_forgotten_is_found_in_the_file() {
         Ok(())
     });
 }
+
+#[test]
+fn a_forgotten_save_is_found_in_anothers_file_that_had_the_name_only_for_a_moment() {
+    check(async |_, east, _| {
+        for (path, is_moved) in [("/a/moved", true), ("/a/removed", false)] {
+            let (recorder, mut requests) = tokio::sync::mpsc::channel(1);
+            let recording = east.recording(recorder);
+            let mut writer = recording.writer(path, Onto::Append(None)).await?;
+            writer.write("line").await?;
+            let overtake = async {
+                let (request, go_on) = requests.recv().await.unwrap();
+                save(east, path, Onto::Nothing, "other").await.unwrap();
+                go_on.send(true).unwrap();
+                request
+            };
+            let (saved, request) = join(writer.save(), overtake).await;
+            let made = saved.and(version(east, path).await)?;
+            match is_moved {
+                true => east.rename(path, "/b/taken").await?,
+                false => east.remove(path).await?,
+            };
+            tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+            let found = east.find_forgotten_save(&request).await?;
+            assert_eq!(found.map(|it| it.value), Some(made), "{path}");
+        }
+        Ok(())
+    });
+}

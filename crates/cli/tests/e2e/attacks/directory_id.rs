@@ -51,6 +51,7 @@ impl Mallory {
             only: None,
             after: None,
             with_purged: false,
+            with_moved: false,
         };
         self.ask(&call).await.unwrap().value.unwrap().entries
     }

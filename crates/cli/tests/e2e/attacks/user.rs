@@ -107,7 +107,13 @@ fn a_file_that_may_not_be_read_gives_away_neither_its_bytes_nor_its_id() {
             let scope = || mallory.scope(Resolved::handle(dir));
             let page = mallory.ask(&List { scope: scope(), after: None, limit: 9 }).await;
             let removed = mallory
-                .ask(&ListRemoved { scope: scope(), only: None, after: None, with_purged: false })
+                .ask(&ListRemoved {
+                    scope: scope(),
+                    only: None,
+                    after: None,
+                    with_purged: false,
+                    with_moved: false,
+                })
                 .await;
             let listed = page.unwrap().value.unwrap().entries.into_iter().map(|it| it.1);
             let removed = removed.unwrap().value.unwrap().entries.into_iter().map(|it| it.3);
@@ -191,8 +197,13 @@ fn to_know_the_id_of_a_closed_directory_opens_nothing() {
                 let at = Place { dir: way.clone(), name: Name::new("f").unwrap() };
                 let scope = || mallory.scope(way.clone());
                 let list = List { scope: scope(), after: None, limit: 9 };
-                let history =
-                    ListRemoved { scope: scope(), only: None, after: None, with_purged: false };
+                let history = ListRemoved {
+                    scope: scope(),
+                    only: None,
+                    after: None,
+                    with_purged: false,
+                    with_moved: false,
+                };
                 let (key, loot) = (mallory.client.new_key(), place(DirId::ROOT, "loot"));
                 let own = FileId::new(alice.map().shards.of(dir), until, key.id_part());
                 let from = Removed { dir, name: Name::new("was").unwrap(), until };

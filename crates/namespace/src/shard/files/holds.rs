@@ -4,6 +4,8 @@
 //! It is a reference count beside the file's owner: the last of them to let go purges the file. Each is
 //! counted in the step that writes or drops its batch, so the count is exact even after a restore.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::Added;
@@ -36,6 +38,16 @@ impl Holds {
     fn charge(&self) -> Usage {
         Usage { snapshot_bytes: self.charged_bytes, ..Usage::default() }
     }
+}
+
+/// What each quota is charged for the files that only snapshots keep.
+pub fn charges(state: &dyn State) -> Result<BTreeMap<DirId, Usage>, KvError> {
+    let mut sums = BTreeMap::<_, Usage>::new();
+    for row in HOLDS.all(state) {
+        let (_, holds) = row?;
+        holds.quotas.iter().for_each(|&it| *sums.entry(it).or_default() += holds.charge());
+    }
+    Ok(sums)
 }
 
 pub fn add(state: &mut dyn State, id: FileId, quotas: &[DirId]) -> Result<(), KvError> {

@@ -11,8 +11,9 @@ use tidewater_kv::{KvError, State};
 use tidewater_protocol::DirId;
 use tidewater_protocol::quota::Usage;
 
-use super::{ACCOUNTS, Item, OWNERS, replace};
+use super::{ACCOUNTS, Item, OWNERS, replace, totals};
 use crate::key::Key;
+use crate::shard::files::holds;
 use crate::shard::{dirs, history, unfinished};
 use crate::table::{Cell, PRUNE_BATCH, Table, Value};
 
@@ -104,7 +105,7 @@ pub(super) fn count_batch(state: &mut dyn State) -> Result<(), KvError> {
     Ok(())
 }
 
-/// Whether the sums by directory and by owner are those of the rows. It reads the whole shard, so it is for tests.
+/// Whether the sums by directory, by owner and by quota are those of the rows. It reads the whole shard.
 pub fn recount(state: &dyn State) -> Result<bool, KvError> {
     let (mut by_dir, mut by_owner) = (BTreeMap::<_, Usage>::new(), BTreeMap::<_, Usage>::new());
     for row in rows(state, &Cursor::default()) {
@@ -112,13 +113,29 @@ pub fn recount(state: &dyn State) -> Result<bool, KvError> {
         *by_dir.entry(dir).or_default() += item.usage;
         item.owner.inspect(|&uid| *by_owner.entry(uid).or_default() += item.usage);
     }
+    let mut by_quota = holds::charges(state)?;
     for row in ACCOUNTS.all(state) {
-        row.map(|(dir, account)| *by_dir.entry(dir).or_default() += -account.usage)?;
+        let (dir, account) = row?;
+        *by_dir.entry(dir).or_default() += -account.usage;
+        account.quotas.iter().for_each(|&it| *by_quota.entry(it).or_default() += account.usage);
+    }
+    for (quota, total) in totals(state)? {
+        *by_quota.entry(quota).or_default() += -total.usage;
     }
     for row in OWNERS.all(state) {
         row.map(|(uid, usage)| *by_owner.entry(uid).or_default() += -usage)?;
     }
-    Ok(by_dir.values().chain(by_owner.values()).all(|left| *left == Usage::default()))
+    let mut left = by_dir.values().chain(by_owner.values()).chain(by_quota.values());
+    Ok(left.all(|it| *it == Usage::default()))
 }
 
 pin_tables!(CURSOR);
+
+#[test]
+fn a_recount_finds_a_quota_whose_sum_is_not_that_of_its_directories() {
+    let mut state = tidewater_kv::MemoryState::default();
+    assert!(recount(&state).unwrap());
+    super::add_to_quotas(&mut state, &[DirId::ROOT], Usage { bytes: 1, ..Usage::default() })
+        .unwrap();
+    assert!(!recount(&state).unwrap());
+}
