@@ -10,6 +10,8 @@
 
 **Options that lost.** A second descriptor would hear of the failure by itself. It would have to follow fjall's journals as they rotate, and cost a second sync. It was not built.
 
-**Cost.** One more lock for each sync. A worker lets go of the journal a few instructions before it makes its failure known. If it is descheduled just there for the whole of our sync, the failure is still missed; 124 says why no promise rests on that.
+**Cost.** One more lock for each sync.
+
+**The case that remains breaks no promise.** A worker lets go of the journal a few instructions before it makes its failure known. If it is descheduled just there for the whole of our sync, the failure is missed until the next write, which stops the node. But no client's confirmation rests on that sync: a write is confirmed by the log, which has its own descriptor. If the power is cut in between, the store is older than the node thought. The log is then played again, or else the replica knows of its loss and does not vote, as after any old disk.
 
 **Test.** `crates/kv/tests/failed_sync.rs` fails a worker's `fsync`, and holds the worker until our sync has begun.

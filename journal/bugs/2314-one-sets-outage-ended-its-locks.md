@@ -14,6 +14,6 @@
 
 **Cost.** It needs format level 1. With several sets, each shard logs one tick at first, and five for a holder that falls silent.
 
-**Left.** Stored replies, and files that are being written, still age by cluster time. That takes an outage of ten minutes or of a day, and gives an error.
+**Left.** Stored replies, and files that are being written, still age by cluster time: [3145](3145-one-sets-outage-ages-its-stored-replies.md).
 
 **Tests.** `outage-of-one-set-ages-its-locks.py`.

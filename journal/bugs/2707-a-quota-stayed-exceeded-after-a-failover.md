@@ -10,6 +10,6 @@
 
 **Options that lost.** Logging the debt with the write would be certain, but needs a table, and an entry for each repayment. Refusing restores in an exceeded quota would take away what works after a limit is lowered. Neither was built.
 
-**Cost.** Two notices to each voter for a loan. If all voters die at once, the quota stays exceeded by that one write until its user's next.
+**Cost.** Two notices to each voter for a loan. If all voters die at once, the quota stays exceeded by that one write until its user's next: [3142](3142-a-quota-stays-exceeded-if-all-voters-die.md).
 
 **Test.** `quota-stays-exceeded-if-its-leader-dies-before-the-purge.py`.

@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from rig import Cluster, promise
 
 NODE = "west-meta-3"
-# Takes the nanoseconds in the file $LOST_TIME off the monotonic clock.
+# Takes the nanoseconds in the file $LOST_TIME off the monotonic clock, or with $ALL_CLOCKS off every one.
 CLOCK = """
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -30,7 +30,8 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     static volatile long *lost;
     if (!lost) lost = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("LOST_TIME"), O_RDONLY), 0);
     int done = syscall(SYS_clock_gettime, clock, time);
-    long ns = time->tv_sec * 1000000000 + time->tv_nsec - (clock == CLOCK_MONOTONIC ? *lost : 0);
+    int stands_still = clock == CLOCK_MONOTONIC || getenv("ALL_CLOCKS");
+    long ns = time->tv_sec * 1000000000 + time->tv_nsec - (stands_still ? *lost : 0);
     time->tv_sec = ns / 1000000000, time->tv_nsec = ns % 1000000000;
     return done;
 }
