@@ -111,7 +111,10 @@ impl Filesystem for Fuse {
         self.tree.inodes.lock().forget(ino.0, lookups);
     }
 
-    fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        if let Err(error) = self.pass_gate(request, ino) {
+            return reply.error(error.into());
+        }
         self.run(async move |tree| match tree.attributes(ino.0).await {
             Ok(found) => reply.attr(&found.lifetimes.attributes, &found.into()),
             Err(error) => reply.error(error.into()),

@@ -1,6 +1,7 @@
 //! Checking the directories above a mounted snapshot's source, where the permissions of its top cannot stand for them.
 //!
-//! The kernel then keeps no name in the top, so each path comes by here once. It checks all the rest by itself.
+//! The kernel then keeps no name in the top, nor its attributes. It asks for those before it checks any right there, and
+//! passes a refusal on. So each path comes by here, and so do `access`, `chdir` and inotify. It checks all the rest by itself.
 
 use std::sync::Arc;
 

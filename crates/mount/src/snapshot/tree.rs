@@ -93,7 +93,9 @@ impl Tree {
         if let (ROOT, Checker::Kernel, Some(snapshot)) = (ino, self.checker, &self.snapshot) {
             stat.access = snapshot.ancestors.folded_into(stat.access).unwrap_or(stat.access);
         }
-        Ok(Attributes { lifetimes: FOR_GOOD, ..self.shown(ino, stat) })
+        let is_gated = ino == ROOT && self.gate.is_some();
+        let lifetimes = if is_gated { Lifetimes::default() } else { FOR_GOOD };
+        Ok(Attributes { lifetimes, ..self.shown(ino, stat) })
     }
 
     /// The cluster lists a directory only for those who may search it too. The kernel would not ask for that.
@@ -116,6 +118,13 @@ impl Tree {
         }
     }
 
+    /// Whether it is a directory that is closed to somebody, and that the kernel would let them watch by a name that it kept.
+    fn needs_hiding(&self, stat: &Stat) -> bool {
+        self.checker == Checker::Tree
+            && stat.kind == Kind::Directory
+            && !stat.access.allows_all(Access::SEARCH)
+    }
+
     /// For a name that is absent the inode is zero, which the kernel remembers like any other answer.
     pub async fn lookup(
         &self,
@@ -134,6 +143,13 @@ impl Tree {
         }
         let found = match self.client.lstat((dir, &name)).await {
             Err(error) if error.is(FsError::NotFound) => Attributes { ino: 0, ..directory },
+            Ok(stat) if let Some(caller) = caller.filter(|_| self.needs_hiding(&stat)) => {
+                require(
+                    caller.may_list_or_enter(stat.access) || !caller.may_lead_to_a_watch().await,
+                )?;
+                lifetimes.name = Duration::ZERO;
+                self.give((parent, dir), &name, stat)
+            }
             stat => self.give((parent, dir), &name, stat?),
         };
         Ok(Attributes { lifetimes, ..found })
@@ -182,7 +198,10 @@ impl Tree {
                 Ok(Some(match listed {
                     // One snapshot that is damaged must not hide the others.
                     Listed::Directory(id) if gives_inodes && dir != DirId::SNAPSHOTS => {
-                        (name, self.client.stat(id).await?, lifetimes)
+                        let stat = self.client.stat(id).await?;
+                        let kept =
+                            if self.needs_hiding(&stat) { Duration::ZERO } else { lifetimes.name };
+                        (name, stat, Lifetimes { name: kept, ..lifetimes })
                     }
                     Listed::Directory(_) => (name, stat_of(listed, time), Lifetimes::default()),
                     Listed::File(_) => (name, stat_of(listed, time), lifetimes),

@@ -147,9 +147,11 @@ fn a_mounted_snapshot_lets_in_just_those_who_passed_every_directory_above_its_so
             [ "$(as $admitted ls s)" = sub ]
             [ "$(as $admitted cat s/sub/f)" = secret ]
             fails 'No such file' as $admitted stat s/absent
-            for command in 'cat s/sub/f' 'ls s' 'stat s/sub' 'stat s/absent'; do
+            for command in 'cat s/sub/f' 'ls s' 'stat s/sub' 'stat s/absent' 'env -C s true'; do
               fails 'Permission denied' as $stopped $command
             done
+            as $admitted test -r s -a -x s
+            as $stopped test ! -r s -a ! -x s
           done
         done
         "#,
