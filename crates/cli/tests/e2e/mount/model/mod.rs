@@ -29,10 +29,19 @@ fn so_do_those_that_redirect() {
 
 #[test]
 fn writers_that_lock_map_link_and_rename_in_two_regions_get_what_a_local_disk_gives() {
+    take_turns(10, ["0", "12"]);
+}
+
+#[test]
+fn so_they_do_while_one_region_lags_and_strangers_move_and_link_their_files() {
+    take_turns(60, ["1000", "1012"]);
+}
+
+fn take_turns(rtt_ms: u32, [first, end]: [&str; 2]) {
     if can_mount() {
         let script = SCRIPT.replace("run.py", "turns.py");
-        let options = "--regions 2 --storage-nodes 3 --shards 8 --rtt 10";
-        Machine::up(options, &["observer"]).run(&["python3", "-B", &script, "0", "12"]);
+        let options = format!("--regions 2 --storage-nodes 3 --shards 8 --rtt {rtt_ms}");
+        Machine::up(&options, &["observer"]).run(&["python3", "-B", &script, first, end]);
     }
 }
 

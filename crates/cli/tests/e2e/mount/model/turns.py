@@ -1,7 +1,8 @@
 """Random turns of writers that lock, map, redirect, link and rename, from a mount in each of two regions.
 
 Each writer locks its file, so the model is a plain file system, and each call has one right result. The promises leave two
-choices: how much of a stream has been saved, and whether a read-only descriptor can follow a rewrite or a link.
+choices: how much of a stream has been saved, and whether a read-only descriptor can follow a rewrite that another reader on its
+mount holds back, or the removal of one of several names.
 It runs the seeds from the first argument up to the second.
 """
 
@@ -11,6 +12,7 @@ import itertools
 import os
 import random
 import sys
+import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
@@ -19,6 +21,10 @@ from run import Disagreement, Machines, show
 
 STEPS, MAX_PROGRAMS, SEEDS_AT_ONCE = 120, 4, 6
 NAMES = ["f", "g", "d/h", "d/i"]
+
+# From this seed on the west is left to lag, half of the seeds take `fcntl` locks, strangers move and link files that are
+# being written, and readers must see appends within a second.
+FIRST_HARSH_SEED = 1000
 
 
 @dataclass(eq=False)
@@ -30,7 +36,8 @@ class File:
     number: int
     writer: str | None = None
     is_locked: bool = False
-    was_linked: bool = False
+    is_streamed: bool = False
+    lost_links: int = 0
     moves: int = 0
 
 
@@ -40,6 +47,10 @@ class Sequence:
         self.names: dict[str, File] = {}
         self.trace: list[str] = []
         self.numbers = itertools.count()
+        # By process: the `growth` of the version that it has open to read.
+        self.readers: dict[str, list[bytes]] = {}
+        self.is_harsh = seed >= FIRST_HARSH_SEED
+        self.lock_kind = "lockf" if self.is_harsh and seed % 2 else "flock"
 
     def catch_up(self) -> None:
         """A no to a write is the primary's, so the west has seen all earlier saves afterwards."""
@@ -66,8 +77,9 @@ class Sequence:
         return b"[%d]" % next(self.numbers) + b"." * self.random.choice([0, 0, 0, 1500, 5000])
 
     def look(self) -> None:
-        self.catch_up()
-        mount = self.random.choice("ab")
+        mount = self.random.choice("aaab" if self.is_harsh else "ab")
+        if mount == "b" or not self.is_harsh:
+            self.catch_up()
         for name in NAMES:
             (contents, number), file = self.machines.look(mount, name), self.names.get(name)
             if contents not in (allowed := file.versions if file else ["ENOENT"]):
@@ -87,7 +99,8 @@ class Sequence:
             return
         for it in filter(None, [file, replaced]):
             it.moves += 1
-        file.was_linked |= call == "link"
+        if loser := file if call == "unlink" else replaced:
+            loser.lost_links += len(self.names_of(loser)) > 1
         if target:
             self.names[target] = file
         if call != "link":
@@ -100,12 +113,21 @@ class Sequence:
         self.trace.append(f"{file.name} is made as {show(data)}")
         yield
 
+    def open_to_read(self, process: str, name: str) -> None:
+        """No other call may lag."""
+        if process[0] == "b":
+            self.catch_up()
+        self.call(process, "open", name, "r", False, allowed=[3])
+
     def meddle(self, name: str) -> Iterator[None]:
-        """A stranger tries a writer's lock, or changes names that no writer is using."""
+        """A stranger tries a writer's lock, or changes names."""
         process, file, target = self.start(), self.names[name], self.random.choice(NAMES)
         if file.is_locked:
-            self.call(process, "open", name, "r", False, allowed=[3])
-            self.call(process, "lock", 3, "flock", self.random.choice([False, True]), False, allowed=["EAGAIN"])
+            self.open_to_read(process, name)
+            is_shared = self.random.choice([False, True]) or self.lock_kind == "lockf"
+            self.call(process, "lock", 3, self.lock_kind, is_shared, False, allowed=["EAGAIN"])
+            if self.is_harsh and target not in self.names:
+                self.disturb(process, name, target)
         elif not file.writer and target not in self.names:
             self.move(process, self.random.choice(["link", "rename"]), name, target)
         elif not file.writer and not self.names[target].writer:
@@ -113,18 +135,33 @@ class Sequence:
         self.call(process, "exit")
         yield
 
+    def disturb(self, process: str, name: str, free: str) -> None:
+        """None of this costs the writer anything, or saves a private file. Only a stream follows another mount's move."""
+        file = self.names[name]
+        if (file.is_streamed or process[0] == file.writer[0]) and self.random.random() < 0.7:
+            self.move(process, "rename", name, free)
+        else:
+            self.move(process, "link", name, free), self.look(), self.move(process, "unlink", free)
+
     def read(self, name: str) -> Iterator[None]:
         """A reader keeps its version and follows appends, until a lock gives it the newest."""
         process, file = self.start(), self.names[name]
-        growth, seen = file.growth, file.versions[0]
-        self.call(process, "open", name, "r", False, allowed=[3])
+        growth, seen, lost_links = file.growth, file.versions[0], file.lost_links
+        self.open_to_read(process, name)
+        self.readers[process] = growth
         for _ in range(self.random.randrange(1, 5)):
             yield
+            if self.is_harsh and file.growth is growth and len(file.versions[0]) > len(seen):
+                self.catch_up(), time.sleep(1)
+                seen = file.versions[0]
             seen = self.call(process, "read", 3, allowed=growth[growth.index(seen) :])
         if not file.writer:
-            refusals = ["EBADF"] * (file.was_linked or file.growth is not growth)
-            if not self.call(process, "lock", 3, "flock", True, True, allowed=[None, *refusals]):
+            sharers = [other for other, it in self.readers.items() if other[0] == process[0] and it is growth]
+            is_stuck = file.lost_links > lost_links or (file.growth is not growth and len(sharers) > 1)
+            refusals = ["EBADF" if self.lock_kind == "flock" else "ESTALE"] * is_stuck
+            if not self.call(process, "lock", 3, self.lock_kind, True, True, allowed=[None, *refusals]):
                 self.call(process, "read", 3, allowed=file.versions)
+        del self.readers[process]
         self.call(process, "exit")
 
     def write(self, name: str) -> Iterator[None]:
@@ -152,7 +189,7 @@ class Sequence:
             if len(programs) < MAX_PROGRAMS and (not programs or self.random.random() < 0.4):
                 name, program = (
                     self.random.choice(NAMES),
-                    self.random.choice([self.write] * 3 + [self.read, self.meddle]),
+                    self.random.choice([self.write] * 3 + [self.read, self.meddle] * (1 + self.is_harsh)),
                 )
                 programs.append(chosen := (program if name in self.names else self.create)(name))
             else:
@@ -212,8 +249,8 @@ class Turn:
             self.sequence.move(self.process, "unlink", self.random.choice([name, target]))
 
     def run(self) -> Iterator[None]:
-        self.call("lock", 3, "flock", False, True)
-        self.file.writer, self.file.is_locked = self.process, True
+        self.call("lock", 3, self.sequence.lock_kind, False, True)
+        self.file.writer, self.file.is_locked, self.file.is_streamed = self.process, True, self.is_stream
         self.call("read", 3, allowed=[self.data])
         if self.way == "map":
             self.call("map", 3)
@@ -221,7 +258,7 @@ class Turn:
             self.random.choice([self.change, self.change, self.publish])()
             yield
         ending = self.random.choice(["unlock", "unlock", "exit", "kill"])
-        self.call(ending, *[3, "flock"] * (ending == "unlock"))
+        self.call(ending, *[3, self.sequence.lock_kind] * (ending == "unlock"))
         self.file.is_locked = False
         if ending != "kill" or self.is_stream:
             self.note_saved()
