@@ -8,15 +8,18 @@ import os
 import signal
 import time
 
-from rig import Cluster, promise, within
+from rig import Cluster, given, promise, within
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 2) as c:
     flags = "east", "--spool", c.root / "spool"
     (c.root / "spool").mkdir()
-    mount = c.mount(*flags)
+    other, mount = c.mount(), c.mount(*flags)
     os.write(os.open(mount / "f", os.O_WRONLY | os.O_CREAT), b"half")
-    time.sleep(3)
-    within(20, lambda: any((c.root / "spool").glob("*.note")))  # On a busy machine the mount may be late.
+    due = time.monotonic() + 3
+    # Three seconds are all that it gets, unless a log's save shows that the whole mount is late.
+    os.write(os.open(mount / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), b"line")
+    given(within(60, (other / "log").exists), "the log is not saved")
+    time.sleep(max(1, due - time.monotonic()))
     c.mounts[mount].send_signal(signal.SIGTERM if os.environ.get("CONTROL") == "1" else signal.SIGKILL)
     c.mounts[mount].wait()
     c.mount(*flags)

@@ -2,11 +2,13 @@
 """Owed (R5): reading ahead fetches at most twice what a program reads.
 
 This counts what the storage nodes read, so it includes the second requests that a slow answer brings on.
+The arguments choose patterns. Runs of pages have a script of their own.
 """
 
 import mmap
 import os
 import random
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -33,7 +35,8 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards"
             read = lambda at, size: pages[at : at + size] if is_mapped else os.pread(file.fileno(), size, at)
             return all(read(at, size) == data[at : at + size] for at, size in ranges)
 
-    for name, (needed, is_mapped, readers) in PATTERNS.items():
+    for name in sys.argv[1:] or [it for it in PATTERNS if it != "runs of pages"]:
+        needed, is_mapped, readers = PATTERNS[name]
         with path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         before = fetched()

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""A limit: in a cut the region's past answers a write, if the mount may not trace the caller or the name is a directory's there.
+"""Owed (P5, M27): a write in a cut is refused, and a no to a write is the primary's.
 
-Nothing is changed, any other write gives EROFS, and `sync` fails. Run as root.
+Instead the region's past answers it, if the mount may not trace the caller or the name is a directory's there.
+It exits with 3 if anything is changed, another write does not give EROFS, or `sync` succeeds. Run as root.
 """
 import errno
 from rig import *
@@ -23,10 +24,10 @@ with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 2) as c:
     c.dev("cut", "west")
     given(within(30, lambda: c.attempt("--timeout", "2s", "mkdir", "/d", region="west").returncode == 69), "the cut did not begin")
     (east / "f").touch(), (east / "d").rmdir()
-    got = outcome(1000, "os.unlink('f')"), outcome(0, "os.mkdir('d')")
-    promise(got == ("ENOENT", "EEXIST"), f"unlink and mkdir gave {got}")
+    unseen = outcome(1000, "os.unlink('f')"), outcome(0, "os.mkdir('d')")
+    given(unseen[0] in ("EROFS", "ENOENT") and unseen[1] in ("EROFS", "EEXIST"), f"unlink and mkdir gave {unseen}")
     got = outcome(0, "os.unlink('f')"), outcome(1000, "os.mkdir('e')")
-    promise(got == ("EROFS", "EROFS"), f"a traced unlink, and a mkdir that reaches the mount, gave {got}")
-    promise(c.attempt("--timeout", "2s", "sync", region="west").returncode != 0, "sync succeeded in the cut")
-    promise(os.listdir(east) == ["f"], "a write in the cut has changed something")
-    print("held")
+    given(got == ("EROFS", "EROFS"), f"a traced unlink, and a mkdir that reaches the mount, gave {got}")
+    given(c.attempt("--timeout", "2s", "sync", region="west").returncode != 0, "sync succeeded in the cut")
+    given(os.listdir(east) == ["f"], "a write in the cut has changed something")
+    promise(unseen == ("EROFS", "EROFS"), f"unlink and mkdir gave {unseen}")

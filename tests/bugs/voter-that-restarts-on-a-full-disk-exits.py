@@ -42,7 +42,7 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 4) as c:
             break
     for disk in disks.values():
         (disk / "filler").unlink(missing_ok=True)
-    writes = within(60, lambda: c.attempt("mkdir", "-p", "--timeout", "5s", "/after").returncode == 0)
+    writes = within(20, lambda: c.attempt("mkdir", "-p", "--timeout", "5s", "/after").returncode == 0)
     dead = {
         n["name"]: (c.dir / f"logs/{n['name']}.log").read_text()[-60:] for n in c.nodes(role="meta") if not n["pid"]
     }

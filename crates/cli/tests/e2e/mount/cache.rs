@@ -48,8 +48,16 @@ fn warm_reads_ask_no_node_and_a_listing_answers_for_its_files() {
         [os.kill(it["pid"], signal.SIGKILL) for it in nodes()]
         assert look("a") == wanted
         assert os.stat("f", dir_fd=fd).st_size == 3
+        os.kill(mount, signal.SIGKILL)
+        eventually(lambda: subprocess.run(["stat", "-f", "a"], capture_output=True).returncode)
+        # The kernel has been lent nothing by which it could resolve a write's path.
+        try:
+            raise AssertionError(os.stat("f", dir_fd=fd))
+        except OSError as error:
+            assert error.errno == errno.ENOTCONN, error
     "#;
-    machine.python_with(HELPERS, script);
+    let mount = machine.mounts[0].process.id();
+    machine.python_with(HELPERS, &format!("\n        mount = {mount}{script}"));
 }
 
 #[test]

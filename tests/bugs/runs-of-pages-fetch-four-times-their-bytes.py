@@ -1,0 +1,9 @@
+#!/usr/bin/env python3
+"""Owed (R5): reading ahead fetches at most twice what a program reads. Instead short runs in a mapping fetch four times that."""
+
+import runpy
+import sys
+from pathlib import Path
+
+sys.argv[1:] = ["runs of pages"]
+runpy.run_path(str(Path(__file__).with_name("reads-fetch-more-than-twice-what-they-need.py")))
