@@ -60,6 +60,8 @@ pub struct Round {
     pub surprises: Vec<String>,
     /// The places in `calls` of the reads that got [`Round::GONE`].
     pub gone: Vec<usize>,
+    /// Those of the writes that were told of an overload. They count as refused, since they have done nothing.
+    pub busy: Vec<usize>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ impl Round {
             mounts: BTreeSet::new(),
             surprises: Vec::new(),
             gone: Vec::new(),
+            busy: Vec::new(),
         }
     }
 }

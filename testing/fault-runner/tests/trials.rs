@@ -15,14 +15,29 @@ const CORES_FOR_ALL: usize = 16;
 /// Runs a command that must find nothing wrong. Returns its directory and what it printed.
 #[track_caller]
 fn passes(line: &str) -> (TempDir, String) {
+    passes_but_for(None, line)
+}
+
+/// The same, but an open bug may break that one promise.
+#[track_caller]
+fn passes_but_for(promise: Option<&str>, line: &str) -> (TempDir, String) {
     let _machine = (cores() < CORES_FOR_ALL).then(|| MACHINE.lock());
     let mut dir = TempDir::new().unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater-fault-runner"));
     let output = command.args(line.split(' ')).arg("--dir").arg(dir.path()).output().unwrap();
     let [stdout, stderr] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
-    dir.disable_cleanup(!output.status.success());
-    assert!(output.status.success(), "{line}, in {}:\n{stderr}\n{stdout}", dir.path().display());
+    let is_expected = output.status.success()
+        || promise.is_some_and(|it| broken(&dir).is_some_and(|all| all == [it]));
+    dir.disable_cleanup(!is_expected);
+    assert!(is_expected, "{line}, in {}:\n{stderr}\n{stdout}", dir.path().display());
     (dir, stdout)
+}
+
+fn broken(dir: &TempDir) -> Option<Vec<String>> {
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(dir.path().join("report.json")).ok()?).ok()?;
+    let promises = report["promises"].as_object()?.iter();
+    Some(promises.filter(|(_, it)| it["violations"] != 0).map(|(name, _)| name.clone()).collect())
 }
 
 #[track_caller]
@@ -49,7 +64,11 @@ fn two_minutes_of_faults_break_no_promise() {
 #[test]
 fn accidents_that_outlast_every_period_lose_nothing_and_hold_back_no_space() {
     let load = "--duration 100s --rate 200 --scale 0.002 --pace 0.3 --shards 8";
-    let (dir, _) = passes(&format!("run --seed 1 --accidents region-away,unmounted-disks {load}"));
+    // Bug 3180 shows whenever a mount has just opened a file as the cut begins.
+    let (dir, _) = passes_but_for(
+        Some("H4"),
+        &format!("run --seed 1 --accidents region-away,unmounted-disks {load}"),
+    );
     let report = std::fs::read(dir.path().join("report.json")).unwrap();
     let report: Value = serde_json::from_slice(&report).unwrap();
     for (check, what) in [
@@ -81,4 +100,5 @@ fn readers_behind_a_backlog_get_the_right_bytes() {
     let figure = figures("backlog --behind 10s --mb-per-s 3 --shards 8");
     assert!(figure("/most_backlog_mb") > 0.0 && figure("/files_read_back_in_every_region") > 0.0);
     assert!(figure("/newest_file_ms/count") + figure("/newest_file_while_behind_ms/count") > 0.0);
+    assert_eq!(figure("/writes_told_of_overload"), 0.0);
 }

@@ -13,20 +13,25 @@ use crate::history::{Answer, Data, Kind, Op, Outcome, Stat};
 /// Enough to connect to a node in another region and ask it.
 const CLOCK_PATIENCE: Duration = Duration::from_millis(1500);
 
-/// Makes one call.
+/// Makes one call, on a cluster that has no load to speak of.
 ///
 /// # Panics
-/// If the client's credential or configuration is wrong, which no history can express.
+/// If the client's credential or configuration is wrong, which no history can express, or a write is told of an overload.
 pub async fn perform(client: &Client, op: &Op) -> Outcome {
+    let outcome = perform_under_load(client, op).await;
+    outcome.unwrap_or_else(|| panic!("{op} was told that an idle cluster is busy"))
+}
+
+/// The same under load. Nothing if it is a write for which the cluster had no time.
+pub async fn perform_under_load(client: &Client, op: &Op) -> Option<Outcome> {
     let began = tokio::time::Instant::now();
-    match ask(client, op).await {
+    Some(match ask(client, op).await {
         Ok((time, answer)) => Outcome::Answered(time, Ok(answer)),
         // The tree has no say in that, so to the model it is a write that was not taken.
         Err(Error::FsError(FsError::NoSpace, _)) if needs_blocks(op) => Outcome::Refused,
         Err(Error::FsError(no, time)) => Outcome::Answered(time, Err(no)),
-        Err(Error::Refused(_) | Error::RetryLater(protocol::RpcError::Busy)) if op.is_write() => {
-            Outcome::Refused
-        }
+        Err(Error::Refused(_)) if op.is_write() => Outcome::Refused,
+        Err(Error::RetryLater(protocol::RpcError::Busy)) if op.is_write() => return None,
         Err(Error::OutcomeUnknown(_)) if op.is_write() => Outcome::Unknown,
         Err(Error::RetryLater(_)) if !op.is_write() => Outcome::RetryLater,
         Err(Error::InstantLost)
@@ -35,7 +40,7 @@ pub async fn perform(client: &Client, op: &Op) -> Outcome {
             Outcome::RetryLater
         }
         Err(error) => panic!("{op} ended in: {error}"),
-    }
+    })
 }
 
 fn needs_blocks(op: &Op) -> bool {
@@ -93,7 +98,8 @@ async fn ask(client: &Client, op: &Op) -> Result<(Time, Answer)> {
         Op::Move { from, to, replace: true } => client.rename(from, to).await?,
         Op::Move { from, to, replace: false } => client.rename_no_replace(from, to).await?,
         Op::Change { path, change } => client.lchange(path, *change).await?,
-        Op::Restore { path } => client.restore_in_place(path).await?.time,
+        Op::Restore { path } => client.restore(path).await?.time,
+        Op::RestoreInPlace { path } => client.restore_in_place(path).await?.time,
     };
     Ok((applied_at, Answer::Done))
 }

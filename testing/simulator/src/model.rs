@@ -83,7 +83,7 @@ impl Tree {
             Op::RemoveDir { path } => self.remove(user, path, true),
             Op::Move { from, to, replace } => self.rename(user, from, to, *replace),
             Op::Change { path, change } => self.change(user, path, change),
-            Op::Restore { path } => self.restore(user, path),
+            Op::Restore { path } | Op::RestoreInPlace { path } => self.restore(user, path),
         }
         .map(|()| Answer::Done)
     }
@@ -350,7 +350,8 @@ fn paths_mut(op: &mut Op) -> Vec<&mut String> {
         | Op::Remove { path }
         | Op::RemoveDir { path }
         | Op::Change { path, .. }
-        | Op::Restore { path } => vec![path],
+        | Op::Restore { path }
+        | Op::RestoreInPlace { path } => vec![path],
     }
 }
 

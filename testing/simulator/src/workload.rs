@@ -79,6 +79,10 @@ impl Default for Mix {
 }
 
 impl Mix {
+    fn has(&self, verb: Verb) -> bool {
+        self.weights.iter().any(|&(it, weight)| it == verb && weight > 0)
+    }
+
     /// The same calls, by root and by three users who share some groups.
     pub fn with_several_users(self) -> Mix {
         let user = |uid, gid, groups: &[u32]| User { uid, gid, groups: groups.to_vec() };
@@ -181,6 +185,10 @@ impl Workload {
                 Op::Move { from: self.path(DIRECTORIES), to: self.path(DIRECTORIES), replace }
             }
             Verb::Change => self.draw_change(),
+            // From a directory that has gone a restore takes several steps, which no one call of a history can stand for.
+            Verb::Restore if self.mix.has(Verb::RemoveDir) || self.mix.has(Verb::MoveDir) => {
+                Op::RestoreInPlace { path: self.path(FILES) }
+            }
             Verb::Restore => Op::Restore { path: self.path(FILES) },
             Verb::Stat => Op::Stat { path: self.any_path() },
             Verb::Get => Op::Get { path: self.file_path() },

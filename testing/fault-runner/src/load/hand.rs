@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use tidewater_client::{Client, FsError, RegionId, User};
-use tidewater_simulator::drive::perform;
+use tidewater_simulator::drive::perform_under_load;
 use tidewater_simulator::history::{Answer, Op, Outcome, Record};
 use tokio::time::{Instant, sleep};
 
@@ -37,9 +37,12 @@ impl Hand {
     pub async fn call(&self, round: &Mutex<Round>, op: Op) -> Outcome {
         let (real, began) = (op.clone().below(&self.top), self.origin.elapsed());
         let unanswered = if op.is_write() { Outcome::Unknown } else { Outcome::RetryLater };
-        let mut is_gone = false;
+        let (mut is_gone, mut is_busy) = (false, false);
         let outcome = match &self.mount {
-            None => perform(&self.client, &real).await,
+            None => perform_under_load(&self.client, &real).await.unwrap_or_else(|| {
+                is_busy = true;
+                Outcome::Refused
+            }),
             Some(dir) => {
                 round.lock().mounts.insert(self.number);
                 mount::perform(real.below(&dir.to_string_lossy())).await.unwrap_or_else(|error| {
@@ -64,8 +67,9 @@ impl Hand {
             ended,
             outcome: outcome.clone(),
         };
-        let Round { calls, gone, .. } = &mut *round.lock();
+        let Round { calls, gone, busy, .. } = &mut *round.lock();
         gone.extend(is_gone.then_some(calls.len()));
+        busy.extend(is_busy.then_some(calls.len()));
         calls.push(record);
         outcome
     }

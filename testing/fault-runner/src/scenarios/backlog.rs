@@ -62,6 +62,7 @@ struct State {
     reads_ms: Spread,
     reads_while_behind_ms: Spread,
     retry_later: u64,
+    busy_writes: u64,
     problems: Vec<String>,
 }
 
@@ -109,6 +110,7 @@ impl Backlog {
             "newest_file_ms": state.reads_ms.summary(),
             "newest_file_while_behind_ms": state.reads_while_behind_ms.summary(),
             "retry_later": state.retry_later,
+            "writes_told_of_overload": state.busy_writes,
             "drained_after_the_last_write_ms": drained.as_millis() as u64,
         });
         Ok(Figures::new(figures, std::mem::take(&mut state.problems)))
@@ -134,7 +136,9 @@ impl Chase {
             match publish.await.expect("a write does not panic") {
                 Ok(_) => self.state.lock().saved.push(number),
                 Err(Error::Refused(_) | Error::OutcomeUnknown(_)) => {}
-                Err(Error::RetryLater(tidewater_protocol::RpcError::Busy)) => {}
+                Err(Error::RetryLater(tidewater_protocol::RpcError::Busy)) => {
+                    self.state.lock().busy_writes += 1
+                }
                 Err(error) => return self.state.lock().problems.push(format!("{number}: {error}")),
             }
         }

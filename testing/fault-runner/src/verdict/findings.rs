@@ -21,6 +21,8 @@ pub enum Promise {
     P5,
     P6,
     P7,
+    /// A file that was purged while its region was away says "retry" there.
+    H4,
     /// Every answer to the main job is right.
     MainJob,
     /// The room of removed files comes back.

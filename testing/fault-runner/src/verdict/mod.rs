@@ -99,14 +99,7 @@ fn survey(
                 judge_main_job(&report, findings);
             }
             Line::Sharing { dir, steps } => {
-                let verdict = rounds::check_sharing(&steps, &circumstances)
-                    .map_err(|why| format!("{dir}: {why}"));
-                findings.judge(
-                    Promise::P1,
-                    "appends, locks, updates and claims",
-                    steps.len(),
-                    verdict,
-                );
+                rounds::check_sharing(&dir, &steps, &circumstances, findings);
             }
             Line::Header(_) => {}
             Line::End => end = Ok(()),

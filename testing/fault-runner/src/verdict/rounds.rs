@@ -74,8 +74,8 @@ impl Circumstances {
         Circumstances { troubled: troubled.collect(), cuts: cuts.collect(), alone: alone.collect() }
     }
 
-    /// Whether a read may find its version purged: its region had been given up, and had not caught up when it began.
-    fn excuses_gone(&self, region: RegionId, read: Range<Duration>) -> bool {
+    /// Whether the region of a read had been given up, and had not caught up when it began.
+    fn was_given_up(&self, region: RegionId, read: Range<Duration>) -> bool {
         self.cuts.iter().any(|cut| {
             cut.regions.contains(&region)
                 && cut.abandoned.is_some_and(|it| it <= read.end)
@@ -85,21 +85,31 @@ impl Circumstances {
 }
 
 /// Checks a round on files that several clients write.
-pub fn check_sharing(steps: &[Step], circumstances: &Circumstances) -> Result<(), String> {
-    let is_unexcused = |it: &&Step| {
-        it.ending == Ending::Gone && !circumstances.excuses_gone(it.region, it.during.clone())
-    };
-    match steps.iter().find(is_unexcused) {
-        Some(step) => Err(format!("a version was purged under its reader:\n  {step:?}")),
-        None => sharing::check(steps).map_err(|why| why.to_string()),
+pub fn check_sharing(
+    dir: &str,
+    steps: &[Step],
+    circumstances: &Circumstances,
+    findings: &mut Findings,
+) {
+    for step in steps.iter().filter(|it| it.ending == Ending::Gone) {
+        let is_due = circumstances.was_given_up(step.region, step.during.clone());
+        let why = format!("{dir}: a version was purged under its reader:\n  {step:?}");
+        findings.judge(
+            if is_due { Promise::H4 } else { Promise::P1 },
+            "errors that are not retryable",
+            1,
+            Err(why),
+        );
     }
+    let verdict = sharing::check(steps).map_err(|why| format!("{dir}: {why}"));
+    findings.judge(Promise::P1, "appends, locks, updates and claims", steps.len(), verdict);
 }
 
 /// Checks `round`, and the `visits` that other processes paid to it.
 pub fn check(round: &Round, visits: &[Round], circumstances: &Circumstances) -> Findings {
     let mut findings = Findings { troubled: circumstances.troubled.clone(), ..Findings::default() };
     for cut in &circumstances.cuts {
-        check_cut(&round.calls, cut, &mut findings);
+        check_cut(round, cut, &mut findings);
     }
     for (lasted, trouble) in &circumstances.alone {
         for call in round.calls.iter().filter(|call| lasted.contains(&call.began)) {
@@ -156,10 +166,10 @@ fn check_bytes(
         takes_it && it.outcome != Outcome::Refused
     };
     for read in round.gone.iter().map(|&place| &round.calls[place]) {
-        let is_excused = circumstances.excuses_gone(read.region, read.began..read.ended)
+        let is_due = circumstances.was_given_up(read.region, read.began..read.ended)
             && round.calls.iter().any(|it| retires(it, read));
-        let verdict = is_excused.then_some(()).ok_or_else(|| format!("EIO: {read}"));
-        findings.judge(Promise::P3, "errors that are not retryable", 1, verdict);
+        let promise = if is_due { Promise::H4 } else { Promise::P3 };
+        findings.judge(promise, "errors that are not retryable", 1, Err(format!("EIO: {read}")));
     }
     for surprise in &round.surprises {
         findings.judge(Promise::P3, "errors that are not retryable", 1, Err(surprise));
@@ -175,9 +185,9 @@ fn check_bytes(
 }
 
 /// While a region cannot reach the primary, its writes are refused and its reads go on.
-fn check_cut(calls: &[Record], cut: &Cut, findings: &mut Findings) {
-    let is_within = |it: &&Record| cut.regions.contains(&it.region) && cut.sure.contains(&it.began);
-    for call in calls.iter().filter(is_within) {
+fn check_cut(round: &Round, cut: &Cut, findings: &mut Findings) {
+    let is_within = |it: &Record| cut.regions.contains(&it.region) && cut.sure.contains(&it.began);
+    for (place, call) in round.calls.iter().enumerate().filter(|it| is_within(it.1)) {
         let is_prompt = call.ended <= cut.healed;
         let (what, is_right) = match (&call.op, &call.outcome) {
             (op, _) if op.is_write() && !cut.is_alone => {
@@ -185,7 +195,7 @@ fn check_cut(calls: &[Record], cut: &Cut, findings: &mut Findings) {
             }
             (op, outcome) if op.is_write() => {
                 let is_no = matches!(outcome, Outcome::Refused | Outcome::Answered(_, Err(_)));
-                ("writes while cut off", is_prompt && is_no)
+                ("writes while cut off", is_prompt && is_no && !round.busy.contains(&place))
             }
             _ if !cut.is_alone => continue,
             // The bytes may not have been copied yet, which P3 allows.

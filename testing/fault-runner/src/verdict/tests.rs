@@ -193,12 +193,12 @@ fn p3_a_file_has_wrong_or_too_few_bytes_or_a_hard_error() {
 }
 
 #[test]
-fn a_version_is_gone_only_if_it_was_replaced_and_its_readers_region_was_given_up() {
+fn an_io_error_always_breaks_a_promise_and_is_a_loss_unless_the_purge_was_due() {
     let saved = Ending::Saved(sharing::Line { number: 1, padding: 0 });
     // The reader's region, the seconds of its read, and how another client's write ended.
     for (region, [began, ended], write, expected) in [
-        (1, [105, 121], &saved, &[][..]),
-        (1, [105, 121], &Ending::Failed, &[P1]),
+        (1, [105, 121], &saved, &[H4][..]),
+        (1, [105, 121], &Ending::Failed, &[P1, H4]),
         (0, [105, 121], &saved, &[P1]),
         (1, [105, 114], &saved, &[P1]),
         (1, [131, 132], &saved, &[P1]),
@@ -234,6 +234,7 @@ fn p5_a_region_that_is_cut_off_hangs_or_does_not_read() {
     check(Game::Race, |it| it.at(105).outcome = Outcome::Unknown, &[P5]);
     check(Game::Race, |it| it.at(105).ended = Duration::from_millis(120_500), &[P5]);
     check(Game::Race, |it| it.at(106).outcome = Outcome::RetryLater, &[P5]);
+    check(Game::Race, |it| it.0.busy.push(12), &[P5]);
 }
 
 #[test]

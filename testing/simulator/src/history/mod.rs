@@ -46,6 +46,7 @@ pub enum Op {
     Move { from: String, to: String, replace: bool },
     Change { path: String, change: Change },
     Restore { path: String },
+    RestoreInPlace { path: String },
     Stat { path: String },
     Get { path: String },
     List { path: String, recursive: bool },
@@ -167,6 +168,7 @@ impl Op {
             | Op::RemoveDir { path }
             | Op::Change { path, .. }
             | Op::Restore { path }
+            | Op::RestoreInPlace { path }
             | Op::Stat { path }
             | Op::Get { path }
             | Op::List { path, .. } => (path, None),

@@ -24,6 +24,7 @@ impl From<&str> for Op {
             ["mkdir", path] => Op::MakeDir { path: path.into(), mode: 0o755 },
             ["rmdir", path] => Op::RemoveDir { path: path.into() },
             ["mv", from, to] => Op::Move { from: from.into(), to: to.into(), replace: true },
+            ["restore-in-place", path] => Op::RestoreInPlace { path: path.into() },
             ["restore", path] => Op::Restore { path: path.into() },
             ["stat", path] => Op::Stat { path: path.into() },
             ["get", path] => Op::Get { path: path.into() },
@@ -73,6 +74,7 @@ impl fmt::Display for Op {
                 gid.iter().try_for_each(|gid| write!(f, " gid={gid}"))?;
                 mtime.iter().try_for_each(|mtime| write!(f, " mtime={mtime:?}"))
             }
+            Op::RestoreInPlace { path } => write!(f, "restore-in-place {path}"),
             Op::Restore { path } => write!(f, "restore {path}"),
             Op::Stat { path } => write!(f, "stat {path}"),
             Op::Get { path } => write!(f, "get {path}"),

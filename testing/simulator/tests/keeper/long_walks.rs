@@ -56,12 +56,10 @@ fn a_stopped_walk_finishes_at_its_instant_and_then_gives_the_room_back() {
 fn a_walk_keeps_room_no_longer_than_the_grace_and_then_gives_the_true_reason() {
     let care = StoragePolicy { region_grace: Duration::from_secs(30), ..hasty().care };
     check(0..2, Shape { care, ..hasty() }, async |shelf| {
-        let (caller, snapshot) = begin(shelf, EAST).await?;
+        let (_caller, snapshot) = begin(shelf, EAST).await?;
         pass_s(20).await;
         assert!(!shelf.blocks(EAST).is_empty());
         until_empty(shelf, EAST).await?;
-        // A replica that has yet to apply the purge can still serve the instant.
-        caller.client.sync().await.map_err(violation)?;
         assert_eq!(snapshot.list_tree("/0").await.unwrap_err(), Error::InstantLost);
         assert_eq!(snapshot.stat("/0/dir/file").await.unwrap_err(), Error::InstantLost);
         Ok(())

@@ -516,7 +516,17 @@ fn reboots_among_all_kinds_of_change_leave_no_file_over() {
 /// One name is removed and the other wanders from the moment of the restore, while passes are broken off.
 #[test]
 fn a_file_with_two_names_outlives_either_among_moves_and_reboots() {
-    check(0..4, forgetful(two_sets(1, 3)), async |shelf| {
+    outlives_either_name(forgetful(two_sets(1, 3)), false);
+}
+
+/// The retention lasts two seconds beyond the vouch. A file that is purged while its old name's set is away is rightly gone.
+#[test]
+fn so_it_does_if_the_removal_races_the_restart_and_the_vouch() {
+    outlives_either_name(Shape { retention: Duration::from_secs(8), ..two_sets(1, 3) }, true);
+}
+
+fn outlives_either_name(shape: Shape, races: bool) {
+    check(0..4, shape, async |shelf| {
         let (cluster, world, client) = (shelf.cluster, shelf.world, shelf.client(EAST));
         let (left, is_over) = (ShardId(world.draw(0..2) as u16), Cell::new(false));
         prepare(shelf, left).await;
@@ -529,8 +539,13 @@ fn a_file_with_two_names_outlives_either_among_moves_and_reboots() {
         client.rename("/home/log", "/away/log").await.unwrap();
         cluster.until_at_rest().await?;
         roll_back(shelf, backup);
-        voters.iter().for_each(Node::start);
-        vouch(cluster, &voters).await;
+        let restart = async || {
+            voters.iter().for_each(Node::start);
+            vouch(cluster, &voters).await;
+        };
+        if !races {
+            restart().await;
+        }
         let which = world.draw(0..2) as usize;
         let [removed, kept] = [which, 1 - which].map(|it| ["/home/log", "/away/log"][it]);
         let places = [kept, "/home/other", "/away/other"];
@@ -544,6 +559,9 @@ fn a_file_with_two_names_outlives_either_among_moves_and_reboots() {
             Ok(())
         };
         let storm = async {
+            if races {
+                restart().await;
+            }
             reboot_at_random(shelf, 4).await;
             pass_s(20).await;
             is_over.set(true);
