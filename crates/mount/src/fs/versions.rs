@@ -313,7 +313,7 @@ impl FileSystem {
 
     async fn store(&self, ino: Ino, offset: u64, bytes: Bytes) -> Result<()> {
         let Some(kernel) = self.kernel.get().cloned() else { return Ok(()) };
-        Ok(self.client.env().blocking(move || kernel.store(INodeNo(ino), offset + bytes.len() as u64, &[])).await?)
+        Ok(self.client.env().blocking(move || kernel.store(INodeNo(ino), offset, &bytes)).await?)
     }
 
     /// Takes in what a lookup found that began at `stamp`, if that is the inode's version or a longer one. Says whether it is.
@@ -347,7 +347,7 @@ impl FileSystem {
                     kernel.inval_inode(INodeNo(ino), old_size.cast_signed(), 0)?;
                     show()?;
                     // That has made it discard the replies that are under way. A stored byte sets its length too.
-                    Ok::<_, Error>(kernel.store(INodeNo(ino), size, &last_byte[..0])?)
+                    Ok::<_, Error>(kernel.store(INodeNo(ino), size - 1, &last_byte)?)
                 };
                 self.client.env().blocking(tell_kernel).await?;
             }

@@ -113,7 +113,7 @@ impl FileSystem {
         let tell = move |ino| {
             kernel.inval_inode(INodeNo(ino), from.cast_signed(), 0)?;
             let Some(last) = last else { return Ok(()) };
-            kernel.store(INodeNo(ino), last + 1, &byte[..0])?;
+            kernel.store(INodeNo(ino), last, &byte)?;
             kernel.inval_inode(INodeNo(ino), last.cast_signed(), 0)
         };
         Ok(self.client.env().blocking(move || inodes.into_iter().try_for_each(tell)).await?)
