@@ -17,12 +17,14 @@ impl Client {
         while let Some(shorter) = path.strip_suffix(b"/") {
             path = shorter;
         }
-        let path = (base, path);
+        let (path, looked_at) = ((base, path), self.seen());
         let history = match History::whole(self, path).await {
             Err(Error::FsError(..)) => return Ok(None),
             history => history?,
         };
-        let all = history.restorable().await?;
+        let mut all = history.restorable().await?;
+        // What has gone since the caller found nothing may be in the present directory, where only one step may restore it.
+        all.retain(|(version, _)| version.until <= looked_at);
         match all.last() {
             Some((from, Listed::File(stat))) if !wants_dir => {
                 let old = self.just_before(from).await?;

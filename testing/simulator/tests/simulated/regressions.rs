@@ -26,6 +26,21 @@ fn two_restores_at_once_each_take_the_last_version() {
 }
 
 #[test]
+fn a_restore_that_has_found_nothing_does_not_take_what_another_has_restored_since() {
+    check(0..100, Shape { regions: 2, ..Shape::default() }, async |cluster| {
+        let (slow, fast) = (cluster.caller(WEST).await?, cluster.caller(EAST).await?);
+        fast.must("put /x 1").await?;
+        let rival = async {
+            sleep(cluster.world.draw_ms(0..100)).await;
+            fast.must("rm /x").await?;
+            sleep(cluster.world.draw_ms(0..50)).await;
+            Ok(fast.call("restore /x").await)
+        };
+        try_join(async { Ok(slow.call("restore /x").await) }, rival).await.map(drop)
+    });
+}
+
+#[test]
 fn a_version_is_still_removed_as_of_a_time_before_its_restore() {
     check(0..1, Shape::default(), async |cluster| {
         let caller = cluster.caller(EAST).await?;
