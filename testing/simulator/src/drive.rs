@@ -13,17 +13,11 @@ use crate::history::{Answer, Data, Kind, Op, Outcome, Stat};
 /// Enough to connect to a node in another region and ask it.
 const CLOCK_PATIENCE: Duration = Duration::from_millis(1500);
 
-/// Makes one call, on a cluster that has no load to speak of.
+/// Makes one call. Nothing if it is a write that was told of an overload, which its caller must judge.
 ///
 /// # Panics
-/// If the client's credential or configuration is wrong, which no history can express, or a write is told of an overload.
-pub async fn perform(client: &Client, op: &Op) -> Outcome {
-    let outcome = perform_under_load(client, op).await;
-    outcome.unwrap_or_else(|| panic!("{op} was told that an idle cluster is busy"))
-}
-
-/// The same under load. Nothing if it is a write for which the cluster had no time.
-pub async fn perform_under_load(client: &Client, op: &Op) -> Option<Outcome> {
+/// If the client's credential or configuration is wrong, which no history can express.
+pub async fn perform(client: &Client, op: &Op) -> Option<Outcome> {
     let began = tokio::time::Instant::now();
     Some(match ask(client, op).await {
         Ok((time, answer)) => Outcome::Answered(time, Ok(answer)),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use tidewater_client::{Client, FsError, RegionId, User};
-use tidewater_simulator::drive::perform_under_load;
+use tidewater_simulator::drive::perform;
 use tidewater_simulator::history::{Answer, Op, Outcome, Record};
 use tokio::time::{Instant, sleep};
 
@@ -39,7 +39,7 @@ impl Hand {
         let unanswered = if op.is_write() { Outcome::Unknown } else { Outcome::RetryLater };
         let (mut is_gone, mut is_busy) = (false, false);
         let outcome = match &self.mount {
-            None => perform_under_load(&self.client, &real).await.unwrap_or_else(|| {
+            None => perform(&self.client, &real).await.unwrap_or_else(|| {
                 is_busy = true;
                 Outcome::Refused
             }),

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidewater_client::Client;
-use tidewater_simulator::drive::{perform, perform_under_load};
+use tidewater_simulator::drive::perform;
 use tidewater_simulator::history::{Answer, Data, Op, Outcome};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -145,7 +145,7 @@ impl Tokens {
     async fn call(self: Arc<Self>, token: Token, due: Instant) {
         let (op, path) = self.draw(&token);
         let client = &self.clients[token.number % self.clients.len()];
-        let outcome = perform_under_load(client, &op.clone().below(&self.top)).await;
+        let outcome = perform(client, &op.clone().below(&self.top)).await;
         let outcome = outcome.unwrap_or(Outcome::Refused);
         let (after, mut state) = (Token { path, ..token }, self.state.lock());
         match outcome {
@@ -206,7 +206,7 @@ impl Tokens {
     /// Where each token is at one instant.
     async fn census(&self) -> Result<BTreeMap<usize, Vec<String>>> {
         let list = Op::List { path: self.top.clone(), recursive: true };
-        let Outcome::Answered(_, Ok(Answer::Listing(listing))) =
+        let Some(Outcome::Answered(_, Ok(Answer::Listing(listing)))) =
             perform(&self.clients[0], &list).await
         else {
             anyhow::bail!("{} cannot be listed", self.top);

@@ -73,6 +73,10 @@ impl Caller<'_> {
         let (client, asked) = (self.client.as_user(user.clone()).with_timeout(timeout), op.clone());
         let (began, primary) = (world.now(), client.map().primary);
         let outcome = self.env.spawn_owned(async move { perform(&client, &asked).await }).await;
+        let outcome = outcome.unwrap_or_else(|| {
+            assert!(world.has_delayed(), "{op} was told that an idle cluster is busy");
+            Outcome::Refused
+        });
         let (client, region, ended) = (self.number, self.machine.region(), world.now());
         let primary = Some(primary).filter(|&it| it == self.client.map().primary);
         let record = Record { client, region, primary, user, op, began, ended, outcome };

@@ -14,6 +14,7 @@ impl Nemesis<'_> {
     /// Makes a disk take up to two seconds for each sync.
     pub(super) async fn slow_disk(&self) {
         let machine = self.victim().await.machine;
+        self.world.note_delay();
         machine.set_disk_latency(1..=self.world.pick(&[30, 300, 2_000]));
         self.linger().await;
         machine.set_disk_latency(self.cluster.shape.disk_latency_ms.clone());

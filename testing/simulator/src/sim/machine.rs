@@ -126,6 +126,7 @@ impl Machine {
         if let Some(process) = self.0.state.lock().process.clone() {
             self.world()
                 .note(format_args!("{self} {}", if is_paused { "pauses" } else { "resumes" }));
+            self.world().note_delay();
             process.set_paused(is_paused);
         }
     }

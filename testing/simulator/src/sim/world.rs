@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -40,6 +41,7 @@ struct Shared {
     chance: Mutex<Xoshiro256PlusPlus>,
     trace: Arc<Trace>,
     network: Network,
+    has_delayed: AtomicBool,
     machines: Mutex<Vec<Machine>>,
     polls: Mutex<(Instant, u32)>,
     violation: watch::Sender<Option<Violation>>,
@@ -105,6 +107,7 @@ impl World {
             chance: Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed)),
             trace: Arc::new(Trace::new(detail)),
             network: Network::default(),
+            has_delayed: AtomicBool::new(false),
             machines: Mutex::default(),
             polls: Mutex::new((Instant::now(), 0)),
             violation: watch::Sender::new(None),
@@ -132,6 +135,9 @@ impl World {
     /// Begins a trouble on the network.
     pub fn afflict(&self, route: Route, trouble: Trouble) -> TroubleId {
         self.note(format_args!("{trouble:?} begins: {route}"));
+        if !matches!(trouble, Trouble::Cut) {
+            self.note_delay();
+        }
         self.0.network.afflict(route, trouble)
     }
 
@@ -139,7 +145,18 @@ impl World {
     pub fn mend(&self, id: TroubleId) {
         if let Some((route, trouble)) = self.0.network.mend(id) {
             self.note(format_args!("{trouble:?} ends: {route}"));
+            self.note_delay();
         }
+    }
+
+    /// Notes that some answers may come late, which no client can tell from the effect of a crowd.
+    pub fn note_delay(&self) {
+        self.0.has_delayed.store(true, Relaxed);
+    }
+
+    /// Whether that has happened so far. Neither a death nor a cut that still lasts makes an answer late.
+    pub fn has_delayed(&self) -> bool {
+        self.0.has_delayed.load(Relaxed)
     }
 
     /// How many bytes of blocks one region has sent to another so far.
