@@ -36,4 +36,5 @@ with Cluster("--regions", 2, "--storage-nodes", 4, "--shards", 16) as c:
         within(60, lambda: c.attempt("mkdir", "/probe", region="west").returncode == 69), "west did not notice the cut"
     )
     got = {name: query(west / name) for name in ("closed", "read-before")}
+    given(got["read-before"] == [(7,)], f"not even one that has its log and index can be read: {got}")
     promise(all(rows == [(7,)] for rows in got.values()), f"queries in the cut-off region gave {got}")

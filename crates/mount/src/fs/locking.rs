@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 
 use super::files::{Open, OpenFile};
 use super::mappings::opens_wal_index;
+use super::wal_readers::is_readers_question;
 use super::{FileSystem, Handle};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
@@ -237,6 +238,7 @@ impl FileSystem {
             }
         }
         let is_fresh = self.refresh((open, locks), wanted, newest.as_ref()).await?;
+        Box::pin(self.catch_up_wal_reader((open, locks), wanted)).await?;
         Ok(if is_fresh { Attempt::Granted } else { Attempt::Outdated })
     }
 
@@ -251,7 +253,8 @@ impl FileSystem {
         let is_readers =
             |held: &Lock| held.is_exposed || (!held.is_exclusive && is_for_reading(&open, held));
         let is_reader =
-            locks.table.lock().any(|held| held.owner == wanted.owner && is_readers(held));
+            locks.table.lock().any(|held| held.owner == wanted.owner && is_readers(held))
+                || is_readers_question(&open, &wanted);
         let is_taken = async |lock: &Lock| match locks.test(caller.client(), file, lock).await {
             Err(error) if is_reader && cannot_ask(&error) => Ok(None),
             Ok(Answer::Unasked) if !is_for_reading(&open, lock) => Err(Error::OUT_OF_REACH),

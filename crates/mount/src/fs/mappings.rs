@@ -17,6 +17,7 @@ use tokio::sync::OwnedRwLockReadGuard;
 use tokio::time::{sleep, timeout};
 
 use super::files::{Open, are_sqlites};
+use super::wal_readers::database_of;
 use super::{FileSystem, Handle};
 use crate::caller::Caller;
 use crate::dispatchers::Dispatchers;
@@ -278,12 +279,15 @@ impl Mappings<'_> {
             let held: Vec<_> = locks.table.lock().all().collect();
             return draft.catch_up_unless_mapped(&self.fs.bystanders(open, claim, &held)).await;
         }
-        let is_own = |it: &Arc<Open>| it.may_be_database && it.process == claim.process;
-        let is_indexed = |it: &Arc<Open>| {
-            let place =
-                it.draft().map_or_else(|| self.fs.inode(it.ino).ok()?.place, |it| it.place());
-            place.zip(draft.place()).is_some_and(|(place, index)| is_indexed_by(&place, &index))
-        };
+        let Some(index) = draft.place() else { return Ok(()) };
+        self.catch_up_indexed(&index, claim.process).await
+    }
+
+    /// Moves the `process` to the newest versions of the database and the log that belong to a WAL `index`.
+    pub(super) async fn catch_up_indexed(self, index: &Place, process: Pid) -> Result<()> {
+        let is_own = |it: &Arc<Open>| it.may_be_database && it.process == process;
+        let is_indexed =
+            |it: &Arc<Open>| self.fs.place_of_open(it).is_some_and(|it| is_indexed_by(&it, index));
         for open in self.fs.files.all().into_iter().filter(is_own).filter(is_indexed) {
             match open.draft() {
                 Some(draft) if draft.catch_up_for_lock(None, &Bystanders::default()).await? => {
@@ -394,8 +398,7 @@ fn claim_by(owner: Owner, handle: Handle, open: &Open) -> Lock {
 
 /// Whether that is the name of the database or the log that belongs to a WAL `index`.
 fn is_indexed_by(place: &Place, index: &Place) -> bool {
-    let database = index.name.as_bytes().strip_suffix(b"-shm");
-    let suffix = database.and_then(|it| place.name.as_bytes().strip_prefix(it));
+    let suffix = database_of(index).and_then(|it| place.name.as_bytes().strip_prefix(it));
     place.dir == index.dir && matches!(suffix, Some(b"" | b"-wal"))
 }
 
