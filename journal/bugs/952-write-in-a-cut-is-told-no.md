@@ -1,6 +1,6 @@
 # 952: in a cut, a mount's write can be told no by its region's past
 
-This is **not fixed**. It is a stated limit, in [limits.md](../../docs/limits.md).
+**Given up**, for the reasons below.
 
 It is what the fixes of [934](934-mounts-write-was-answered-from-the-past.md) and [1012](1012-unseen-write-is-answered-from-the-past.md) leave. Nothing is changed by such a call.
 
@@ -14,4 +14,4 @@ With `--no-prefetch` the mount sees what the call does but not its paths, which 
 **2. The region shows the name as a directory**, and `mkdir` or `rename` ends there. **P5a and D2 forbid a fix.** The only way to stop the kernel's own answer is to fail the lookup.
 The kernel then drops the directory's name, so `getcwd` fails for every reader inside it, and what is mounted below it is detached for good. A read-only disk also says `EEXIST` before `EROFS`.
 
-**Test.** `unseen-write-in-a-cut-is-told-no.py` shows both, and requires what does happen.
+**Test.** `unseen-write-in-a-cut-is-told-no.py` shows both. It asserts the promise, and is expected to fail.

@@ -17,7 +17,7 @@ from pathlib import Path
 
 from rig import Cluster, given, promise, within
 
-SIZE, READERS = 5_000_100, 6
+SIZE, READERS = 5_000_100, 12
 READER = f"import os, sys; fd = os.open(sys.argv[1], 0); print(fd, flush=True); input(); os.pread(fd, 10, {SIZE - 50})"
 
 
