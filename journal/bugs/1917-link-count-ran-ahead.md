@@ -13,4 +13,6 @@
 **Cost, and what is left.** Up to 64 KiB for a shard that has links. `fstat` alone can show a count that is half a second older than the mark.
 A replica that has just been loaded, or has made more changes than that since the mark, still gives a newer count.
 
+**What became of that.** The newer count is [3111](3111-link-count-runs-ahead-in-an-outage.md). The older one breaks no promise: a region may lag, and the count is never older than anything that the same mount has seen (P7a).
+
 **Test.** `link-count-runs-ahead-of-the-region.py`.

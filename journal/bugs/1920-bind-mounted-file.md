@@ -1,4 +1,4 @@
-# A bind-mounted file was stuck at one version (mended for reads)
+# A bind-mounted file was stuck at one version
 
 **Found by** the review of f470ff93.
 
@@ -8,9 +8,12 @@
 
 **Fix.** An open to read that comes with no lookup moves the inode to the newest version, as a grant does. If others still read the old one, it gives `ESTALE`. An open through `/proc` or `/dev/fd` keeps its descriptor's version.
 
-**What is left.** An open to write still gives `ESTALE`. It could write to a draft through the version's inode, but the kernel would then change that inode's length under its readers, who could get zeros. I did not build that.
-While an old version is open there, a caller whose path the mount cannot see is taken to come through `/proc`.
+An open to write comes back to the same inode after its detour. If nobody has that open, the mount lends it to a new draft of the newest version, and takes it back when the draft ends, saved or not (`fs/bound.rs`).
+No lookup keeps strangers from that draft, so the open itself checks who may share it. An open that the inode cannot serve meanwhile gives `ESTALE`, which is [3105](3105-a-bound-file-serves-one-use-at-a-time.md).
 
-**Cost.** One request for such an open.
+**A slip on the way.** After a killed writer the kernel kept the draft's shorter length, and the next `sendfile` ended there. The length is raised by storing a byte, which takes a reader, and there was none yet. The open now does it.
 
-**Tests.** `a_bind_mount_of_a_file_never_opens_an_old_version`. `bind-mounted-file-is-stuck-at-one-version.py` still fails, for its append.
+**Cost.** One request for an open to read, and two more for one to write, with a round trip from afar. An open that is refused first waits 250 ms for a close that may be on its way.
+While an old version is open there, a caller whose path the mount cannot see is taken to come through the bind mount.
+
+**Tests.** `a_bind_mount_of_a_file_never_opens_an_old_version`, `bind-mounted-file-is-stuck-at-one-version.py` and `bind-mounted-file-is-written-as-any-other.py`.

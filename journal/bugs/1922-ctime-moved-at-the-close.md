@@ -14,4 +14,6 @@
 
 **Cost, and what is left.** Up to 5 MiB of a mount's memory. Other mounts show the date of the save. A rewrite or an append is still dated by its save, on purpose: `make` must find it newer than all that was built from the version before.
 
+**Why that breaks no promise.** D2 excepts what semantics.md lists, and that says that a save dates the file. Other mounts never saw the earlier date, so for them nothing moves.
+
 **Tests.** `ctime-moves-at-the-close.py`, and `a_close_keeps_the_times_that_fstat_has_shown_of_a_new_file`.

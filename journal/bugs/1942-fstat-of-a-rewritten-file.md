@@ -1,14 +1,14 @@
-# `fstat` of a rewritten file gave `ESTALE`
+# `fstat` of a rewritten file gives `ESTALE` to a thread that has opened it again
 
-**Found by** the review of f470ff93, from the pages of 328 and 799.
+**Found by** the review of f470ff93, from the pages of 328 and 799. Its mended part is now [3106](3106-fstat-of-an-idle-reader-gave-estale.md), and the rename that blames its target is [3107](3107-an-untraced-rename-blames-its-target.md).
 
-**Cause.** `tail -F` takes a name that keeps its inode number for the same file, and only an error makes it open the name again. So every reader got one that called `fstat` three times without reading.
+**How it shows.** A thread keeps an old version open without reading, polls it with `fstat`, and also opens the name again. Its third `fstat` gives `ESTALE`.
 
-**Fix.** Only a thread that has looked the name up again, and was led to another version, gets it. That is the one which the number can mislead.
+**Cause.** Those are the very calls of GNU `tail -F`. That takes a name which keeps its inode number for the same file, and only an error makes it start again.
 
-**The option that lost.** A new inode number for each rewrite would need no error, but SQLite refuses a database whose number has changed.
+**Given up.** The two programs make the same calls, and one needs the error, so no rule of the mount can serve both. A new inode number for each rewrite would need no error, but SQLite refuses a database whose number has changed.
 
-**Cost, and what is left.** `tail -F` looks the name up after five idle rounds, so it follows a rewrite some seconds later than before. The mount remembers its last 65,536 lookups of files.
-A thread that keeps the old version idle, polls it with `fstat` and also looks at the name cannot be told from `tail`, and gets the error (`fstat-beside-a-stat-of-the-name-gives-estale.py`). I did nothing about the other parts of this number: `ESTALE` from an `open` under racing rewrites, and an untraced rename that blames its target.
+**`ESTALE` from `open` under racing rewrites** was the third part of this number. It comes from [an early page](../file-versions-on-a-mount.md), and was never run again. f470ff93 already lets such an open succeed, and leaves the conflict to its later calls.
+I got none in about 32,000 opens with ten sets of flags: as root and as a user, from the primary, from afar and with `--cache`, while another mount rewrote, replaced, moved and removed the file. `an_open_succeeds_whatever_another_mount_does_to_the_file_meanwhile` demands that.
 
-**Tests.** `fstat-of-a-rewritten-file-gives-estale.py`, and `long-lived-reader-is-stale-for-ever.py` for `tail -F`.
+**Test.** `fstat-beside-a-new-open-gives-estale.py`, which is expected to fail.

@@ -12,4 +12,6 @@
 
 **Cost.** Such a file takes a descriptor and room in the spool, and its calls wait if that disk then hangs. The last two seconds are not kept. Nor is a file that is being written over, that its writer may not read, or for which room or descriptors are short.
 
+**Why that breaks no promise.** None of those bytes was confirmed, and their writer's next call gives `ENOTCONN`. E6 is about a killed writer, and a save that is refused or loses a race. For a killed mount the manual of f470ff93 promised no unfinished version at all.
+
 **Test.** `killed-mount-keeps-nothing-of-an-open-file.py`.

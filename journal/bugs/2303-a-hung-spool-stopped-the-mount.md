@@ -12,4 +12,6 @@
 
 **Cost.** A change of threads for each short read or write of the spool, and for each rename. On a very busy machine, random writes of 4 KiB took 290 and 430 µs in a test build, against 240 in a release build of before, which bounds it only roughly. Calls on a draft that already has a file in the spool wait for as long as the disk hangs.
 
+**What is left.** That wait breaks P6c, and is [3108](3108-a-spooled-file-hangs-with-its-spool.md).
+
 **Test.** `hung-spool-stops-the-whole-mount.py`.

@@ -17,4 +17,6 @@ A grant checks after its lookup that the lease is within its term, or renews it,
 
 **Cost, and what is left.** One lookup fewer for a grant, and a round trip more if the term has run out. A draft whose file another mount has moved still looks a second time, so a pause of 30 s between those two lookups is not covered.
 
+**Since then.** That second look is gone: [3109](3109-a-grant-on-a-moved-file-looked-twice.md).
+
 **Tests.** `sqlite-whose-lock-lapsed-is-told-malformed.py`, and `reader-whose-lock-lapsed-sees-two-versions.py`, which now also pauses while the answer is on its way.

@@ -10,4 +10,6 @@
 
 **Cost, and what is left.** The readers' pages are fetched again. The pointer is stored only after `finalize`, and only root's credential is told of it, so other mounts still miss those appends.
 
+**Since then.** Users' mounts follow too: [3103](3103-a-users-reader-missed-appends-after-a-move-by-link.md).
+
 **Test.** `reader-misses-appends-after-a-move-by-link.py`.

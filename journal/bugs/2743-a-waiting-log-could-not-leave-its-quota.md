@@ -12,4 +12,6 @@
 
 **Cost.** So a writer's own rename within the full quota is still refused. Between the move and the save, the target lacks the lines for a moment.
 
+**What became of those two.** The refusal breaks no promise. A writer's rename is also a save (M1), that save does not fit, and M24 demands that the `mv` then fails. The moment does break M24, and is [3110](3110-a-log-that-leaves-a-full-quota-lacks-lines.md).
+
 **Test.** `log-that-waits-for-quota-cannot-be-emptied-or-moved-out.py`.

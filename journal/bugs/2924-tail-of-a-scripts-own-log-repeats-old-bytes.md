@@ -6,6 +6,6 @@
 
 **Cause.** That of [2923](2923-a-reader-left-behind-mixes-two-versions.md), since 31f86601 gave a writer's descendants its clean draft.
 
-**Fix and cost.** Those of 2923. `tail` has an inode of its own, so `fstat` shows it the old length. After three idle looks it gets `ESTALE` and opens the name again, by the rule for [any reader of a rewritten file](1942-fstat-of-a-rewritten-file.md).
+**Fix and cost.** Those of 2923. `tail` has an inode of its own, so `fstat` shows it the old length. After three idle looks it gets `ESTALE` and opens the name again, by the rule for [any reader of a rewritten file](3106-fstat-of-an-idle-reader-gave-estale.md).
 
 **Test.** `tail-of-a-scripts-own-log-repeats-old-bytes-after-a-rotation.py`.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Owed (M7, D2): a reader keeps the version that it opened, whatever becomes of the name.
 
-Instead: `fstat` gives ESTALE to an idle reader of a rewritten file that also looks at its name, since `tail -F` needs that error.
+Instead: `fstat` gives ESTALE to an idle reader of a rewritten file that also looks at its name.
 """
 
 import os

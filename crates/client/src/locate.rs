@@ -34,7 +34,7 @@ impl Client {
         Ok(self.locate_with_heirs(name, since, inode, only).await?.0)
     }
 
-    /// The same, with the entries in which a removed file has gone on. Only root is told those.
+    /// The same, with the entries in which a removed file has gone on. Only root is told all those. Others are told of its other names that they could list.
     pub async fn locate_with_heirs(
         &self,
         (dir, name): (DirId, &Name),

@@ -23,7 +23,7 @@ use tidewater_protocol::read::{
 };
 use tidewater_protocol::write::{Mutate, Op};
 use tidewater_protocol::{
-    Access, DirId, FsError, MAX_DEPTH, Resolved, Role, RpcError, Time, Timed, User, call,
+    Access, DirId, Entry, FsError, MAX_DEPTH, Resolved, Role, RpcError, Time, Timed, User, call,
 };
 
 use crate::hindsight::PastRead;
@@ -212,7 +212,7 @@ impl Node {
         context: Context,
         query: Locate,
     ) -> Result<Answer<Whereabouts>, RpcError> {
-        let answer = self.query(&context, &query).await?;
+        let mut answer = self.query(&context, &query).await?;
         let (user, until, moved_to) = match (checked_user(&context), &answer.value) {
             (Some(user), &Ok(Whereabouts::Ended(_, until, _))) => (user, until, None),
             (Some(user), &Ok(Whereabouts::Moved(to, _, until, _))) => {
@@ -224,6 +224,11 @@ impl Node {
             if !self.could_search(user, dir, time).await? {
                 return Ok(Timed { time: answer.time, value: Err(FsError::AccessDenied) });
             }
+        }
+        if let Ok(Whereabouts::Ended(found, until, heirs)) = &mut answer.value
+            && matches!(&found.entry, Entry::File(file) if file.link.is_some())
+        {
+            *heirs = Box::pin(self.surviving_names(user, &query, *until, answer.time)).await?;
         }
         Ok(answer)
     }

@@ -6,7 +6,7 @@ use tidewater_protocol::heirs::{Descendant, Heir, Regrouped};
 use tidewater_protocol::permissions::within;
 use tidewater_protocol::read::{Found, Locate, Lookup, When, Whereabouts};
 use tidewater_protocol::write::Removed;
-use tidewater_protocol::{Access, DirId, Entry, File, RpcError, Time, Timed};
+use tidewater_protocol::{Access, DirId, Entry, File, RpcError, Time, Timed, User};
 
 use super::as_root;
 use crate::node::Node;
@@ -132,6 +132,27 @@ impl Node {
             followed.push(heir);
         }
         Ok(ends)
+    }
+
+    /// The other names in which a file went on when it lost that of the `query`, at `until`. Only those that `user` could list then.
+    pub async fn surviving_names(
+        &self,
+        user: &User,
+        query: &Locate,
+        until: Time,
+        seen: Time,
+    ) -> Result<Vec<Heir>, RpcError> {
+        let last = Heir::new(query.scope.dir.id, query.name.clone(), until.previous(), query.inode);
+        let mut names = Vec::new();
+        if let Some(Whereabouts::Ended(.., heirs)) = self.whereabouts(&last, seen).await?.value {
+            for heir in heirs.into_iter().filter(|it| (it.inode, it.time) == (query.inode, until)) {
+                let chain = Box::pin(self.chain_at(heir.dir, until)).await?;
+                if chain.is_ok_and(|it| it.allows(user, Access::READ | Access::SEARCH)) {
+                    names.push(heir);
+                }
+            }
+        }
+        Ok(names)
     }
 
     async fn whereabouts(

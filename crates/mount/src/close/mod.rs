@@ -34,6 +34,12 @@ pub fn require_seen(writer: Pid) -> Result<()> {
     Ok(())
 }
 
+/// The thread, and then its process's ancestors.
+pub fn lineage(processes: &dyn Processes, thread: Pid) -> impl Iterator<Item = Thread> {
+    let find = |id| processes.thread(id);
+    std::iter::successors(find(thread), move |child| find(child.parent)).take(MAX_ANCESTORS)
+}
+
 /// The processes that have opened one draft to write, or have written to it.
 pub struct Writers {
     processes: Arc<dyn Processes>,
@@ -256,17 +262,13 @@ impl Writers {
 
     /// How far the thread's process descends from the nearest writer: 0 if it is one.
     pub fn generations_to(&self, thread: Pid) -> Option<usize> {
-        self.lineage(thread).position(|it| self.rules.is_writer(it.process))
+        lineage(&*self.processes, thread).position(|it| self.rules.is_writer(it.process))
     }
 
     /// Whether the thread's process, or an ancestor, has opened the draft to read and to write at offsets.
     pub fn may_be_mapped_by_ancestor(&self, thread: Pid) -> bool {
-        self.rules.is_mappable() && self.lineage(thread).any(|it| self.rules.updates(it.process))
-    }
-
-    fn lineage(&self, thread: Pid) -> impl Iterator<Item = Thread> {
-        let find = |id| self.processes.thread(id);
-        std::iter::successors(find(thread), move |child| find(child.parent)).take(MAX_ANCESTORS)
+        self.rules.is_mappable()
+            && lineage(&*self.processes, thread).any(|it| self.rules.updates(it.process))
     }
 
     fn process_of(&self, thread: Pid) -> Option<Pid> {

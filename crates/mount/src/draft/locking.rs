@@ -1,25 +1,15 @@
 //! What a lock needs of a draft: a file that all mounts agree on, and the newest version of it.
 
-use std::collections::HashMap;
 use std::time::Instant;
 
 use tidewater_client::{Found, FsError, Guard, Inode, InodeNumber, Located, Onto, Timed, Version};
 use tidewater_protocol::{Access, Entry};
 
-use super::{Base, Draft, Origin, Work};
+use super::{Base, Bystanders, Draft, Origin, Work};
 use crate::error::{Error, Result};
-use crate::fs::Handle;
 use crate::inodes::{Place, number_of, stat_of_found};
 use crate::locks::Guards;
 use crate::procfs::Pid;
-
-/// The open files that share a draft with a lock's holder, and have no part in that lock. They keep their version.
-#[derive(Default)]
-pub struct Bystanders {
-    pub openers: HashMap<Handle, Pid>,
-    /// Whether those of an opener go along all the same if none has read, for the command of `flock FILE command`.
-    pub may_write: bool,
-}
 
 impl Draft {
     /// The file that a lock on this draft is for. Nothing if it never had a name in the cluster, and never will.
@@ -185,13 +175,15 @@ impl Draft {
         bystanders: &Bystanders,
     ) -> Result<bool> {
         let mut work = self.work.lock().await;
-        let has_reunited = self.reunite(|it| !bystanders.openers.contains_key(&it));
+        let has_reunited =
+            self.reunite(|it| bystanders.opens.values().flatten().all(|other| other.handle != it));
         let is_abandoned = !work.fate.has_ended() && self.writers.lock().have_abandoned_it();
         // It may have been saved or renamed since.
-        let (place, as_of) =
-            (self.place().map(|it| (it.dir, it.name)), self.attributes().stat.as_of);
-        let found =
-            found.filter(|it| self.is_listed() && it.place == place && it.found.time >= as_of);
+        let changed_at = {
+            let outline = self.outline.lock();
+            outline.stat.as_of.max(outline.moved_at)
+        };
+        let found = found.filter(|it| self.is_listed() && it.found.time >= changed_at);
         let abandoned = is_abandoned.then_some(Error::WRITER_KILLED);
         Ok(self.move_without(bystanders, &mut work, abandoned, found).await? || has_reunited)
     }
@@ -214,13 +206,8 @@ impl Draft {
             && old.base.version.id != new.id
             && old.base.version.size + new.size > 0
         {
-            let mut behind = bystanders.openers.clone();
-            let has_read = |process: Pid| {
-                let readers = self.readers.lock();
-                bystanders.openers.iter().any(|(&it, &by)| by == process && readers.has_read(it))
-            };
-            behind.retain(|_, &mut process| !bystanders.may_write || has_read(process));
-            self.leave_behind(old, |it| behind.contains_key(&it));
+            let staying = bystanders.staying(self);
+            self.leave_behind(old, |it| staying.contains(&it));
         }
         Ok(has_moved)
     }

@@ -11,6 +11,7 @@
 mod attributes;
 mod backing;
 mod body;
+mod bystanders;
 mod cut_short;
 mod demands;
 mod fate;
@@ -49,10 +50,11 @@ use std::time::Instant;
 
 pub use body::Base;
 use body::Body;
+pub use bystanders::{Bystander, Bystanders};
 use bytes::Bytes;
 use demands::Demand;
 use fate::Fate;
-pub use locking::{Bystanders, lives_elsewhere};
+pub use locking::lives_elsewhere;
 use long_write::LongWrites;
 pub use names::{Frozen, Taken};
 pub use outline::{Origin, Outline};
@@ -185,7 +187,9 @@ impl Draft {
             outline.follow(Origin::Claimed(claim.version()));
         }
         let number = number_of(&outline.stat);
-        let ino = if base.is_some() { desk.inodes.lock().spare() } else { number };
+        let lent = outline.lent_inode;
+        let ino = lent
+            .unwrap_or_else(|| if base.is_some() { desk.inodes.lock().spare() } else { number });
         let (mut body, mut upload) =
             (Body::new(outline.client.clone(), desk.room.clone()), Upload::default());
         body.reset(base);
@@ -226,6 +230,9 @@ impl Draft {
             tending: Default::default(),
             freeing: Default::default(),
         });
+        if lent.is_some() {
+            desk.inodes.lock().lend(&draft);
+        }
         desk.drafts.lock().insert(place.expect("a draft begins with a name"), draft.clone());
         Hold { draft, is_released: AtomicBool::new(false) }
     }

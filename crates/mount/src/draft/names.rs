@@ -106,6 +106,7 @@ impl Draft {
     /// The caller holds `work`.
     pub(super) fn move_to(&self, place: &Place) {
         let mut drafts = self.desk.drafts.lock();
+        self.outline.lock().moved_at = self.desk.client.seen();
         let from = self.outline.lock().place.replace(place.clone());
         if let Some(draft) = from.and_then(|from| drafts.remove(&from, self)) {
             drafts.insert(place.clone(), draft);

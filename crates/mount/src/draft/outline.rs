@@ -15,7 +15,7 @@ use tidewater_protocol::{Access, File, ShardId, Times};
 use super::body::{Base, may_read};
 use crate::caller::Caller;
 use crate::error::Result;
-use crate::inodes::Place;
+use crate::inodes::{Ino, Place};
 
 /// A new file that is saved this soon after its last write keeps that date. A guess, far above the time that a close takes.
 const KEEP_DATE_FOR: Duration = Duration::from_secs(1);
@@ -68,6 +68,8 @@ pub struct Outline {
     pub xattrs: Xattrs,
     /// Where it is saved. Nowhere, once this mount has removed or replaced it.
     pub place: Option<Place>,
+    /// A time by which it had that name, if it has changed.
+    pub moved_at: Time,
     /// Set if this mount has asked to move or remove its name since its last save, and has not learnt what that did to
     /// its file. These are the other names of those renames.
     pub doubt: Option<Vec<Place>>,
@@ -125,6 +127,8 @@ pub struct Outline {
     /// Whether it began as a draft of a saved file that its opener may not read, and has never followed another. Each
     /// of its opens has then been checked against that file's permissions.
     pub is_write_only: bool,
+    /// The kernel inode of a saved version that it takes, since a bind mount leads only there.
+    pub lent_inode: Option<Ino>,
     /// Gives a new file its inode number.
     pub secret: FileSecret,
 }
@@ -156,6 +160,7 @@ impl Outline {
             stat,
             xattrs: Xattrs::default(),
             place: Some(place),
+            moved_at: Time::ZERO,
             doubt: None,
             linked_to: Vec::new(),
             is_displaced: false,
@@ -185,6 +190,7 @@ impl Outline {
             access_as_of: Some(stat.as_of),
             is_write_only: false,
             is_discarded: false,
+            lent_inode: None,
             secret: caller.client().new_secret(),
         }
     }

@@ -497,6 +497,8 @@ impl Draft {
         work.fate.note_finished();
         work.demand.clear();
         self.leave_table();
+        let lent = self.outline.lock().lent_inode.take();
+        lent.inspect(|&it| self.desk.inodes.lock().take_back(it));
         work.body.reset(None);
         work.upload.restart(0);
         if let Some(claim) = work.claim.take() {

@@ -209,13 +209,23 @@ impl Desk {
     }
 
     async fn store(&self, note: &Note, spool: Spool) -> Result<()> {
-        let client = self.client.as_user(note.user.clone());
+        let mut client = self.client.as_user(note.user.clone());
         let mut body = Body::new(client.clone(), self.room.clone());
         if let Some((version, (dir, name), time, kept)) = note.base.clone() {
             body.reset(Some(Base::saved(version, Place { dir, name }, time)));
             body.kept = kept;
         }
         body.take_up(spool, note.spooled().end, &note.lacking);
+        // The changes of an update in place mean nothing without the saved bytes between them.
+        if body.kept == 0 && body.needs_base() && self.client.user().is_root() {
+            match body.base_entry().await.map(drop) {
+                Err(Error::GONE | Error(libc::EACCES)) => {
+                    body.read_base_as(&self.client);
+                    client = self.client.clone();
+                }
+                found => found?,
+            }
+        }
         let mut stored = upload(&client, note, &body, 0).await;
         if body.kept > 0 && matches!(stored, Ok(false)) {
             let (path, from) = (&note.path, body.kept);

@@ -14,17 +14,18 @@ use tidewater_protocol::{Access, Entry};
 
 use super::FileSystem;
 use super::files::{Open, OpenFile};
-use crate::draft::{Bystanders, Draft, lives_elsewhere};
+use crate::close::lineage;
+use crate::draft::{Bystander, Bystanders, Draft, lives_elsewhere};
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, stat_of_found};
 use crate::locks::{FileLocks, Lock, Owner};
 use crate::procfs::{Life, Pid, Thread};
 
 /// How long a grant waits for the readers of an old version, which may be about to lock or close it. A guess.
-const READER_GRACE: Duration = Duration::from_millis(250);
+pub(super) const READER_GRACE: Duration = Duration::from_millis(250);
 
 /// How often it looks whether they have. A guess.
-const READER_POLL: Duration = Duration::from_millis(2);
+pub(super) const READER_POLL: Duration = Duration::from_millis(2);
 
 /// The refusal of a `flock` through a descriptor that cannot follow. NFS has taught flock(1) to open the file again for it.
 const OPEN_AGAIN: Error = Error(libc::EBADF);
@@ -119,21 +120,22 @@ impl FileSystem {
     /// The same for the inode of a saved version.
     pub(super) async fn newest_of(&self, ino: Ino) -> Result<Option<Located>> {
         let inode = self.inode(ino)?;
-        let (Some(place), Some(file)) = (inode.place, inode.file) else { return Ok(None) };
+        let file = inode.file.map(|it| it.inode()).or(inode.bound.map(|it| it.file));
+        let (Some(place), Some(file)) = (inode.place, file) else { return Ok(None) };
         let mut last = match inode.trail {
-            Some(trail) => self.desk.locate(&trail.place, trail.since, file.inode()).await?,
+            Some(trail) => self.desk.locate(&trail.place, trail.since, file).await?,
             None => None,
         };
         if last.is_none() {
-            last = self.desk.locate(&place, inode.stat.as_of, file.inode()).await?;
+            last = self.desk.locate(&place, inode.stat.as_of, file).await?;
         }
         if !last.as_ref().is_some_and(lives_elsewhere) {
             return Ok(last);
         }
         // No trail leads to a file's other names, but this mount may have seen one.
-        let names = self.desk.inodes.lock().names_of(file.inode().number().0);
+        let names = self.desk.inodes.lock().names_of(file.number().0);
         for (place, since) in names {
-            let found = self.desk.locate(&place, since, file.inode()).await?;
+            let found = self.desk.locate(&place, since, file).await?;
             if let Some(found) = found.filter(|it| !lives_elsewhere(it)) {
                 return Ok(Some(found));
             }
@@ -161,9 +163,11 @@ impl FileSystem {
             return Ok(false);
         }
         let (file, mut own) = (open.file_number(), self.files.all());
-        own.retain(|it| {
-            Arc::ptr_eq(it, open) || (it.process == wanted.process && it.file_number() == file)
-        });
+        let is_flock = matches!(wanted.owner, Owner::Flock(_));
+        let is_own = |it: &Open| {
+            it.process == wanted.process || (is_flock && self.is_shells_reader(it, wanted))
+        };
+        own.retain(|it| Arc::ptr_eq(it, open) || (it.file_number() == file && is_own(it)));
 
         let sizes: Vec<_> = own.iter().map(|it| it.size()).collect();
 
@@ -202,7 +206,6 @@ impl FileSystem {
             // The kernel tells of a close only after it has returned.
             let is_open = |it: &Arc<Open>| readers.iter().any(|own| Arc::ptr_eq(own, it));
             if !is_current && !is_empty && self.files.all().iter().any(is_open) {
-                let is_flock = matches!(wanted.owner, Owner::Flock(_));
                 return Err(if is_flock { OPEN_AGAIN } else { Error::CONFLICT });
             }
         }
@@ -231,6 +234,20 @@ impl FileSystem {
         Ok(true)
     }
 
+    /// `flock 9` locks for the shell that has opened that descriptor. Whether `open` is that shell's, and of a saved version.
+    /// One that the shell has inherited counts too, unless an ancestor may be in the middle of it.
+    fn is_shells_reader(&self, open: &Open, lock: &Lock) -> bool {
+        let processes = &*self.desk.processes;
+        let is_inherited = || {
+            lineage(processes, lock.thread).any(|it| it.process == open.process)
+                && processes.may_have_inherited(lock.thread, open.process, open.ino)
+                && processes.is_at_start(lock.thread, open.ino)
+        };
+        lock.process != lock.opener
+            && open.draft().is_none()
+            && (open.process == lock.opener || is_inherited())
+    }
+
     /// The opens of a file that have no part in the lock that is `wanted` through `open`, nor in one that is `held`.
     pub(super) fn bystanders(&self, open: &Open, wanted: &Lock, held: &[Lock]) -> Bystanders {
         let file = open.file_number();
@@ -240,14 +257,15 @@ impl FileSystem {
                 && it.file_number() == file
                 && !held.iter().any(|held| held.handle == *handle)
         };
-        let openers = self
-            .files
-            .numbered()
-            .into_iter()
-            .filter(is_bystander)
-            .map(|it| (it.0, it.1.process))
-            .collect();
-        Bystanders { openers, may_write: wanted.is_exclusive }
+        let exclusive = Some(*wanted).filter(|it| it.is_exclusive);
+        let mut bystanders = Bystanders { exclusive, ..Bystanders::default() };
+        for (handle, it) in self.files.numbered().into_iter().filter(is_bystander) {
+            let bystander =
+                it.draft().map(|draft| Bystander { handle, ino: it.ino, draft: draft.ino });
+            bystanders.opens.entry(it.process).or_default().extend(bystander);
+            bystanders.kept.extend(it.reading().map(|saved| (it.process, saved.id())));
+        }
+        bystanders
     }
 
     /// Brings a saved version's inode to the `newest`. All who have it open share its pages, so it follows a rewrite
@@ -296,7 +314,7 @@ impl FileSystem {
     }
 
     /// Waits a little for the readers that keep the inode from moving. No new one comes after the rewrite.
-    async fn outwait_readers(&self, ino: Ino, may_move: impl Fn(&Arc<Open>) -> bool) {
+    pub(super) async fn outwait_readers(&self, ino: Ino, may_move: impl Fn(&Arc<Open>) -> bool) {
         let (began, stays) = (Instant::now(), |it: &Arc<Open>| it.ino == ino && !may_move(it));
         while self.files.all().iter().any(stays) && began.elapsed() < READER_GRACE {
             tokio::time::sleep(READER_POLL).await;

@@ -72,17 +72,20 @@ impl Linking<'_> {
         (is_linked || has_drafts) && self.0.client.at(time).lookup(from).await.is_ok()
     }
 
-    /// Adds the number of a linked file's names to its attributes.
-    pub(super) async fn count(self, mut found: Attributes) -> Result<Attributes> {
+    /// Adds the number of a linked file's names to its attributes. A call `by_path` waits for that.
+    pub(super) async fn count(self, mut found: Attributes, by_path: bool) -> Result<Attributes> {
         let mut counting = std::pin::pin!(self.ask_for_count(found));
         let counted = match tokio::time::timeout(COUNT_TIMEOUT, &mut counting).await {
             Ok(counted) => counted?,
-            // An open file must answer in an outage too.
-            Err(_) if self.0.open_inodes().contains(&found.ino) => Some((2, Date::default())),
-            Err(_) => counting.await?,
+            // In an outage an open file shows what was last known, as it does of its length.
+            Err(_) => match self.0.inode(found.ino)?.links {
+                Some(last) if !by_path && self.0.open_inodes().contains(&found.ino) => Some(last),
+                _ => counting.await?,
+            },
         };
         // If it has lost this name, it had another then.
         let (links, ctime) = counted.unwrap_or((1, Date::default()));
+        self.0.desk.inodes.lock().get(found.ino)?.links = Some((links, ctime));
         found.stat.ctime = found.stat.ctime.max(ctime);
         Ok(Attributes { links: Some(links), ..found })
     }

@@ -33,7 +33,7 @@ const FOLLOW_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// `tail -F` waits for a file to change by calling `fstat`, and takes a name that keeps its inode number for the same
 /// file. Only an error makes it open the name again. So `fstat` gives one once it has found the file rewritten this
-/// many times, half a second or more apart, with no read in between, if its thread has looked the name up again. A guess at what no reader of the old version does.
+/// many times, half a second or more apart, with no read in between, if its thread has opened the name again. A guess at what no reader of the old version does.
 pub const MAX_IDLE_LOOKS: u8 = 3;
 
 /// The bits of a mode that let somebody write.
@@ -74,33 +74,13 @@ impl FileSystem {
     }
 
     pub(super) async fn open_saved(&self, caller: &Caller, ino: Ino) -> Result<Box<Reading>> {
+        let using = self.desk.inodes.lock().begin_reading(ino)?;
         let (file, inode) = (self.saved_file(caller, ino).await?, self.inode(ino)?);
         let reader = caller.client().open_found(as_found(&inode.stat, &file)).await;
-        let reading =
-            async { Reading::new(caller.client().clone(), reader?, inode.is_cached).await };
+        let reading = async {
+            Reading::new(caller.client().clone(), reader?, (using, inode.is_cached)).await
+        };
         Ok(Box::new(reading.await.map_err(tidewater_client::Error::after_lookup)?))
-    }
-
-    /// An open has come to a version's inode with no lookup, as it does through a bind mount of the file. No walk can lead it
-    /// to another, so this inode moves to the newest version. If its readers keep it from that, the open fails.
-    pub(super) async fn refresh_unwalked(&self, caller: &Caller, ino: Ino) -> Result<()> {
-        // A descriptor that is opened again keeps its version.
-        if self.open_inodes().contains(&ino) && !self.may_be_by_bind_mount(caller, ino).await? {
-            return Ok(());
-        }
-        let Some(newest) = self.newest_of(ino).await? else { return Ok(()) };
-        let is_current = self.refresh_inode(ino, Some(&newest.found), |_| false).await?;
-        if is_current { Ok(()) } else { Err(Error::WALK_AGAIN) }
-    }
-
-    /// Only a bind mount and a descriptor's link in `/proc` lead to an inode with no lookup.
-    async fn may_be_by_bind_mount(&self, caller: &Caller, ino: Ino) -> Result<bool> {
-        let Some(Place { name, .. }) = self.inode(ino)?.place else { return Ok(false) };
-        if !self.desk.processes.may_have_bound(caller.thread, name.as_bytes()) {
-            return Ok(false);
-        }
-        let call = self.scout.call_of(caller).await;
-        Ok(!call.is_some_and(|it| it.paths.first().is_some_and(|it| names_descriptor(it))))
     }
 
     /// Keeps a database's inode for the caller's process. False if another has it, and the caller needs its own.
@@ -174,14 +154,14 @@ impl FileSystem {
         };
         let _ = tokio::time::timeout(FOLLOW_TIMEOUT, look).await;
         let is_misled =
-            idle_looks()? >= MAX_IDLE_LOOKS && self.has_found_other_version(thread, ino);
+            idle_looks()? >= MAX_IDLE_LOOKS && self.has_opened_other_version(thread, ino);
         if is_misled { Err(Error::CONFLICT) } else { Ok(()) }
     }
 
-    /// Whether the thread's last lookup of the file led to another inode, which it may have taken for this one by its number.
-    pub(super) fn has_found_other_version(&self, thread: Pid, ino: Ino) -> bool {
+    /// Whether the thread's last open of the file led to another inode, which it may have taken for this one by its number.
+    pub(super) fn has_opened_other_version(&self, thread: Pid, ino: Ino) -> bool {
         let number = self.desk.inodes.lock().get(ino).map(|it| number_of(&it.attributes(ino).stat));
-        number.is_ok_and(|it| self.last_found.get(&(thread, it)).is_some_and(|found| found != ino))
+        number.is_ok_and(|it| self.last_opened.get(&(thread, it)).is_some_and(|found| found != ino))
     }
 
     /// Looks whether the file has grown, if that has not been done for a while or this mount has changed it.
@@ -311,7 +291,7 @@ impl FileSystem {
         self.store(ino, last, self.byte_at(ino, last).await?).await
     }
 
-    async fn store(&self, ino: Ino, offset: u64, bytes: Bytes) -> Result<()> {
+    pub(super) async fn store(&self, ino: Ino, offset: u64, bytes: Bytes) -> Result<()> {
         let Some(kernel) = self.kernel.get().cloned() else { return Ok(()) };
         Ok(self.client.env().blocking(move || kernel.store(INodeNo(ino), offset, &bytes)).await?)
     }
@@ -417,16 +397,6 @@ impl Inode {
             stat
         })
     }
-}
-
-fn names_descriptor(path: &[u8]) -> bool {
-    matches!(
-        path.split(|&byte| byte == b'/').collect::<Vec<_>>()[..],
-        [b"", b"dev", b"stdin"]
-            | [b"", b"dev", b"fd", _]
-            | [b"", b"proc", _, b"fd", _]
-            | [b"", b"proc", _, b"exe"]
-    )
 }
 
 /// Nothing if the name does not lead anywhere, for this mount.

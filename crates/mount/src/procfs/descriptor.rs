@@ -84,3 +84,12 @@ impl Descriptor {
         (result == 0).then(|| u64::from(handle.words[0]) << 32 | u64::from(handle.words[1]))
     }
 }
+
+/// Whether two descriptors, each a thread and a number, are not known to be of different open files.
+#[allow(unsafe_code, reason = "no crate that we use wraps `kcmp`")]
+pub fn may_be_one(one: (Pid, u32), other: (Pid, u32)) -> bool {
+    const KCMP_FILE: libc::c_long = 0;
+    let [one, other] = [one, other].map(|it| [it.0, it.1].map(libc::c_long::from));
+    // SAFETY: it takes only numbers, and changes nothing.
+    unsafe { libc::syscall(libc::SYS_kcmp, one[0], other[0], KCMP_FILE, one[1], other[1]) <= 0 }
+}

@@ -50,12 +50,28 @@ pub struct FdInfo {
 impl FdInfo {
     /// [`Processes::has_open`], for a file on a device. It shows either of the file's numbers.
     pub fn has_open(&self, thread: Pid, file: (String, Numbers), modes: Vec<Mode>) -> Option<bool> {
+        self.look(thread, move || has_open(thread, file, &modes))
+    }
+
+    /// The offset of one of the thread's descriptors.
+    pub fn offset(&self, thread: Pid, descriptor: u32) -> Option<u64> {
+        self.look(thread, move || {
+            let info = read_text(&format!("/proc/{thread}/fdinfo/{descriptor}")).ok()?;
+            field(&info, "pos:")?.trim().parse().ok()
+        })
+    }
+
+    fn look<T: Send + 'static>(
+        &self,
+        thread: Pid,
+        look: impl FnOnce() -> Option<T> + Send + 'static,
+    ) -> Option<T> {
         let status = read_text(&format!("/proc/{thread}/status")).ok()?;
         let user = field(&status, "Uid:")?.split_ascii_whitespace().next()?.parse().ok()?;
         if self.obstructive_users.lock().contains(&user) {
             return None;
         }
-        let answer = start(move || has_open(thread, file, &modes))?.recv_timeout(PATIENCE);
+        let answer = start(look)?.recv_timeout(PATIENCE);
         if answer.is_err() {
             self.obstructive_users.lock().insert(user);
         }

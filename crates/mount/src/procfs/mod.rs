@@ -90,6 +90,16 @@ pub trait Processes: Send + Sync {
     /// Whether the thread has a descriptor that writes to the draft with one of the `modes`. Nothing if that cannot be seen.
     fn has_open(&self, thread: Pid, file: Numbers, modes: &[Mode]) -> Option<bool>;
 
+    /// Whether the `heir` has the inode with that node id open, and is not seen to lack any open of it that the `process` has.
+    fn may_have_inherited(&self, _heir: Pid, _process: Pid, _node: u64) -> bool {
+        true
+    }
+
+    /// Whether all of the process's descriptors of the inode with that node id are seen to be at its start.
+    fn is_at_start(&self, _process: Pid, _node: u64) -> bool {
+        false
+    }
+
     /// The process's descriptors of the inode with that node id, as far as they can be seen.
     fn descriptors_of(&self, _process: Pid, _node: u64) -> Vec<u32> {
         Vec::new()

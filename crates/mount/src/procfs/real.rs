@@ -143,6 +143,19 @@ impl Processes for Procfs {
         unless_in_exec(self, process, look).unwrap_or_default()
     }
 
+    fn may_have_inherited(&self, heir: Pid, process: Pid, node: u64) -> bool {
+        let own = self.descriptors_of(heir, node);
+        let is_shared =
+            |its| own.iter().any(|&own| super::descriptor::may_be_one((heir, own), (process, its)));
+        !own.is_empty() && self.descriptors_of(process, node).into_iter().all(is_shared)
+    }
+
+    fn is_at_start(&self, process: Pid, node: u64) -> bool {
+        self.descriptors_of(process, node)
+            .into_iter()
+            .all(|it| self.fdinfo.offset(process, it) == Some(0))
+    }
+
     fn refresh_length(&self, process: Pid, node: u64) {
         if let Some((device, &number)) =
             self.device.get().zip(self.descriptors_of(process, node).first())
