@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tidewater_client::{
-    Client as Connected, ClusterFile, Date, Error, Id, Onto, Result, Snapshots, implied,
+    Client as Connected, ClusterFile, Date, Error, Id, Result, Snapshots, implied,
 };
 
 use crate::errors::{about, value_or_error};
@@ -147,9 +147,7 @@ impl Client {
     }
 
     fn append(&self, py: Python<'_>, path: OsString) -> PyResult<Writer> {
-        let (client, onto) = (self.writing(py, &path)?, Onto::Append(None));
-        let mut writer = call(py, &path, client.writer(path.as_bytes(), onto))?;
-        writer.set_like_cp(None, false).set_onto(onto);
+        let writer = call(py, &path, self.writing(py, &path)?.append_like_shell(path.as_bytes()))?;
         Ok(Writer::new(path, writer))
     }
 

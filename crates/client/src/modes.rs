@@ -1,8 +1,14 @@
 //! The permissions of files that are written without a mount, where no kernel applies the umask.
 
-use tidewater_protocol::write::Onto;
+use tidewater_protocol::format::Level;
+use tidewater_protocol::permissions::{bits_for_group, of_new_file};
+use tidewater_protocol::write::{NewFile, Onto, Opened};
+use tidewater_protocol::{Access, InodeNumber};
 
-use crate::{AsPath, Client, Error, FsError, Kind, Result, Writer};
+use crate::path::Path;
+use crate::{AsPath, Client, Error, FsError, Kind, Result, Stat, Writer};
+
+const ALL_READ: u16 = 0o044;
 
 /// This process's umask. The system call that tells it also sets it, for all threads, so this asks
 /// `/proc`. Without an answer, new files are private.
@@ -16,13 +22,13 @@ pub fn umask() -> u16 {
 /// The permission bits that a file may keep when it gets the bytes of one with `source_mode`: none for
 /// the group, or for others, if those could not read the source.
 pub fn bits_for_copy(source_mode: u16) -> u16 {
-    let closed = [0o070, 0o007].into_iter().filter(|class| source_mode & class & 0o044 == 0);
+    let closed = [0o070, 0o007].into_iter().filter(|class| source_mode & class & ALL_READ == 0);
     closed.fold(0o7777, |bits, class| bits & !class)
 }
 
 impl Client {
-    /// Begins a file that is saved as [`Writer::set_like_cp`] says. In place of a symbolic link, it is no more open than
-    /// the file that the link led to.
+    /// Begins a file that is saved as [`Writer::set_like_cp`] says. Whatever has the name by then, it is no more open
+    /// than the file that is there now, or that a symbolic link there leads to.
     pub async fn create_like_cp(
         &self,
         path: impl AsPath,
@@ -31,24 +37,89 @@ impl Client {
     ) -> Result<Writer> {
         let mut writer = self.create(&path).await?;
         writer.set_like_cp(source_mode, replace);
-        if replace
-            && let Some(shown) = self.mode_through_link(&path).await.map_err(Error::before_write)?
-        {
-            writer.set_mode(source_mode.unwrap_or(0o666) & (shown & 0o077 | 0o700) & !umask());
+        if replace {
+            Box::pin(self.keep_as_closed(&mut writer, &path)).await?;
         }
         Ok(writer)
     }
 
-    async fn mode_through_link(&self, path: impl AsPath) -> Result<Option<u16>> {
-        match self.lstat(&path).await {
-            Ok(link) if link.kind == Kind::Symlink => {}
-            Ok(_) | Err(Error::FsError(..)) => return Ok(None),
-            Err(error) => return Err(error),
+    /// Begins bytes for the end of whichever file has the name at the save, or for a new one. They are shown to no
+    /// more users than those of the file that is there now.
+    pub async fn append_like_shell(&self, path: impl AsPath) -> Result<Writer> {
+        let mut writer = self.writer(&path, Onto::Append(None)).await?;
+        writer.set_mode(0o666 & !umask());
+        if let Some(found) = Box::pin(self.keep_as_closed(&mut writer, &path)).await?
+            && self.map().level == Level::FIRST
+        {
+            let gid = self.group_of_new(&path).await?;
+            writer.set_mode(writer.mode() & bits_for_group(found, gid));
         }
-        match self.without_links_in_last(0).stat(&path).await {
-            Err(Error::FsError(no, _)) => Ok((no == FsError::AccessDenied).then_some(0)),
-            target => Ok(Some(target?.access.mode)),
+        Ok(writer)
+    }
+
+    /// Limits `writer` to the permissions that `path` shows. Returns them, unless they let everybody read.
+    async fn keep_as_closed(
+        &self,
+        writer: &mut Writer,
+        path: impl AsPath,
+    ) -> Result<Option<Access>> {
+        let is_public = |mode| mode & ALL_READ == ALL_READ;
+        let (inode, access) = match self.shown_at(&path).await? {
+            Some(shown) => shown,
+            None if is_public(!umask()) => return Ok(None),
+            None => {
+                let (uid, gid) = (self.user().uid, self.group_of_new(&path).await?);
+                (None, Access { mode: writer.mode(), uid, gid })
+            }
+        };
+        writer.set_mode(writer.mode() & (access.mode | 0o700));
+        if is_public(access.mode) {
+            return Ok(None);
         }
+        let inode = inode.unwrap_or(writer.first_version(0).inode.number());
+        writer.set_opened(Opened::new(inode, access));
+        Ok(Some(access))
+    }
+
+    async fn shown_at(&self, path: impl AsPath) -> Result<Option<(Option<InodeNumber>, Access)>> {
+        let mut found = if_there(self.lstat(&path).await)?;
+        if let Some(Stat { kind: Kind::Symlink, .. }) = found {
+            let target = self.without_links_in_last(0).stat(&path).await;
+            if target.as_ref().is_err_and(|error| error.is(FsError::AccessDenied)) {
+                let user = self.user();
+                return Ok(Some((None, Access { mode: 0, uid: user.uid, gid: user.gid })));
+            }
+            found = if_there(target)?;
+        }
+        Ok(found.map(|it| (it.inode(), it.access)))
+    }
+
+    /// The group that a new file at `path` would get.
+    async fn group_of_new(&self, path: impl AsPath) -> Result<u32> {
+        let path = Path::new(path)?;
+        let parent = (path.base, [path.prefix(path.last().start), b"."].concat());
+        let dir = if_there(self.without_links_in_last(0).stat(&parent).await)?;
+        Ok(dir.map_or(self.user().gid, |it| of_new_file(it.access, self.user(), 0).gid))
+    }
+
+    /// The mode for `new`, should it supersede what is at `path` as a file of another group. The shards see to
+    /// that once an upgrade from 0.2.0 is finalized.
+    pub(crate) async fn mode_to_supersede(&self, path: &Path, new: &NewFile) -> Result<u16> {
+        let path = (path.base, path.prefix(path.end().saturating_sub(1)));
+        let found = if_there(self.lstat(path).await)?.map(|it| it.access);
+        let mut mode = new.mode;
+        for former in new.opened.map(|it| it.access).into_iter().chain(found) {
+            mode &= bits_for_group(former, self.group_of_new(path).await?);
+        }
+        Ok(mode)
+    }
+}
+
+/// A definite no is left for the save to give.
+fn if_there(stat: Result<Stat>) -> Result<Option<Stat>> {
+    match stat {
+        Err(Error::FsError(..)) => Ok(None),
+        stat => stat.map(Some).map_err(Error::before_write),
     }
 }
 

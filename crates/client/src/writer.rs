@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use tidewater_protocol::format::Level;
 use tidewater_protocol::lease::Lease;
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::Found;
@@ -256,6 +257,10 @@ impl Writer {
     /// What the save expects of the name.
     pub fn onto(&self) -> Onto {
         self.onto
+    }
+
+    pub(crate) fn mode(&self) -> u16 {
+        self.mode
     }
 
     /// The request of a save whose outcome is unknown.
@@ -708,6 +713,9 @@ impl Writer {
                 link_of: None,
                 epochs,
             };
+            if matches!(onto, Onto::Supersede { .. }) && self.client.map().level == Level::FIRST {
+                file.mode = Box::pin(self.client.mode_to_supersede(&self.path, &file)).await?;
+            }
             let place = match &mut source {
                 Some(source) => Box::pin(source.with_target(&mut walk, &mut file)).await,
                 None => walk.file_place(FsError::IsDirectory).await,

@@ -103,6 +103,13 @@ pub fn in_place_of(
         .ok_or(FsError::AccessDenied)
 }
 
+/// The bits that a file of the group `gid` may have in place of one that had `old`. If that is another group, each
+/// class has both members and strangers of the old one, so it gets only what both had.
+pub fn bits_for_group(old: Access, gid: u32) -> u16 {
+    let anyone = old.mode & old.mode >> 3 & 0o7;
+    if old.gid == gid { 0o777 } else { OWNER_BITS | anyone << 3 | anyone }
+}
+
 /// Whether `new` may give a right to a user who had none under `old`, and could not have taken it.
 pub fn widens(old: Access, new: Access) -> bool {
     (old.uid, old.gid) != (new.uid, new.gid) || new.mode & !old.mode & !OWNER_BITS != 0

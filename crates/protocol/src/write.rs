@@ -493,6 +493,19 @@ pub struct Opened {
     pub access_changes: Option<AccessChanges>,
 }
 
+impl Opened {
+    /// A file that one user has just opened.
+    pub fn new(inode: InodeNumber, access: Access) -> Opened {
+        Opened {
+            inode,
+            access,
+            is_shared: false,
+            has_unprivileged_write: false,
+            access_changes: None,
+        }
+    }
+}
+
 /// How often a file's mode, owner and group have each been set, even to what they were. The counts wrap around.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessChanges([u16; 3]);

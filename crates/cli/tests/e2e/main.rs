@@ -29,4 +29,5 @@ mod roles;
 mod rolling_restart;
 mod s3;
 mod snapshots;
+mod successors;
 mod transfers;

@@ -588,12 +588,5 @@ impl Outline {
 }
 
 pub fn opened(stat: &Stat) -> Opened {
-    let inode = stat.inode().expect("a file has an inode number");
-    Opened {
-        inode,
-        access: stat.access,
-        is_shared: false,
-        has_unprivileged_write: false,
-        access_changes: None,
-    }
+    Opened::new(stat.inode().expect("a file has an inode number"), stat.access)
 }

@@ -1,18 +1,19 @@
 //! What a save means: a new file, a rewrite of the file that has the name, or an append to it.
 
+use std::borrow::Cow;
 use std::mem::take;
 
 use bytes::Bytes;
 use tidewater_protocol::format::Level;
 use tidewater_protocol::permissions::{
-    after_write, in_place_of, may_be_planted, of_new_file, widens,
+    after_write, bits_for_group, in_place_of, may_be_planted, of_new_file, widens,
 };
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{AccessChanges, Change, NewContents, NewFile, Onto, Opened};
 use tidewater_protocol::{
-    Access, Branch, Contents, DIGESTS_XATTR, Entry, Extent, File, FileId, FsError, Inode, Kind,
-    MAX_EARLIER_BRANCHES, MAX_REPEATED_SPANS, Place, Special, Stored, Tail, Times, XattrChange,
-    Xattrs,
+    Access, Branch, Contents, DIGESTS_XATTR, Entry, Extent, File, FileId, FsError, Inode,
+    InodeNumber, Kind, MAX_EARLIER_BRANCHES, MAX_REPEATED_SPANS, Place, Special, Stored, Tail,
+    Times, XattrChange, Xattrs,
 };
 
 use super::{OpContext, OpPlan, put, times_at};
@@ -26,6 +27,7 @@ impl OpContext<'_> {
             return self.keep_unfinished(at, new);
         }
         let old = self.previous_version(at, onto)?;
+        let new = &*if old.is_none() { self.successor(at, new, None)? } else { Cow::Borrowed(new) };
         // A claim's file is a previous version that has no entry yet.
         let keeps_entry = old.is_some() && self.entry(at).is_some();
         match old {
@@ -109,9 +111,7 @@ impl OpContext<'_> {
         let mut file = File { inherited, ..self.new_file(at, new)? };
         if let Some(Opened { access, .. }) = new.opened {
             // If it is restored as a new file, nobody must gain a right to the bytes.
-            let anyone = access.mode & access.mode >> 3 & 0o7;
-            let is_same_group = access.gid == file.access.gid;
-            file.access.mode &= if is_same_group { 0o777 } else { 0o700 | anyone << 3 | anyone };
+            file.access.mode &= bits_for_group(access, file.access.gid);
         }
         file.access.mode |= 0o400;
         effects.push(Effect::KeepUnfinished(at.dir.id, at.name.clone(), file));
@@ -129,13 +129,43 @@ impl OpContext<'_> {
         let may_keep =
             old.access.is_owned_by(self.user) || (!narrows && self.may_write(old).is_ok());
         let is_private = at_most & Access::READ == 0;
-        if may_keep
-            && !(is_private && may_be_planted(self.access(at.dir.id)?, old.access, self.user))
-        {
+        let (dir, rights) = (self.access(at.dir.id)?, Access::READ | Access::WRITE);
+        let is_too_open = new.opened.is_some_and(|it| {
+            self.level > Level::FIRST
+                && it.inode != old.inode().number()
+                && in_place_of(it, old.access, dir, self.user, rights).is_err()
+        });
+        if may_keep && !is_too_open && !(is_private && may_be_planted(dir, old.access, self.user)) {
             let change = Change { mode: new.change.mode.or(narrows.then_some(kept)), ..new.change };
             return self.save(at, &NewFile { change, ..new.clone() }, Onto::Overwrite);
         }
-        self.save(at, &NewFile { mode: new.mode & (kept | 0o700), ..new.clone() }, Onto::Replace)
+        let new = NewFile { mode: new.mode & (kept | 0o700), ..new.clone() };
+        self.save(at, &*self.successor(at, &new, Some(old.access))?, Onto::Replace)
+    }
+
+    /// `new`, for a first version that takes the place of the opened file, or of a `replaced` one. It keeps their group
+    /// if that decides who may read and the user is in it. Under any other group it lets in nobody whom they shut out.
+    fn successor<'a>(
+        &self,
+        at: &Place,
+        new: &'a NewFile,
+        replaced: Option<Access>,
+    ) -> Result<Cow<'a, NewFile>, FsError> {
+        let own = new.salted_inode().map_or(InodeNumber::of(new.id), |it| it.number());
+        let opened = new.opened.filter(|it| it.inode != own).map(|it| it.access);
+        let is_regular = new.contents.size().is_some();
+        if self.level == Level::FIRST || !is_regular || opened.or(replaced).is_none() {
+            return Ok(Cow::Borrowed(new));
+        }
+        let (dir, user) = (self.access(at.dir.id)?, self.user);
+        let former = opened.into_iter().chain(replaced);
+        let decides_readers = |it: &Access| (it.mode ^ it.mode >> 3) & Access::READ != 0;
+        let may_go_on = |it: &Access| user.is_in(it.gid) && !may_be_planted(dir, *it, user);
+        let kept = former.clone().filter(decides_readers).find(may_go_on);
+        let change = Change { gid: new.change.gid.or(kept.map(|it| it.gid)), ..new.change };
+        let gid = change.gid.unwrap_or(of_new_file(dir, user, new.mode).gid);
+        let mode = former.fold(new.mode, |mode, it| mode & bits_for_group(it, gid));
+        Ok(Cow::Owned(NewFile { mode, change, ..new.clone() }))
     }
 
     /// `file` with the save's attributes, where that is not the file that was `opened`.
