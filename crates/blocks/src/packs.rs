@@ -330,7 +330,21 @@ impl Packs {
     fn clear(&self, segment: u32, blocks: &[(BlockId, Spot)]) -> io::Result<()> {
         let mut file = self.files.edit(&path_of(segment))?;
         for (_, spot) in blocks {
-            file.write_at(spot.slot().start, &[&[0; SLOT_BYTES]])?;
+            // A slot that was never written may lie in a hole, and a full device has no room to write zeros there.
+            let is_clear = || {
+                let slot = self.files.open(&path_of(segment), Wait::AsNeeded);
+                let slot =
+                    slot.and_then(|it| forgive(ErrorKind::UnexpectedEof, it.read(spot.slot())));
+                slot.is_ok_and(|it| it.iter().all(|&byte| byte == 0))
+            };
+            match file.write_at(spot.slot().start, &[&[0; SLOT_BYTES]]) {
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                    ) && is_clear() => {}
+                written => written?,
+            }
         }
         file.sync()?;
         // Where holes cannot be punched, the space comes back when the segment is emptied.

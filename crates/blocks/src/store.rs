@@ -153,13 +153,14 @@ impl Store {
         let (packed, others): (Vec<_>, Vec<_>) =
             blocks.iter().partition(|&&block| self.packs.contains(block));
         packed.iter().copied().for_each(&gone);
-        self.packs.remove(&packed)?;
+        // The files go even if this fails, since it may need their room.
+        let unpacked = self.packs.remove(&packed);
         for block in others {
             if self.may_have_file(block) && self.files.remove(block)? {
                 gone(block);
             }
         }
-        Ok(())
+        unpacked
     }
 
     /// Makes the last change to a block durable.
