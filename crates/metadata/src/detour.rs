@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router};
-use tidewater_protocol::{Call, GroupId, NodeId, RpcError, call, codec};
+use tidewater_protocol::{Call, GroupId, NodeId, NodeKind, RpcError, call, codec};
 
 use crate::epoch_gate;
 use crate::node::Node;
@@ -26,7 +26,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, pass_on);
 }
 
-/// Sends `call` to the `leader` of `group` at most once: through another voter if it is silent, and otherwise directly.
+/// Sends `call` to the `leader` of `group` at most once: through another node if it is silent, and otherwise directly.
 pub async fn call<C: Call>(
     node: &Node,
     leader: NodeId,
@@ -35,7 +35,7 @@ pub async fn call<C: Call>(
 ) -> Result<C::Reply, RpcError> {
     if node.is_primary()
         && node.peer(leader)?.silence() >= MAX_SILENCE
-        && let Some(voter) = node.any_voter_in_touch(group)
+        && let Some(voter) = node.any_voter_in_touch(group).or_else(|| any_neighbour(node))
     {
         let call =
             PassOn { to: leader, method: C::METHOD as u8, message: codec::encode_message(call) };
@@ -46,6 +46,11 @@ pub async fn call<C: Call>(
         }
     }
     node.call_while_leading(leader, group, call).await
+}
+
+/// For a node that has lost its links to a whole replica set.
+fn any_neighbour(node: &Node) -> Option<NodeId> {
+    node.any_in_touch(node.map().nodes_in(node.region, NodeKind::Meta).map(|it| it.0).collect())
 }
 
 async fn pass_on(

@@ -133,11 +133,15 @@ impl Node {
 
     /// Another voter of `group`, drawn from those that are not known to be silent.
     pub fn any_voter_in_touch(&self, group: GroupId) -> Option<NodeId> {
+        self.any_in_touch(self.map().replicas(group, self.primary).to_vec())
+    }
+
+    /// The same among any `nodes`.
+    pub fn any_in_touch(&self, mut nodes: Vec<NodeId>) -> Option<NodeId> {
         let is_in_touch =
             |&node: &NodeId| self.peer(node).is_ok_and(|it| it.silence() < MAX_SILENCE);
-        let mut voters = self.map().replicas(group, self.primary).to_vec();
-        voters.retain(|node| *node != self.id && is_in_touch(node));
-        voters.get(self.env.random() as usize % voters.len().max(1)).copied()
+        nodes.retain(|node| *node != self.id && is_in_touch(node));
+        nodes.get(self.env.random() as usize % nodes.len().max(1)).copied()
     }
 
     /// Sends `call` once, and gives up on a node that falls silent.
