@@ -55,7 +55,9 @@ fn a_check_finds_a_quota_that_has_lost_its_sum() {
         node.machine.stop(Death::Kill);
         let store = cluster.meta_disks(node.id).open().store;
         let keys = store.scan(&[], &[0xff]).map(|row| row.unwrap().0);
-        let totals = keys.filter(|key| key.windows(9).any(|it| it == b"$\0\0\0\0\0\0\0\0"));
+        let totals = keys.filter(|key| {
+            key.windows(9).any(|it| it == [b'$' | tidewater_kv::IN_RUN, 0, 0, 0, 0, 0, 0, 0, 0])
+        });
         store.write(totals.map(|key| (key, None)).collect(), true).unwrap();
         node.start();
         sleep(Duration::from_secs(10)).await;
