@@ -78,7 +78,7 @@ impl Client {
             match failure {
                 Some(cut @ Error::Refused(RpcError::PrimaryUnreachable)) => return Err(cut),
                 _ if lands.min(last_lands) >= deadline => {
-                    return Err(Error::Refused(RpcError::Behind));
+                    return Err(self.out_of_time(RpcError::Behind));
                 }
                 _ => sleep_until(lands.min(last_lands)).await,
             }

@@ -33,6 +33,9 @@ const MEMORY: Duration = Duration::from_secs(10);
 /// About the longest that a write takes once a crowded node has admitted it.
 const CROWDED_WRITE: Duration = Duration::from_millis(2500);
 
+/// A client whose own timer fires this late is *starved* of processor time. A guess, above the stalls of a busy machine.
+const STARVED_AFTER: Duration = Duration::from_secs(1);
+
 /// What a client knows of a node.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Health {
@@ -64,6 +67,7 @@ struct Recent {
     slowest: [Option<(Duration, Instant)>; 2],
     crowded_at: Option<Instant>,
     congested_at: Option<Instant>,
+    starved_at: Option<Instant>,
 }
 
 impl Detector {
@@ -81,6 +85,18 @@ impl Detector {
     /// Most nodes of a set answer pings late, and no call.
     pub fn handle_congestion(&self, now: Instant) {
         self.0.lock().congested_at = Some(now);
+    }
+
+    /// A call that was `due` to go on by then has done so `now`.
+    pub fn handle_waking(&self, due: Instant, now: Instant) {
+        if now - due >= STARVED_AFTER {
+            self.0.lock().starved_at = Some(now);
+        }
+    }
+
+    /// Whether this client has lately been too slow to tell a silent node from one that it had no time to hear.
+    pub fn is_starved(&self, now: Instant) -> bool {
+        self.0.lock().starved_at.is_some_and(|at| now - at < MEMORY)
     }
 
     pub fn is_congested(&self, now: Instant) -> bool {

@@ -81,7 +81,7 @@ impl Client {
                 }
                 Some(Attempt::Failed(unwritten)) => Some(unwritten),
                 Some(Attempt::Left) => None,
-                None => return Err(Error::Refused(RpcError::NoVolume)),
+                None => return Err(self.out_of_time(RpcError::NoVolume)),
             };
             io.relay = None;
             left_behind.extend(site.holders().map(|(index, at)| (at, span.id().block(index))));

@@ -148,3 +148,29 @@ fn writes_are_served_while_a_flood_of_reads_times_out() {
         assert_eq!(errors(writes), [].into());
     });
 }
+
+#[test]
+fn a_client_that_is_starved_of_time_calls_no_write_refused() {
+    check(0, async |cluster, _, _| {
+        let maker = cluster.caller(EAST).await.unwrap().client;
+        maker.make_dir("/a", 0o777).await.unwrap();
+        let mut ends = Vec::new();
+        for number in 0..60 {
+            let caller = cluster.caller(EAST).await.unwrap();
+            let client = caller.client.with_timeout(5000 * MS);
+            let mut write = std::pin::pin!(client.put(format!("/a/{number}"), "x"));
+            // It gets a moment of the processor in every so many seconds.
+            ends.push(loop {
+                if let Ok(end) = tokio::time::timeout((1 + number % 4) * MS, &mut write).await {
+                    break end;
+                }
+                caller.machine.set_paused(true);
+                sleep((1500 + 100 * number) * MS).await;
+                caller.machine.set_paused(false);
+            });
+        }
+        assert!(ends.iter().any(Result::is_err), "none ran out of time");
+        ends.retain(|it| matches!(it, Err(Error::Refused(_))));
+        assert_eq!(errors(ends), [].into());
+    });
+}
