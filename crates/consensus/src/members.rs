@@ -78,10 +78,8 @@ impl Placement {
     ) -> Option<Placement> {
         let has_replacement = self.voters.len() >= wanted.voters.len()
             && self.learners.intersection(&wanted.voters).any(|&node| ready(node));
-        let replaced = self
-            .voters
-            .difference(&wanted.voters)
-            .filter(|&&node| has_replacement && (node != leader || absent(node)));
+        let replaced =
+            self.voters.difference(&wanted.voters).filter(|&&node| has_replacement && absent(node));
         let all_have_come = wanted.voters.is_subset(&self.voters);
         let steps = wanted.nodes().chain(self.nodes()).filter_map(|node| {
             let part = match (self.part(node), wanted.part(node)) {
