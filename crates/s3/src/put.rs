@@ -111,10 +111,7 @@ pub async fn copy(
                 .await
                 .map(|()| (EMPTY_ETAG.into(), None))?;
         }
-        let (all, mode) = (0..source.size, Some(source.access.mode));
-        // A reader may not hold up the writers of its source.
-        let premises =
-            Vec::from_iter((from == address || !race.is_hopeless()).then_some(unchanged));
+        let (all, mode, premises) = (0..source.size, Some(source.access.mode), vec![unchanged]);
         let mut saving = Saving::begin(session, &address, expected.clone(), mode, premises).await?;
         let (etag, checksum) = digests_of_copy(session, &source, all.clone(), algorithm).await?;
         saving.writer.join(source.excerpt(all).as_slice()).await.in_s3()?;
@@ -126,7 +123,7 @@ pub async fn copy(
         if save_once(session, &mut saving, &digests, &race).await? {
             break (digests.etag, digests.checksum);
         }
-        race.lost_at(session, address.path()).await?;
+        race.lost_copy(session, from.path(), address.path()).await?;
     };
     let sums = Checksum::fields(checksum.as_ref());
     let result = CopyObjectResult {

@@ -1,9 +1,10 @@
 //! The tries of one request to change a key. Each reads the key, and writes only if it is still so.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use s3s::{S3Result, s3_error};
-use tidewater_client::{Error, Pause, Premise, User};
+use tidewater_client::{Client, Error, Pause, Premise, User};
 use tokio::time::{Instant, sleep};
 
 use crate::error::InS3;
@@ -21,6 +22,7 @@ pub struct Race {
     losses: u32,
     timeout: Duration,
     pause: Option<Pause>,
+    source_pause: Option<Pause>,
 }
 
 impl Race {
@@ -29,6 +31,7 @@ impl Race {
             first_loss: None,
             losses: 0,
             pause: None,
+            source_pause: None,
             timeout: session.client.timeout() + HOPELESS_AFTER,
         }
     }
@@ -46,23 +49,22 @@ impl Race {
 
     /// The same for a write to the file at `path`. Before this one starves, it has the other writers wait.
     pub async fn lost_at(&mut self, session: &Session, path: &str) -> S3Result<()> {
+        self.lost_copy(session, path, path).await
+    }
+
+    /// The same for a copy, which the writers of its `source` overtake too.
+    pub async fn lost_copy(&mut self, session: &Session, source: &str, path: &str) -> S3Result<()> {
         self.lost().await?;
-        let client = &session.client;
-        if !self.is_hopeless() || !client.heeds_all_premises() {
+        if !self.is_hopeless() {
             return Ok(());
         }
-        // A pause takes the right to write the file, and a put only the right to replace it.
-        let pausing = async {
-            client.check_save(path, true).await?;
-            client
-                .as_user(User::ROOT)
-                .provided(self.pause.iter().map(Premise::own_pause))
-                .pause(path)
-                .await
-        };
-        match pausing.await {
-            Err(Error::FsError(..)) => {}
-            paused => self.pause = Some(paused.in_s3()?),
+        // Crosswise copies take their pauses in one order.
+        for name in BTreeSet::from([source, path]) {
+            if name != path {
+                renew(&mut self.source_pause, &session.client, name).await?;
+            } else if session.client.heeds_all_premises() {
+                renew(&mut self.pause, &session.client, name).await?;
+            }
         }
         Ok(())
     }
@@ -81,4 +83,18 @@ impl Race {
         self.losses >= HOPELESS_AFTER_LOSSES
             && self.first_loss.is_some_and(|it| it.elapsed() > HOPELESS_AFTER)
     }
+}
+
+/// Pauses the saves of `path`, if the user may put it. A mere reader may not hold up its writers.
+async fn renew(pause: &mut Option<Pause>, client: &Client, path: &str) -> S3Result<()> {
+    // A pause takes the right to write the file, and a put only the right to replace it.
+    let pausing = async {
+        client.check_save(path, true).await?;
+        client.as_user(User::ROOT).provided(pause.iter().map(Premise::own_pause)).pause(path).await
+    };
+    match pausing.await {
+        Err(Error::FsError(..)) => {}
+        paused => *pause = Some(paused.in_s3()?),
+    }
+    Ok(())
 }
