@@ -10,6 +10,6 @@
 
 **Options that lost.** Amending in place of replacing could open names whose originals are other files by now.
 
-**Cost.** One more read and write for such a file. A run with `--part` cannot know whose the other names are, and leaves the old version as it was.
+**Cost.** One more read and write for such a file. [3039](3039-import-leaves-a-regrouped-links-past-open.md) takes up the cases that this left.
 
 **Test.** `import-leaves-the-past-of-a-closed-link-open.py`.

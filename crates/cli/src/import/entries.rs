@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
 use tidewater_client::{AsPath, Change, Client, DirId, Error, FsError, Onto};
+use tidewater_protocol::permissions::bits_for_group;
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Contents, Entry, File, Kind, Xattrs};
 
@@ -344,31 +345,46 @@ impl Importer {
                 self.amend(source, copy, target).await.map(Some)
             }
             _ => {
-                if let Some(copy) = copy {
-                    self.close_linked(source, copy, target).await?;
-                }
+                self.close(source, copy, target).await?;
                 Ok(self.save(source, target).await?.then(|| Outcome::Copied(source.metadata.len())))
             }
         }
     }
 
-    /// A linked copy is replaced and not amended, and as history it would stay open to those whom its source has shut out.
-    async fn close_linked(&self, source: &Source, copy: &File, target: Target<'_>) -> Result<()> {
-        let (inode, mode) =
-            (copy.inode().number(), copy.access.mode & source.attributes.access.mode);
-        let is_closed = mode != copy.access.mode && copy.contents.kind() == Kind::File;
-        let Some(link) = copy.link.filter(|_| is_closed && !self.is_part) else { return Ok(()) };
-        // Its other names must be this source's too.
-        let names = self.client.count_links(link).await.map_err(Error::before_write)?;
-        if names.is_some_and(|(names, _)| u64::from(names) <= source.metadata.nlink())
-            && copy.access.is_owned_by(self.client.user())
-            && self.links.claim(inode, &source.metadata)
-        {
-            self.client
-                .change_file(target, inode, Change { mode: Some(mode), ..Change::default() })
-                .await?;
+    /// Narrows a copy that is about to be replaced. As history it would stay open to those whom its source has shut out.
+    async fn close(&self, source: &Source, copy: Option<&File>, target: Target<'_>) -> Result<()> {
+        let (wanted, user) = (source.attributes.access, self.client.user());
+        let may_close =
+            |it: &&File| it.contents.kind() == Kind::File && it.access.is_owned_by(user);
+        let Some(copy) = copy.filter(may_close).filter(|_| source.node.is_none()) else {
+            return Ok(());
+        };
+        let mode =
+            copy.access.mode & (wanted.mode | 0o700) & bits_for_group(wanted, copy.access.gid);
+        let is_same_file = copy.size() == source.metadata.len()
+            && copy.times.mtime_ns == source.attributes.times.mtime_ns;
+        // Other bytes than the source's are not its new owner's to read.
+        let uid = Some(wanted.uid).filter(|it| *it != copy.access.uid && is_same_file);
+        if uid.is_none() && (copy.access.mode ^ mode) & 0o044 == 0 {
+            return Ok(());
         }
-        Ok(())
+        let inode = copy.inode().number();
+        if let Some(link) = copy.link {
+            // The change reaches its other names, which must not stand for other sources.
+            let names = self.client.count_links(link).await.map_err(Error::before_write)?;
+            let fits = names.is_none_or(|(names, _)| u64::from(names) <= source.metadata.nlink());
+            let is_its_copy =
+                if self.is_part { fits && is_same_file } else { fits || is_same_file };
+            if !is_its_copy || !self.links.claim(inode, &source.metadata) {
+                return Ok(());
+            }
+        }
+        let change = Change { mode: Some(mode), uid, ..Change::default() };
+        match self.client.change_file(target, inode, change).await {
+            // Somebody else has replaced it.
+            Err(error) if error.is(FsError::NotFound) => Ok(()),
+            changed => Ok(changed.map(drop)?),
+        }
     }
 
     /// Like [`Importer::update_copy`], for a source that has several names.
@@ -387,6 +403,7 @@ impl Importer {
             if copy.is_some_and(|it| it.inode().number() == first.inode) {
                 return Ok(Some(Outcome::Unchanged));
             }
+            self.close(source, copy, target).await?;
             match first.link(&self.client, target, copy.is_some()).await {
                 Err(Error::FsError(
                     FsError::TooManyLinks | FsError::NotFound | FsError::Exists,
@@ -431,7 +448,9 @@ impl Importer {
         let looks_same =
             has_contents && may_amend && !is_stuck && copy.times.mtime_ns == wanted.times.mtime_ns;
         if !looks_same
-            || copy.link.is_some() && !self.links.claim(copy.inode().number(), &source.metadata)
+            || copy.link.is_some()
+                && (source.metadata.nlink() == 1
+                    || !self.links.claim(copy.inode().number(), &source.metadata))
         {
             return Ok(false);
         }

@@ -71,8 +71,7 @@ impl HardLinks {
     /// Whether the linked file `copy` may stand for `original`. Names that are separate files here must be so there.
     pub fn claim(&self, copy: InodeNumber, original: &Metadata) -> bool {
         let mut all = self.claimed.lock();
-        original.nlink() > 1
-            && (all.len() < MAX_CLAIMED || all.contains_key(&copy))
+        (all.len() < MAX_CLAIMED || all.contains_key(&copy))
             && *all.entry(copy).or_insert(key(original)) == key(original)
     }
 }
