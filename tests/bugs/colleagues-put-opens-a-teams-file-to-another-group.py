@@ -53,11 +53,17 @@ with (
         "put": lambda: c.attempt("--cluster", c.root / "bob", "put", "--replace", "-", "/team/put", data=b"bob's"),
         "python": lambda: fs.pipe_file("/team/python", b"bob's"),
         "s3": lambda: s3.put_object(Bucket="team", Key="s3", Body=b"bob's"),
-        "metadata": lambda: s3.copy_object(Bucket="team", Key="metadata", CopySource="team/metadata", MetadataDirective="REPLACE"),
+        "metadata": lambda: s3.copy_object(
+            Bucket="team", Key="metadata", CopySource="team/metadata", MetadataDirective="REPLACE"
+        ),
     }
     for name, write in ways.items():
         path = f"/team/{name}"
-        c.run("put", "-", path, data=b"alice's"), c.run("chown", "1001:2000", path), c.run("chmod", "660" if CONTROL else "640", path)
+        (
+            c.run("put", "-", path, data=b"alice's"),
+            c.run("chown", "1001:2000", path),
+            c.run("chmod", "660" if CONTROL else "640", path),
+        )
         given(c.attempt(*eve, "cat", path).returncode == 1, "the stranger could read it before")
         with contextlib.suppress(PermissionError, ClientError):
             write()

@@ -107,12 +107,17 @@ pub(crate) enum Reached {
 impl Client {
     /// The attributes of what `path` leads to.
     pub async fn stat(&self, path: impl AsPath) -> Result<Stat> {
-        self.stat_with(&Path::new(path)?, LastLink::Follow).await
+        self.stat_with(&Path::new(path)?, LastLink::Follow, Purpose::Read).await
     }
 
     /// Like [`Client::stat`], but of a symbolic link itself.
     pub async fn lstat(&self, path: impl AsPath) -> Result<Stat> {
-        self.stat_with(&Path::new(path)?, LastLink::Keep).await
+        self.stat_with(&Path::new(path)?, LastLink::Keep, Purpose::Read).await
+    }
+
+    /// Like [`Client::stat`], for a caller who will change what it finds. It follows only the links that a write would.
+    pub async fn stat_to_change(&self, path: impl AsPath) -> Result<Stat> {
+        self.stat_with(&Path::new(path)?, LastLink::Follow, Purpose::Write).await
     }
 
     /// The entry at `path`, be it a symbolic link. For a directory that is only its id, which saves
@@ -144,8 +149,8 @@ impl Client {
         }
     }
 
-    async fn stat_with(&self, path: &Path, last_link: LastLink) -> Result<Stat> {
-        let mut walk = Walk::new(self, path, Purpose::Read);
+    async fn stat_with(&self, path: &Path, last_link: LastLink, purpose: Purpose) -> Result<Stat> {
+        let mut walk = Walk::new(self, path, purpose);
         loop {
             let stat = walk.stat(last_link).await;
             if walk.stands(&stat).await? {
@@ -179,7 +184,7 @@ impl Walk<'_> {
             if !is_link || last_link == LastLink::Keep {
                 return Ok(Reached::Entry(place, found));
             }
-            self.follow(self.path.last(), place, &found)?;
+            self.follow(self.path.last(), place, &found).await?;
         }
     }
 

@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewater_protocol::permissions::may_be_planted;
 use tidewater_protocol::read::{Answer, Found, Lookup, Resolve, Scope, StatDir};
 use tidewater_protocol::write::{Detour, Mutate};
 use tidewater_protocol::{
@@ -145,7 +146,7 @@ impl<'a> Walk<'a> {
             let place = Place { dir, name: self.path.name(&next)? };
             let (place, found) = self.lookup(place, next.start).await?;
             let Entry::Directory(id) = found.value.entry else {
-                self.follow(next, place, &found)?;
+                self.follow(next, place, &found).await?;
                 return Ok(None);
             };
             (reached, dir) = (next.end, self.descend(place.dir, id, next.end, found.time));
@@ -221,19 +222,27 @@ impl<'a> Walk<'a> {
     }
 
     /// Goes on by the link that was found at `component`. Any other file is in the way.
-    pub fn follow(
+    pub async fn follow(
         &mut self,
         component: Range<usize>,
         at: Place,
         found: &Timed<Found>,
     ) -> Result<()> {
         let no = |no| Error::FsError(no, found.time);
-        let Entry::File(File { contents: Contents::Symlink(target), .. }) = &found.value.entry
+        let Entry::File(File { contents: Contents::Symlink(target), access, .. }) =
+            &found.value.entry
         else {
             return Err(no(FsError::NotDirectory));
         };
         if self.path.components(component.end..self.path.end()).count() < self.client.plain_names {
             return Err(no(FsError::NotDirectory));
+        }
+        if self.purpose == Purpose::Write && component.end == self.path.end() {
+            // As under Linux's `fs.protected_symlinks`.
+            let dir = Box::pin(self.stat_dir(at.dir.clone())).await?.value.access;
+            if dir.mode & Access::WRITE != 0 && may_be_planted(dir, *access, self.client.user()) {
+                return Err(no(FsError::AccessDenied));
+            }
         }
         self.note(Detour::Entry(at, found.value.since));
         self.links += 1;

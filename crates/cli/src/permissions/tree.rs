@@ -75,8 +75,8 @@ impl Editor<'_> {
     /// Returns its id if it is a directory.
     async fn edit_top(&self, top: &Path) -> Result<Option<DirId>> {
         let Editor { client, edit, .. } = self;
-        let follows = !edit.applies_to_links();
-        let stat = if follows { client.stat(top).await } else { client.lstat(top).await };
+        let follows = !edit.applies_to_links() || top.as_os_str().as_bytes().ends_with(b"/");
+        let stat = if follows { client.stat_to_change(top).await } else { client.lstat(top).await };
         let Some(stat) = self.note(top, stat.map_err(Error::before_write))? else {
             return Ok(None);
         };
