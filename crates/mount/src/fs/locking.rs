@@ -164,14 +164,6 @@ impl FileSystem {
             && Box::pin(self.may_be_rolled_back(caller, open, &wanted)).await
         {
             prepared = Ok(Attempt::Taken);
-            if let Some(committed) = Box::pin(self.last_committed(caller, open)).await
-                && Box::pin(self.refresh((open, locks), &wanted, Some(&committed))).await
-                    == Ok(true)
-            {
-                // So it stays on that version, and cannot write on the strength of it.
-                wanted.is_outdated = true;
-                prepared = Ok(Attempt::Granted);
-            }
         }
         let _turn = locks.turn.lock().await;
         wanted.is_exposed |= locks.table.lock().granting.take().is_some_and(|it| it.is_exposed);
@@ -282,13 +274,6 @@ impl FileSystem {
             {
                 true
             }
-            None if [wanted.first, wanted.last] == [SQLITE_RESERVED_BYTE; 2]
-                && let Some(committed) = Box::pin(self.last_committed(caller, &open)).await
-                && let Entry::File(file) = &committed.found.value.entry
-                && self.shown_version(&open) == Some(file.version()) =>
-            {
-                true
-            }
             Some(false) | None => return Ok(None),
         };
         Ok(Some(Lock { is_exclusive, ..whole }))
@@ -322,22 +307,6 @@ impl FileSystem {
             return false;
         }
         !matches!(self.judge_journal(caller, open).await, Ok(Journal::Absent | Journal::Harmless))
-    }
-
-    /// The version before the newest of an SQLite database, if rolling its journal back would give that.
-    async fn last_committed(&self, caller: &Caller, open: &Open) -> Option<Located> {
-        let (client, newest) = (caller.client(), self.newest(open).await.ok()??);
-        let (dir, name) = newest.place.clone()?;
-        let of_journal =
-            Place { dir, name: Name::new([name.as_bytes(), b"-journal"].concat()).ok()? };
-        let journal = &client.open(&of_journal).await.ok()?;
-        let before = client.at(newest.found.value.since.previous());
-        let found = before.lookup(&Place { dir, name }).await.ok()?;
-        let database = &client.open_found(found.clone()).await.ok()?;
-        let pages = (|at, len| read(database, at, len), database.stat().size);
-        let is_it = database.stat().inode() == Some(open.file_number())
-            && undoes_nothing(|at, len| read(journal, at, len), pages).await.ok()?;
-        is_it.then(|| Located { found: Timed { time: newest.found.time, ..found }, ..newest })
     }
 
     async fn judge_journal(&self, caller: &Caller, open: &Open) -> Result<Journal> {
