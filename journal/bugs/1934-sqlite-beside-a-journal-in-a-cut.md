@@ -1,16 +1,26 @@
-# SQLite could not be read in a cut (mended in part)
+# 1934: SQLite cannot be read in a cut if that takes a write
 
-**Found by** the review of f470ff93.
+**Found by.** The review of f470ff93. Two parts are mended: a journal that undoes nothing ([3181](3181-sqlite-beside-a-harmless-journal-in-a-cut.md)), and a WAL database beside its log ([3186](3186-sqlite-beside-its-log-in-a-cut.md)). What is left gives an error, and never a wrong row.
 
-**Cause.** SQLite must roll back a dead writer's journal before it reads, and a region that is cut off cannot write. Most such journals undo nothing, since a killed writer's changes to the database are never saved.
+## A journal that undoes something
 
-**Fix.** The mount compares the journal's pages and length with the database. If all are the same it grants the shared lock, and answers `F_GETLK` as if the writer lived, so that SQLite leaves the journal alone.
+**Showed.** A writer had saved the database, and was killed before it removed its journal. In a cut each query gets "database is locked" (P5a).
 
-**The option that lost.** Trusting a database that is older than its journal needs no reading. But a crashed database that is copied with its journal looks like that too, and its uncommitted rows would show.
+**Cause.** SQLite must roll that journal back before it reads, and a region that is cut off cannot write.
 
-**Cost.** Each transaction in such a cut reads the journal twice.
+**Given up.** The attempt is the commit "Try to show SQLite the version before a journal's transaction in a cut". The mount checked that the database's previous version is what the rollback would give, moved the reader's descriptors to it, and granted the lock. The script then held, and so did those of 1121 and 1221.
 
-**Still open, and not tried.** A journal that does undo something would need a rolled-back view that is never saved (`sqlite-query-is-refused-after-a-crash-in-a-cut.py`).
-In WAL mode a reader must create or write `-wal` and `-shm`, which a read-only local disk refuses too (`sqlite-in-wal-mode-cannot-be-read-in-a-cut.py`).
+But a process's second connection reads under the first one's lock, and takes none. One that was opened meanwhile had the newest version. Once the cut had healed and the journal was gone, it showed all 100 uncommitted rows, which is worse.
+An open could be given the older version too, or be refused. But the mount only guesses that an open is SQLite's, and after a wrong guess a backup would copy the wrong version. That was not built.
 
-**Tests.** `sqlite-cannot-be-read-beside-a-journal-in-a-cut.py` and `a_page_of_any_segment_and_the_length_count`.
+## WAL mode without the log, or with a connection that may write
+
+**Showed.** A database that was closed in order gives "unable to open database file". Beside its log, a connection without `mode=ro` fails too, and works again after the cut.
+
+**Cause.** SQLite must create `-wal` and `-shm` before it reads, or else write the index.
+
+**Given up.** P5 demands that the create be refused, and a read-only local disk refuses it too. The mount would have to confirm files that it never saves. A connection that may write could be led to do without the index, as in 3186, but could then never write. `immutable=1` reads a database that has no log.
+
+## Tests
+
+`sqlite-query-is-refused-after-a-crash-in-a-cut.py` and `sqlite-in-wal-mode-cannot-be-read-in-a-cut.py` are expected to fail. `sqlite-second-connection-shows-uncommitted-rows-after-a-cut.py` fails only with the attempt.

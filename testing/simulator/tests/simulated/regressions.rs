@@ -27,13 +27,15 @@ fn two_restores_at_once_each_take_the_last_version() {
 
 #[test]
 fn a_restore_that_has_found_nothing_does_not_take_what_another_has_restored_since() {
-    check(0..100, Shape { regions: 2, ..Shape::default() }, async |cluster| {
-        let (slow, fast) = (cluster.caller(WEST).await?, cluster.caller(EAST).await?);
+    check(0..100, Shape::default(), async |cluster| {
+        let (slow, fast) = (cluster.caller(EAST).await?, cluster.caller(EAST).await?);
         fast.must("put /x 1").await?;
+        let route = Route::around(Side::of([&slow.machine]));
+        cluster.world.afflict(route, Trouble::Lag(Duration::from_millis(20)));
         let rival = async {
-            sleep(cluster.world.draw_ms(0..100)).await;
+            sleep(cluster.world.draw_ms(0..300)).await;
             fast.must("rm /x").await?;
-            sleep(cluster.world.draw_ms(0..50)).await;
+            sleep(cluster.world.draw_ms(0..400)).await;
             Ok(fast.call("restore /x").await)
         };
         try_join(async { Ok(slow.call("restore /x").await) }, rival).await.map(drop)
