@@ -50,6 +50,7 @@ These choices stay:
 | How many of others' appends a reader or an idle log has taken in: at a read, and since 1c5327d2 and db5f37d9 before a change, an open or a grant | M7 and M23 allow any moment within a second. The older model forbade what they demand |
 | How many of them a relative's reader had when a grant left it behind | M7 and M23 |
 | Whether a relative's open that has a lock of its own goes along at a grant | L3 moves a holder, and M7 keeps a reader. The model does not know whether its `fcntl` lock is still held |
+| Whether a grant moves an ancestor's reader that the holder has inherited, or a relative's opens that have not read, if it shares one with the holder, descends from it or has died | L3 for `flock 9` and `flock FILE command`. Any other keeps its version (M7) |
 | Whether a new, empty file that has become another's counts as rewritten | M5. Two empty versions count as one |
 | Which error that rename gets | E3. `ESTALE`, `ENOENT` and, without leave to replace, `EEXIST` are each true for a process that sees both names (M8) |
 | Which of its family's drafts an open joins, and in which order a rename saves them | M8 and M1 name no order. Its own unsaved bytes always come first |

@@ -2,7 +2,7 @@
 
 **Found by.** Seed 277 of the simulator, once its driver called the command's `restore` again. It came with the fix that lets `restore` look in removed directories.
 
-**Showed.** `restore` of a file got "exists", which it never owes, since it replaces (E3).
+**Showed.** `restore` of a file got "exists", which it never owes, since it replaces (E3). In the cut-down test, two restores both brought back one version (P2).
 
 **Cause.** It found no version in the present directory, and went on to the former ones. Their history includes the present one, from which the file had been removed by then. So it restored that version in several steps, which other clients' calls came between.
 
