@@ -50,6 +50,8 @@ pub struct Context<M> {
     pub load: Loader<M>,
     /// Only to be read, by machines and snapshots.
     pub store: Arc<dyn Store>,
+    /// How old the oldest write of the log was when a sync last ended.
+    pub sync_pulses: u64,
     /// How far the store's writes had come when it last said, and whether a log waits for them to settle.
     pub writes: Writes,
     pub needs_settling: bool,
@@ -116,6 +118,7 @@ impl<M> Context<M> {
             writes: store.writes(),
             needs_settling: false,
             store,
+            sync_pulses: 0,
             cache: Arc::new(Cache::new(config.limits.cache_bytes)),
             links: Links::new(
                 me,
