@@ -6,7 +6,7 @@
 
 **Cause.** Whether a drain can end was judged only at its start.
 
-**Fix.** If no volume has moved and no disk has gained bytes for a whole `--timeout`, though all answer, the command has the drain judged again. If it would now be refused, the command says why and exits with 75. The disks stay marked, so nothing is undone, and the drain goes on by itself once there is room.
+**Fix.** If no volume has moved and no disk has gained bytes for a whole `--timeout`, the command has the drain judged again. If it would now be refused, the command says why and exits with 75. The disks stay marked, so nothing is undone, and the drain goes on by itself once there is room.
 
 **Options that lost.** Neither was built. Keeping the drain's room from writers would refuse users' files for an operator's chore, on an estimate. Letting the drain use the slack would leave none for the repair of a dead disk.
 

@@ -178,7 +178,10 @@ impl Drain {
             for &region in &regions {
                 disks.extend(cluster.confirmed_disks(region).await?);
             }
-            let has_stalled = standstill.has_lasted(cluster.client.timeout(), &disks);
+            // A disk that is silent may come back with its room.
+            let is_any_silent = disks.iter().any(|it| !it.draining && it.is_silent());
+            let grace = if is_any_silent { map.care.repair_grace } else { Duration::ZERO };
+            let has_stalled = standstill.has_lasted(cluster.client.timeout().max(grace), &disks);
             let is_named = |it: &DiskStatus| self.what.contains(&describe(&map, it).node);
             disks.retain(|it| named.contains(&it.at.disk) || is_named(it) && !it.is_unaccepted);
             let in_service = disks.iter().filter(|it| !it.draining && it.owed_blocks.is_some());
@@ -214,7 +217,7 @@ impl Drain {
     }
 }
 
-/// Tells when a drain has stopped though every disk answers.
+/// Tells when a drain has stopped.
 struct Standstill {
     since: Instant,
     /// The volumes that were left to move then, and the bytes on the disks that stay.
@@ -226,8 +229,7 @@ impl Standstill {
     fn has_lasted(&mut self, period: Duration, disks: &[DiskStatus]) -> bool {
         let left = disks.iter().filter(|it| it.draining).map(|it| it.volumes).sum();
         let bytes = disks.iter().filter(|it| !it.draining).map(|it| it.used_bytes).sum();
-        let is_still = self.state.is_some_and(|then| left == then.0 && bytes <= then.1)
-            && disks.iter().all(|it| it.draining || !it.is_silent());
+        let is_still = self.state.is_some_and(|then| left == then.0 && bytes <= then.1);
         let has_lasted = is_still && self.since.elapsed() >= period;
         if has_lasted || !is_still {
             *self = Standstill { since: Instant::now(), state: Some((left, bytes)) };
