@@ -18,6 +18,8 @@
 
 **Cost.** Under load a write can take 5 s more than its timeout, and ends with 75 where it ended with 69.
 
-**Left.** The crowd was not run again at full size. A small one, with the servers on one core, refused no write even before the fix. Where the network drops most packets the voters lose each other, and nobody can learn an outcome: `load_alone_gets_no_write_refused_or_left_unknown` still leaves 1,950 of 2,000 writes unknown, though none is refused.
+**A second fix.** At full size the crowd still had 27 to 175 writes refused in a run. Its own processes were up to 18 s late, and a client that has no time to listen cannot tell that from a silent node. So a client whose own timer has lately fired a second late says "retry", unless a node has told it that the primary is out of reach. So does a write that the primary has answered as too late, and one that load keeps waiting for storage or for an earlier write's outcome. The mount's and Python's `EROFS` is [3146](3146-overload-was-called-an-outage.md).
 
-**Tests.** `writes_are_served_while_a_flood_of_reads_times_out` and `a_flood_of_writes_is_told_to_retry_and_fails_no_write_of_another_user` in `simulated/floods.rs`; the tests in `metadata/src/gate.rs`.
+**Given up.** `load_alone_gets_no_write_refused_or_left_unknown` leaves 1,950 of 2,000 writes unknown. Its machines take in 100 packets a second, from 200 clients, and drop the rest. A client that has sent a request and hears nothing can only wait, or say that it does not know. Waiting was tried in 0f0a7cec, "Try waiting ten minutes for a write's outcome under load". With one minute or with ten, 1,860 writes still failed, and a timeout would mean nothing. The packets are dropped before any server sees them, so no admission control reaches them.
+
+**Tests.** `a_client_that_is_starved_of_time_calls_no_write_refused`, `writes_are_served_while_a_flood_of_reads_times_out` and `a_flood_of_writes_is_told_to_retry_and_fails_no_write_of_another_user` in `simulated/floods.rs`; the tests in `metadata/src/gate.rs`.
