@@ -36,5 +36,5 @@ pub use file_system::{FileSystem, LocalDirectory, OpenFile, Wait, WrittenFile};
 pub use identity::{OpenError, REVOKED_FILE};
 pub use pages::{Block, Pages, crc32c, crc32c_extend, rebind_sums};
 pub use scrub_times::ScrubTimes;
-pub use space::Usage;
+pub use space::{SLACK_DIVISOR, Usage};
 pub use span::{CodedSpan, Piece, pieces};

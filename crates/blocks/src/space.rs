@@ -9,7 +9,7 @@ use tidewater_protocol::volume::Geometry;
 use crate::store::cost_bytes;
 
 /// One part in this many of a disk is slack, which only repair may use.
-const SLACK_DIVISOR: u64 = 20;
+pub const SLACK_DIVISOR: u64 = 20;
 
 /// The most slack that is kept on the device itself, which may be far smaller than the cap.
 const MAX_DEVICE_SLACK_BYTES: u64 = 256 << 20;

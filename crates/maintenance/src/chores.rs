@@ -308,11 +308,10 @@ impl Follower {
             let has_more = pages.iter().any(|(.., page)| page.chores.len() == PAGE as usize);
             for &(shard, from, ref page) in &pages {
                 // The shard may have been lost and claimed again meanwhile, and must then start over.
-                if let (Some(queue), Some(last)) =
-                    (self.queues.lock().get_mut(&shard), page.chores.last())
+                if let (Some(queue), Some(next)) = (self.queues.lock().get_mut(&shard), page.next())
                     && queue.next == from
                 {
-                    queue.next = last.number + 1;
+                    queue.next = next;
                 }
             }
             self.start(pages, &self.allowances.new).await;
@@ -337,9 +336,9 @@ impl Follower {
                 cursors.clear();
                 for &mut (shard, _, ref mut page) in &mut pages {
                     let seen = self.queues.lock().get(&shard).map_or(0, |queue| queue.next);
+                    cursors
+                        .extend(page.next().filter(|&next| next < seen).map(|next| (shard, next)));
                     page.chores.retain(|chore| chore.number < seen);
-                    let next = page.chores.last().map(|last| last.number + 1);
-                    cursors.extend(next.filter(|&next| next < seen).map(|next| (shard, next)));
                 }
                 self.start(pages, &self.allowances.failed).await;
             }
@@ -375,7 +374,7 @@ impl Follower {
         allowance: &Arc<Semaphore>,
     ) {
         let mut groups = BTreeMap::<Grouping, Vec<Begun>>::new();
-        for (shard, _, ChorePage { suspected, mut chores }) in pages {
+        for (shard, _, ChorePage { suspected, mut chores, .. }) in pages {
             let mut queues = self.queues.lock();
             let Some(queue) = queues.get_mut(&shard) else { continue };
             queue.handle_suspicion(suspected);

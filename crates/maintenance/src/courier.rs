@@ -52,6 +52,9 @@ const BACKLOG_PATIENCE: Duration = Duration::from_secs(10);
 /// A trip that has queued for longer asks the disks again. Another node may have brought its span.
 const HOLDING_AGES: Duration = Duration::from_millis(100);
 
+/// If a node that has been silent for this long were dead, the registry would say so. A guess.
+const CUT_SILENCE: Duration = Duration::from_secs(5);
+
 pub struct SpanFetcher {
     trips: Mutex<HashMap<SpanId, Trip>>,
     kept: Mutex<TtlCache<SpanId, Arc<CodedSpan>>>,
@@ -153,7 +156,8 @@ impl Maintenance {
         let outcome = match over.await {
             Ok(Ok(progress)) if progress.whole == Some(true) => Ok(()),
             Ok(Ok(progress))
-                if matches!(progress.span, Some(Err(BlockServiceError::OutOfReach))) =>
+                if matches!(progress.span, Some(Err(BlockServiceError::OutOfReach)))
+                    || self.is_cut_from_a_holder(call.span) =>
             {
                 Err(BlockServiceError::OutOfReach)
             }
@@ -166,6 +170,16 @@ impl Maintenance {
             return Ok(Err(BlockServiceError::Missing));
         }
         Ok(outcome)
+    }
+
+    /// Whether a local disk of the span is on a node that the registry hears, and this one does not.
+    fn is_cut_from_a_holder(&self, span: SpanId) -> bool {
+        let is_cut = |node| {
+            !self.mirror.is_silent(node)
+                && self.peer(node).is_ok_and(|it| it.silence() >= CUT_SILENCE)
+        };
+        let site = self.mirror.site(span.volume, self.region);
+        site.is_ok_and(|(_, site)| site.holders().any(|(_, at)| is_cut(at.node)))
     }
 
     /// Answers [`FetchBlock`].

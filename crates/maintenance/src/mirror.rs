@@ -21,6 +21,16 @@ pub const POLL_PERIOD: Duration = Duration::from_millis(250);
 /// How often the cluster map and the cluster's time are read again.
 pub const MAP_PERIOD: Duration = Duration::from_secs(1);
 
+/// How often the other replicas are asked about the local nodes that one has called silent for as long. A guess.
+const APPEAL_PERIOD: Duration = Duration::from_secs(3);
+
+/// The local nodes that one replica has called `silent`, and those of them that others have `heard`.
+struct Appeal {
+    made: Instant,
+    silent: BTreeSet<NodeId>,
+    heard: BTreeSet<NodeId>,
+}
+
 pub struct VolumeCache {
     node: NodeId,
     state: RwLock<State>,
@@ -115,16 +125,35 @@ impl Maintenance {
                 doubted.extend(missed);
             }
         }
-        if doubted.is_empty() {
-            return;
+        let heard = self.heard_by_any_replica(doubted).await;
+        silent.retain(|node| !heard.contains(node));
+    }
+
+    /// Those of `nodes` that some replica of the registry in this region does not call silent.
+    async fn heard_by_any_replica(&self, mut nodes: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        if nodes.is_empty() {
+            return nodes;
         }
+        let map = self.client.map();
         let call = VolumeChanges { after: u64::MAX, takes_edits: false };
         let replicas = map.replicas(GroupId::Registry, self.region).iter();
         let peers = replicas.filter_map(|&node| self.peer(node).ok());
         let opinions = join_all(peers.map(|peer| peer.call_within(POLL_PERIOD, &call))).await;
-        for other in opinions.into_iter().flatten() {
-            silent.retain(|node| !doubted.contains(node) || other.silent.contains(node));
+        nodes.retain(|node| opinions.iter().flatten().any(|it| !it.silent.contains(node)));
+        nodes
+    }
+
+    /// A replica may also have lost its link to one node of this region. Some node of a large region is always dead, so the others are seldom asked.
+    async fn doubt_silence_here(&self, Changes { silent, .. }: &mut Changes, last: &mut Appeal) {
+        if last.made.elapsed() >= APPEAL_PERIOD {
+            let map = self.client.map();
+            let is_here =
+                |node: &NodeId| map.nodes.get(node).is_some_and(|it| it.region == self.region);
+            let silent: BTreeSet<_> = silent.iter().copied().filter(is_here).collect();
+            let heard = self.heard_by_any_replica(&silent & &last.silent).await;
+            *last = Appeal { made: Instant::now(), silent, heard };
         }
+        silent.retain(|node| *node == self.node || !last.heard.contains(node));
     }
 
     /// Looks at one replica set after another.
@@ -141,11 +170,13 @@ impl Maintenance {
 
     pub async fn follow_registry(self: Arc<Self>) {
         let mut map_read = Instant::now();
+        let mut appeal = Appeal { made: map_read, silent: BTreeSet::new(), heard: BTreeSet::new() };
         loop {
             let call = self.mirror.state.read().volumes.next_call();
             match self.client.call_replica(GroupId::Registry, &call).await {
                 Ok(mut changes) => {
                     self.doubt_silence_abroad(&mut changes).await;
+                    self.doubt_silence_here(&mut changes, &mut appeal).await;
                     if !self.mirror.learn(changes) {
                         continue;
                     }

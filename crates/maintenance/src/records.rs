@@ -33,8 +33,17 @@ impl Maintenance {
 
     /// The layouts of those of `files` that have a record, as far as this region knows.
     pub async fn records(&self, files: Vec<FileId>) -> Result<BTreeMap<FileId, Layout>, TaskError> {
+        self.fates(files, false).await
+    }
+
+    /// The same, as [`Fates`] gives them.
+    pub async fn fates(
+        &self,
+        files: Vec<FileId>,
+        unless_kept: bool,
+    ) -> Result<BTreeMap<FileId, Layout>, TaskError> {
         let ask = |(shard, files): (ShardId, Vec<FileId>)| async move {
-            let (mut call, mut found) = (Fates { shard, files }, Vec::new());
+            let (mut call, mut found) = (Fates { shard, files, unless_kept }, Vec::new());
             while !call.files.is_empty() {
                 let fates = self.client.call_replica(shard.into(), &call).await?;
                 found.extend(call.files.drain(..fates.len().min(call.files.len())).zip(fates));

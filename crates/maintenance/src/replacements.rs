@@ -2,12 +2,14 @@
 //!
 //! A replaced version keeps its room until its replacement is in two regions, and a full disk takes no copy. So one
 //! node of the region copies those replacements into the slack that is kept for repair. It takes only those that free at
-//! least what they take, one at a time, so the slack comes back.
+//! least what they take, one at a time, so the slack comes back. Old bytes that something else keeps too may never
+//! be freed, so their replacements leave half of the slack alone.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_blocks::SLACK_DIVISOR;
 use tidewater_protocol::block::SpanId;
 use tidewater_protocol::registry::ListDisks;
 use tidewater_protocol::upkeep::{HeldFile, ListHeld};
@@ -21,6 +23,12 @@ const PERIOD: Duration = Duration::from_secs(4);
 
 /// Some of the records of one file.
 type Records = BTreeMap<FileId, Layout>;
+
+struct Replacement {
+    lacking: Records,
+    /// Whether it frees what it takes even if copies, snapshots and readers keep what they have.
+    is_sure_to_pay: bool,
+}
 
 impl Maintenance {
     /// Does that whenever it is this node's job, for good.
@@ -48,9 +56,16 @@ impl Maintenance {
             worthwhile.extend(self.worthwhile_replacements(shard).await?);
         }
         // With its parity it must fit whole. A part would only use up the slack.
-        worthwhile.retain(|it| 2 * size(it) <= free_bytes);
-        worthwhile.sort_by_key(size);
-        for (file, layout) in worthwhile.into_iter().flatten() {
+        worthwhile.retain(|it| 2 * size(&it.lacking) <= free_bytes);
+        worthwhile.sort_by_key(|it| (!it.is_sure_to_pay, size(&it.lacking)));
+        let capacity_bytes: u64 = disks.iter().map(|it| it.capacity_bytes).sum();
+        let mut stake_bytes = free_bytes.saturating_sub(capacity_bytes / SLACK_DIVISOR / 2);
+        worthwhile.retain(|it| {
+            // As copies it takes three times its size.
+            stake_bytes = stake_bytes.saturating_sub(3 * size(&it.lacking));
+            it.is_sure_to_pay || stake_bytes > 0
+        });
+        for (file, layout) in worthwhile.into_iter().flat_map(|it| it.lacking) {
             for (number, span) in layout.spans.into_iter().enumerate() {
                 let geometry = self.mirror.site(span.volume, self.region)?.0;
                 let span = SpanId::new(file, number, span, geometry);
@@ -63,18 +78,23 @@ impl Maintenance {
         Ok(())
     }
 
-    async fn worthwhile_replacements(&self, shard: ShardId) -> Result<Vec<Records>, TaskError> {
+    async fn worthwhile_replacements(&self, shard: ShardId) -> Result<Vec<Replacement>, TaskError> {
         let held = self.client.call_replica(shard.into(), &ListHeld(shard)).await?;
         // What a file's copy or release would free, since a chain of versions goes together.
         let (mut freed_by, mut worthwhile) = (BTreeMap::new(), Vec::new());
         for HeldFile { file, mut records, replacement, replacement_records } in held {
             records.retain(|id| !replacement_records.contains(id));
-            let freed =
-                size(&self.records_if(records, true).await?) + freed_by.get(&file).unwrap_or(&0);
-            freed_by.insert(replacement, freed);
+            let here = self.records_if(records, true).await?;
+            let (mut freed, mut surely) = freed_by.get(&file).copied().unwrap_or((0, 0));
+            freed += size(&here);
+            surely += size(&self.fates(here.into_keys().collect(), true).await?);
+            freed_by.insert(replacement, (freed, surely));
             if freed > 0 {
                 let lacking = self.records_if(replacement_records, false).await?;
-                worthwhile.extend((size(&lacking) <= freed).then_some(lacking));
+                if size(&lacking) <= freed {
+                    worthwhile
+                        .push(Replacement { is_sure_to_pay: size(&lacking) <= surely, lacking });
+                }
             }
         }
         Ok(worthwhile)

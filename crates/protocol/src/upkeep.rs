@@ -85,6 +85,16 @@ pub struct ChorePage {
     pub suspected: Time,
     /// The chores, in order.
     pub chores: Vec<ReplicationTask>,
+    /// The number of the last erasure that was left out, since some region may still show its file.
+    #[serde(default, with = "crate::codec::Added::<6701>")]
+    pub passed_over: Option<u64>,
+}
+
+impl ChorePage {
+    /// The number to read the next page from, unless this one got nowhere.
+    pub fn next(&self) -> Option<u64> {
+        self.chores.last().map(|it| it.number).max(self.passed_over).map(|last| last + 1)
+    }
 }
 
 /// Asks when the shards of the answering node last dropped erasures that its region had not done.
@@ -165,6 +175,9 @@ pub struct Fates {
     pub shard: ShardId,
     /// The files.
     pub files: Vec<FileId>,
+    /// Whether to leave out the records that a purge would not free, since a copy, a snapshot or a reader keeps them.
+    #[serde(default, with = "crate::codec::Added::<6700>")]
+    pub unless_kept: bool,
 }
 call!(Fates => Vec<Option<Layout>>);
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::block::MIN_CODED_BLOCK_BYTES;
+use crate::block::{FULL_BLOCK_BYTES, MIN_CODED_BLOCK_BYTES};
 use crate::{DiskId, NodeId, RegionId, VolumeId, call};
 
 /// How a span is coded into blocks. Any [`data`](Geometry::data) of them give the span back.
@@ -248,12 +248,17 @@ impl Opening {
     }
 
     /// The same, but while there is room, a span of up to `copies_up_to_bytes` goes where the shortest would.
+    /// A full span is no short end of a file, so the `number` spans before it count too.
     pub fn preferred_volumes_for(
         &self,
         len: Option<usize>,
+        number: u32,
         copies_up_to_bytes: u64,
     ) -> Vec<&Volume> {
-        let saves_seeks = len.is_some_and(|len| len as u64 <= copies_up_to_bytes);
+        let is_full =
+            |len| self.coded.first().is_some_and(|it| len >= it.geometry.data() * FULL_BLOCK_BYTES);
+        let spans = |len| if is_full(len) { u64::from(number) + 1 } else { 1 };
+        let saves_seeks = len.is_some_and(|len| spans(len) * len as u64 <= copies_up_to_bytes);
         self.volumes_for(if saves_seeks && !self.lacks_room() { Some(1) } else { len })
     }
 

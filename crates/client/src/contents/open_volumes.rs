@@ -53,11 +53,12 @@ pub(super) struct Choice {
 }
 
 impl Client {
-    /// Picks a volume for a span of `len` bytes, or with `None` for one as long as suits the volume.
+    /// Picks a volume for span `number` of `len` bytes, or with `None` for one as long as suits the volume.
     /// There is none if too few nodes answer just now.
     pub(super) async fn choose_volume(
         &self,
         len: Option<usize>,
+        number: u32,
         deadline: Instant,
     ) -> Result<Option<Choice>> {
         let (open, random) = (&self.shared.contents.open, self.env().random());
@@ -65,7 +66,7 @@ impl Client {
         let seen = {
             let state = open.state.lock();
             if state.expires > Some(Instant::now())
-                && let Some(choice) = state.choose(len, copies_up_to, random)
+                && let Some(choice) = state.choose(len, number, copies_up_to, random)
             {
                 return Ok(Some(choice));
             }
@@ -85,7 +86,7 @@ impl Client {
             open.state.lock().take_in(sample, machines >= Geometry::Narrow.width());
         }
         let state = open.state.lock();
-        match state.choose(len, copies_up_to, random) {
+        match state.choose(len, number, copies_up_to, random) {
             _ if state.expires.is_none() => Ok(None),
             None if state.sample.lacks_room() => Err(FsError::NoSpace.into()),
             choice => Ok(choice),
@@ -100,10 +101,10 @@ impl Open {
     }
 
     /// Takes note that `node` stands still, and says whether a span of `len` bytes can do without all that do.
-    pub fn try_to_avoid(&self, node: NodeId, len: usize, copies_up_to: u64) -> bool {
+    pub fn try_to_avoid(&self, node: NodeId, len: usize, number: u32, copies_up_to: u64) -> bool {
         let mut state = self.state.lock();
         state.stalled_nodes.insert(node, Instant::now());
-        let volumes = state.sample.preferred_volumes_for(Some(len), copies_up_to);
+        let volumes = state.sample.preferred_volumes_for(Some(len), number, copies_up_to);
         volumes.into_iter().any(|volume| !state.is_stalled(volume))
     }
 
@@ -134,8 +135,14 @@ fn site(volume: &Volume) -> Option<&Site> {
 }
 
 impl State {
-    fn choose(&self, len: Option<usize>, copies_up_to: u64, random: u64) -> Option<Choice> {
-        let mut volumes = self.sample.preferred_volumes_for(len, copies_up_to);
+    fn choose(
+        &self,
+        len: Option<usize>,
+        number: u32,
+        copies_up_to: u64,
+        random: u64,
+    ) -> Option<Choice> {
+        let mut volumes = self.sample.preferred_volumes_for(len, number, copies_up_to);
         if !self.stalled_nodes.is_empty() && !volumes.iter().all(|it| self.is_stalled(it)) {
             volumes.retain(|it| !self.is_stalled(it));
         }

@@ -42,7 +42,7 @@ impl Client {
         let deadline = deadline_after(self.timeout);
         let mut retry = self.retry(Purpose::Read, deadline);
         loop {
-            match self.choose_volume(None, deadline).await.map_err(Error::before_write)? {
+            match self.choose_volume(None, 0, deadline).await.map_err(Error::before_write)? {
                 Some(choice) => return Ok(choice.geometry.data()),
                 None => retry.recover(RpcError::NoVolume, 1).await.map_err(Error::before_write)?,
             }
@@ -66,7 +66,7 @@ impl Client {
         let (mut retry, mut may_leave) = (self.retry(Purpose::Read, deadline), true);
         loop {
             let Some(Choice { volume, geometry, site }) =
-                self.choose_volume(Some(len), deadline).await?
+                self.choose_volume(Some(len), number, deadline).await?
             else {
                 retry.recover(RpcError::NoVolume, 1).await?;
                 continue;
@@ -111,7 +111,8 @@ async fn attempt(
 ) -> Attempt {
     let (map, open) = (client.map(), &client.shared.contents.open);
     let (len, waiting) = (span.id().len as usize, watch::Sender::new(site.disks.clone()));
-    let can_avoid = |node| open.try_to_avoid(node, len, map.care.copies_up_to_bytes);
+    let can_avoid =
+        |node| open.try_to_avoid(node, len, span.id().number, map.care.copies_up_to_bytes);
     match io.relay_span(&map, site, span).await {
         Relayed::Stored => return Attempt::Stored,
         Relayed::Stalled(node) if can_avoid(node) => return Attempt::Left,

@@ -353,6 +353,13 @@ impl Files {
         Ok(())
     }
 
+    /// Whether a record would stay if one of the files that have it were purged.
+    pub fn is_kept(&self, state: &dyn State, record: FileId) -> Result<bool, KvError> {
+        Ok(shares::has_several_holders(state, record)?
+            || self.is_held(state, record)?
+            || pins::is_pinned(state, record)?)
+    }
+
     /// Goes on with the purging of tails.
     pub(super) fn prune_tails(&mut self, state: &mut dyn State, now: Time) -> Result<(), KvError> {
         for (record, is_shared) in tails::prune(state)? {

@@ -73,6 +73,10 @@ pub fn put_off_purge(state: &mut dyn State, now: Time, id: FileId) -> Result<boo
     Ok(true)
 }
 
+pub fn is_pinned(state: &dyn State, id: FileId) -> Result<bool, KvError> {
+    Ok(PINS.get(state, &(ONE_RUN, id))?.is_some())
+}
+
 /// Whether `id` will be purged when its pin ends.
 pub fn is_purge_due(state: &dyn State, id: FileId) -> Result<bool, KvError> {
     Ok(PINS.get(state, &(ONE_RUN, id))?.is_some_and(|pin| pin.purge_due.is_some()))

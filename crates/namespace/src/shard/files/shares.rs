@@ -135,6 +135,11 @@ pub fn is_shared(state: &dyn State, id: FileId) -> Result<bool, KvError> {
     Ok(SHARES.get(state, &id)?.is_some())
 }
 
+/// Whether `id` has two shares, or a share and an owner.
+pub fn has_several_holders(state: &dyn State, id: FileId) -> Result<bool, KvError> {
+    Ok(SHARES.get(state, &id)?.is_some_and(|it| it.count > 1 || !it.is_purge_due))
+}
+
 /// Whether `id` will be purged with its last share.
 pub fn is_purge_due(state: &dyn State, id: FileId) -> Result<bool, KvError> {
     Ok(SHARES.get(state, &id)?.is_some_and(|shares| shares.is_purge_due))
