@@ -141,6 +141,7 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [dev-cluster](dev-cluster.md): three regions on one machine
 - [benchmark](benchmark.md): load that does the same work each time, and checks every answer
 - [baseline](baseline.md): the first version's figures, their noise, and where its time goes
+- [cost-of-the-fixes](cost-of-the-fixes.md): the crowd and a far mount, before and after the fixes since 0.2.0
 - [cost-of-safety](cost-of-safety.md): what the safety fixes took from the hot paths, and where it went
 - [earlier-audits](earlier-audits.md): audits and long runs up to `06cc586`
 - [audit-of-the-new-rules](audit-of-the-new-rules.md): the audit after the rules for saves and reboots changed

@@ -52,9 +52,6 @@ const BACKLOG_PATIENCE: Duration = Duration::from_secs(10);
 /// A trip that has queued for longer asks the disks again. Another node may have brought its span.
 const HOLDING_AGES: Duration = Duration::from_millis(100);
 
-/// If a node that has been silent for this long were dead, the registry would say so. A guess.
-const CUT_SILENCE: Duration = Duration::from_secs(5);
-
 pub struct SpanFetcher {
     trips: Mutex<HashMap<SpanId, Trip>>,
     kept: Mutex<TtlCache<SpanId, Arc<CodedSpan>>>,
@@ -74,6 +71,8 @@ pub struct Progress {
     pub span: Option<Result<Arc<CodedSpan>, BlockServiceError>>,
     /// Once the trip is over, whether every local disk holds its block.
     whole: Option<bool>,
+    /// See [`SpanPresence::is_cut_off`].
+    is_cut_off: bool,
 }
 
 impl SpanFetcher {
@@ -156,8 +155,8 @@ impl Maintenance {
         let outcome = match over.await {
             Ok(Ok(progress)) if progress.whole == Some(true) => Ok(()),
             Ok(Ok(progress))
-                if matches!(progress.span, Some(Err(BlockServiceError::OutOfReach)))
-                    || self.is_cut_from_a_holder(call.span) =>
+                if progress.is_cut_off
+                    || matches!(progress.span, Some(Err(BlockServiceError::OutOfReach))) =>
             {
                 Err(BlockServiceError::OutOfReach)
             }
@@ -170,16 +169,6 @@ impl Maintenance {
             return Ok(Err(BlockServiceError::Missing));
         }
         Ok(outcome)
-    }
-
-    /// Whether a local disk of the span is on a node that the registry hears, and this one does not.
-    fn is_cut_from_a_holder(&self, span: SpanId) -> bool {
-        let is_cut = |node| {
-            !self.mirror.is_silent(node)
-                && self.peer(node).is_ok_and(|it| it.silence() >= CUT_SILENCE)
-        };
-        let site = self.mirror.site(span.volume, self.region);
-        site.is_ok_and(|(_, site)| site.holders().any(|(_, at)| is_cut(at.node)))
     }
 
     /// Answers [`FetchBlock`].
@@ -258,6 +247,7 @@ impl Maintenance {
         };
         let look = || self.holding_until(id, self.region, patience);
         let mut holding = look().await;
+        trip.send_modify(|progress| progress.is_cut_off = holding.is_cut_off);
         if !is_wanted(&holding) {
             return holding.is_whole();
         }

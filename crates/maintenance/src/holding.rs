@@ -24,6 +24,8 @@ pub struct SpanPresence {
     lacking: Vec<(usize, DiskAt)>,
     /// How many do not answer, or are full.
     unable: usize,
+    /// Whether this node cannot connect to one of those, though the registry hears it. Another node may.
+    pub is_cut_off: bool,
 }
 
 impl SpanPresence {
@@ -90,7 +92,11 @@ impl Maintenance {
                 Err(TaskError::Disk(BlockServiceError::Missing)) => {
                     holding.lacking.push((index, at))
                 }
-                Err(_) => holding.unable += 1,
+                Err(failure) => {
+                    holding.unable += 1;
+                    holding.is_cut_off |=
+                        failure == RpcError::Unreachable.into() && !self.mirror.is_silent(at.node);
+                }
             }
         }
         holding

@@ -1,0 +1,29 @@
+"""Owed (P10, P6b): every saved file is copied to every other region with no command, and one cut link costs no more than a dead node.
+
+The link between two storage nodes of the west is cut. A span whose courier is one, and which has a disk on the other, is never completed,
+since a courier that cannot reach a local disk says "missing", and then no other is asked. So `sync --contents` fails while the cut lasts.
+
+CONTROL=1 kills one of the two nodes instead.
+"""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from rig import Cluster, promise
+from wires import cut, wire
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+with Cluster("--regions", 2, "--storage-nodes", 5, "--shards", 32, "--rtt", 10) as c, ThreadPoolExecutor(8) as pool:
+    wire(c, links := [("west-storage-1", "west-storage-2"), ("west-storage-3", "west-storage-4")])
+    c.run("mkdir", *(dirs := [f"/d{n}" for n in range(64)]))
+    for n, link in enumerate(links):
+        c.kill(link[0]) if CONTROL else cut.add(link)
+        time.sleep(4)  # Until the silence is noticed.
+        list(pool.map(lambda it: c.run("put", "-", f"{it}/{n}", data=os.urandom(5000)), dirs))
+        synced = c.attempt("sync", "--contents", "/", "--timeout", "40s")
+        status = " ".join(c.attempt("status").stdout.decode().split())[:200]
+        promise(synced.returncode == 0, f"with the link {link} cut, sync --contents exits with {synced.returncode}; {status}")
+        c.start(link[0]) if CONTROL else cut.clear()
+        c.run("admin", "wait-healthy")
