@@ -6,6 +6,10 @@
 
 **Cause.** The put makes its parents and saves in separate round trips, and each delete prunes them in between.
 
-**Open, and nothing was built.** It could make them with a mark that pruning spares, and drop that after the save.
+**Fix.** A writer that finds a parent missing for the second time takes an advisory lock for the *path* of each parent. Such a lock needs no directory to exist. A gateway looks at that lock before it prunes, and leaves the directory alone. The writer's gateway prunes after it has unlocked. Python's and the command line's saves, which make pruned directories again too, take the same locks.
+
+**Options that lost.** Neither was built. A mark that pruning spares could be set only on directories that the writer itself has made, and the neighbour is always first. A claim in the directory, as a mount takes, is a round trip late for the same reason.
+
+**Cost.** Each pruning takes one more read. If a writer dies with the locks, an empty directory can stay, which S3 does not list.
 
 **Test.** `far-put-starves-beside-a-neighbour-that-comes-and-goes.py`.

@@ -66,6 +66,7 @@ impl Reader {
 impl Reader {
     pub async fn open(client: &Client, path: &OsStr) -> PyResult<Reader> {
         let reader = client.open(path.as_bytes()).await.map_err(about(path))?;
+        reader.until_named().await;
         Ok(Reader { path: path.to_owned(), stat: reader.stat(), reader: Unshared::new(reader) })
     }
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Owed (E2): a write that ends with a definite no has changed nothing.
+"""Owed (E2, E8): a write that ends with a definite no has changed nothing, and one that has done a part says so.
 
 Instead: `restore` of a file whose directory has gone makes that again, and leaves it if the quota then refuses the file.
 """
@@ -7,8 +7,30 @@ Instead: `restore` of a file whose directory has gone makes that again, and leav
 from rig import Cluster, given, promise
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 4) as c:
-    c.run("mkdir", "-p", "/q/d"), c.run("put", "-", "/q/d/f", data=b"text"), c.run("rm", "-r", "/q/d")
-    c.run("quota", "set", "/q", "--files", 1)
-    done = c.attempt("restore", "/q/d/f")
+
+    def fill(top: str) -> None:
+        c.run("mkdir", "-p", f"{top}/d/e"), c.run("put", "-", f"{top}/d/e/f", data=b"text")
+
+    for top, limit, enough, path in (
+        ("/files", "--files", 3, "d/e/f"),
+        ("/bytes", "--bytes", 4, "d/e/f"),
+        ("/directory", "--files", 2, "d/e"),
+    ):
+        fill(top), c.run("rm", "-r", f"{top}/d"), c.run("quota", "set", top, limit, enough - 1)
+        done = c.attempt("restore", f"{top}/{path}")
+        given(b"quota exceeded" in done.stderr, f"the quota did not refuse it: {done.stderr}")
+        left = c.run("ls", top)
+        promise(done.returncode == 1 and not left, f"it exits with {done.returncode}, and has made {left} in {top}")
+        if path == "d/e/f":
+            c.run("quota", "set", top, limit, enough)
+            promise(c.attempt("restore", f"{top}/{path}").returncode == 0, f"it is refused though it fits in {top}")
+
+    # Bytes that count already need no room.
+    fill("/full"), c.run("quota", "set", "/full", "--bytes", 3), c.run("rm", "-r", "/full/d")
+    promise(c.attempt("restore", "/full/d/e/f").returncode == 0, "it is refused bytes that count already")
+
+    # This quota comes back with its directory, so it cannot be asked beforehand.
+    fill("/own"), c.run("quota", "set", "/own/d", "--files", 1), c.run("rm", "-r", "/own/d")
+    done = c.attempt("restore", "/own/d/e/f")
     given(b"quota exceeded" in done.stderr, f"the quota did not refuse it: {done.stderr}")
-    promise(done.returncode != 1 or not c.run("ls", "/q"), "it exits with 1, and has made /q/d")
+    promise(done.returncode == (74 if c.run("ls", "/own") else 1), f"it exits with {done.returncode}")

@@ -20,6 +20,9 @@ pub enum Error {
     /// A write that may have been applied, or may yet be.
     #[error("the outcome of the write is unknown: {0}")]
     OutcomeUnknown(RpcError),
+    /// Work of several writes that met this no after some of them had been applied.
+    #[error("only a part was done: {0}")]
+    Partial(FsError),
     /// A read that cannot be served now. With [`RpcError::Busy`] also a write that an overloaded cluster had no time for,
     /// which was not applied and never will be.
     #[error("{}, retry later: {}", if *.0 == RpcError::Busy { "nothing was done" } else { "cannot read now" }, .0)]
@@ -43,7 +46,7 @@ impl Error {
 
     /// Whether the write that ended so may have been applied, or may yet be.
     pub fn may_have_applied(&self) -> bool {
-        matches!(self, Error::OutcomeUnknown(_))
+        matches!(self, Error::OutcomeUnknown(_) | Error::Partial(_))
     }
 
     /// What this error means to a write that it kept from being sent.
@@ -66,7 +69,7 @@ impl Error {
             Error::FsError(..) | Error::InstantLost | Error::Forbidden => 1,
             Error::Config(_) => 2,
             Error::Refused(_) => 69,
-            Error::OutcomeUnknown(_) => 74,
+            Error::OutcomeUnknown(_) | Error::Partial(_) => 74,
             Error::RetryLater(_) => 75,
         }
     }
@@ -76,7 +79,7 @@ impl Error {
         match self {
             Error::FsError(no, _) => errno_of(*no),
             Error::Refused(_) => libc::EROFS,
-            Error::OutcomeUnknown(_) => libc::ETIMEDOUT,
+            Error::OutcomeUnknown(_) | Error::Partial(_) => libc::ETIMEDOUT,
             Error::RetryLater(_) => libc::EAGAIN,
             Error::InstantLost => libc::ESTALE,
             Error::Forbidden => libc::EACCES,

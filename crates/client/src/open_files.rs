@@ -3,14 +3,16 @@
 //!
 //! Nothing is logged for that. The node forgets the list when the connection is closed, as it is when this process ends.
 //! A node that has restarted keeps it until this client, or another node, shows it a later serial.
+//!
+//! A client has two [`List`]s, which a node takes for those of two clients.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewater_net::Peer;
 use tidewater_protocol::read::NameOpenFiles;
-use tidewater_protocol::{NodeKind, RpcError};
-use tokio::time::Instant;
+use tidewater_protocol::{ClientId, NodeKind, RpcError};
+use tokio::time::{Instant, sleep};
 
 use crate::Client;
 use crate::pins::{LOOK_PERIOD, MAP_PERIOD};
@@ -18,14 +20,19 @@ use crate::pins::{LOOK_PERIOD, MAP_PERIOD};
 /// A long list is sent less often, by this much for each file. A guess, which makes it 160 kB a second at most.
 const PAUSE_PER_FILE: Duration = Duration::from_micros(100);
 
-/// An open waits for a list of up to a thousand files to be sent. A guess.
-const PROMPT_UP_TO: Duration = LOOK_PERIOD.saturating_add(PAUSE_PER_FILE.saturating_mul(1000));
-
 /// How long a node may take to answer before another is tried. A guess.
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// A node that has started takes its list to be whole a few of these pauses later.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum List {
+    /// All that has been open for more than a moment. It can be long, and is sent now and then.
+    Lasting,
+    /// The files that have yet to get into that. It is short, so an open can wait for it to be sent.
+    JustOpened,
+}
 
 /// The list that a node has taken.
 struct Named {
@@ -35,20 +42,27 @@ struct Named {
 }
 
 impl Client {
-    /// Never returns. `is_any_named` says whether some node may still have a list of this client's.
-    pub(crate) async fn name_open_files(&self, is_any_named: &AtomicBool) {
+    /// Never returns. `is_any_named` says whether some node may still have this list.
+    pub(crate) async fn name_open_files(&self, which: List, is_any_named: &AtomicBool) {
         let (mut named, mut holders) = (None::<Named>, Vec::<String>::new());
         let (mut pause, mut failures) = (LOOK_PERIOD, 0);
         let next_serial = || self.shared.sequence.fetch_add(1, Relaxed) + 1;
         let mut serial = next_serial();
-        let nothing =
-            NameOpenFiles { client: self.shared.id, files: Vec::new(), instant: None, serial: 0 };
+        let (pins, id, most) = (&self.shared.pins, self.shared.id, NameOpenFiles::MAX_FILES);
+        let client = if which == List::Lasting { id } else { ClientId(!id.0) };
+        let nothing = NameOpenFiles { client, files: Vec::new(), instant: None, serial: 0 };
         loop {
-            let _openers =
-                self.shared.pins.next_round(pause, failures == 0 && pause <= PROMPT_UP_TO).await;
-            let files = self.shared.pins.lasting(NameOpenFiles::MAX_FILES);
+            let (_openers, began, files, instant) = match which {
+                List::Lasting => {
+                    sleep(pause).await;
+                    (Vec::new(), Instant::now(), pins.lasting(most), pins.oldest_instant())
+                }
+                List::JustOpened => {
+                    let openers = pins.next_round(pause, failures == 0).await;
+                    (openers, Instant::now(), pins.just_opened(most), None)
+                }
+            };
             pause = LOOK_PERIOD + PAUSE_PER_FILE * files.len() as u32;
-            let instant = self.shared.pins.oldest_instant();
             let list = NameOpenFiles { files, instant, ..nothing };
             // A node that has restarted has no list, and this client may have missed a map meanwhile.
             let is_good = |it: &Named| {
@@ -77,6 +91,9 @@ impl Client {
                     continue;
                 }
                 (named, failures) = (Some(Named { list, address, when: Instant::now() }), 0);
+            }
+            if which == List::Lasting {
+                pins.note_listed(began);
             }
             for address in std::mem::take(&mut holders) {
                 let holds = named.as_ref().is_some_and(|it| it.address == address)

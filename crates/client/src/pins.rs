@@ -18,6 +18,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
+use crate::open_files::List;
 use crate::retry::deadline_after;
 
 /// How often a client with open files looks for pins that are due. It asks nobody for that. A guess
@@ -67,8 +68,10 @@ pub(crate) struct Pins {
     /// The opens that wait for the next list to be sent. Each goes on when its sender is dropped.
     openers: Mutex<Vec<oneshot::Sender<()>>>,
     has_opener: Notify,
-    /// Whether that would take too long.
-    is_slow: AtomicBool,
+    /// Whether no node took the last one, so that they would wait in vain.
+    is_failing: AtomicBool,
+    /// The files that were opened until then are in a list of lasting files that a node has taken.
+    listed_until: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -95,10 +98,9 @@ impl Client {
     }
 
     /// Waits a moment for a node to hear of `pin`, so that it holds even if this client is stopped at once.
-    pub(crate) async fn until_named(&self, pin: &Pin) {
+    pub async fn until_named(&self, pin: &Pin) {
         let (pins, (opener, named)) = (&self.shared.pins, oneshot::channel());
-        pin.0.is_urgent.store(true, Relaxed);
-        if !pins.is_slow.load(Relaxed) {
+        if !pin.0.is_urgent.swap(true, Relaxed) && !pins.is_failing.load(Relaxed) {
             pins.openers.lock().push(opener);
             pins.has_opener.notify_one();
             _ = timeout(crate::detector::FIRST_LOOK, named).await;
@@ -127,16 +129,17 @@ impl Client {
     }
 
     async fn keep_open_files(self) {
-        let is_any_named = AtomicBool::new(false);
+        let is_any_named = <[AtomicBool; 2]>::default();
         tokio::select! {
             biased;
             () = self.renew_pins(&is_any_named) => {}
-            () = self.name_open_files(&is_any_named) => {}
+            () = self.name_open_files(List::Lasting, &is_any_named[0]) => {}
+            () = self.name_open_files(List::JustOpened, &is_any_named[1]) => {}
         }
     }
 
     /// Returns once no file is open, and no node takes one to be.
-    async fn renew_pins(&self, is_any_named: &AtomicBool) {
+    async fn renew_pins(&self, is_any_named: &[AtomicBool]) {
         let mut refreshed = Instant::now();
         loop {
             sleep(LOOK_PERIOD).await;
@@ -145,7 +148,8 @@ impl Client {
                 self.refresh_aside();
             }
             let period = self.map().retention / PINS_IN_RETENTION;
-            let Some(due) = self.shared.pins.take_due(period, is_any_named.load(Relaxed)) else {
+            let goes_on = is_any_named.iter().any(|it| it.load(Relaxed));
+            let Some(due) = self.shared.pins.take_due(period, goes_on) else {
                 return;
             };
             // A shard that is down must not hold up the pins of the others.
@@ -177,7 +181,7 @@ impl Client {
 impl Pins {
     /// Waits for `pause`, or if it `is_prompt` for an open. Returns the opens that wait for this round.
     pub async fn next_round(&self, pause: Duration, is_prompt: bool) -> Vec<oneshot::Sender<()>> {
-        self.is_slow.store(!is_prompt, Relaxed);
+        self.is_failing.store(!is_prompt, Relaxed);
         tokio::select! {
             biased;
             () = self.has_opener.notified(), if is_prompt => {}
@@ -190,10 +194,20 @@ impl Pins {
     pub fn lasting(&self, at_most: usize) -> Vec<FileId> {
         let (all, now) = (self.kept.lock(), Instant::now());
         let open = all.iter().flat_map(|kept| &kept.files).filter_map(Weak::upgrade);
-        open.filter(|it| now - it.opened >= LOOK_PERIOD || it.is_urgent.load(Relaxed))
-            .map(|it| it.file)
-            .take(at_most)
-            .collect()
+        open.filter(|it| now - it.opened >= LOOK_PERIOD).map(|it| it.file).take(at_most).collect()
+    }
+
+    /// Notes that a node has the files that were [lasting](Pins::lasting) `at` that moment.
+    pub fn note_listed(&self, at: Instant) {
+        *self.listed_until.lock() = at.checked_sub(LOOK_PERIOD);
+    }
+
+    /// The urgent files that were opened too late for that: `at_most` so many, and the newest first.
+    pub fn just_opened(&self, at_most: usize) -> Vec<FileId> {
+        let (listed_until, all) = (*self.listed_until.lock(), self.kept.lock());
+        let open = all.iter().flat_map(|kept| &kept.files).rev().filter_map(Weak::upgrade);
+        let recent = open.take_while(|it| Some(it.opened) > listed_until);
+        recent.filter(|it| it.is_urgent.load(Relaxed)).map(|it| it.file).take(at_most).collect()
     }
 
     /// The oldest instant that has been held for more than a moment.

@@ -24,13 +24,24 @@ impl Client {
 
     /// What the error of one step means for all that was done through this view.
     pub fn after_steps(&self, error: Error) -> Error {
-        let has_written = self.tallies().next().is_some_and(|it| it.load(Ordering::SeqCst) > 0);
         match error {
-            Error::Refused(failure) | Error::RetryLater(failure) if has_written => {
+            Error::Refused(failure) | Error::RetryLater(failure) if self.has_written() => {
                 Error::OutcomeUnknown(failure)
             }
             error => error,
         }
+    }
+
+    /// The same for work that is one write to its caller, to whom a definite no means that nothing has changed.
+    pub(crate) fn after_steps_of_one_write(&self, error: Error) -> Error {
+        match error {
+            Error::FsError(no, _) if self.has_written() => Error::Partial(no),
+            error => self.after_steps(error.before_write()),
+        }
+    }
+
+    fn has_written(&self) -> bool {
+        self.tallies().next().is_some_and(|it| it.load(Ordering::SeqCst) > 0)
     }
 
     /// Counts `write` from its start, since it may be applied even if it is dropped.

@@ -503,22 +503,24 @@ impl Writer {
 
     /// Saves the file. Once this succeeds the file is durable, and visible in the whole region.
     pub async fn close(mut self) -> Result<Timed<FileId>> {
-        let mut saved = self.commit().await;
+        let (mut saved, mut reprieve) = (self.commit().await, implied::Reprieve::default());
         for _ in 0..implied::MAX_TRIES {
             let Err(Error::FsError(no, _)) = saved else { break };
-            if !Box::pin(self.get_round(no)).await? {
+            if !Box::pin(self.get_round(no, &mut reprieve)).await? {
                 break;
             }
             saved = self.commit().await;
         }
+        Box::pin(reprieve.end()).await;
         Ok(Timed { time: saved?.time, value: self.id })
     }
 
     /// Removes the reason for a `no` that is none of the caller's business, and returns whether it has.
-    async fn get_round(&mut self, no: FsError) -> Result<bool> {
+    async fn get_round(&mut self, no: FsError, reprieve: &mut implied::Reprieve) -> Result<bool> {
         match no {
             FsError::NotFound if self.onto.version().is_none() && self.link_of.is_none() => {
                 let path = (self.path.base, self.path.prefix(self.path.end() - 1));
+                reprieve.missed(&self.client, path).await;
                 Ok(implied::remake_parents(&self.client, path).await.is_ok())
             }
             FsError::Outdated if self.onto == Onto::Append(None) => self.store_at_new_home().await,

@@ -8,7 +8,7 @@
 
 use futures::future::BoxFuture;
 use s3s::{S3Result, s3_error};
-use tidewater_client::implied::{self, MARK, is_only_implied};
+use tidewater_client::implied::{self, MARK, Reprieve, is_only_implied};
 use tidewater_client::{
     AsPath, Client, DirId, Entry, Error, FsError, Listed, Premise, Quotas, XattrChange, Xattrs,
 };
@@ -126,10 +126,15 @@ pub fn is_hollow(client: &Client, dir: DirId, depth: usize) -> BoxFuture<'_, Res
 }
 
 /// Makes the missing directories above `address`. If another request prunes one meanwhile, some stay missing.
-pub async fn make_parents(session: &Session, address: &Address) -> S3Result<()> {
+pub async fn make_parents(
+    session: &Session,
+    address: &Address,
+    reprieve: &mut Reprieve,
+) -> S3Result<()> {
     let client = &session.client;
     session.catch_up().await?;
     session.require_bucket(address).await?;
+    reprieve.missed(client, address.entry_path()).await;
     for path in address.parents() {
         if client.lookup(path).await.if_found()?.is_none() {
             implied::make_dir(client, path, 0o777 & !session.umask).await.in_s3()?;
@@ -140,12 +145,28 @@ pub async fn make_parents(session: &Session, address: &Address) -> S3Result<()> 
 
 /// Puts the object `KEY/`. With `exclusive`, there must be no such object yet.
 pub async fn put(session: &Session, address: &Address, exclusive: bool) -> S3Result<()> {
+    let mut reprieve = Reprieve::default();
+    let put = put_with(session, address, exclusive, &mut reprieve).await;
+    if reprieve.end().await {
+        prune_parents(&session.client, address).await;
+    }
+    put
+}
+
+async fn put_with(
+    session: &Session,
+    address: &Address,
+    exclusive: bool,
+    reprieve: &mut Reprieve,
+) -> S3Result<()> {
     let mut race = Race::new(session);
     loop {
         match put_once(session, address.entry_path(), exclusive).await {
             Ok(true) => return Ok(()),
             Ok(false) => return Err(s3_error!(PreconditionFailed)),
-            Err(error) if error.is(FsError::NotFound) => make_parents(session, address).await?,
+            Err(error) if error.is(FsError::NotFound) => {
+                make_parents(session, address, reprieve).await?
+            }
             Err(error) if error.is(FsError::NotDirectory) => {
                 return Err(conflict("A file has that name."));
             }
@@ -217,7 +238,8 @@ async fn prune(client: &Client, path: &str) -> Result<bool, Error> {
     // A removal that fails would hold up the directory's writers, which a read does not.
     let is_unused = is_only_implied(&seen.xattrs, seen.access)
         && seen.is_empty(client).await?
-        && !Quotas::of(client).room(seen.id).await?.quotas.contains(&seen.id);
+        && !Quotas::of(client).room(seen.id).await?.quotas.contains(&seen.id)
+        && !Reprieve::covers(client, path).await;
     if !is_unused {
         return Ok(false);
     }

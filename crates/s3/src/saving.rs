@@ -151,7 +151,7 @@ impl<'a> Saving<'a> {
             _ => Onto::Supersede { at_most },
         };
         self.writer.set_onto(onto).set_change(Change { mode, mtime, ..Change::default() });
-        let mut has_made_parents = false;
+        let (mut has_made_parents, mut reprieve) = (false, implied::Reprieve::default());
         let saving = async {
             for _ in 0..implied::MAX_TRIES {
                 let Err(error) = self.writer.save().await else { return Ok(true) };
@@ -162,7 +162,7 @@ impl<'a> Saving<'a> {
                     });
                 } else if error.is(FsError::NotFound) && onto.version().is_none() {
                     has_made_parents = true;
-                    directories::make_parents(session, address).await?;
+                    directories::make_parents(session, address, &mut reprieve).await?;
                 } else if [FsError::Exists, FsError::NotFound, FsError::Outdated]
                     .iter()
                     .any(|no| error.is(*no))
@@ -181,7 +181,7 @@ impl<'a> Saving<'a> {
             return Ok(false);
         }
         let saved = saving.await;
-        if saved.is_err() && has_made_parents {
+        if reprieve.end().await || (saved.is_err() && has_made_parents) {
             directories::prune_parents(&session.client, address).await;
         }
         saved

@@ -28,7 +28,7 @@ impl Client {
     pub(super) async fn restore_at(&self, path: (DirId, &[u8]), time: Time) -> Result<Time> {
         let steps = self.in_steps();
         let restored = Box::pin(steps.restore_version(path, time)).await;
-        restored.map_err(|error| steps.after_steps(error.before_write()))
+        restored.map_err(|error| steps.after_steps_of_one_write(error))
     }
 
     async fn restore_version(&self, path: impl AsPath, time: Time) -> Result<Time> {
@@ -68,7 +68,8 @@ impl Client {
             Some(_) => Onto::Replace,
             None => {
                 if self.place_of(&path).await.is_no(FsError::NotFound) {
-                    self.require_restorable(&old)?;
+                    let from = self.at(old.time).place_of(&path).await.ok().map(|it| it.0);
+                    self.require_restorable(&old, from, &path).await?;
                 }
                 self.remake_parents(&path, time).await.map(|()| Onto::Replace)?
             }

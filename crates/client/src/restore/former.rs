@@ -29,11 +29,14 @@ impl Client {
             Some((from, Listed::File(stat))) if !wants_dir => {
                 let old = self.just_before(from).await?;
                 let onto = self.present_file(path).await?.map_or(Onto::Nothing, |_| Onto::Replace);
-                self.require_restorable(&old)?;
-                self.remake_way(path, history.way_to(from.dir)).await?;
+                self.require_restorable(&old, Some(from.dir), path).await?;
                 // Only its owner may take a file to another directory.
                 let own = stat.access.is_owned_by(self.user()).then(|| (from.clone(), *stat));
-                let time = self.put_back((from.clone(), old), own.as_slice(), path, onto).await?;
+                let steps = async {
+                    self.remake_way(path, history.way_to(from.dir)).await?;
+                    self.put_back((from.clone(), old), own.as_slice(), path, onto).await
+                };
+                let time = steps.await.map_err(|error| self.after_steps_of_one_write(error))?;
                 let value = Listed::from(&self.at(time).lookup(path).await?.value);
                 Ok(Some((Timed { time, value }, None)))
             }
@@ -43,6 +46,7 @@ impl Client {
                     Listed::File(_) => None,
                 });
                 let survey = self.survey_last(dirs.collect()).await?;
+                self.require_room_with_parents(path, 0, None).await?;
                 self.remake_way(path, history.way_to(from.dir)).await?;
                 Ok(Some(self.restore_dir(path, survey).await?.into_restored()))
             }

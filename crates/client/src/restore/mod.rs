@@ -174,6 +174,7 @@ impl Client {
                 }
                 _ => return Err(Error::FsError(FsError::IsDirectory, found.time)),
             };
+            self.require_room_with_parents(&path, 0, None).await?;
             steps.remake_parents(&path, found.time).await.map(|()| survey)
         };
         let survey = prepare.await.map_err(|error| steps.after_steps(error.before_write()))?;

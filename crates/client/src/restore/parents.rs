@@ -1,14 +1,46 @@
 //! Making again the directories above what is restored.
 
 use tidewater_protocol::permissions::widens;
+use tidewater_protocol::quota::Amount;
 use tidewater_protocol::{DirId, FsError, Time, Timed, XattrChange, Xattrs};
 
 use crate::error::IsNo;
 use crate::history::Way;
 use crate::path::Path;
-use crate::{AsPath, Client, Error, Id, Result, Stat};
+use crate::{AsPath, Client, Error, Id, Quotas, Result, Stat};
 
 impl Client {
+    /// If directories above `path` have gone, fails unless the quotas have room for those and for an entry of so many `bytes`.
+    /// The bytes need none in the quotas of the directory that they are `counted_in` already.
+    pub(super) async fn require_room_with_parents(
+        &self,
+        path: impl AsPath,
+        mut bytes: u64,
+        counted_in: Option<DirId>,
+    ) -> Result<()> {
+        let (path, quotas) = (Path::new(path)?, Quotas::of(self));
+        let (mut dir, mut above) = (path.base, path.components(0..path.before(path.end())));
+        let first_missing = loop {
+            let Some(component) = above.next().filter(|_| quotas.are_in_use()) else {
+                return Ok(());
+            };
+            match self.stat((path.base, path.prefix(component.end - 1))).await {
+                Ok(Stat { id: Id::Directory(next), .. }) => dir = next,
+                Err(error) if error.is(FsError::NotFound) => break path.name(&component)?,
+                other => return other.map(drop),
+            }
+        };
+        if let Some(old) = counted_in {
+            let (then, now) = (quotas.room(old).await?.quotas, quotas.room(dir).await?.quotas);
+            bytes = if now.iter().any(|it| then.contains(it)) { 0 } else { bytes };
+        }
+        let wanted = Amount { bytes, files: above.count() as u64 + 2 };
+        match quotas.would_fit(dir, first_missing, wanted, Vec::new()).await? {
+            true => Ok(()),
+            false => Err(Error::FsError(FsError::QuotaExceeded, self.seen())),
+        }
+    }
+
     /// Makes the directories above `path` that have gone. Each stands for the one that had its path at `time`, if that is
     /// known, and is private otherwise.
     pub(super) async fn remake_parents(&self, path: impl AsPath, time: Time) -> Result<()> {

@@ -113,12 +113,23 @@ impl Client {
         self.write_file_at(&Path::new(path)?, FsError::Invalid, change).await
     }
 
-    /// Fails if this user can neither take the `old` version to another directory nor copy it. No directory is made for it then.
-    pub(super) fn require_restorable(&self, old: &Timed<Found>) -> Result<()> {
+    /// Fails if this user can neither take the `old` version `from` its directory to another nor copy it, or if it would not fit.
+    /// No directory is made for it then.
+    pub(super) async fn require_restorable(
+        &self,
+        old: &Timed<Found>,
+        from: Option<DirId>,
+        to: impl AsPath,
+    ) -> Result<()> {
         let file = file_of(old)?;
-        match is_closed_to(self.user(), file.contents.kind(), file.access) {
-            true => Err(Error::FsError(FsError::AccessDenied, old.time)),
-            false => Ok(()),
+        if is_closed_to(self.user(), file.contents.kind(), file.access) {
+            return Err(Error::FsError(FsError::AccessDenied, old.time));
+        }
+        match (file.access.is_owned_by(self.user()), from) {
+            (true, None) => self.require_room_with_parents(to, 0, None).await,
+            (is_own, _) => {
+                self.require_room_with_parents(to, file.size(), from.filter(|_| is_own)).await
+            }
         }
     }
 

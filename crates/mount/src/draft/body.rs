@@ -447,6 +447,13 @@ impl Base {
         }
     }
 
+    /// Keeps a pin that was taken beforehand, if it is of this version.
+    pub fn take_over(&self, pin: (FileId, Pin)) {
+        if self.version.size > 0 && pin.0.is_like(self.version.id) {
+            _ = self.pin.set(pin);
+        }
+    }
+
     pub fn pin_if_found(&self, client: &Client) {
         if let Some(Entry::File(file)) = self.found.get().map(|found| &found.value.entry) {
             self.pin(client, file.id);
