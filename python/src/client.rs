@@ -151,14 +151,15 @@ impl Client {
         Ok(Writer::new(path, writer))
     }
 
-    /// Fails as the first of these saves would that cannot be made now. Each has the mode of its file.
-    fn check_saves(&self, py: Python<'_>, saves: Vec<(OsString, String)>) -> PyResult<()> {
-        let Some((first, _)) = saves.first() else { return Ok(()) };
+    /// Fails as the first of these saves would that cannot be made now. Each has the mode of its file, and when that was begun.
+    fn check_saves(&self, py: Python<'_>, saves: Vec<(OsString, String, u64)>) -> PyResult<()> {
+        let Some((first, ..)) = saves.first() else { return Ok(()) };
         let client = &self.writing(py, first)?;
         call(py, first, client.catch_up())?;
-        let check = |(path, mode): (OsString, String)| async move {
+        let check = |(path, mode, begun): (OsString, String, u64)| async move {
             // If that fails, so does the check.
-            _ = implied::remake_parents(client, path.as_bytes()).await;
+            _ = implied::remake_parents(client, path.as_bytes(), tidewater_client::Time(begun))
+                .await;
             let checked = match &*mode {
                 "ab" => client.check_append(path.as_bytes()).await,
                 mode => client.check_save(path.as_bytes(), mode == "wb").await,

@@ -41,6 +41,9 @@ impl Original {
 #[pyclass(frozen, module = "tidewater._native")]
 pub struct Writer {
     path: OsString,
+    /// When it was begun, in cluster time.
+    #[pyo3(get)]
+    begun: u64,
     slot: Unshared<Mutex<Slot>>,
 }
 
@@ -98,7 +101,7 @@ impl Writer {
 
 impl Writer {
     pub fn new(path: OsString, writer: tidewater_client::Writer) -> Writer {
-        Writer { path, slot: Unshared::new(Mutex::new(Some(writer))) }
+        Writer { path, begun: writer.id().born().0, slot: Unshared::new(Mutex::new(Some(writer))) }
     }
 
     async fn take(&self) -> PyResult<(tidewater_client::Writer, MutexGuard<'_, Slot>)> {

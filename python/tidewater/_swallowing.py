@@ -2,6 +2,7 @@
 
 A cache does not pass `exists`, `isfile` and `isdir` on. It runs those of fsspec's base class, which call our `info` or `ls` and catch
 all that it raises. So the error is raised once more as they return, by a profile hook of this thread that lasts only until then.
+The same goes for a cache's mapper that is told to omit missing keys.
 """
 
 import sys
@@ -10,6 +11,7 @@ from functools import wraps
 from itertools import takewhile
 from types import FrameType
 
+from fsspec.mapping import FSMap
 from fsspec.spec import AbstractFileSystem
 
 from ._errors import ABSENT, P, T
@@ -33,9 +35,15 @@ def insisting(call: Callable[P, T]) -> Callable[P, T]:
     return asking
 
 
+def _swallows(frame: FrameType) -> bool:
+    if frame.f_code is FSMap.getitems.__code__:
+        return bool(frame.f_locals["on_error"] == "omit")
+    return frame.f_code in _SWALLOWERS
+
+
 def _raise_past_swallower(error: OSError) -> None:
     within = takewhile(lambda it: it.f_globals.get("__name__", "").startswith(("tidewater.", "fsspec.")), callers())
-    swallower = next((it for it in within if it.f_code in _SWALLOWERS), None)
+    swallower = next(filter(_swallows, reversed(list(within))), None)
 
     def raise_at_return(frame: FrameType, event: str, _: object) -> None:
         if frame is swallower and event == "return":

@@ -16,6 +16,7 @@ from contextvars import ContextVar
 from traceback import walk_stack
 from typing import TYPE_CHECKING, Any
 
+from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.transaction import Transaction
 
 from ._errors import in_steps, os_error
@@ -95,7 +96,8 @@ class OwnTransaction(Transaction):
                 # Once the transaction has saved the whole file, the one that is there now has no say.
                 if set(earlier) <= {"ab"} and file.mode not in earlier:
                     earlier.append(file.mode)
-        self.fs._client.check_saves([(path, mode) for path in modes for mode in modes[path]])
+        begun = {file.path: file._begun for file in self.files}
+        self.fs._client.check_saves([(path, mode, begun[path]) for path in modes for mode in modes[path]])
 
 
 class Started:
@@ -141,10 +143,20 @@ def _writing_dataset(fs: "TidewaterFileSystem", path: str) -> Iterator[int]:
     for thread, innermost in sys._current_frames().items():
         for frame, _ in walk_stack(innermost):
             if (frame.f_globals.get("__name__"), frame.f_code.co_name) == ("pyarrow.dataset", "write_dataset"):
-                arguments = frame.f_locals
-                target = getattr(getattr(arguments["filesystem"], "handler", None), "fs", None)
-                if target is fs and path.startswith(posixpath.join(fs._strip_protocol(arguments["base_dir"]), "")):
+                target, top = _unwrapped(frame.f_locals["filesystem"], frame.f_locals["base_dir"])
+                if target is fs and path.startswith(posixpath.join(fs._strip_protocol(top), "")):
                     yield thread
+
+
+def _unwrapped(fs: Any, path: str) -> tuple[Any, str]:
+    """The file system and the path behind those wrappers of pyarrow and fsspec that add at most a prefix."""
+    if isinstance(fs, DirFileSystem):
+        return _unwrapped(fs.fs, fs._join(path))
+    if hasattr(type(fs), "base_fs"):
+        return _unwrapped(fs.base_fs, fs.base_path + path.lstrip("/"))
+    if hasattr(type(fs), "handler"):
+        return _unwrapped(getattr(fs.handler, "fs", None), path)
+    return fs, path
 
 
 def _transaction_of(thread: int, fs: "TidewaterFileSystem") -> OwnTransaction | None:

@@ -62,6 +62,7 @@ class FileWriter(AbstractBufferedFile):
         client = fs._writer_of(path)
         writer = client.append(path) if mode == "ab" else client.create(path, mode == "wb", source_mode)
         self._writer: _native.Writer | None = writer
+        self._begun = writer.begun
         self._turn, self._is_in_call = threading.RLock(), False
         self._gathered = bytearray()
         self._failure: OSError | None = None

@@ -203,16 +203,18 @@ impl<'a> History<'a> {
         Ok(all)
     }
 
-    /// The directory that was last removed from the name, and its last moment.
-    pub(crate) async fn last_directory(&self) -> Result<Timed<DirId>> {
+    /// The directories that were removed from the name, oldest first, each with its last moment.
+    pub(crate) async fn directories(&self) -> Result<Vec<Timed<DirId>>> {
         let mut ended = Vec::new();
         for &dir in &self.dirs {
             ended.extend(self.removed(dir, &self.name).await?);
         }
-        match ended.into_iter().max_by_key(|(until, _)| *until) {
-            Some((until, Listed::Directory(value))) => Ok(Timed { time: Time(until.0 - 1), value }),
-            _ => Err(FsError::NotFound.into()),
-        }
+        ended.sort_by_key(|(until, _)| *until);
+        let directories = ended.into_iter().filter_map(|(until, listed)| match listed {
+            Listed::Directory(value) => Some(Timed { time: until.previous(), value }),
+            Listed::File(_) => None,
+        });
+        Ok(directories.collect())
     }
 
     async fn newest_unfinished(&self) -> Result<Timed<Found>> {

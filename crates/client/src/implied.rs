@@ -5,18 +5,23 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewater_protocol::permissions::of_new_dir;
-use tidewater_protocol::{Access, FileId, FsError, Inode, ShardId, Time, XattrChange, Xattrs};
+use tidewater_protocol::permissions::{of_new_dir, under_another_group};
+use tidewater_protocol::{
+    Access, DirId, FileId, FsError, Inode, ShardId, Time, Timed, XattrChange, Xattrs,
+};
 
 use crate::error::IsNo;
 use crate::path::Path;
-use crate::{AsPath, Client, Error, FileLock, History, Result};
+use crate::{AsPath, Change, Client, Error, FileLock, History, Id, Result};
 
 /// The extended attribute in which the gateway says why a directory is there.
 pub const MARK: &str = "user.s3.directory";
 
 /// How often the directories above a file are made, while deletes of its neighbours keep pruning them. A guess.
 pub const MAX_TRIES: usize = 8;
+
+/// A writer in a region that lags may have found a directory that had been pruned so long before. A guess.
+const MAX_LAG: Duration = Duration::from_secs(30);
 
 /// How long a pruning waits to hear whether a writer needs its directory. A guess.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -76,43 +81,78 @@ pub fn is_only_implied(xattrs: &Xattrs, access: Access) -> bool {
 
 /// Makes an implied directory, unless the name is taken or its parent has gone.
 pub async fn make_dir(client: &Client, path: impl AsPath, mode: u16) -> Result<()> {
-    let parsed = Path::new(&path)?;
-    let above = [parsed.prefix(parsed.before(parsed.end())), b"."].concat();
     let making = async {
-        let parent = client.stat((parsed.base, &above[..])).await?.access;
-        let value = Some(mark(of_new_dir(parent, client.user(), mode)).into());
-        client
-            .make_dir_with(
-                &path,
-                mode,
-                XattrChange { name: MARK.into(), value, expect: Some(false) },
-            )
-            .await
+        let new = of_new_dir(client.access_above(&path).await?, client.user(), mode);
+        client.make_dir_with(&path, mode, marking(new)).await
     };
-    match making.await {
+    unless_overtaken(making.await)
+}
+
+fn marking(access: Access) -> XattrChange {
+    XattrChange { name: MARK.into(), value: Some(mark(access).into()), expect: None }
+}
+
+fn unless_overtaken(made: Result<()>) -> Result<()> {
+    match made {
         Err(Error::FsError(FsError::Exists | FsError::NotFound, _)) => Ok(()),
         made => made,
     }
 }
 
-/// Makes the missing directories above `path` again, with the modes that they had. It says [`FsError::NotFound`] unless
-/// all of them were only implied.
-pub async fn remake_parents(client: &Client, path: impl AsPath) -> Result<()> {
+/// Has `dir` count as only implied, with the permissions that it has now.
+pub(crate) async fn mark_anew(client: &Client, dir: DirId) -> Result<()> {
+    let access = client.stat(dir).await?.access;
+    client.change_xattr(dir, None, marking(access)).await.map(drop)
+}
+
+/// Makes the missing directories above `path` again, for a file that was `begun` at that time. It says [`FsError::NotFound`] unless
+/// all of them may have been pruned since.
+pub async fn remake_parents(client: &Client, path: impl AsPath, begun: Time) -> Result<()> {
     let (path, mut missing) = (Path::new(path)?, Vec::new());
     for component in path.components(0..path.last().start) {
-        let dir = (path.base, path.prefix(component.end - 1));
-        if client.lookup(dir).await.is_no(FsError::NotFound) {
-            let last = History::of(client, dir).await?.last_directory().await?;
-            let then = client.at(last.time);
-            let access = then.stat(last.value).await?.access;
-            if !is_only_implied(&then.xattrs(last.value).await?.value, access) {
-                return Err(FsError::NotFound.into());
-            }
-            missing.push((dir, access.mode));
+        let at = (path.base, path.prefix(component.end - 1));
+        if client.lookup(at).await.is_no(FsError::NotFound) {
+            missing.push((at, pruned_since(client, at, begun).await?.ok_or(FsError::NotFound)?));
         }
     }
-    for (dir, mode) in missing {
-        make_dir(client, dir, mode).await?;
+    for (at, old) in missing {
+        unless_overtaken(remake(client, at, old).await)?;
     }
     Ok(())
+}
+
+/// The permissions of the directory that was last removed `at` a path, if it and the one that was there at `time` were only implied.
+async fn pruned_since(client: &Client, at: (DirId, &[u8]), time: Time) -> Result<Option<Access>> {
+    let ended = History::whole(client, at).await?.directories().await?;
+    let Some(last) = ended.last().filter(|it| it.time > time - MAX_LAG) else { return Ok(None) };
+    let first = match client.at(time).lstat(at).await {
+        Ok(then) => ended.iter().find(|it| then.id == Id::Directory(it.value)),
+        Err(Error::FsError(..)) => Some(last),
+        Err(error) => return Err(error),
+    };
+    let Some(first) = first else { return Ok(None) };
+    Ok(if_prunable(client, first).await?.and(if_prunable(client, last).await?))
+}
+
+async fn if_prunable(client: &Client, dir: &Timed<DirId>) -> Result<Option<Access>> {
+    let then = client.at(dir.time);
+    let access = then.stat(dir.value).await?.access;
+    let is_prunable = is_only_implied(&then.xattrs(dir.value).await?.value, access)
+        && client.list_removed(dir.value, None).await?.emptied.quota.is_none();
+    Ok(is_prunable.then_some(access))
+}
+
+/// Makes an implied directory with as much of the `old` permissions as this user can give it, and open to nobody else.
+async fn remake(client: &Client, at: (DirId, &[u8]), old: Access) -> Result<()> {
+    let user = client.user();
+    let plain = of_new_dir(client.access_above(at).await?, user, old.mode);
+    let uid = Some(old.uid).filter(|&it| it != plain.uid && user.is_root());
+    let gid = Some(old.gid).filter(|&it| it != plain.gid && (user.is_root() || user.is_in(it)));
+    let mode = if plain.gid == old.gid { old.mode } else { under_another_group(old.mode) };
+    if (uid, gid) == (None, None) {
+        return make_dir(client, at, mode).await;
+    }
+    let dir = client.make_dir(at, mode | 0o700).await?.value;
+    client.change(dir, Change { mode: Some(old.mode), uid, gid, ..Change::default() }).await?;
+    mark_anew(client, dir).await
 }

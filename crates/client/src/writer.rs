@@ -521,7 +521,7 @@ impl Writer {
             FsError::NotFound if self.onto.version().is_none() && self.link_of.is_none() => {
                 let path = (self.path.base, self.path.prefix(self.path.end() - 1));
                 reprieve.missed(&self.client, path).await;
-                Ok(implied::remake_parents(&self.client, path).await.is_ok())
+                Ok(implied::remake_parents(&self.client, path, self.id.born()).await.is_ok())
             }
             FsError::Outdated if self.onto == Onto::Append(None) => self.store_at_new_home().await,
             _ => Ok(false),

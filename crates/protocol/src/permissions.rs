@@ -129,6 +129,28 @@ pub fn within(old: Access, present: impl IntoIterator<Item = Access>, is_dir: bo
     Access { mode: if changes_hands { without_privileges(new.mode) } else { new.mode }, ..new }
 }
 
+/// The `mode` for a copy that cannot have the group of its original. Users move between the group and the others, so
+/// both keep only what both had. The set-gid bit would be for the wrong group, and a private directory is not left
+/// sticky, which marks an unfinished restore.
+pub fn under_another_group(mode: u16) -> u16 {
+    match mode & mode >> 3 & 0o7 {
+        0 => mode & 0o4700,
+        both => mode & 0o5700 | both << 3 | both,
+    }
+}
+
+/// Whether the directory `new`, in the one `above`, lets nobody in who was shut out of `old`. Its owner can take any right, and so
+/// must be `trusted` or have had them all.
+pub fn may_stand_for(old: Access, new: Access, above: Access, trusted: &[u32]) -> bool {
+    let allowed = if new.gid == old.gid { old.mode } else { under_another_group(old.mode) };
+    // Where all may make directories, one's group need not be its owner's.
+    let is_member = new.gid == old.gid && above.mode & Access::WRITE == 0;
+    let had = if is_member { old.mode >> 3 } else { old.mode >> 3 & old.mode };
+    let had_all = had & 0o7 == 0o7 && old.mode & STICKY == 0;
+    new.mode & !allowed & 0o077 == 0
+        && (new.uid == old.uid || trusted.contains(&new.uid) || had_all)
+}
+
 /// Only its owner and root bring back a program that runs with the rights of its owner or its group.
 pub fn restored_by(user: &User, access: Access) -> Access {
     if access.is_owned_by(user) {

@@ -14,6 +14,16 @@ pub const MAX_XATTR_BYTES: usize = 4096;
 /// The attribute in which the S3 gateway describes a file's bytes. A save of other bytes empties it.
 pub const DIGESTS_XATTR: &str = "user.s3.digests";
 
+/// Within the digests, this is followed by the [`s3_tag`] of each attribute that came with them, and a quotation mark.
+const TAGS: &str = r#""tags":""#;
+
+/// Three characters that stand for the `name` of an attribute in which the gateway keeps an object's metadata.
+pub fn s3_tag(name: &[u8]) -> [u8; 3] {
+    let hash = crate::block::hash(name).to_le_bytes();
+    // JSON escapes none of these.
+    std::array::from_fn(|n| b'#' + hash[n] % (b'\\' - b'#'))
+}
+
 /// The extended attributes of a file or directory.
 ///
 /// They are kept encoded, and are empty if there are none. As a map, many short ones would take thirty
@@ -78,6 +88,24 @@ impl Xattrs {
         };
         let changed = Xattrs(encode(&map));
         changed.validate().map(|()| *self = changed)
+    }
+
+    /// The same for a file. If it gets another object's digests, as by a copy onto it, its former object's metadata goes.
+    pub fn apply_to_file(&mut self, change: &XattrChange) -> Result<(), FsError> {
+        let old = self.get(&change.name).filter(|_| change.name == DIGESTS_XATTR);
+        let new = change.value.as_deref().filter(|new| old.is_some_and(|old| old != new));
+        self.apply(change)?;
+        let tags =
+            new.and_then(|it| str::from_utf8(it).ok()?.split_once(TAGS)?.1.split('"').next());
+        if let Some((tags, _)) = tags.map(|it| it.as_bytes().as_chunks()) {
+            let is_former = |name: &Bytes| {
+                (name.starts_with(b"user.s3.") || name == "user.mime_type")
+                    && name != DIGESTS_XATTR
+                    && !tags.contains(&s3_tag(name))
+            };
+            self.0 = encode(&self.pairs().filter(|(name, _)| !is_former(name)).collect());
+        }
+        Ok(())
     }
 
     /// Checks the names, and the size of the whole.

@@ -11,7 +11,7 @@ use s3s::dto::Metadata;
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Version, XattrChange, Xattrs};
-use tidewater_protocol::{Contents, DIGESTS_XATTR as DIGESTS, File, InodeNumber};
+use tidewater_protocol::{Contents, DIGESTS_XATTR as DIGESTS, File, InodeNumber, s3_tag};
 
 use crate::checksum::{Checksum, hex};
 
@@ -97,6 +97,13 @@ impl Attributes {
 
     /// All the extended attributes of a new object.
     pub fn with(&self, digests: &Digests) -> S3Result<Xattrs> {
+        let tags = self.0.keys().flat_map(|name| s3_tag(name.as_bytes())).map(char::from);
+        // An object that has no room for the tags goes without.
+        self.with_exactly(&Digests { tags: Some(tags.collect()), ..digests.clone() })
+            .or_else(|_| self.with_exactly(&Digests { tags: None, ..digests.clone() }))
+    }
+
+    fn with_exactly(&self, digests: &Digests) -> S3Result<Xattrs> {
         let digests = (DIGESTS.into(), serde_json::to_string(digests).expect("it is plain data"));
         let mut xattrs = Xattrs::default();
         for (name, value) in self.0.clone().into_iter().chain([digests]) {
@@ -120,6 +127,9 @@ pub struct Digests {
     /// Whether the shards already emptied digests at a write when these were saved, so that the time does not matter.
     #[serde(default)]
     pub is_watched: bool,
+    /// See [`Xattrs::apply_to_file`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tags: Option<String>,
     pub etag: String,
     pub checksum: Option<Checksum>,
     /// The multipart upload that made it.
@@ -155,6 +165,7 @@ impl Digests {
             version,
             stamp: None,
             is_watched: false,
+            tags: None,
             checksum: None,
             upload: None,
             invocation: None,

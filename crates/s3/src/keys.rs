@@ -13,6 +13,7 @@ use tidewater_client::{
 };
 use tidewater_net::Signed;
 use tidewater_protocol::Role;
+use tokio::time::Instant;
 
 use crate::home::{self, KEYS};
 
@@ -120,7 +121,7 @@ impl Keys {
         if let Err(error) = self.client.lookup(&path).await {
             // The name may be mistyped. But its user may also have moved the file away, and must not move it back.
             if error.is(FsError::NotFound) && self.client.user().is_root() {
-                self.client.replace(&path, "").await?;
+                self.take_name(&path).await?;
             }
             return Err(error);
         }
@@ -131,7 +132,24 @@ impl Keys {
                 Err(error) => return Err(error),
             }
         }
-        self.client.replace(&path, "").await.map(drop)
+        self.take_name(&path).await
+    }
+
+    /// Saves an empty file at `path`. A directory that is in its way is moved aside.
+    async fn take_name(&self, path: &str) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            match self.client.replace(path, "").await {
+                Err(error)
+                    if error.is(FsError::IsDirectory)
+                        && began.elapsed() < self.client.timeout() => {}
+                saved => return saved.map(drop),
+            }
+            match self.client.rename(path, format!("{path}.{:x}", rand::random::<u64>())).await {
+                Err(error) if error.is(FsError::NotFound) => {}
+                moved => _ = moved?,
+            }
+        }
     }
 
     async fn get(&self, access_key: &str) -> Result<Option<Key>> {

@@ -5,6 +5,7 @@ use tidewater_protocol::read::Listed;
 use tidewater_protocol::{DirId, Timed};
 
 use super::Restored;
+use super::version::file_of;
 use crate::{Client, Error, History, Onto, Result};
 
 impl Client {
@@ -28,12 +29,15 @@ impl Client {
         match all.last() {
             Some((from, Listed::File(stat))) if !wants_dir => {
                 let old = self.just_before(from).await?;
-                let onto = self.present_file(path).await?.map_or(Onto::Nothing, |_| Onto::Replace);
+                let (present, owner) = (self.present_file(path).await?, stat.access.uid);
+                let present = present.as_ref().map(file_of).transpose()?;
+                let onto = present.map_or(Onto::Nothing, |_| Onto::Replace);
+                let displaces = present.is_some_and(|it| it.access.uid != owner);
                 self.require_restorable(&old, Some(from.dir), path).await?;
                 // Only its owner may take a file to another directory.
                 let own = stat.access.is_owned_by(self.user()).then(|| (from.clone(), *stat));
                 let steps = async {
-                    self.remake_way(path, history.way_to(from.dir)).await?;
+                    self.remake_way(path, history.way_to(from.dir), owner, displaces).await?;
                     self.put_back((from.clone(), old), own.as_slice(), path, onto).await
                 };
                 let time = steps.await.map_err(|error| self.after_steps_of_one_write(error))?;
@@ -47,7 +51,7 @@ impl Client {
                 });
                 let survey = self.survey_last(dirs.collect()).await?;
                 self.require_room_with_parents(path, 0, None).await?;
-                self.remake_way(path, history.way_to(from.dir)).await?;
+                self.remake_way(path, history.way_to(from.dir), survey.access.uid, false).await?;
                 Ok(Some(self.restore_dir(path, survey).await?.into_restored()))
             }
             _ => Ok(None),

@@ -1,13 +1,13 @@
 //! Making again the directories above what is restored.
 
-use tidewater_protocol::permissions::widens;
+use tidewater_protocol::permissions::{may_stand_for, widens};
 use tidewater_protocol::quota::Amount;
-use tidewater_protocol::{DirId, FsError, Time, Timed, XattrChange, Xattrs};
+use tidewater_protocol::{Access, DirId, FsError, Time, Timed, XattrChange, Xattrs};
 
 use crate::error::IsNo;
 use crate::history::Way;
 use crate::path::Path;
-use crate::{AsPath, Client, Error, Id, Quotas, Result, Stat};
+use crate::{AsPath, Client, Error, Id, Quotas, Result, Stat, implied};
 
 impl Client {
     /// If directories above `path` have gone, fails unless the quotas have room for those and for an entry of so many `bytes`.
@@ -61,9 +61,16 @@ impl Client {
         Ok(())
     }
 
-    /// The same for those of a `way`, whatever their paths were. One that has been made again meanwhile must have the
-    /// owner and group of the removed one, and be no more open. Otherwise it has only its name in common with that.
-    pub(super) async fn remake_way(&self, path: impl AsPath, way: Way) -> Result<()> {
+    /// The same for those of a `way`, whatever their paths were. One that has been made again meanwhile, as by an earlier restore, must let
+    /// in nobody new but this user and the `owner` of what is restored. If that `displaces` another user's file, it must have the very
+    /// owner and group of the removed one. Otherwise it may have only its name in common with that.
+    pub(super) async fn remake_way(
+        &self,
+        path: impl AsPath,
+        way: Way,
+        owner: u32,
+        displaces: bool,
+    ) -> Result<()> {
         let path = Path::new(path)?;
         for (component, original) in path.components(0..path.last().start).zip(way) {
             let Some(original) = original else { continue };
@@ -71,10 +78,12 @@ impl Client {
             let present = self.stat(at).await;
             if present.is_no(FsError::NotFound) {
                 self.remake_parent(at, Some(original)).await?;
-            } else if widens(
-                self.at(original.time).stat(original.value).await?.access,
-                present?.access,
-            ) {
+                continue;
+            }
+            let (old, new) =
+                (self.at(original.time).stat(original.value).await?.access, present?.access);
+            let (above, trusted) = (self.access_above(at).await?, [0, self.user().uid, owner]);
+            if widens(old, new) && (displaces || !may_stand_for(old, new, above, &trusted)) {
                 return Err(Error::FsError(FsError::NotPermitted, self.seen()));
             }
         }
@@ -92,11 +101,23 @@ impl Client {
         };
         let Some(Timed { time, value: dir }) = original else { return Ok(()) };
         let old = self.at(time).stat(dir).await?.access;
-        match self.at(time).xattrs(dir).await {
-            Err(error) if error.is(FsError::AccessDenied) => {}
-            xattrs => self.give_xattrs(made, &xattrs?.value).await?,
+        let xattrs = match self.at(time).xattrs(dir).await {
+            Err(error) if error.is(FsError::AccessDenied) => Xattrs::default(),
+            xattrs => xattrs?.value,
+        };
+        self.give_xattrs(made, &xattrs).await?;
+        self.give_access(made, dir, old, 0o700).await?;
+        if implied::is_only_implied(&xattrs, old) {
+            implied::mark_anew(self, made).await?;
         }
-        self.give_access(made, dir, old, 0o700).await.map(drop)
+        Ok(())
+    }
+
+    /// The permissions of the directory that `path` leads into.
+    pub(crate) async fn access_above(&self, path: impl AsPath) -> Result<Access> {
+        let path = Path::new(path)?;
+        let above = [path.prefix(path.last().start), b"."].concat();
+        Ok(self.stat((path.base, &above[..])).await?.access)
     }
 
     pub(super) async fn give_xattrs(&self, dir: DirId, xattrs: &Xattrs) -> Result<()> {

@@ -5,17 +5,18 @@ use std::collections::BTreeSet;
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::format::Level;
 use tidewater_protocol::heirs::{GetPresentAccess, Original, Restoring};
-use tidewater_protocol::permissions::{of_new_file, within};
+use tidewater_protocol::permissions::{of_new_file, under_another_group, within};
 use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::{FileStat, Found};
 use tidewater_protocol::write::{Change, Mutate, NewContents, Op, Removed, SetTime};
 use tidewater_protocol::{
-    Access, Contents, DirId, Entry, File, FileId, FsError, Time, Timed, XattrChange, is_closed_to,
+    Access, Contents, DIGESTS_XATTR, DirId, Entry, File, FileId, FsError, Time, Timed, XattrChange,
+    is_closed_to,
 };
 
 use crate::error::IsNo;
 use crate::path::Path;
-use crate::{AsPath, Client, Error, Onto, Result};
+use crate::{AsPath, Client, Error, Onto, Result, Writer};
 
 /// What the writes of a view are to a restore.
 #[derive(Clone, Default)]
@@ -55,7 +56,10 @@ impl Client {
         {
             (writer, file.access) = self.copying(Original::File(origin), file.access).await?;
         }
-        writer.copy_version(old, to, onto).await
+        let xattrs = file_of(&old)?.xattrs.clone();
+        let mut copy = writer.begin_copy(old, to, onto).await?;
+        copy.set_xattrs(xattrs);
+        Ok(copy.close().await?.time)
     }
 
     /// Whether a later version with the bytes of `file` comes as near to its attributes as a copy would.
@@ -99,10 +103,16 @@ impl Client {
             self.copy_version(old, &path, Onto::Follow(now.version())).await?;
         }
         let only = Some(now.inode().number());
-        for name in BTreeSet::from_iter(now.xattrs.names().chain(then.xattrs.names())) {
+        let (all, mut has) = (
+            BTreeSet::from_iter(now.xattrs.names().chain(then.xattrs.names())),
+            now.xattrs.clone(),
+        );
+        // Setting the digests can take others away.
+        for name in [DIGESTS_XATTR.into()].into_iter().chain(all) {
             let value = then.xattrs.get(&name);
-            if value != now.xattrs.get(&name) {
+            if value != has.get(&name) {
                 self.change_xattr(&path, only, XattrChange { name, value, expect: None }).await?;
+                has = self.xattrs(&path).await?.value;
             }
         }
         let mode = Some(now.access.mode & then.access.mode).filter(|&it| it != now.access.mode);
@@ -203,6 +213,10 @@ impl Client {
         to: impl AsPath,
         onto: Onto,
     ) -> Result<Time> {
+        Ok(self.begin_copy(old, to, onto).await?.close().await?.time)
+    }
+
+    async fn begin_copy(&self, old: Timed<Found>, to: impl AsPath, onto: Onto) -> Result<Writer> {
         let Entry::File(file) = old.value.entry.clone() else {
             return Err(Error::FsError(FsError::IsDirectory, old.time));
         };
@@ -238,7 +252,7 @@ impl Client {
                 }
             }
         }
-        Ok(writer.close().await?.time)
+        Ok(writer)
     }
 
     /// Whether a file that this user makes at `path` can have that group.
@@ -246,10 +260,8 @@ impl Client {
         if self.user().is_root() || self.user().is_in(gid) {
             return Ok(true);
         }
-        let path = Path::new(path)?;
-        let above = [path.prefix(path.last().start), b"."].concat();
-        let above = self.stat((path.base, &above[..])).await.map_err(Error::before_write)?;
-        Ok(of_new_file(above.access, self.user(), 0).gid == gid)
+        let above = self.access_above(path).await.map_err(Error::before_write)?;
+        Ok(of_new_file(above, self.user(), 0).gid == gid)
     }
 
     /// Gives `dir`, which was made for `original`, as much of that one's `old` permissions as this user may, and `at_least` these bits.
@@ -270,16 +282,6 @@ impl Client {
         writer
             .change(dir, Change { mode: Some(mode | at_least), uid, gid, ..Change::default() })
             .await
-    }
-}
-
-/// The `mode` for a copy that cannot have the group of its original. Users move between the group and the others, so
-/// both keep only what both had. The set-gid bit would be for the wrong group, and a private directory is not left
-/// sticky, which marks an unfinished restore.
-fn under_another_group(mode: u16) -> u16 {
-    match mode & mode >> 3 & 0o7 {
-        0 => mode & 0o4700,
-        both => mode & 0o5700 | both << 3 | both,
     }
 }
 

@@ -165,11 +165,14 @@ impl Draft {
         let change_listed = async |place: Place, number| {
             caller.guarded().change_xattr(place, Some(number), change.clone()).await.map(drop)
         };
-        if self.change_if_listed(change_listed).await? {
+        // These describe the bytes that have yet to be saved. On the listed version, the save would take them for outdated.
+        let waits_for_save = change.name == tidewater_protocol::DIGESTS_XATTR
+            && self.outline.lock().unsaved.is_some();
+        if !waits_for_save && self.change_if_listed(change_listed).await? {
             self.show_xattr(&change);
         } else {
             let mut outline = self.outline.lock();
-            outline.xattrs.apply(&change)?;
+            outline.xattrs.apply_to_file(&change)?;
             outline.has_pending_xattrs = true;
         }
         Ok(())
@@ -183,7 +186,11 @@ impl Draft {
 
     /// Like [`Draft::show_change`].
     pub fn show_xattr(&self, change: &XattrChange) {
-        let _ = self.outline.lock().xattrs.apply(&XattrChange { expect: None, ..change.clone() });
+        let _ = self
+            .outline
+            .lock()
+            .xattrs
+            .apply_to_file(&XattrChange { expect: None, ..change.clone() });
     }
 
     /// Makes a change in the cluster. False if it has to be left to the next save.

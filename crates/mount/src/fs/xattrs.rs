@@ -63,7 +63,8 @@ impl FileSystem {
         self.drafts_of(ino)?.iter().for_each(|draft| draft.show_xattr(&change));
         if let Some(file) = &mut self.desk.inodes.lock().get(ino)?.file {
             // The cluster has checked it, against attributes that may be newer than these.
-            let _ = Arc::make_mut(file).xattrs.apply(&XattrChange { expect: None, ..change });
+            let _ =
+                Arc::make_mut(file).xattrs.apply_to_file(&XattrChange { expect: None, ..change });
         }
         Ok(())
     }

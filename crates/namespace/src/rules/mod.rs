@@ -262,7 +262,10 @@ impl OpContext<'_> {
             return Err(FsError::NotPermitted);
         }
         check_xattr_change(file.access, self.user, false)?;
-        file.xattrs.apply(change)?;
+        match self.level {
+            Level::FIRST => file.xattrs.apply(change)?,
+            _ => file.xattrs.apply_to_file(change)?,
+        }
         Ok(vec![Effect::Amend(at.dir.id, at.name.clone(), Entry::File(file))])
     }
 
