@@ -10,6 +10,6 @@
 
 **Options that lost.** Shifting the spool's offsets would spare the copy, but would change the notes' format. Draining idle drafts on the mount's timer would stall each writer for seconds. Neither was built.
 
-**Cost.** The blocks of a removed file take room until they are swept, and no quota counts them. Drained files get shorter spans.
+**Cost.** The blocks of a removed file take room until they are swept, and no quota counts them. That is within W1's stated bounds: quotas have never counted blocks that were uploaded and not saved, and the same user could always take that room with a file that is never closed. Drained files get shorter spans.
 
 **Test.** `header-after-a-long-append-overflows-the-spool.py`, `temporary-file-written-in-order-must-fit-the-spool.py` and `files-written-in-order-must-fit-the-spool-if-many-are-open.py`.

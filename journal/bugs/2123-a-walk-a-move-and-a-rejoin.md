@@ -6,4 +6,4 @@
 
 **A move that the old primary has accepted cannot be called off.** This cannot be mended. The new primary may have accepted it too, and be confirming writes behind a cut. The old one cannot tell that from a target that has died, so going on would make two primaries.
 
-**A walk loses its instant when disks are over 85% full.** This is still open. A stopped walk keeps all that anybody removes, so on finite disks either it or the writers must fail, and it does so with a true error. A higher threshold would pass the script and only move the case, so that was not done. Keeping only the walk's own subtree would narrow it, but is a snapshot, which a user can make. `tests/bugs/walk-loses-its-instant-when-disks-are-nearly-full.py` is expected to fail.
+**A walk loses its instant when disks are over 85% full.** **Given up.** No fix loses nothing. A stopped walk keeps all that anybody removes, so on finite disks either it or the writers must fail, and it does so with a true error. A higher threshold would pass the script and only move the case, so that was not done. Keeping only the walk's own subtree would narrow it, but is a snapshot, which a user can make. `tests/bugs/walk-loses-its-instant-when-disks-are-nearly-full.py` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Options that lost.** Neither was built. Letting every copy use the slack would fill it with files that release nothing. Erasing the full region's old copy first would leave the file in one region.
 
-**Cost.** A replacement that is larger than its old version, or than half of the region's free room, still waits until files are removed or disks are added.
+**Cost.** A replacement that is larger than its old version, or than half of the region's free room, still waits until files are removed or disks are added. That breaks no promise. The old version is kept because H3 demands it. A larger replacement would leave the region fuller than it is, and one that does not fit beside the old version could come only after the region's one copy of the file had been erased. So the region really has no room, and says so.
 
 **Test.** `full-region-never-frees-its-replaced-versions.py`.

@@ -448,13 +448,14 @@ def test_a_file_that_a_cache_has_dropped_does_not_warn_when_it_is_collected(fs, 
 
 
 def test_a_copy_stores_no_bytes_and_outlives_its_original(cluster, fs, home):
-    def blocks():
-        return set(cluster.directory.glob("data/*/disk-1/blocks/*/*"))
+    def files_with_blocks():
+        # The other region may still be copying the original's blocks. Bytes that are stored again get another id.
+        return {it.name.split(".")[0] for it in cluster.directory.glob(f"data/*/disk-1/blocks/*/*.{len(data)}.*")}
 
     data = os.urandom(9_000_001)
     fs.pipe(f"{home}/tree/original", data)
-    before = {it.name for it in blocks() if f".{len(data)}." in it.name}
+    before = files_with_blocks()
     fs.copy(f"{home}/tree", f"{home}/copied", recursive=True), fs.cp_file(f"{home}/copied/original", f"{home}/last")
-    assert before and {it.name for it in blocks() if f".{len(data)}." in it.name} == before
+    assert len(before) == 1 and files_with_blocks() == before
     fs.rm([f"{home}/tree", f"{home}/copied"], recursive=True)
     assert fs.cat(f"{home}/last") == data

@@ -48,12 +48,21 @@ with (
     site, wrong = c.mount() / "site", []
     s3.create_bucket(Bucket="site")
     s3.put_object(Bucket="site", Key="new", Body=b"plain", Metadata={"from": "new"})
-    for name, copy in ("copy2", shutil.copy2), ("cp-a", lambda *paths: subprocess.run(["cp", "-a", *paths], check=True)):
-        s3.put_object(Bucket="site", Key=name, Body=gzip.compress(b"old"), ContentEncoding="gzip", Metadata={"md5": "old"})
+    for name, copy in (
+        ("copy2", shutil.copy2),
+        ("cp-a", lambda *paths: subprocess.run(["cp", "-a", *paths], check=True)),
+    ):
+        s3.put_object(
+            Bucket="site", Key=name, Body=gzip.compress(b"old"), ContentEncoding="gzip", Metadata={"md5": "old"}
+        )
         if CONTROL:
             os.remove(site / name)
         copy(site / "new", site / name)
         got = s3.get_object(Bucket="site", Key=name)
-        if (shown := (got["Body"].read(), got.get("ContentEncoding"), got["Metadata"])) != (b"plain", None, {"from": "new"}):
+        if (shown := (got["Body"].read(), got.get("ContentEncoding"), got["Metadata"])) != (
+            b"plain",
+            None,
+            {"from": "new"},
+        ):
             wrong.append((name, *shown))
     promise(not wrong, f"the copies show {wrong}")

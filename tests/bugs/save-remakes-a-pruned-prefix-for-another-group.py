@@ -49,7 +49,9 @@ with (
     c.run("mkdir", "/data"), c.run("chown", "1001:2000", "/data"), c.run("chmod", "775", "/data")
     old = {"Bucket": "data", "Key": "queue/1"}
     s3.put_object(**old, Body=b"consumed")
-    given(c.attempt("--cluster", c.root / "eve", "ls", "/data/queue").returncode == 1, "the stranger could list it before")
+    given(
+        c.attempt("--cluster", c.root / "eve", "ls", "/data/queue").returncode == 1, "the stranger could list it before"
+    )
     with fsspec.filesystem("tidewater", cluster=str(c.root / "bob")).open("/data/queue/2", "wb") as file:
         file.write(b"the team's")
         if not CONTROL:

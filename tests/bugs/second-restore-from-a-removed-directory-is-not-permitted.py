@@ -18,7 +18,11 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
     alice, failed = ("--cluster", c.root / "alice"), []
     # A colleague's directory in a team's tree, and her own after root's `chown alice`.
     for top, owner, mode in ("/team", "1002:2000", "2775"), ("/home", "1001:0", "755"):
-        c.run("mkdir", "-p", f"{top}/d"), c.run("chown", "-R", "1001:2000" if CONTROL else owner, top), c.run("chmod", "-R", mode, top)
+        (
+            c.run("mkdir", "-p", f"{top}/d"),
+            c.run("chown", "-R", "1001:2000" if CONTROL else owner, top),
+            c.run("chmod", "-R", mode, top),
+        )
         files = [f"{top}/d/{name}" for name in "ab"]
         for path in files:
             c.run(*alice, "put", "-", path, data=b"hers")
