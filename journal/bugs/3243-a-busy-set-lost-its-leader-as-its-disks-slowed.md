@@ -6,7 +6,7 @@
 
 **Cause.** By reading: reads now wait for overdue entries, and writers read first. So they fell into step, and the log ran empty. A full pipeline had committed once a sync, and so had hidden [3241](3241-slow-syncs-left-a-set-with-no-leader.md).
 
-**Fix.** That of 3241.
+**Fix.** A leader whose own syncs are slow gets more time to commit, as the page of 3241 describes.
 
 **Cost.** On such disks a read of a busy shard still takes up to a commit's time.
 
