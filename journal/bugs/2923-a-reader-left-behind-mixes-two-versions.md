@@ -20,4 +20,6 @@ If a file is open with `O_RDWR | O_APPEND` and is mapped only after a relative h
 
 **A slip on the way.** The second walk's open did not know a view for the draft that it had been led to, and gave `ESTALE` if that draft had just lost a race. `an_open_succeeds_whatever_another_mount_does_to_the_file_meanwhile` caught it.
 
+**What a tester then found.** Two regressions, [3220](3220-a-copy-of-a-shared-log-got-a-stray-byte.md) and 3221, and three ways to get zeros from a length that was too great: 3222, 3224 and 3225.
+
 **Tests.** `reader-that-a-lock-left-behind-still-mixes-versions.py`, and `relatives-reader-follows-a-draft-and-then-keeps-its-version.py`, which tries four ways to read beside three kinds of writer.

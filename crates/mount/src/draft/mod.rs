@@ -92,6 +92,10 @@ pub struct Draft {
     pub paging: Arc<tokio::sync::RwLock<()>>,
     /// Has a receiver for each release that is under way while it is mapped.
     pub unmappings: tokio::sync::watch::Sender<()>,
+    /// Held while its views are shown a change.
+    pub showing: tokio::sync::Mutex<()>,
+    /// Has a receiver for each word to the kernel about its pages or length that is under way.
+    pub tellings: tokio::sync::watch::Sender<()>,
     /// Whether a periodic save is under way.
     is_ticking: AtomicBool,
     /// Held by [`Draft::tend_upload`].
@@ -226,6 +230,8 @@ impl Draft {
             long_writes: LongWrites::default(),
             paging: Arc::default(),
             unmappings: Default::default(),
+            showing: Default::default(),
+            tellings: Default::default(),
             is_ticking: AtomicBool::new(false),
             tending: Default::default(),
             freeing: Default::default(),

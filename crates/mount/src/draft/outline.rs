@@ -63,6 +63,14 @@ impl Unsaved {
     }
 }
 
+/// The changes of a draft that the kernel does not know of its views.
+#[derive(Default)]
+pub struct Unshown {
+    pub from: u64,
+    pub has_grown: bool,
+    pub has_shrunk: bool,
+}
+
 pub struct Outline {
     pub stat: Stat,
     pub xattrs: Xattrs,
@@ -103,8 +111,7 @@ pub struct Outline {
     pub unsaved: Option<Unsaved>,
     /// The changes that a save has taken, until its outcome is known.
     pub being_saved: Option<Unsaved>,
-    /// From which offset on its views may have outdated pages, and whether it has outgrown their length.
-    pub unshown: Option<(u64, bool)>,
+    pub unshown: Option<Unshown>,
     /// Whether `stat` has shown the date of its last write. Programs such as git remember that.
     pub is_date_shown: bool,
     /// Whether it has been opened to write since its last save.
@@ -318,16 +325,20 @@ impl Outline {
     /// Notes that other writers have made the file `size` bytes long.
     pub fn overtaken(&mut self, size: u64) {
         self.is_overtaken |= size != self.stat.size && self.own_end == Some(self.stat.size);
-        if size != self.stat.size {
+        if size > self.saved_len.min(self.stat.size) {
+            // A view that could not be refreshed lacks the draft's own lines too.
             self.note_unshown(self.saved_len, size);
+            self.unshown.iter_mut().for_each(|it| it.has_grown = true);
         }
         self.stat.size = size;
     }
 
     /// Comes before its bytes change `from` an offset on, and it gets that `size`.
     fn note_unshown(&mut self, from: u64, size: u64) {
-        let (first, has_grown) = self.unshown.unwrap_or((from, false));
-        self.unshown = Some((first.min(from), has_grown || size > self.stat.size));
+        let it = self.unshown.get_or_insert(Unshown { from, ..Unshown::default() });
+        it.from = it.from.min(from);
+        it.has_grown |= size > self.stat.size;
+        it.has_shrunk |= size < self.stat.size;
     }
 
     /// Where a write at `offset` goes. A log's writer that goes on where it had stopped means the end.

@@ -11,6 +11,7 @@ use tidewater_client::{Stat, Version};
 
 use super::body::Fetch;
 use super::following::{FOLLOW_TIMEOUT, Following};
+use super::outline::Unshown;
 use super::{Base, Draft, Work};
 use crate::attributes::Attributes;
 use crate::error::{Error, Result};
@@ -47,6 +48,8 @@ pub(super) struct Kept {
     stat: Stat,
     /// How often in a row it has read at the end.
     reads_at_end: u8,
+    /// Whether it has been refused a read after the mount's last word to the kernel about its view.
+    is_quiet: bool,
 }
 
 impl Readers {
@@ -101,7 +104,7 @@ impl Draft {
         readers.reading.insert(handle, ino);
     }
 
-    pub fn can_be_read(&self) -> bool {
+    fn can_be_read(&self) -> bool {
         let has_reader = !self.readers.lock().reading.is_empty();
         has_reader || self.writers.lock().rules.is_mappable()
     }
@@ -113,8 +116,7 @@ impl Draft {
         following.map(|it| *it.1).filter(|&it| it != self.ino).collect()
     }
 
-    /// See [`Outline::unshown`](super::Outline::unshown).
-    pub fn take_unshown_change(&self) -> Option<(u64, bool)> {
+    pub fn take_unshown_change(&self) -> Option<Unshown> {
         self.outline.lock().unshown.take()
     }
 
@@ -173,9 +175,14 @@ impl Draft {
             return Err(Error::CONFLICT);
         }
         let left_behind = self.readers.lock().left_behind.get_mut(&handle).map(|it| {
-            // If a view's length has been raised during this read, the kernel would fill up the page with zeros.
-            let Kept { base, stat, reads_at_end } =
-                it.as_mut().filter(|_| is_direct || (has_view && was_behind))?;
+            let Kept { base, stat, reads_at_end, is_quiet } =
+                it.as_mut().filter(|_| is_direct || has_view)?;
+            // The kernel's length may include a line that has gone to the rewrite. A short read lowers it only if the kernel has heard
+            // nothing of the inode since it asked, and else is filled up with zeros. After an error it mostly asks again.
+            if !is_direct && end > stat.size && !*is_quiet {
+                *is_quiet = self.tellings.is_closed();
+                return None;
+            }
             *reads_at_end = if offset < stat.size { 0 } else { reads_at_end.saturating_add(1) };
             (has_view || *reads_at_end <= MAX_READS_AT_END).then(|| base.clone())
         });
@@ -222,7 +229,12 @@ impl Draft {
             .cloned()
             .or(work.body.base().filter(|it| it.version == version));
         let base = known.unwrap_or_else(|| Base::saved(version, place, outline.stat.as_of).into());
-        Kept { stat: Stat { size: base.version.size, ..outline.stat }, base, reads_at_end: 0 }
+        Kept {
+            stat: Stat { size: base.version.size, ..outline.stat },
+            base,
+            reads_at_end: 0,
+            is_quiet: false,
+        }
     }
 
     /// Whether a change through `handle` could undo a rewrite that it has not seen.
@@ -238,6 +250,24 @@ impl Draft {
     /// Where the zeros may begin in a cached page, if that is before `size`. The caller must drop that page.
     pub fn take_cached_end_before(&self, size: u64) -> Option<u64> {
         self.readers.lock().cached_end.take_if(|end| *end < size)
+    }
+
+    /// Its length without a log's unsaved lines, and the last of those bytes if that can be read.
+    pub async fn fixed_end(&self) -> (u64, Option<Bytes>) {
+        if !self.can_be_read() {
+            return (self.shown_size(), None);
+        }
+        let work = self.work.lock().await;
+        let has_lines = self.reaches_lines(&work, u64::MAX);
+        let size = if has_lines { self.outline.lock().saved_len } else { self.shown_size() };
+        let Some(last) = size.checked_sub(1) else { return (0, None) };
+        let Ok(fetch) = self.begin_read(&work, last, 1).await else { return (size, None) };
+        drop(work);
+        (size, fetch.finish().await.ok())
+    }
+
+    pub fn has_unsaved_lines(&self) -> bool {
+        self.is_dirty() && self.is_log()
     }
 
     /// One try to read some bytes.

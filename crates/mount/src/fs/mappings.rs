@@ -322,6 +322,7 @@ impl Mappings<'_> {
             {
                 // A page that cannot be taken has ended its draft.
                 _ = self.fs.drop_pages(draft.ino, 0).await;
+                self.fs.show_change(&draft).await;
             }
         }
     }

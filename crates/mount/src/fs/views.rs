@@ -17,7 +17,7 @@ use super::files::permissions_for;
 use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::draft::Draft;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::inodes::Ino;
 
 impl FileSystem {
@@ -36,16 +36,32 @@ impl FileSystem {
 
     /// Tells the kernel of a draft that has moved to another version. `sendfile` and mappings do not ask.
     pub(super) async fn show_draft(&self, draft: &Draft) -> Result<()> {
+        // Nothing must be left to tell later. That could keep the kernel from taking a shorter length.
+        self.show_change(draft).await;
         let _alone = self.lock_length(draft.ino).await?;
+        _ = (draft.take_cached_end_before(u64::MAX), draft.take_untold_growth());
         self.show_draft_from(draft, 0).await
     }
 
     /// Follows each call that may have changed a draft. The kernel itself sees to the inode that the call came through.
     pub(super) async fn show_change(&self, draft: &Draft) {
         let show = async {
-            let _alone = self.lock_length(draft.ino).await?;
-            let Some((from, has_grown)) = draft.take_unshown_change() else { return Ok(()) };
-            self.tell_kernel(draft, draft.views(), from, has_grown).await
+            let _showing = draft.showing.lock().await;
+            let Some(change) = draft.take_unshown_change() else { return Ok(()) };
+            let _telling = draft.tellings.subscribe();
+            if change.has_shrunk {
+                // Otherwise a read that is under way would be filled up with zeros to the old length.
+                self.refresh_views(draft).await;
+            }
+            self.drop_old_end(draft.attributes()).await;
+            let alone = self.lock_length(draft.ino).await?;
+            let must_ask = change.has_grown && draft.has_unsaved_lines();
+            self.tell_kernel(draft, None, change.from, change.has_grown && !must_ask).await?;
+            drop(alone);
+            if must_ask {
+                self.refresh_views(draft).await;
+            }
+            Ok::<_, Error>(())
         };
         // A read waits for the last piece of an append, and keeps its page locked meanwhile.
         if !draft.views().is_empty() && !draft.is_amid_write() {
@@ -89,34 +105,44 @@ impl FileSystem {
         }
     }
 
-    async fn show_draft_from(&self, draft: &Draft, first_changed: u64) -> Result<()> {
-        let inodes = [draft.views(), vec![draft.ino]].concat();
-        self.tell_kernel(draft, inodes, first_changed, true).await
+    /// Has the kernel ask for the length of each view, as far as their openers' descriptors can be seen.
+    async fn refresh_views(&self, draft: &Draft) {
+        let (views, processes) = (draft.views(), self.desk.processes.clone());
+        let opens = self.files.all().into_iter().filter(|it| views.contains(&it.ino));
+        let opens: Vec<_> = opens.map(|it| (it.process, it.ino)).collect();
+        let refresh = move || opens.into_iter().for_each(|it| processes.refresh_length(it.0, it.1));
+        self.client.env().blocking(refresh).await;
     }
 
-    /// Drops the pages of those of a draft's `inodes`, `from` an offset on. If it `has_grown`, a stored byte raises their length.
+    async fn show_draft_from(&self, draft: &Draft, first_changed: u64) -> Result<()> {
+        self.tell_kernel(draft, Some(draft.ino), first_changed, true).await
+    }
+
+    /// Drops the pages of a draft's views and of its `own` inode, `from` an offset on. If it `has_grown`, a stored byte raises their
+    /// length. That byte may land in a page that has been read since, so it is never one that a save can move.
     async fn tell_kernel(
         &self,
         draft: &Draft,
-        inodes: Vec<Ino>,
+        own: Option<Ino>,
         from: u64,
         has_grown: bool,
     ) -> Result<()> {
         let Some(kernel) = self.kernel.get().cloned() else { return Ok(()) };
-        let last = draft.shown_size().checked_sub(1).filter(|_| has_grown);
-        let byte = match last.filter(|_| draft.can_be_read()) {
-            Some(last) => draft.bytes_at(last, 1).await,
-            None => None,
-        };
+        let _telling = draft.tellings.subscribe();
+        let (size, byte) = if has_grown { draft.fixed_end().await } else { (0, None) };
+        // A view that has been opened meanwhile must not be given a made-up byte.
+        let has_byte = byte.is_some();
+        let (last, inodes) = (size.checked_sub(1), draft.views().into_iter().chain(own));
         // A zero will do if nobody can read the page.
         let byte = byte.unwrap_or(Bytes::from_static(&[0]));
         let tell = move |ino| {
             kernel.inval_inode(INodeNo(ino), from.cast_signed(), 0)?;
-            let Some(last) = last else { return Ok(()) };
+            let Some(last) = last.filter(|_| has_byte || Some(ino) == own) else { return Ok(()) };
             kernel.store(INodeNo(ino), last, &byte)?;
             kernel.inval_inode(INodeNo(ino), last.cast_signed(), 0)
         };
-        Ok(self.client.env().blocking(move || inodes.into_iter().try_for_each(tell)).await?)
+        self.client.env().blocking(move || inodes.into_iter().try_for_each(tell)).await?;
+        Ok(())
     }
 }
 

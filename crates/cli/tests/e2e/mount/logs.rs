@@ -271,7 +271,7 @@ fn a_reader_beside_a_writer_waits_for_the_length_and_learns_of_a_rewrite() {
         r#"
         def is_stale():
             try:
-                os.stat("a/f"), os.fstat(fd)
+                os.close(os.open("a/f", os.O_RDONLY)), os.fstat(fd)
             except OSError as error:
                 return error.errno == errno.ESTALE
 
