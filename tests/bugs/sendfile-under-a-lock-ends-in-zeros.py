@@ -7,6 +7,7 @@ Nobody writes meanwhile. CONTROL=1 never makes it shorter.
 
 import fcntl
 import itertools
+import multiprocessing
 import os
 import time
 
@@ -22,6 +23,8 @@ def by_sendfile(fd):
 
 def take_turns(path):
     writer, reader = os.open(path, os.O_WRONLY | os.O_APPEND), os.open(path, os.O_RDONLY)
+    # A reader that opened after another's turn would get a saved version, whose lock can be refused.
+    all_open.wait()
     for n in itertools.takewhile(lambda _: time.monotonic() < end and not wrong.exists(), itertools.count()):
         fcntl.flock(locked := (writer, reader)[n % 2], fcntl.LOCK_EX)
         if 0 in (got := by_sendfile(reader) if n % 3 else os.pread(reader, 9999, 0)):
@@ -35,6 +38,7 @@ def take_turns(path):
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 4) as c:
     mounts, wrong, end, children = [c.mount(), c.mount()], c.root / "wrong", time.monotonic() + 100, []
+    all_open = multiprocessing.Barrier(12, timeout=60)
     for name in "abc":
         (mounts[0] / name).write_text("0\n")
     for mount, name in itertools.product(mounts * 2, "abc"):
