@@ -3,7 +3,6 @@
 import errno
 
 import pytest
-
 from tidewater._errors import before_write
 
 

@@ -29,6 +29,9 @@ with Cluster(*flags) as c, ThreadPoolExecutor(12) as pool:
             listings = list(pool.map(lambda it: c.attempt("ls", it, "--timeout", "15s").returncode, dirs))
             west = c.attempt("touch", "/from-west", "--timeout", "15s", region="west").returncode
             given(any(listings) or west, f"moves ended with {moves}, but the cluster serves again")
-            promise(False, f"with {name} cut from {others}: mv {moves}, then ls {listings}, then a write from the west {west}")
+            promise(
+                False,
+                f"with {name} cut from {others}: mv {moves}, then ls {listings}, then a write from the west {west}",
+            )
         c.start(name) if CONTROL else cut.clear()
         c.run("admin", "wait-healthy")

@@ -48,4 +48,7 @@ with (
     long_blocks = lambda: len(list(c.dir.glob("data/*/disk-1/blocks/*/*")))
     is_freed = within(60, lambda: not long_blocks())
     put = c.attempt("put", "-", "/new", data=os.urandom(20_000))
-    promise(is_freed, f"a minute after 80 MiB were removed, {long_blocks()} of their 60 blocks remain; a put says: {put.stderr.decode()}")
+    promise(
+        is_freed,
+        f"a minute after 80 MiB were removed, {long_blocks()} of their 60 blocks remain; a put says: {put.stderr.decode()}",
+    )

@@ -35,13 +35,20 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4, "--scrub-perio
             segment.write(os.urandom(512))  # One sector.
         scrub(disk)
         c.run("admin", "wait-healthy")
-        given(within(20, lambda: c.attempt("check", "--contents").returncode == 0), "the rot is reported, and not mended")
+        given(
+            within(20, lambda: c.attempt("check", "--contents").returncode == 0), "the rot is reported, and not mended"
+        )
     print(c.run("status").decode().strip())
 
     c.power_off(*names)
     c.start(*names)
-    given(within(30, lambda: c.attempt("cat", "/f11", "--timeout", "2s").stdout == files["/f11"]), "nothing can be read")
+    given(
+        within(30, lambda: c.attempt("cat", "/f11", "--timeout", "2s").stdout == files["/f11"]), "nothing can be read"
+    )
     lost = lambda: [path for path, data in files.items() if c.attempt("cat", path, "--timeout", "1s").stdout != data]
     within(15, lambda: not lost())
     gone = lost()
-    promise(not gone, f"{len(gone)} of 12 files are lost after a restart: {' '.join(c.run('status').decode().split())[:200]}")
+    promise(
+        not gone,
+        f"{len(gone)} of 12 files are lost after a restart: {' '.join(c.run('status').decode().split())[:200]}",
+    )

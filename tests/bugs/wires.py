@@ -4,7 +4,6 @@ import contextlib
 import select
 import socket
 import threading
-import time
 
 from rig import given
 
