@@ -5,16 +5,16 @@ import select
 import socket
 import threading
 
-from rig import given
+from rig import Cluster, given
 
 cut = set()
 
 
-def stand_in(link, address):
+def stand_in(link: tuple[str, str], address: str) -> str:
     """An address that leads to `address`, and is silent while `link` is cut."""
     listener = socket.create_server(("127.0.0.1", 0))
 
-    def pump(near):
+    def pump(near: socket.socket) -> None:
         with contextlib.suppress(OSError), near, socket.create_connection(address.split(":")) as far:
             for end in near, far:
                 end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -25,7 +25,7 @@ def stand_in(link, address):
                     if link not in cut:
                         (far if source is near else near).sendall(data)
 
-    def serve():
+    def serve() -> None:
         while True:
             threading.Thread(target=pump, args=[listener.accept()[0]], daemon=True).start()
 
@@ -33,7 +33,7 @@ def stand_in(link, address):
     return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
-def wire(c, links):
+def wire(c: Cluster, links: list[tuple[str, str]]) -> None:
     """Leads these links, each a pair of names in one region, through this process."""
     addresses = {it["name"]: it["address"] for it in c.nodes()}
     c.dev("down")
