@@ -8,7 +8,7 @@
 
 **Fix.** The save also looks at what the path led to when the file was begun. That directory must have been removed, and like the last one it must have been only implied and have had no quota. The last removal must not be over 30 s older than the file, which allows for a region's lag. Otherwise the save says "not found".
 
-**Options that lost.** Going by the id of the directory that the writer found would be exact, but that id may come from a cache that nobody has checked. It was not built.
+**Options that lost.** The first attempt took the birth of the file's id for its beginning. That passed on a busy machine and failed on an idle one, since a client's reckoning of the time can lie before a directory that it has just made. Going by the id of the directory that the writer found would be exact, but that id may come from a cache that nobody has checked. It was not built.
 
 **Cost.** A few more reads. An explicit `rm -r` of an implied directory still cannot be told from a pruning, so a save that was under way makes it again, as an S3 put would.
 

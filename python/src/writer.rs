@@ -101,7 +101,7 @@ impl Writer {
 
 impl Writer {
     pub fn new(path: OsString, writer: tidewater_client::Writer) -> Writer {
-        Writer { path, begun: writer.id().born().0, slot: Unshared::new(Mutex::new(Some(writer))) }
+        Writer { path, begun: writer.begun().0, slot: Unshared::new(Mutex::new(Some(writer))) }
     }
 
     async fn take(&self) -> PyResult<(tidewater_client::Writer, MutexGuard<'_, Slot>)> {

@@ -43,6 +43,7 @@ const UNASKED_BYTES: u64 = 2 << 20;
 pub struct Writer {
     client: Client,
     id: FileId,
+    begun: Time,
     secret: FileSecret,
     path: Path,
     mode: u16,
@@ -122,6 +123,7 @@ impl Client {
         Ok(Writer {
             client: self.clone(),
             id,
+            begun: id.born().max(self.seen()),
             secret,
             path,
             mode: DEFAULT_MODE,
@@ -149,6 +151,7 @@ impl Client {
         Some(Writer {
             client: self.clone(),
             id: file.id,
+            begun: file.id.born(),
             secret: FileSecret { key: file.key?, salt: file.salt },
             path: Path::new((at.dir.id, &at.name)).ok()?,
             mode: file.mode,
@@ -252,6 +255,11 @@ impl Writer {
     /// The id that the file will have.
     pub fn id(&self) -> FileId {
         self.id
+    }
+
+    /// When it was begun. Unlike its id's birth, that is never before anything that the client had seen by then.
+    pub fn begun(&self) -> Time {
+        self.begun
     }
 
     /// What the save expects of the name.
@@ -521,7 +529,7 @@ impl Writer {
             FsError::NotFound if self.onto.version().is_none() && self.link_of.is_none() => {
                 let path = (self.path.base, self.path.prefix(self.path.end() - 1));
                 reprieve.missed(&self.client, path).await;
-                Ok(implied::remake_parents(&self.client, path, self.id.born()).await.is_ok())
+                Ok(implied::remake_parents(&self.client, path, self.begun).await.is_ok())
             }
             FsError::Outdated if self.onto == Onto::Append(None) => self.store_at_new_home().await,
             _ => Ok(false),
