@@ -30,6 +30,9 @@ const ATTEMPTS: usize = 3;
 /// A name in a directory of the cluster, or a whole path.
 type Target<'a> = (DirId, &'a [u8]);
 
+/// Whoever may write this directory can swap the keys and the uploads of all users.
+const GATEWAYS_HOME: Target = (DirId::ROOT, b".s3");
+
 pub struct Importer {
     client: Client,
     top: PathBuf,
@@ -142,6 +145,10 @@ impl Importer {
             Some((parent, name)) => {
                 let Some(parent) = *parent.copy.wait().await else { return Ok(None) };
                 let target = (parent.id, name.as_encoded_bytes());
+                let is_roots = attributes.access.uid == 0 && attributes.access.mode & 0o022 == 0;
+                if target == GATEWAYS_HOME && !is_roots {
+                    bail!("the S3 gateways use that name, and only root may write there");
+                }
                 self.within(parent.id, || self.make_directory(target, parent.is_new, true)).await?
             }
         };
