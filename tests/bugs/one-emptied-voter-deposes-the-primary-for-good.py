@@ -24,7 +24,10 @@ with Cluster("--regions", 3, "--storage-nodes", 3, "--shards", 4, "--rtt", 10) a
     address = c.run("dev", "address", c.dir, "west").decode().strip()
     c.run("admin", "add", NEW, address, "--data-dir", f"../data/{NEW}", region="west")
     c.start(NEW)
-    given(within(30, lambda: c.attempt("admin", "replace", "west-meta-1", NEW, region="west").returncode == 0), "no replace")
+    given(
+        within(30, lambda: c.attempt("admin", "replace", "west-meta-1", NEW, region="west").returncode == 0),
+        "no replace",
+    )
     file = c.dir / "nodes" / f"{NEW}.toml"
     file.write_text(re.sub(r'(?m)^"[\d.:]+" = "[\d.:]+"\n', "", file.read_text()))
     log = open(c.dir / "logs" / f"{NEW}.log", "a")
@@ -45,7 +48,13 @@ with Cluster("--regions", 3, "--storage-nodes", 3, "--shards", 4, "--rtt", 10) a
     c.dev("heal")
     if not within(12, lambda: writes().returncode == 0):
         print(c.attempt("status", region="west").stdout.decode())
-        for command in (["rejoin", "west", "--yes"], ["move-primary", "east"], ["move-primary", "west"], ["go-alone"], ["promote", "east", "--lost", "west"]):
+        for command in (
+            ["rejoin", "west", "--yes"],
+            ["move-primary", "east"],
+            ["move-primary", "west"],
+            ["go-alone"],
+            ["promote", "east", "--lost", "west"],
+        ):
             print(*command, "->", c.attempt("admin", *command, "--timeout", "3s").stderr.decode().strip())
         voters = ["west-meta-2", "west-meta-3"]
         c.kill(*voters)

@@ -32,7 +32,10 @@ with Cluster("--regions", 3, "--storage-nodes", 3, "--shards", 4, "--rtt", 10) a
         to, together, said = ("west", "east")[turn % 2], threading.Barrier(2), {}
         turn += 1
         late = -5 if os.environ.get("CONTROL") == "1" else random.uniform(0.01, 0.6)
-        runs = [(["retire-region", "north"], "SetMap", 5, together, late), (["move-primary", to], "PauseWrites", 1, together, -late)]
+        runs = [
+            (["retire-region", "north"], "SetMap", 5, together, late),
+            (["move-primary", to], "PauseWrites", 1, together, -late),
+        ]
         threads = [threading.Thread(target=admin, args=(*it, said)) for it in runs]
         [it.start() for it in threads], [it.join() for it in threads]
         print(round(late, 3), said)
@@ -40,7 +43,13 @@ with Cluster("--regions", 3, "--storage-nodes", 3, "--shards", 4, "--rtt", 10) a
             break
     moves = lambda: c.attempt("admin", "move-primary", to, "--timeout", "5s")
     if not within(15, lambda: moves().returncode == 0):
-        for words in (["status"], ["mkdir", "/d"], ["put", "-", "/f"], ["admin", "set", "--retention", "7d"], ["admin", "retire-region", "north"]):
+        for words in (
+            ["status"],
+            ["mkdir", "/d"],
+            ["put", "-", "/f"],
+            ["admin", "set", "--retention", "7d"],
+            ["admin", "retire-region", "north"],
+        ):
             done = c.attempt(*words, "--timeout", "3s", data=bytes(5000))
             print(*words, "->", done.returncode, (done.stdout + done.stderr).decode().strip())
         promise(False, f"with every node up, move-primary still says: {moves().stderr.decode().strip()}")
