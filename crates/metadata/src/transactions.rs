@@ -141,7 +141,10 @@ impl Node {
     async fn log(&self, command: Command) -> Result<Output, RpcError> {
         loop {
             match self.propose(TheCoordinator, &command).await {
-                Err(RpcError::Busy | RpcError::NotLeader { .. }) => sleep(RETRY_PAUSE).await,
+                // A shard's vote may be of a level that this node's map has yet to reach.
+                Err(RpcError::Busy | RpcError::Behind | RpcError::NotLeader { .. }) => {
+                    sleep(RETRY_PAUSE).await
+                }
                 result => return result,
             }
         }

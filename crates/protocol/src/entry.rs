@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Added, Since};
 use crate::link::LinkId;
-use crate::reconcile::Piece;
 use crate::write::AccessChanges;
 use crate::{Access, Branch, Date, DirId, FileId, Inode, RegionId, Tail, Time, VolumeId, Xattrs};
 
@@ -88,10 +87,10 @@ pub struct File {
     /// needs these to find the way back to what it has. Only failures of nodes make branches.
     #[serde(default, with = "Added::<165>")]
     pub earlier_branches: Vec<Branch>,
-    /// What its tail began with, if that was joined from at most [`Piece::MAX_REPEATED`] records of other files. A home that
-    /// has lost the join makes it again from these.
+    /// The extents that it was joined from, if they are few, and the layouts of their records, if those are short. A home
+    /// that has lost the join makes it again from these. They have the ids of other files, so no user is shown them.
     #[serde(default, with = "Added::<5900>")]
-    pub pieces: Option<Since<1, Vec<Piece>>>,
+    pub pieces: Option<Since<1, Vec<crate::Extent>>>,
     /// How many of its last bytes were saved as appends, by writers that did not care where they went.
     pub appended: u64,
     /// How many bytes have been added at its end, in all its versions.

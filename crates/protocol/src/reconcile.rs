@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::block::hash;
 use crate::codec::{Added, Since};
 use crate::{
     Branch, Contents, DirId, Extent, File, FileId, Layout, Name, ShardId, Tail, Time, call,
@@ -22,43 +21,7 @@ pub type ListedFile = (FileId, Option<Layout>);
 pub type ListedTail = (FileId, (Tail, Vec<Branch>));
 
 /// A joined file by its id, with the id of its tail and its [pieces](File::pieces).
-pub type ListedJoin = (FileId, (FileId, Vec<Piece>));
-
-/// One extent of a joined file, as its entry repeats it. It does not give the record's id away, since whoever reads a copy
-/// must not be able to lock the original. Only the home, which has the ids, can tell which record is meant.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Piece {
-    /// When the record was [born](FileId::born).
-    pub born: Time,
-    /// A hash of its id and the tail's.
-    pub check: u64,
-    /// Where in the record the extent begins, if it is a slice.
-    pub start: Option<u64>,
-    /// How long the extent is.
-    pub len: u64,
-}
-
-impl Piece {
-    /// An entry repeats as many pieces as spans.
-    pub const MAX_REPEATED: usize = crate::MAX_REPEATED_SPANS;
-
-    /// The piece for an extent of `tail`, if a record has its bytes.
-    pub fn of(tail: FileId, extent: &Extent) -> Option<Piece> {
-        let (record, _) = extent.record()?;
-        let start = matches!(extent, Extent::Slice { .. }).then(|| extent.start_in_record());
-        Some(Piece {
-            born: record.born(),
-            check: Piece::check(tail, record),
-            start,
-            len: extent.size(),
-        })
-    }
-
-    /// The check of any piece of `tail` that is of `record`.
-    pub fn check(tail: FileId, record: FileId) -> u64 {
-        hash(&[&b"piece"[..], &tail.0, &record.0].concat())
-    }
-}
+pub type ListedJoin = (FileId, (FileId, Vec<Extent>));
 
 impl File {
     /// What it was joined from, if its entry repeats that.

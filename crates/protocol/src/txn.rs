@@ -154,6 +154,8 @@ pub enum Fact {
     Quotas(DirId, Vec<DirId>),
     /// So many bytes of the [restorable](Fact::Restorable) file are counted with the version after it.
     SharedBytes(u64),
+    /// The records that are to be shared have these layouts, as far as an entry can [repeat](File::pieces) them.
+    Layouts(crate::codec::Since<1, Vec<(FileId, Layout)>>),
 }
 
 /// A shard's word that it holds an intent. A prepare gets none if its locks are taken, if the reply is full, or if a

@@ -31,7 +31,9 @@ pub struct UnfinishedVersions(pub Vec<Found>);
 
 /// The shard has left out those of other users.
 impl Redact for UnfinishedVersions {
-    fn veil(&mut self, _: &User) {}
+    fn veil(&mut self, _: &User) {
+        self.0.iter_mut().for_each(Found::hide_pieces);
+    }
 }
 
 /// Whether any region is so full that unfinished versions must give way.

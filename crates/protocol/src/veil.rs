@@ -95,6 +95,7 @@ pub fn is_closed_to(user: &User, kind: Kind, access: Access) -> bool {
 
 impl Redact for Found {
     fn veil(&mut self, user: &User) {
+        self.hide_pieces();
         if let Entry::File(file) = &self.entry
             && is_closed_to(user, file.contents.kind(), file.access)
         {
@@ -104,6 +105,13 @@ impl Redact for Found {
 }
 
 impl Found {
+    /// Whoever reads a copy must not be able to lock its original, or to read the rest of that.
+    pub(crate) fn hide_pieces(&mut self) {
+        if let Entry::File(file) = &mut self.entry {
+            file.pieces = None;
+        }
+    }
+
     /// Takes out what would let `user` read the file, whatever its permissions say.
     pub fn veil_anyway(&mut self, user: &User) {
         if let Entry::File(file) = &mut self.entry {

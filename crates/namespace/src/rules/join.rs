@@ -7,10 +7,11 @@
 //! A *patched* file is joined from slices of its last version's records, and of one new record with the spans that changed.
 
 use tidewater_protocol::codec::Since;
-use tidewater_protocol::reconcile::Piece;
-use tidewater_protocol::txn::Effect;
+use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{NewContents, NewFile};
-use tidewater_protocol::{Extent, File, FileId, FsError, Layout, MAX_INLINE_BYTES, Place, Tail};
+use tidewater_protocol::{
+    Extent, File, FileId, FsError, Layout, MAX_INLINE_BYTES, MAX_REPEATED_SPANS, Place, Tail,
+};
 
 use super::OpContext;
 
@@ -19,6 +20,13 @@ const MAX_ALL_INLINE_BYTES: u64 = 256 << 10;
 
 /// Holes cost nothing to make, but are read like any bytes. This is the longest file at 4+2.
 const MAX_ALL_HOLE_BYTES: u64 = 1 << 40;
+
+/// An entry repeats as many extents as spans.
+const MAX_REPEATED_EXTENTS: usize = MAX_REPEATED_SPANS;
+
+fn inline_bytes(extents: &[Extent]) -> u64 {
+    extents.iter().filter(|it| matches!(it, Extent::Inline { .. })).map(Extent::size).sum()
+}
 
 pub(super) fn validate(file: &NewFile) -> Result<(), FsError> {
     let Some(extents) = file.joined() else { return Ok(()) };
@@ -37,12 +45,11 @@ pub(super) fn validate(file: &NewFile) -> Result<(), FsError> {
         let mut own = records().filter(|(id, _)| *id == file.id).peekable();
         own.peek().is_some() && own.all(|(_, stored)| stored.size == size)
     });
-    let inline = extents.iter().filter(|it| matches!(it, Extent::Inline { .. }));
     let holes = extents.iter().filter(|it| matches!(it, Extent::Hole(_)));
     if extents.is_empty() || !extents.iter().all(is_valid) || !are_at_home || !uses_own {
         Err(FsError::Invalid)
     } else if extents.len() > NewContents::MAX_EXTENTS
-        || inline.map(Extent::size).sum::<u64>() > MAX_ALL_INLINE_BYTES
+        || inline_bytes(extents) > MAX_ALL_INLINE_BYTES
         || holes.map(Extent::size).fold(0, u64::saturating_add) > MAX_ALL_HOLE_BYTES
     {
         Err(FsError::TooLarge)
@@ -65,12 +72,25 @@ impl OpContext<'_> {
         let id = FileId::derived(new.id.home(), self.now, &(new.id, at.dir.id, &at.name));
         let tail = Tail::joined(id, extents.iter().map(Extent::size).sum());
         effects.push(Effect::Join(new.id, tail, extents.to_vec()));
-        // A patched file has a record of its own, which would be lost with the join.
-        let is_repeated = extents.len() <= Piece::MAX_REPEATED
-            && extents.iter().all(|it| it.record().is_some_and(|(record, _)| record != new.id));
-        let pieces =
-            is_repeated.then(|| extents.iter().filter_map(|it| Piece::of(id, it)).collect());
+        let is_short = extents.len() <= MAX_REPEATED_EXTENTS
+            && inline_bytes(extents) <= MAX_INLINE_BYTES as u64;
+        let pieces = is_short.then(|| extents.iter().map(|it| self.with_layout(it, new)).collect());
         let pieces = pieces.and_then(|it| Since::new(self.level, it).ok());
         File { tail: Some(tail), pieces, ..file }
+    }
+
+    /// An extent of `new`, with the layout of its record if that is short.
+    fn with_layout(&self, extent: &Extent, new: &NewFile) -> Extent {
+        let own = new.layout().filter(|it| it.spans.len() <= MAX_REPEATED_SPANS);
+        let shared = self.facts.iter().flat_map(|fact| match fact {
+            Fact::Layouts(layouts) => &layouts[..],
+            _ => &[],
+        });
+        let mut known = shared.map(|(id, it)| (*id, it)).chain(own.map(|it| (new.id, it)));
+        let mut extent = extent.clone();
+        if let Some((record, stored)) = extent.record_mut() {
+            stored.layout = known.find(|(id, _)| *id == record).map(|(_, it)| it.clone());
+        }
+        extent
     }
 }

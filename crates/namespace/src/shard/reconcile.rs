@@ -105,7 +105,7 @@ impl Shard {
             }
             Step::KeepJoins(_, joins) => {
                 for join in joins.into_inner() {
-                    self.files.keep_joined(state, join, self.intents.locks())?;
+                    self.files.keep_joined(state, now, join, self.intents.locks())?;
                 }
             }
             Step::Count(began, seen) => owners::count(state, began, seen)?,

@@ -214,9 +214,7 @@ impl Shard {
                 Lock::Record(file) => {
                     self.files.is_spent(state, *file)?.then_some(Fact::Spent(*file))
                 }
-                Lock::Shared(_, records) => {
-                    self.files.can_share(state, records)?.err().map(Fact::FsError)
-                }
+                Lock::Shared(_, records) => self.files.can_share(state, records)?,
                 Lock::Passed(dir, name, since) => dirs::entry(state, *dir, name)?
                     .is_none_or(|found| found.since != *since)
                     .then_some(Fact::FsError(FsError::StalePath)),

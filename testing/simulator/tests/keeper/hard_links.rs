@@ -572,16 +572,55 @@ fn a_link_can_be_read_after_the_home_of_its_bytes_has_gone_back() {
 }
 
 #[test]
-#[should_panic = "bug 2833"]
 fn so_can_a_link_of_a_file_that_is_younger_than_the_backup() {
+    for appended in [&b""[..], b"inline"] {
+        run(0..1, shape(1), async |shelf| {
+            let (east, backup) = (shelf.client(EAST), prepare(shelf, FIRST).await);
+            east.put("/home/f", vec![7; 5000]).await.unwrap();
+            append(shelf, EAST, "/home/f", appended).await;
+            east.link("/home/f", "/away/f").await.unwrap();
+            shelf.cluster.until_at_rest().await?;
+            restore(shelf.cluster, backup).await;
+            pass_s(120).await;
+            assert!(east.get("/away/f").await.unwrap() == [&[7; 5000], appended].concat());
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_young_original_that_was_moved_away_outlives_its_copy_after_a_restore() {
+    run(0..4, shape(1), async |shelf| {
+        let (east, backup) = (shelf.client(EAST), prepare(shelf, FIRST).await);
+        east.put("/home/f", vec![7; 5000]).await.unwrap();
+        east.link("/home/f", "/away/f").await.unwrap();
+        east.rename("/home/f", "/away/g").await.unwrap();
+        shelf.cluster.until_at_rest().await?;
+        restore(shelf.cluster, backup).await;
+        pass_s(20).await;
+        assert!(east.get("/away/f").await.unwrap() == vec![7; 5000]);
+        east.remove("/away/f").await.unwrap();
+        pass_s(120).await;
+        let reader = shelf.cluster.caller(EAST).await?.client;
+        assert!(reader.get("/away/g").await.unwrap() == vec![7; 5000]);
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic = "bug 3122"]
+fn a_link_of_a_young_file_of_many_appends_can_be_read_after_a_restore() {
     run(0..1, shape(1), async |shelf| {
         let (east, backup) = (shelf.client(EAST), prepare(shelf, FIRST).await);
         east.put("/home/f", vec![7; 5000]).await.unwrap();
+        for _ in 0..4 {
+            append(shelf, EAST, "/home/f", &[7; 5000]).await;
+        }
         east.link("/home/f", "/away/f").await.unwrap();
         shelf.cluster.until_at_rest().await?;
         restore(shelf.cluster, backup).await;
         pass_s(20).await;
-        assert!(east.get("/away/f").await.expect("bug 2833") == vec![7; 5000]);
+        assert!(east.get("/away/f").await.expect("bug 3122") == vec![7; 25_000]);
         Ok(())
     });
 }

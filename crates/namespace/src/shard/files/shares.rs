@@ -9,12 +9,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::reconcile::{ListedJoin, Piece};
-use tidewater_protocol::txn::Lock;
-use tidewater_protocol::{Extent, FileId, FsError, MAX_REPEATED_SPANS, MAX_SPANS, Stored, Tail};
+use tidewater_protocol::reconcile::ListedJoin;
+use tidewater_protocol::txn::{Fact, Lock};
+use tidewater_protocol::{Extent, FileId, FsError, MAX_REPEATED_SPANS, MAX_SPANS, Tail, Time};
 
-use super::{Files, RECORDS, tails};
+use super::{Files, tails};
 use crate::locks::Locks;
 use crate::table::Table;
 
@@ -29,24 +30,28 @@ struct Shares {
 }
 
 impl Files {
-    /// Whether all `records` are here with those sizes. A joined file has no more spans than any other, which
-    /// also bounds this work.
+    /// Says no unless all `records` are here with those sizes, and else gives the short layouts. A joined file has no more
+    /// spans than any other, which also bounds this work.
     pub(crate) fn can_share(
         &self,
         state: &dyn State,
         records: &[(FileId, u64)],
-    ) -> Result<Result<(), FsError>, KvError> {
-        let mut spans = 0;
+    ) -> Result<Option<Fact>, KvError> {
+        let (mut spans, mut repeated_spans, mut layouts) = (0, 0, Vec::new());
+        let no = |why| Ok(Some(Fact::FsError(why)));
         for &(id, size) in records {
-            let Some(layout) = self.layout(state, id)? else { return Ok(Err(FsError::Fenced)) };
+            let Some(layout) = self.layout(state, id)? else { return no(FsError::Fenced) };
             spans += layout.spans.len();
             if layout.size() != size {
-                return Ok(Err(FsError::Invalid));
+                return no(FsError::Invalid);
             } else if spans > MAX_SPANS {
-                return Ok(Err(FsError::TooLarge));
+                return no(FsError::TooLarge);
+            } else if repeated_spans + layout.spans.len() <= MAX_REPEATED_SPANS {
+                repeated_spans += layout.spans.len();
+                layouts.push((id, layout));
             }
         }
-        Ok(Ok(()))
+        Ok(Since::new(crate::level::of(state)?, layouts).ok().map(Fact::Layouts))
     }
 
     /// Writes the whole `tail` of `file`. The intent has kept its records since [`Files::can_share`] found them.
@@ -84,44 +89,37 @@ impl Files {
         Ok(())
     }
 
-    /// Makes the join of a listed file again, if this shard has lost that and still has all its records.
+    /// Makes the join of a listed file again, if this shard has lost that and has all its records, or their layouts.
     pub(crate) fn keep_joined(
-        &self,
+        &mut self,
         state: &mut dyn State,
-        (file, (id, pieces)): ListedJoin,
+        now: Time,
+        (file, (id, extents)): ListedJoin,
         locks: &Locks,
     ) -> Result<(), KvError> {
-        let tail = Tail::joined(id, pieces.iter().map(|it| it.len).sum());
         // An intent may be about to make it.
-        if file.home() != self.shard
-            || locks.on(&Lock::Record(file)).is_some()
-            || tails::file_of(state, id)?.is_some()
+        let is_on_its_way = |id| locks.on(&Lock::Record(id)).is_some();
+        if file.home() != self.shard || is_on_its_way(file) || tails::file_of(state, id)?.is_some()
         {
             return Ok(());
         }
-        let extents = pieces.into_iter().map(|piece| extent_of(state, id, piece));
-        match extents.collect::<Result<_, _>>()? {
-            Some(extents) => self.join(state, file, tail, extents),
-            None => Ok(()),
+        let mut lost = BTreeMap::new();
+        for (record, stored) in extents.iter().filter_map(Extent::record) {
+            match &stored.layout {
+                _ if self.layout(state, record)?.is_some() => {}
+                Some(layout) if !is_on_its_way(record) && !self.is_spent(state, record)? => {
+                    lost.insert(record, layout.clone());
+                }
+                _ => return Ok(()),
+            }
         }
-    }
-}
-
-/// The extent that a `piece` of `tail` stands for, if its record is here. Records are in the order of their birth.
-fn extent_of(state: &dyn State, tail: FileId, piece: Piece) -> Result<Option<Extent>, KvError> {
-    for row in RECORDS.scan(state, &(), &FileId::new(tail.home(), piece.born, 0)) {
-        let (id, record) = row?;
-        if id.born() > piece.born {
-            break;
-        } else if Piece::check(tail, id) == piece.check {
-            let stored = Stored { size: record.layout.size(), layout: None };
-            return Ok(Some(match piece.start {
-                Some(start) => Extent::Slice { id, stored, start, len: piece.len },
-                None => Extent::Stored(id, stored),
-            }));
+        for (record, layout) in lost {
+            self.record(state, now, record, layout)?;
+            // Its owner was lost with it. If the pass meets one after all, it keeps the record for good.
+            SHARES.put(state, &record, &Shares { count: 0, is_purge_due: true });
         }
+        self.join(state, file, Tail::joined(id, extents.iter().map(Extent::size).sum()), extents)
     }
-    Ok(None)
 }
 
 /// Returns whether `id` has shares, and will be purged with the last.
