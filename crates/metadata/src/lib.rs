@@ -84,6 +84,7 @@ mod volume_search;
 mod vouch;
 mod watches;
 mod window;
+mod witnessing;
 mod writes;
 
 use std::path::PathBuf;
@@ -226,6 +227,7 @@ impl MetadataServer {
             tasks.push(env.spawn_owned(electorate::announce_retirements(node.clone())));
             tasks.push(env.spawn_owned(rival::watch(node.clone())));
             tasks.push(env.spawn_owned(vouch::KnownCommits::ask(node.clone(), stored_map)));
+            tasks.push(env.spawn_owned(witnessing::run(node.clone())));
             tasks.push(env.spawn_owned(vouch::inform_storage_nodes(node.clone())));
             tasks.push(env.spawn_owned(node.clone().follow_leaps(store)));
             tasks.push(env.spawn_owned(node.clone().seal()));

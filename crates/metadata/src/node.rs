@@ -77,6 +77,7 @@ pub struct Node {
     pub uptime: UnloggedUptime,
     pub tide: watch::Sender<Tide>,
     pub known_commits: KnownCommits,
+    pub witnessing: crate::witnessing::Witnessing,
     pub followed_leaps: FollowedLeaps,
     /// Changes when a shard asks this node to reconcile the records.
     pub wants_pass: watch::Sender<()>,
@@ -154,6 +155,7 @@ impl Node {
             uptime: UnloggedUptime::default(),
             tide: watch::Sender::new(tide),
             known_commits: KnownCommits::default(),
+            witnessing: Default::default(),
             followed_leaps,
             wants_pass: watch::Sender::default(),
             requests: Requests::default(),

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use crate::node::Node;
 
 /// How often a node looks for news to tell. A guess: it takes a sync from one disk, and a rollback of whole machines by
-/// less than this can go unnoticed.
+/// less than this can go unnoticed if the storage nodes have restarted too.
 const TELL_PERIOD: Duration = Duration::from_secs(1);
 
 /// So many storage nodes hear from each node of the last entry before a rest. A guess.
@@ -96,7 +96,7 @@ async fn tell_of_entries(node: &Node) {
     }
 }
 
-async fn testimony(node: &Node) -> Result<TellWitness, RpcError> {
+pub async fn testimony(node: &Node) -> Result<TellWitness, RpcError> {
     let milestones = |committed| Milestones { committed, ..Milestones::default() };
     let groups =
         node.host.committed().await?.into_iter().map(|(group, it)| (group, milestones(it)));

@@ -213,6 +213,7 @@ methods! {
     30 Envelope: Meta,
     31 Ask: Meta,
     32 Bootstrap: Admin,
+    36 BriefWitness: Meta,
     37 AskWitness: Meta,
     38 TellWitness: Meta,
     160 SetTrust: Admin,

@@ -48,3 +48,8 @@ call!(AskWitness => Testimony);
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TellWitness(pub Testimony);
 call!(TellWitness => ());
+
+/// The same, for as long as its process runs. This waits for no disk.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BriefWitness(pub Testimony);
+call!(BriefWitness => ());

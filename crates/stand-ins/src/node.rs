@@ -13,7 +13,7 @@ use tidewater_protocol::registry::{DiskReport, Heartbeat, Succeed, VolumeChanges
 use tidewater_protocol::upkeep::{Chores, Finished, Task, Upkeep};
 use tidewater_protocol::vitals::{NodeVitals, RoleStats, Vitals};
 use tidewater_protocol::volume::{GetVolume, Successor};
-use tidewater_protocol::witness::{AskWitness, TellWitness};
+use tidewater_protocol::witness::{AskWitness, BriefWitness, TellWitness};
 use tidewater_protocol::{ClusterMap, DiskId, GroupId, NodeId, NodeKind, VolumeId};
 use tokio::time::{Instant, sleep};
 
@@ -66,6 +66,7 @@ impl StandIn {
         router
             .on(&self, async |_, _, AskWitness| Ok(Default::default()))
             .on(&self, async |_, _, TellWitness(_)| Ok(()))
+            .on(&self, async |_, _, BriefWitness(_)| Ok(()))
             .on(&self, async |_, _, tidewater_protocol::block::ListVolumes(_)| Ok(Vec::new()))
             .on(&self, async |node, _, Vitals| Ok(node.vitals()))
             .on(&self, async |node, _, GetVolume { region, id }| {

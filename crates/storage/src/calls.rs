@@ -66,6 +66,7 @@ impl Storage {
             .on(self, Storage::past)
             .on(self, Storage::ask_witness)
             .on(self, Storage::tell_witness)
+            .on(self, Storage::brief_witness)
             .on_notice(move |_, report| for_leftovers.note_leftover(report))
             .on_notice(move |_, report| for_damage.take_report(report));
         router

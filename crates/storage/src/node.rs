@@ -110,6 +110,8 @@ pub struct Storage {
     pub(crate) suspects: Suspects,
     pub(crate) leftovers: Mutex<Orphans>,
     pub(crate) crowds: Mutex<Crowds>,
+    /// What it can testify to beyond what its disks hold.
+    pub(crate) briefed: Mutex<tidewater_protocol::witness::Testimony>,
     user_calls: AtomicU64,
     damaged_blocks: AtomicU64,
 }
@@ -137,6 +139,7 @@ impl Storage {
             admitting: Mutex::default(),
             suspects: Suspects::default(),
             leftovers: Mutex::default(),
+            briefed: Mutex::default(),
             crowds: Mutex::default(),
             user_calls: 0.into(),
             damaged_blocks: 0.into(),

@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use tidewater_blocks::Disk;
 use tidewater_net::Context;
 use tidewater_protocol::block::BlockServiceError;
-use tidewater_protocol::witness::{AskWitness, TellWitness, Testimony};
+use tidewater_protocol::witness::{AskWitness, BriefWitness, TellWitness, Testimony};
 use tidewater_protocol::{RpcError, Time};
 use tokio::time::{sleep, timeout};
 
@@ -26,7 +26,18 @@ impl Storage {
         _: Context,
         _: AskWitness,
     ) -> Result<Testimony, RpcError> {
-        self.testimony().await
+        let mut all = self.testimony().await?;
+        all.merge(&self.briefed.lock());
+        Ok(all)
+    }
+
+    pub(crate) async fn brief_witness(
+        self: Arc<Self>,
+        _: Context,
+        BriefWitness(news): BriefWitness,
+    ) -> Result<(), RpcError> {
+        self.briefed.lock().merge(&Testimony { tide_mark: Time::ZERO, ..news });
+        Ok(())
     }
 
     pub(crate) async fn tell_witness(

@@ -556,7 +556,6 @@ fn storage_nodes_tell_of_a_rollback_by_two_seconds() {
 }
 
 #[test]
-#[should_panic = "the rollback went unnoticed"] // bug 2831
 fn storage_nodes_tell_of_a_rollback_just_after_the_only_write() {
     check_rollback_after(Duration::ZERO);
 }
