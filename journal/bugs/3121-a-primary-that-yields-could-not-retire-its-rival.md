@@ -6,7 +6,7 @@
 
 **Cause.** The command began its check with a catch-up in each region that stays. Since the fix of 2564, a primary that may confirm no write answers no catch-up either.
 
-**Fix.** The command asks for none in the primary, which has nothing to catch up with.
+**Fix.** The command and its check ask for none in the primary, which has nothing to catch up with.
 
 **Cost.** None.
 

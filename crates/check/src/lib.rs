@@ -33,7 +33,7 @@ use tidewater_client::{Client, DirId, FileId, Name, Result};
 use tidewater_protocol::RegionId;
 
 pub use problem::{Damage, Problem};
-pub use sole_copies::{SoleCopies, whole_in_none};
+pub use sole_copies::{SoleCopies, unreadable, whole_in_none};
 pub use stages::{Check, Progress, Stage};
 pub use survey::{Survey, survey};
 pub use walk::{Reached, walk};
@@ -97,6 +97,9 @@ pub struct Findings {
     /// For the records that the problems name by their ids, every entry that has some of their bytes: links, copies
     /// and those in snapshots too. A record that only the history keeps has none.
     pub names: BTreeMap<FileId, BTreeSet<Named>>,
+    /// The entry of each [`Problem::BadRecord`] and [`Problem::BrokenTail`].
+    #[serde(default, with = "tidewater_protocol::codec::Added::<6450>")]
+    pub broken: BTreeMap<Problem, Named>,
 }
 
 impl Findings {

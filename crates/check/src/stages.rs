@@ -67,6 +67,11 @@ impl State {
         State { first: Some(Findings::default()), suspects, ..State::default() }
     }
 
+    /// That of a whole check, which takes a close look at `suspects` too.
+    pub fn also_suspecting(suspects: Suspects) -> State {
+        State { suspects, ..State::default() }
+    }
+
     fn progress(&self, done: usize, total: usize, seen: u64) -> Progress {
         Progress { stage: self.stage, is_second_round: self.first.is_some(), done, total, seen }
     }

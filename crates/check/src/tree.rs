@@ -154,9 +154,15 @@ impl Tree {
         let named = flaws.iter().flat_map(Flaw::places).chain(places.iter().map(|it| &it.1));
         let named = named.map(|place| place.0).collect();
         let paths = self.dirs.paths(spill, named).await?;
-        findings
-            .problems
-            .extend(flaws.into_iter().map(|flaw| flaw.with_paths(|at| text_of(&paths.to(at)))));
+        for flaw in flaws {
+            let named =
+                flaw.places().first().map(|at| Named { path: paths.to(at), place: at.clone() });
+            let problem = flaw.with_paths(|at| text_of(&paths.to(at)));
+            if matches!(problem, Problem::BadRecord { .. } | Problem::BrokenTail { .. }) {
+                findings.broken.extend(named.map(|it| (problem.clone(), it)));
+            }
+            findings.problems.insert(problem);
+        }
         for (file, place) in places {
             findings.names.entry(file).or_default().insert(Named { path: paths.to(&place), place });
         }

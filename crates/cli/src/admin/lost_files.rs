@@ -8,10 +8,10 @@ use anyhow::{Context, Result, bail};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use tidewater_check::{Depth, Named, Place, SoleCopies, Survey, survey, whole_in_none};
+use tidewater_check::{Named, Place, SoleCopies, Survey, survey, unreadable};
 use tidewater_client::{Client, Error, User};
 use tidewater_protocol::inspect::Row;
-use tidewater_protocol::read::{GetExtents, GetTailAt};
+use tidewater_protocol::read::{Found, GetExtents, GetTailAt};
 use tidewater_protocol::{Entry, Extent, File, FileId, HashMap, HashSet, Inode, Tail, Time, Timed};
 
 use super::Cluster;
@@ -24,7 +24,7 @@ const FILES_AT_ONCE: usize = 32;
 /// A version that gives no bytes for this long counts as unreadable. A guess, well above a fetch from another continent.
 const READ_PATIENCE: Duration = Duration::from_secs(3);
 
-/// List the files whose bytes are in no region, or only in one that is lost
+/// List the files whose bytes are in no region, or only in one that is lost, or that a restore has left unreadable
 ///
 /// Every name is listed: links, copies and files in snapshots too. Each comes with its owner, and a time at which
 /// `get --at` finds the last version that can be read. If it had another path then, that is given too.
@@ -55,7 +55,7 @@ impl LostFiles {
         // A region may have all of a file, and not have logged that yet. The wait fails if any file is lost.
         join_all(regions.iter().map(Client::sync_contents)).await;
         let _keeps_history = regions[0].snapshot().await?;
-        let lost = whole_in_none(&regions, Depth::Tree).await.context("cannot ask every region")?;
+        let lost = unreadable(&regions).await.context("cannot ask every region")?;
         let files = describe(&regions[0].as_user(User::ROOT), &lost).await?;
         if self.json {
             return output::json(&files);
@@ -89,27 +89,35 @@ async fn survivors(Cluster { client, options }: &Cluster<'_>) -> Result<Vec<Clie
 
 /// One row for each name. They are looked up at the instant that they were found at, so none can have gone.
 async fn describe(client: &Client, lost: &SoleCopies) -> Result<Vec<LostFile>> {
-    let then = &client.at(lost.time);
+    let (then, in_no_region) = (&client.at(lost.time), &lost.names());
     let look_up = |named: &'_ Named| {
         let named = named.clone();
         async move {
             let found = then.lookup((named.place.0, &named.place.1)).await;
             let shown = || String::from_utf8_lossy(&named.path).into_owned();
-            let found = found.with_context(shown)?.value;
+            let found = found.with_context(shown)?;
+            // An entry may repeat all that a reader needs of a record that is missing.
+            let is_lost = in_no_region.contains(&named) || !is_readable(then, found.clone()).await;
+            let found = found.value;
             let Entry::File(file) = found.entry else { bail!("{} is no file", shown()) };
-            Ok((named, found.since, file))
+            Ok(is_lost.then_some((named, found.since, file)))
         }
     };
+    let names = BTreeSet::from_iter(in_no_region.iter().copied().chain(&lost.broken));
     let files: Vec<_> =
-        stream::iter(lost.names()).map(look_up).buffered(FILES_AT_ONCE).try_collect().await?;
+        stream::iter(names).map(look_up).buffered(FILES_AT_ONCE).try_collect().await?;
+    let files = Vec::from_iter(files.into_iter().flatten());
     if files.is_empty() {
         return Ok(Vec::new());
     }
     let past = &Past::read(client, lost, files.iter().map(|it| it.2.inode()).collect()).await?;
     let calendar = &client.calendar().await?;
     let describe = |(named, since, file): (Named, Time, File)| async move {
+        let unappended = match lost.broken.contains(&named) {
+            true => None,
+            false => before_lost_append(client, lost, &file).await?,
+        };
         let last = past.last_readable(named.place, since, &file).await?;
-        let unappended = before_lost_append(client, lost, &file).await?;
         let last = last.filter(|it| unappended.as_ref().is_none_or(|lived| it.time >= lived.start));
         let time = last
             .as_ref()
@@ -224,11 +232,6 @@ impl<'a> Past<'a> {
             let (Entry::File(file), since) = (&found.value.entry, found.value.since) else {
                 continue;
             };
-            let read = async {
-                let mut reader = past.with_timeout(READ_PATIENCE).open_found(found.clone()).await?;
-                while reader.read().await?.is_some() {}
-                Ok::<_, Error>(())
-            };
             // A snapshot shows the same version at every time.
             if since >= until {
                 continue;
@@ -241,7 +244,7 @@ impl<'a> Past<'a> {
                 }
                 is_whole = tail.len <= readable;
             }
-            if is_whole && read.await.is_ok() {
+            if is_whole && is_readable(&past, found.clone()).await {
                 return Ok(Some(Timed { time: Time(since.0.midpoint(until.0)), value: place }));
             }
             earlier.extend(self.before(place, since, file));
@@ -258,6 +261,15 @@ impl<'a> Past<'a> {
         let moved_from = self.left.get(&(file.inode(), since)).cloned();
         moved_from.into_iter().chain([place]).map(move |it| (since, it))
     }
+}
+
+async fn is_readable(client: &Client, found: Timed<Found>) -> bool {
+    let read = async {
+        let mut reader = client.with_timeout(READ_PATIENCE).open_found(found).await?;
+        while reader.read().await?.is_some() {}
+        Ok::<_, Error>(())
+    };
+    read.await.is_ok()
 }
 
 fn is_lost(lost: &SoleCopies, file: &File) -> bool {

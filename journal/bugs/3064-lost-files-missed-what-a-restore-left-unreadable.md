@@ -1,0 +1,13 @@
+# 3064: `lost-files` missed what a restore had left unreadable
+
+**Found by.** A tester of the operator's tools.
+
+**Showed.** After one replica set was restored, some listed copies said "retry". `check` named them, and `admin lost-files` printed nothing.
+
+**Cause.** The command started from the records that no region has whole. A file whose home has lost its rows has no record to start from.
+
+**Fix.** It runs the check of the tree too. It adds each entry whose record or extents are missing, if a read of it then fails.
+
+**Cost.** `lost-files` takes as long as `check --tree-only` more. `status` still says OK: it reports lost spans (O3), and reads no tree. The runbook has `check` follow every restore.
+
+**Test.** `lost-files-and-status-miss-copies-that-a-restore-broke.py`.
