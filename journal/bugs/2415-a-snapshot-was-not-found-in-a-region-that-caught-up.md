@@ -10,7 +10,7 @@
 
 **Option that lost.** Storing the time of the last pruned deletion. That is exact, but is a new row, so it would wait for `finalize` and know nothing of earlier deletions.
 
-**Left.** If the grace is raised between the pruning and the return, and that shard has pruned nothing else, the wrong answer remains.
+**Left.** The wrong answer remained if the grace was raised between the pruning and the return. That was [3125](3125-a-snapshot-was-not-found-after-the-grace-was-raised.md), and is mended.
 
 **Cost.** In that state `snapshot list` says "retry" even if it would have been right.
 

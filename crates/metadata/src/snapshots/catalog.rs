@@ -60,13 +60,15 @@ impl View {
 
     /// Says "retry" if a snapshot that this view should show may have been pruned, so it must follow the read.
     ///
-    /// Nothing records when a pruned snapshot was deleted. But a shard prunes beyond a region's mark only once that is
+    /// At level 0 nothing records when a pruned snapshot was deleted. But a shard prunes beyond a region's mark only once that is
     /// further behind than the grace, as when this replica has caught up before the rest of its region.
     fn require_unpruned(&self, node: &Node) -> Result<(), RpcError> {
         let map = node.map();
         let grace = map.retention.max(map.care.region_grace);
-        let may_have_pruned = node.read(CATALOG, |shard, _, now| {
-            Ok(now.since(self.present) > grace || shard.history_begins() > self.present)
+        let may_have_pruned = node.read(CATALOG, |shard, state, now| {
+            Ok(now.since(self.present) > grace
+                || shard.history_begins() > self.present
+                || catalog::has_pruned_after(state, self.present)?)
         })?;
         if may_have_pruned && !node.is_primary() { Err(RpcError::Behind) } else { Ok(()) }
     }

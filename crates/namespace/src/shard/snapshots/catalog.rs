@@ -5,12 +5,13 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::snapshot::{Snapshot, SnapshotOp};
 use tidewater_protocol::{FsError, Name, SnapshotId, Time, User};
 
 use super::ONE_RUN;
 use super::builds::Builds;
-use crate::table::{Table, due_keys};
+use crate::table::{Cell, Table, due_keys};
 
 const SNAPSHOTS: Table<Name, Cataloged> = Table::new(b'2');
 const NAMES: Table<SnapshotId, Name> = Table::new(b'3');
@@ -20,6 +21,9 @@ const DELETED: Table<(u64, Time, Name), ()> = Table::in_runs(b'4');
 
 /// The names of those whose deletion has been pruned.
 const USED: Table<Name, ()> = Table::new(b'1');
+
+/// When the last of those was deleted, if it was pruned after the upgrade from 0.2 was finalized.
+const LAST_PRUNED: Cell<Since<1, Time>> = Table::new(b'}');
 
 /// By uid.
 const USAGE: Table<u32, Usage> = Table::new(b'9');
@@ -176,6 +180,11 @@ pub fn is_any_pruned(state: &dyn State) -> Result<bool, KvError> {
     Ok(USED.all(state).next().transpose()?.is_some())
 }
 
+/// Whether a deletion from after `time` is known to have been pruned.
+pub fn has_pruned_after(state: &dyn State, time: Time) -> Result<bool, KvError> {
+    Ok(LAST_PRUNED.get(state, &())?.is_some_and(|it| *it > time))
+}
+
 /// The first `limit` snapshots whose names come after `after`, deleted ones included.
 pub fn page(
     state: &dyn State,
@@ -204,6 +213,9 @@ pub(in crate::shard) fn prune(state: &mut dyn State, until: Time) -> Result<(), 
     for key in deleted_by(state, until).collect::<Result<Vec<_>, _>>()? {
         DELETED.delete(state, &key);
         USED.put(state, &key.2, &());
+        if let Ok(deleted) = Since::new(crate::level::of(state)?, key.1) {
+            LAST_PRUNED.put(state, &(), &deleted);
+        }
         if let Some(cataloged) = by_name(state, &key.2)? {
             SNAPSHOTS.delete(state, &key.2);
             NAMES.delete(state, &cataloged.snapshot.id);
@@ -215,4 +227,4 @@ pub(in crate::shard) fn prune(state: &mut dyn State, until: Time) -> Result<(), 
     Ok(())
 }
 
-pin_tables!(SNAPSHOTS, NAMES, DELETED, USED, USAGE);
+pin_tables!(SNAPSHOTS, NAMES, DELETED, USED, LAST_PRUNED, USAGE);
