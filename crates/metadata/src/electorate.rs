@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,6 +24,8 @@ const ASK_PERIOD: Duration = Duration::from_millis(250);
 pub struct Electorate {
     /// Those that have taken part in this epoch, less those of whose retirement enough others have heard.
     counted: Mutex<BTreeSet<RegionId>>,
+    /// The version of a map by which a neighbour needed no lease. A node with an empty disk hears that before it has the map.
+    pub needless_at: AtomicU64,
     pub has_shrunk: Notify,
 }
 
@@ -45,7 +48,7 @@ impl Electorate {
     }
 
     /// Stops counting the regions that `map` has retired.
-    pub fn settle(&self, map: &ClusterMap) {
+    fn settle(&self, map: &ClusterMap) {
         for region in self.unheard(map) {
             self.counted.lock().remove(&region);
             self.has_shrunk.notify_one();
@@ -75,7 +78,11 @@ pub async fn announce_retirements(node: Arc<Node>) {
         let quorum = lease.electorate.quorum(&map);
         let others = Vec::from_iter(map.region_ids().filter(|&it| it != node.region));
         let answers = others.iter().map(|&it| catches_up(&node, &map, it)).collect();
-        if (others.len() < quorum && lease.is_alone()) || at_least(quorum, answers).await {
+        let is_needless = map.version <= lease.electorate.needless_at.load(Ordering::Relaxed);
+        if is_needless
+            || (others.len() < quorum && lease.is_alone())
+            || at_least(quorum, answers).await
+        {
             lease.electorate.settle(&map);
         } else {
             sleep(ASK_PERIOD).await;

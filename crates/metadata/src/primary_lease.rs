@@ -10,6 +10,7 @@
 //! other region, from a neighbour that has heard it, or from its region's storage nodes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -208,7 +209,8 @@ pub async fn keep(node: Arc<Node>) {
 fn is_due(node: &Node) -> bool {
     let (lease, map) = (&node.transition.lease, node.map());
     match map.regions.iter().filter(|it| it.state != RegionState::Retired).count() {
-        ..=2 if lease.electorate.quorum(&map) == 0 => !lease.is_held(&map),
+        _ if !lease.electorate.unheard(&map).is_empty() => true,
+        ..=2 => !lease.is_held(&map),
         _ => lease.held.borrow().left() <= TERM - RENEW_AFTER,
     }
 }
@@ -257,13 +259,10 @@ async fn grants(node: &Node, id: NodeId) -> bool {
 async fn ask_neighbours(node: &Node) {
     let (asked, map, held) = (Instant::now(), node.map(), &node.transition.lease.held);
     let set = map.sets(node.region).iter().find(|it| it.contains(&node.id)).cloned();
-    let map = &map;
     let hear = |id| async move {
         match ask(node, id).await {
             Ok(Grant::Needless { map_version }) => {
-                if map_version >= map.version {
-                    node.transition.lease.electorate.settle(map);
-                }
+                node.transition.lease.electorate.needless_at.fetch_max(map_version, Relaxed);
                 held.send_modify(|it| it.is_current = true);
             }
             // It takes somewhat less, so that it goes on asking for its own, and no lease grows by being passed round.
