@@ -8,7 +8,7 @@ use tidewater_consensus::Placement;
 use tidewater_namespace::registry;
 use tidewater_net::Peer;
 use tidewater_protocol::node::{ConfirmMap, Hello};
-use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RpcError, codec};
+use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RegionState, RpcError, codec};
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
@@ -55,21 +55,17 @@ impl Node {
     async fn give_back_map(&self) {
         let map = self.map();
         let leads = self.host.seats().borrow().get(&GroupId::Registry).is_some_and(|it| it.leading);
-        let if_older = |own: &ClusterMap| {
-            (own.version < map.version).then(|| (own.revoked.clone(), own.level))
-        };
-        if leads
-            && let Ok(Some((revoked, level))) =
-                self.read(TheRegistry, |it, _, _| Ok(if_older(it.map())))
-        {
-            let mut map = (*map).clone();
+        let if_older = |own: &ClusterMap| (own.version < map.version).then(|| own.clone());
+        if leads && let Ok(Some(own)) = self.read(TheRegistry, |it, _, _| Ok(if_older(it.map()))) {
+            let mut next = (*map).clone();
             // The backup has these from another history than the map's. The registry takes no map without them.
-            if !map.revoked.is_superset(&revoked) || map.level < level {
-                map.level = map.level.max(level);
-                map.revoked.extend(revoked);
-                map.version += 1;
-            }
-            let command = registry::Command::SetMap(map);
+            next.level = next.level.max(own.level);
+            next.revoked.extend(&own.revoked);
+            let retired =
+                own.all_region_ids().filter(|&it| own.region_state(it) == RegionState::Retired);
+            retired.for_each(|it| next.retire(it));
+            next.version += u64::from(next != *map);
+            let command = registry::Command::SetMap(next);
             drop(timeout(POLL_PERIOD, self.propose(TheRegistry, &command)).await);
         }
     }

@@ -76,6 +76,8 @@ pub struct Node {
     pub gate: WriteGate,
     pub uptime: UnloggedUptime,
     pub tide: watch::Sender<Tide>,
+    /// How many drains and cancellations this process has offered to the registry. It is held while one is logged.
+    pub drains: tokio::sync::Mutex<u64>,
     pub known_commits: KnownCommits,
     pub witnessing: crate::witnessing::Witnessing,
     pub followed_leaps: FollowedLeaps,
@@ -154,6 +156,7 @@ impl Node {
             gate: WriteGate::default(),
             uptime: UnloggedUptime::default(),
             tide: watch::Sender::new(tide),
+            drains: Default::default(),
             known_commits: KnownCommits::default(),
             witnessing: Default::default(),
             followed_leaps,

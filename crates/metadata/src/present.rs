@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::node::{CatchUp, Instant};
@@ -21,7 +21,13 @@ use crate::reads::PATIENCE;
 struct LogTime(Vec<GroupId>);
 call!(LogTime => Time);
 
+/// Asks a voter whether it has accepted a next epoch.
+#[derive(Serialize, Deserialize)]
+struct HasSuccessor;
+call!(HasSuccessor => bool);
+
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, async |node, _, HasSuccessor| Ok(node.transition.has_successor()));
     router.on(node, Node::instant).on(node, Node::catch_up).on(node, Node::log_time);
 }
 
@@ -46,9 +52,32 @@ impl Node {
         if !self.is_primary() {
             return self.until_caught_up().await;
         }
-        let time = self.newest_time().await?;
+        let (time, ()) = try_join(self.newest_time(), self.require_no_successor()).await?;
         crate::primary_lease::admit(self).await?;
         if crate::transition::may_have_handed_on(self) { Err(RpcError::Behind) } else { Ok(time) }
+    }
+
+    /// Most voters of every set accept a move before it takes place. So one of any majority knows, though this node may not.
+    async fn require_no_successor(&self) -> Result<(), RpcError> {
+        let map = self.map();
+        if map.regions.len() == 1 {
+            return Ok(());
+        }
+        let sets = map.sets(self.primary);
+        let set = sets.iter().find(|it| it.contains(&self.id)).unwrap_or(&sets[0]);
+        // A node of release 0.2.0 does not know the call.
+        let knows_of_none = |&id| async move {
+            id == self.id
+                || matches!(
+                    self.call_node(id, &HasSuccessor).await,
+                    Ok(false) | Err(RpcError::Malformed(_))
+                )
+        };
+        let answers = set.iter().map(knows_of_none).collect();
+        crate::primary_lease::at_least(set.len() / 2 + 1, answers)
+            .await
+            .then_some(())
+            .ok_or(RpcError::Behind)
     }
 
     /// Outside the primary, waits until this region shows all that the primary has now.

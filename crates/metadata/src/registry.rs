@@ -12,8 +12,8 @@ use tidewater_protocol::generation::ListGenerations;
 use tidewater_protocol::losses::{Doubts, ListDoubts, ListLosses, ReportLosses};
 use tidewater_protocol::node::{BadMap, ConfirmMap, SetMap};
 use tidewater_protocol::registry::{
-    AcceptDisks, Changes, ConfirmDisks, ConfirmSite, Drain, Heartbeat, ListDisks, PassEpoch,
-    Succeed, VolumeChanges, VolumeEdit,
+    AcceptDisks, Changes, ConfirmDisks, ConfirmSite, Drain, GetDrainTicket, Heartbeat, ListDisks,
+    PassEpoch, Succeed, VolumeChanges, VolumeEdit,
 };
 use tidewater_protocol::volume::{
     ChangedSites, Epoch, GetVolume, GetVolumes, Health, OpenVolumes, ProbedHealth, Site, Volume,
@@ -80,6 +80,12 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     });
     router.on(node, async |node, context, call| node.list_doubts(&context, call).await);
     router.on(node, async |node, context, call| node.drain(&context, call).await);
+    router.on(node, async |node, context, call: GetDrainTicket| {
+        match node.must_forward(&context, GroupId::Registry) {
+            true => node.forward(GroupId::Registry, &call).await,
+            false => node.drain_ticket(*node.drains.lock().await),
+        }
+    });
     router.on(node, async |node, context, heartbeat: Heartbeat| {
         permit(context.role.node() == Some(heartbeat.node))?;
         if context.role.keeps(node.region) {
@@ -294,10 +300,7 @@ impl Node {
 
     /// Logs the next map, if this node leads the registry.
     pub async fn change_map(&self, map: ClusterMap) -> Result<Result<(), BadMap>, RpcError> {
-        let term = match self.host.seats().borrow().get(&GroupId::Registry) {
-            Some(seat) if seat.leader == Some(self.id) => seat.term,
-            seat => return Err(RpcError::NotLeader { hint: seat.and_then(|seat| seat.leader) }),
-        };
+        let term = self.term_in_registry()?;
         // A new epoch's map is logged only once the epoch has begun, and would replace a change that came before it.
         let (epoch, version) =
             self.read(TheRegistry, |it, _, _| Ok((it.map().epoch, it.map().version)))?;
@@ -322,6 +325,19 @@ impl Node {
         }
     }
 
+    /// No two leaders have the same term, and a process that restarts leads in another.
+    fn drain_ticket(&self, drains: u64) -> Result<(u64, u64), RpcError> {
+        Ok((self.term_in_registry()?, drains))
+    }
+
+    /// Fails unless this node leads the registry.
+    fn term_in_registry(&self) -> Result<u64, RpcError> {
+        match self.host.seats().borrow().get(&GroupId::Registry) {
+            Some(seat) if seat.leader == Some(self.id) => Ok(seat.term),
+            seat => Err(RpcError::NotLeader { hint: seat.and_then(|seat| seat.leader) }),
+        }
+    }
+
     async fn drain(&self, context: &Context, call: Drain) -> Result<Result<(), String>, RpcError> {
         if self.must_forward(context, GroupId::Registry) {
             return self.forward(GroupId::Registry, &call).await;
@@ -335,6 +351,12 @@ impl Node {
         if let Err(objection) = survey_in_turn(self, move |it| it.check_drain(&checked)).await? {
             return Ok(Err(objection));
         }
+        let mut drains = self.drains.lock().await;
+        if call.ticket.is_some() && call.ticket != Some(self.drain_ticket(*drains)?) {
+            return Err(RpcError::Expired);
+        }
+        primary_lease::admit(self).await?;
+        *drains += 1;
         Ok(match self.under_lease(self.amend(vec![CatalogChange::Drain(call)])).await?.pop() {
             Some(Amended::Refused(objection)) => Err(objection),
             _ => Ok(()),

@@ -140,11 +140,15 @@ impl Node {
     /// Tries again only while the command has certainly not been logged.
     async fn log(&self, command: Command) -> Result<Output, RpcError> {
         loop {
+            let level = self.map.read().level;
             match self.propose(TheCoordinator, &command).await {
                 // A shard's vote may be of a level that this node's map has yet to reach.
-                Err(RpcError::Busy | RpcError::Behind | RpcError::NotLeader { .. }) => {
+                Err(RpcError::Behind)
+                    if codec::level_needed_by(|| codec::size(&command)).1 > level =>
+                {
                     sleep(RETRY_PAUSE).await
                 }
+                Err(RpcError::Busy | RpcError::NotLeader { .. }) => sleep(RETRY_PAUSE).await,
                 result => return result,
             }
         }

@@ -149,6 +149,11 @@ impl Transition {
         self.stored.lock().promises.is_fenced_for_promotion
     }
 
+    /// Whether the node has accepted a next epoch, which may or may not have begun.
+    pub fn has_successor(&self) -> bool {
+        self.stored.lock().promises.accepted.as_ref().is_some_and(|it| it.next.is_some())
+    }
+
     pub fn is_deposed(&self) -> bool {
         self.stored.lock().is_deposed
     }
@@ -382,17 +387,9 @@ async fn standing(node: &Node, cut_at: Time) -> Result<Standing, RpcError> {
 /// Whether another region may be the primary by now, for all that this node of the primary knows. Its voters still
 /// confirm reads then, as those of a region that is cut off. A node that has missed the fence soon hears no leader.
 pub fn may_have_handed_on(node: &Node) -> bool {
-    let has_accepted = node
-        .transition
-        .stored
-        .lock()
-        .promises
-        .accepted
-        .as_ref()
-        .is_some_and(|it| it.next.is_some());
     let seats = node.host.seats();
     let is_leaderless = seats.borrow().values().map(|it| it.leader.is_none()).min() == Some(true);
-    has_accepted || is_leaderless || node.transition.is_deposed()
+    node.transition.has_successor() || is_leaderless || node.transition.is_deposed()
 }
 
 /// Takes a neighbour's word that their region has been declared lost.

@@ -227,6 +227,7 @@ methods! {
     184 Conclude: Admin,
     185 RenewPrimaryLease: Meta,
     186 GoAlone: Admin,
+    179 HasSuccessor: Meta,
 
     // Background work: 40 to 59.
     40 Chores: Meta | Storage,
@@ -255,6 +256,7 @@ methods! {
     65 VolumeChanges: Admin | Storage,
     66 ListDisks: Admin | Storage,
     67 Drain: Admin,
+    178 GetDrainTicket: Admin,
     68 Succeed: Meta | Storage,
     70 ListRevoked: Admin | Storage,
     217 Revoke: Admin | Storage,

@@ -284,8 +284,17 @@ pub struct Drain {
     pub disks: Vec<DiskId>,
     /// Whether to start.
     pub draining: bool,
+    /// From [`GetDrainTicket`]. If it is out of date, the call fails as expired.
+    #[serde(default, with = "crate::codec::Unstored::<6451>")]
+    pub ticket: Option<(u64, u64)>,
 }
 call!(Drain => Result<(), String>);
+
+/// Asks the registry's leader for its term, and for how many [drains](Drain) it has logged. With those, a copy
+/// of a call that was held up on its way undoes no later one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetDrainTicket;
+call!(GetDrainTicket => (u64, u64));
 
 /// Says that a successor holds every block that was acknowledged before `epoch`, but for the
 /// [losses](crate::losses) that have been reported, and can be listed. The reply is whether it now is.

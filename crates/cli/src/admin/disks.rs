@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use serde::Serialize;
+use tidewater_client::Error;
 use tidewater_deploy::{Deployment, Disk};
+use tidewater_protocol::RpcError::Expired;
 use tidewater_protocol::registry::{self, ConfirmDisks, DiskStatus, ListDisks};
 use tidewater_protocol::vitals::{RoleStats, Vitals};
 use tidewater_protocol::volume::DiskAt;
@@ -212,8 +214,21 @@ impl Drain {
     }
 
     async fn mark(&self, cluster: &Cluster<'_>, disks: Vec<DiskId>) -> Result<()> {
-        let call = registry::Drain { disks, draining: !self.cancel };
-        Ok(cluster.client.call_leader(GroupId::Registry, &call).await?.map_err(Exit::no)?)
+        let mut call = registry::Drain { disks, draining: !self.cancel, ticket: None };
+        loop {
+            let ticket =
+                cluster.client.call_leader(GroupId::Registry, &registry::GetDrainTicket).await;
+            call.ticket = match ticket.map_err(Error::before_write) {
+                // A server of release 0.2.0 has none.
+                Err(Error::Config(_)) => None,
+                ticket => Some(ticket?),
+            };
+            match cluster.client.counted(cluster.client.call_leader(GroupId::Registry, &call)).await
+            {
+                Err(Error::Refused(Expired) | Error::OutcomeUnknown(Expired)) => {}
+                verdict => return Ok(verdict?.map_err(Exit::no)?),
+            }
+        }
     }
 }
 

@@ -103,7 +103,11 @@ async fn drain_and_destroy(shelf: &Shelf<'_>, nodes: &[Node]) -> Outcome {
     let begin = async || {
         let disks = admin.call_replica(GroupId::Registry, &ListDisks(EAST)).await;
         let disks = on(nodes, disks.map_err(|it| it.to_string())?);
-        let call = Drain { disks: disks.iter().map(|it| it.at.disk).collect(), draining: true };
+        let call = Drain {
+            disks: disks.iter().map(|it| it.at.disk).collect(),
+            draining: true,
+            ticket: None,
+        };
         (disks.len() == nodes.len()).then_some(()).ok_or("they are not back")?;
         admin.call_leader(GroupId::Registry, &call).await.map_err(|it| it.to_string())?
     };

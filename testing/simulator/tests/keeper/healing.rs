@@ -249,8 +249,9 @@ fn a_new_node_takes_its_share_and_a_drained_one_can_be_switched_off() {
                 admin.call_replica(GroupId::Registry, &ListDisks(EAST)).await.map_err(violation)?;
             let disks =
                 disks.iter().filter(|it| it.at.node == old.id).map(|it| it.at.disk).collect();
-            let drained =
-                admin.call_leader(GroupId::Registry, &Drain { disks, draining: true }).await;
+            let drained = admin
+                .call_leader(GroupId::Registry, &Drain { disks, draining: true, ticket: None })
+                .await;
             assert_eq!(drained, Ok(Ok(())));
             shelf.until("it is empty", || shelf.disk(old).blocks().is_empty()).await?;
             // With two more gone, nothing can have depended on it.

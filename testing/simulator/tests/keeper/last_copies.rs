@@ -311,7 +311,7 @@ fn nor_is_it_moved_to_another_disk_by_a_drain() {
         let forger = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
         let (at, _) = forge(shelf, &forger).await?[0];
         let admin = shelf.cluster.caller_as(EAST, Role::Admin).await?.client;
-        let drain = Drain { disks: vec![at.disk], draining: true };
+        let drain = Drain { disks: vec![at.disk], draining: true, ticket: None };
         admin
             .call_leader(GroupId::Registry, &drain)
             .await

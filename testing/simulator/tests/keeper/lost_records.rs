@@ -191,14 +191,17 @@ fn it_is_kept_if_it_was_open_at_the_backup() {
     });
 }
 
-/// The voters have rebooted, and nobody knows of their later writes, so they go on by themselves.
+/// The voters and the storage nodes have rebooted, and nobody knows of their later writes, so they go on by themselves.
 #[test]
 fn it_is_kept_if_nobody_vouches_and_the_other_set_is_down_through_more_power_cuts() {
     check(0..2, two_sets(1, 3), async |shelf| {
         let [others, voters] = [FIRST, SECOND].map(|it| shelf.cluster.voters(it.into()));
         let backup = prepare(shelf, SECOND).await;
         let bytes = save_and_move(shelf, 100_000).await;
+        let witnesses = shelf.cluster.nodes(EAST, tidewater_protocol::NodeKind::Storage);
         cut_power(&others);
+        cut_power(&witnesses);
+        witnesses.iter().for_each(Node::start);
         roll_back(shelf, backup);
         for _ in 0..3 {
             cut_power(&voters);

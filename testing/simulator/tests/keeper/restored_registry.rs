@@ -124,7 +124,11 @@ fn files_are_found_though_all_the_disks_that_it_knows_have_been_drained_and_remo
         let disks =
             admin.call_replica(GroupId::Registry, &ListDisks(EAST)).await.map_err(violation)?;
         grow_to(shelf, 9).await?;
-        let drain = Drain { disks: disks.iter().map(|it| it.at.disk).collect(), draining: true };
+        let drain = Drain {
+            disks: disks.iter().map(|it| it.at.disk).collect(),
+            draining: true,
+            ticket: None,
+        };
         admin
             .call_leader(GroupId::Registry, &drain)
             .await

@@ -195,7 +195,7 @@ impl World {
 
     fn drain(&self, nodes: &[u32]) -> Drain {
         let disks = nodes.iter().flat_map(|&node| &self.nodes[&NodeId(node)]);
-        Drain { disks: disks.map(|disk| disk.id).collect(), draining: true }
+        Drain { disks: disks.map(|disk| disk.id).collect(), draining: true, ticket: None }
     }
 
     fn assert_any_two_can_die(&self) {
@@ -604,7 +604,7 @@ fn a_drain_counts_only_the_room_of_machines_that_may_take_its_blocks() {
         }
         world.tick();
         let disks = vec![world.nodes[&NodeId(1)][0].id];
-        world.survey().check_drain(&Drain { disks, draining: true }).is_ok()
+        world.survey().check_drain(&Drain { disks, draining: true, ticket: None }).is_ok()
     };
     // With six machines, a block of 4+2 can go only to the other disk of its own.
     assert!(may_drain(6, 45, false) && !may_drain(6, 55, false));
@@ -729,7 +729,7 @@ fn absurd_sizes_of_disks_do_not_overflow() {
     world.tick();
     assert_eq!(world.health(EAST).capacity_bytes, u64::MAX);
     let disks = vec![world.nodes[&NodeId(1)][0].id];
-    assert_eq!(world.survey().check_drain(&Drain { disks, draining: true }), Ok(()));
+    assert_eq!(world.survey().check_drain(&Drain { disks, draining: true, ticket: None }), Ok(()));
 }
 
 #[test]

@@ -85,7 +85,7 @@ impl Nemesis<'_> {
         disks.retain(|disk| nodes.iter().any(|node| node.id == disk.at.node));
         let disks: Vec<_> = disks.iter().map(|disk| disk.at.disk).collect();
         let set_draining = async |draining| {
-            let call = Drain { disks: disks.clone(), draining };
+            let call = Drain { disks: disks.clone(), draining, ticket: None };
             let verdict = operator.call_leader(GroupId::Registry, &call).await;
             self.world.note(format_args!("{call:?} -> {verdict:?}"));
             // The registry may refuse.

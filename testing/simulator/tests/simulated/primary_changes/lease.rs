@@ -171,7 +171,7 @@ fn a_primary_without_its_lease_changes_neither_the_map_nor_a_disk() {
         let cut = cut_off(cluster, EAST);
         sleep(40 * SECOND).await;
         let set_map = SetMap(cluster.map().successor().unwrap());
-        let drain = Drain { disks: Vec::new(), draining: false };
+        let drain = Drain { disks: Vec::new(), draining: false, ticket: None };
         assert!(admin.call_leader(GroupId::Registry, &set_map).await.is_err());
         assert!(admin.call_leader(GroupId::Registry, &drain).await.is_err());
         assert!(admin.call_leader(GroupId::Registry, &AcceptDisks(Vec::new())).await.is_err());

@@ -1,7 +1,7 @@
 //! Another region becomes the primary.
 
+mod late_calls;
 mod lease;
-mod maps;
 mod moves;
 mod old_clients;
 mod promotions;
