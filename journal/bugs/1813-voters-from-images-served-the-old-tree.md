@@ -16,6 +16,6 @@
 
 **Cost.** Up to one sync a second on some storage disk, for each node of the primary. Under trust, a rebooted voter waits half a second more if a witness is silent.
 
-**Left, as 2831.** A rollback goes unnoticed if all that it loses was written in the last second before the voters stopped, or if no witness that was told is in reach. To close that, every write would have to wait for a machine outside its set, and every reboot for that machine. It would then be one more voter, and could be restored with the others.
+**Left.** A rollback of the last second went unnoticed, which was [2831](2831-images-of-the-last-second-go-unnoticed.md). One that no witness in reach remembers still does: [3124](3124-a-rollback-that-no-witness-in-reach-remembers.md).
 
-**Test.** `storage_nodes_tell_of_a_rollback_by_two_seconds` and `under_trust_one_image_and_a_voter_that_was_away…` in `simulated/reboots.rs`; `voters-restored-from-images-serve-the-old-tree.py` and `one-image-loses-a-file-under-trust-marks.py`. `storage_nodes_tell_of_a_rollback_just_after_the_only_write` is expected to fail.
+**Test.** `storage_nodes_tell_of_a_rollback_by_two_seconds` and `under_trust_one_image_and_a_voter_that_was_away…` in `simulated/reboots.rs`; `voters-restored-from-images-serve-the-old-tree.py` and `one-image-loses-a-file-under-trust-marks.py`.

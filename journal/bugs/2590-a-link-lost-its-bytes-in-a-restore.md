@@ -12,6 +12,6 @@
 
 **Cost.** About 25 bytes for each piece. It is a new field and a new step, so it covers only the links and copies that are made after `finalize`.
 
-**Left, as 2833.** A file that was joined from more pieces, from inline bytes, or from records that were lost too.
+**Left.** A file that was joined from inline bytes, or from records that were lost too. The fix of that, [2833](2833-a-young-link-cannot-be-read-after-a-restore.md), has replaced the hashes by whole extents.
 
-**Test.** `a_link_can_be_read_after_the_home_of_its_bytes_has_gone_back`. `so_can_a_link_of_a_file_that_is_younger_than_the_backup` is expected to fail.
+**Test.** `a_link_can_be_read_after_the_home_of_its_bytes_has_gone_back`.

@@ -10,6 +10,6 @@
 
 **Options that lost.** Trusting all digests with no stamp would bring [2003](2003-metadata-outlives-its-object.md) back for every old object that was rewritten. Hashing a large file for each `HEAD` would be exact, and too slow.
 
-**Cost.** An old object of over 1 KiB that was updated in place, or copied onto, before `finalize` keeps its metadata, as in 0.2.0. A copy of one that stores its bytes anew may pass for a rewrite.
+**Cost.** An old object of over 1 KiB that was updated in place, or copied onto, before `finalize` keeps its metadata, as in 0.2.0. A copy of one that stores its bytes anew may pass for a rewrite. Both are [3123](3123-an-old-object-keeps-its-metadata-after-an-update.md).
 
 **Test.** `links_and_copies_of_an_old_object_have_its_metadata_and_later_versions_do_not`.

@@ -1,11 +1,15 @@
-# 2833: a young link cannot be read after a restore
+# 2833: a young link could not be read after a restore
 
-**Found by.** The author of the fix of [2590](2590-a-link-lost-its-bytes-in-a-restore.md), which leaves it.
+**Found by.** The author of the fix of [2590](2590-a-link-lost-its-bytes-in-a-restore.md), which left it.
 
-**Showed.** After its home is restored, a link or a copy cannot be read if its source is younger than the backup too, has over four pieces or inline ones, or if it was made before `finalize`.
+**Showed.** After its home was restored, a link or a copy could not be read if its source was younger than the backup too, or had a short append.
 
-**Cause.** The restored home lacks its rows, and they cannot be made again in these cases.
+**Cause.** Its entry repeated only hashes of its records' ids. Those find a record that the home still has, but cannot make one again.
 
-**Open.** No fix has been built for it.
+**Fix.** The entry of a joined file repeats up to four extents whole, with up to 1 KiB of inline bytes and four spans of their layouts, which the home sends with its vote. The pass writes the missing records from those, and then the join. That covers a patched file too. Such a record is purged with its last share, unless the pass meets its owner. The ids would let a copy's reader lock the original, so they are taken out wherever an entry is veiled for a user. The hashes and the search for them are gone.
 
-**Test.** `testing/simulator/tests/keeper/hard_links.rs`.
+**Cost.** The entry of a link or a copy is as long as that of a short file. It covers only those that are made after `finalize`.
+
+**Left, as [3122](3122-a-link-of-many-pieces-after-a-restore.md).** What is too long for an entry.
+
+**Test.** `so_can_a_link_of_a_file_that_is_younger_than_the_backup`, `a_young_original_that_was_moved_away_outlives_its_copy_after_a_restore`, and `young-copy-cannot-be-read-after-a-restore.py`.

@@ -10,7 +10,7 @@ use tidewater_protocol::transition::GoAlone;
 use tidewater_protocol::witness::{Milestones, TellWitness, Testimony};
 use tidewater_protocol::{GroupId, NodeId, NodeKind, Role, ShardId, User};
 use tidewater_simulator::check::Violation;
-use tidewater_simulator::cluster::{Cluster, Node, PATIENCE, Shape, add_node};
+use tidewater_simulator::cluster::{Caller, Cluster, Node, PATIENCE, Shape, add_node};
 use tidewater_simulator::faults::{Fault, Nemesis};
 use tidewater_simulator::history::Outcome;
 use tidewater_simulator::seed::Load;
@@ -421,30 +421,46 @@ fn a_storage_node_of_another_region_cannot_hold_up_the_primary() {
     });
 }
 
-/// But where there is another region, they may be images of a former primary, and so take writes only once somebody has said otherwise.
+/// Cuts the power of all voters while no storage node and no other region is in reach, and `then` goes on.
+fn after_a_lonely_power_cut(regions: usize, then: impl AsyncFn(&Cluster, &Caller) + Sync) {
+    check(0..4, shape(regions, 3), async |cluster| {
+        let east = cluster.caller(EAST).await?;
+        east.must("mkdir /a").await?;
+        let (storage, west) = (cluster.nodes(EAST, NodeKind::Storage), Side::Region(WEST));
+        let cut = cluster.world.afflict(Route::around(west), Trouble::Cut);
+        storage.iter().for_each(|node| node.machine.stop(Death::Kill));
+        reboot_with(cluster, &voters(cluster), []);
+        then(cluster, &east).await;
+        storage.iter().for_each(Node::start);
+        cluster.world.mend(cut);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_power_cut_of_all_voters_needs_no_witness() {
-    for regions in [1, 2] {
-        check(0..4, shape(regions, 3), async |cluster| {
-            let east = cluster.caller(EAST).await?;
-            east.must("mkdir /a").await?;
-            let (storage, west) = (cluster.nodes(EAST, NodeKind::Storage), Side::Region(WEST));
-            let cut = cluster.world.afflict(Route::around(west), Trouble::Cut);
-            storage.iter().for_each(|node| node.machine.stop(Death::Kill));
-            reboot_with(cluster, &voters(cluster), []);
-            east.must("ls /a").await?;
-            if regions == 2 {
-                assert!(!east.call("mkdir /a/refused").await.is_applied());
-                for node in voters(cluster) {
-                    cluster.observer.call(node.machine.name(), &GoAlone).await.unwrap();
-                }
-            }
-            east.must("mkdir /a/b").await?;
-            storage.iter().for_each(Node::start);
-            cluster.world.mend(cut);
-            Ok(())
-        });
-    }
+    after_a_lonely_power_cut(1, async |_, east| _ = east.must("mkdir /a/b").await.unwrap());
+}
+
+#[test]
+#[should_panic = "bug 3120"]
+fn a_power_cut_of_all_voters_needs_no_witness_with_two_regions_either() {
+    after_a_lonely_power_cut(2, async |_, east| {
+        _ = east.must("mkdir /a/b").await.expect("bug 3120")
+    });
+}
+
+/// They may be images of a former primary.
+#[test]
+fn after_a_power_cut_with_no_witness_a_primary_of_two_regions_reads_and_can_go_alone() {
+    after_a_lonely_power_cut(2, async |cluster, east| {
+        east.must("ls /a").await.unwrap();
+        assert!(!east.call("mkdir /a/refused").await.is_applied());
+        for node in voters(cluster) {
+            cluster.observer.call(node.machine.name(), &GoAlone).await.unwrap();
+        }
+        east.must("mkdir /a/b").await.unwrap();
+    });
 }
 
 /// Otherwise the shards would go on refusing the coordinator, and the disks the registry.
@@ -535,13 +551,17 @@ fn storage_nodes_cannot_speak_for_a_dead_metadata_node() {
 }
 
 /// Takes images of all voters, saves a file, and restores them so long after that.
-fn check_rollback_after(pause: Duration) {
+fn check_rollback_after(pause: Duration, storage_reboots: bool) {
     check(0..4, shape(1, 3), async |cluster| {
         let (all, east) = (voters(cluster), cluster.caller(EAST).await?);
         sleep(A_WHILE).await;
         let images = all.each_ref().map(|it| image(cluster, it));
         east.client.put("/saved", &b"1"[..]).await.map_err(Violation::of)?;
         sleep(pause).await;
+        for node in cluster.nodes(EAST, NodeKind::Storage).iter().filter(|_| storage_reboots) {
+            node.machine.stop(Death::PowerCut);
+            node.start();
+        }
         reboot_with(cluster, &all, images);
         sleep(A_WHILE).await;
         assert!(status(cluster, &all[0]).await.knows_of_loss, "the rollback went unnoticed");
@@ -552,12 +572,18 @@ fn check_rollback_after(pause: Duration) {
 
 #[test]
 fn storage_nodes_tell_of_a_rollback_by_two_seconds() {
-    check_rollback_after(Duration::from_secs(2));
+    check_rollback_after(Duration::from_secs(2), true);
 }
 
 #[test]
 fn storage_nodes_tell_of_a_rollback_just_after_the_only_write() {
-    check_rollback_after(Duration::ZERO);
+    check_rollback_after(Duration::ZERO, false);
+}
+
+#[test]
+#[should_panic = "the rollback went unnoticed"] // bug 3124
+fn storage_nodes_that_lose_power_just_after_the_only_write_tell_of_its_rollback() {
+    check_rollback_after(Duration::ZERO, true);
 }
 
 #[test]

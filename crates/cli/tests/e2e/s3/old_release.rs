@@ -34,6 +34,16 @@ fn a_revoked_key_stays_so_when_its_bytes_are_saved_again() {
 
 #[test]
 fn links_and_copies_of_an_old_object_have_its_metadata_and_later_versions_do_not() {
+    check_old_objects(false);
+}
+
+#[test]
+#[should_panic = "bug 3123"]
+fn nor_does_a_version_that_was_copied_onto_it_before_finalize() {
+    check_old_objects(true);
+}
+
+fn check_old_objects(rewrites_by_a_copy: bool) {
     let (_reserved, cluster) = not_finalized();
     let client = cluster.client("east");
     check_in(&cluster, "old_objects.Before");
@@ -57,6 +67,12 @@ fn links_and_copies_of_an_old_object_have_its_metadata_and_later_versions_do_not
                         .await?;
                     writer.close().await?;
                 }
+                "rewritten" if rewrites_by_a_copy => {
+                    client.replace("/other", vec![1; size]).await?;
+                    let mut writer = client.writer(&path, Onto::Overwrite).await?;
+                    writer.join(&[Excerpt::whole(client.lookup("/other").await?)]).await?;
+                    writer.close().await?;
+                }
                 _ => {
                     let onto = if how == "appended" { Onto::Append(None) } else { Onto::Overwrite };
                     let mut writer = client.writer(&path, onto).await?;
@@ -73,5 +89,7 @@ fn links_and_copies_of_an_old_object_have_its_metadata_and_later_versions_do_not
         tidewater_client::Result::<_>::Ok(())
     };
     [10, 5000].into_iter().for_each(|size| cluster.block_on(derive(size)).unwrap());
-    check_in(&cluster, "old_objects.After");
+    let after = std::panic::AssertUnwindSafe(|| check_in(&cluster, "old_objects.After"));
+    let blame = if rewrites_by_a_copy { "bug 3123" } else { "an object has the wrong metadata" };
+    assert!(std::panic::catch_unwind(after).is_ok(), "{blame}");
 }
