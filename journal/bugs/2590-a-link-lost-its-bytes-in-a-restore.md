@@ -12,6 +12,6 @@
 
 **Cost.** About 25 bytes for each piece. It is a new field and a new step, so it covers only the links and copies that are made after `finalize`.
 
-**Left.** A file that was joined from inline bytes, or from records that were lost too. The fix of that, [2833](2833-a-young-link-cannot-be-read-after-a-restore.md), has replaced the hashes by whole extents.
+**Left.** A file that was joined from inline bytes, or from records that were lost too. The fix of that, [2833](2833-a-young-link-cannot-be-read-after-a-restore.md), puts the whole extent into each new piece.
 
 **Test.** `a_link_can_be_read_after_the_home_of_its_bytes_has_gone_back`.

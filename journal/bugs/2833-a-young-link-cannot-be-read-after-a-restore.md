@@ -6,7 +6,9 @@
 
 **Cause.** Its entry repeated only hashes of its records' ids. Those find a record that the home still has, but cannot make one again.
 
-**Fix.** The entry of a joined file repeats up to four extents whole, with up to 1 KiB of inline bytes and four spans of their layouts, which the home sends with its vote. The pass writes the missing records from those, and then the join. That covers a patched file too. Such a record is purged with its last share, unless the pass meets its owner. The ids would let a copy's reader lock the original, so they are taken out wherever an entry is veiled for a user. The hashes and the search for them are gone.
+**Fix.** The entry of a joined file repeats up to four extents whole, with up to 1 KiB of inline bytes and four spans of their layouts, which the home sends with its vote. The pass writes the missing records from those, and then the join. That covers a patched file too. Such a record is purged with its last share, unless the pass meets its owner. The ids would let a copy's reader lock the original, so they are taken out wherever an entry is veiled for a user.
+
+**Failed attempt.** "Let a joined file's entry repeat its extents and their layouts" put the extents in place of the hashes. The test of the formats refused that, rightly: entries that earlier builds had stored would have been misread. The extent is now an added field of a piece.
 
 **Cost.** The entry of a link or a copy is as long as that of a short file. It covers only those that are made after `finalize`.
 

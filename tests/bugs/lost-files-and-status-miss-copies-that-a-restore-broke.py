@@ -1,4 +1,4 @@
-"""Owed (F6, O3): `admin lost-files` names exactly the listed files that cannot be read, and `status` reports a file that no region has.
+"""Owed (F6): `admin lost-files` names exactly the listed files that cannot be read.
 
 Instead, after one replica set is restored from a backup, a listed copy whose rows went with it cannot be read, and only `check` says so.
 CONTROL=1 takes the backup after the files are saved.
@@ -13,7 +13,6 @@ SET = [f"east-meta-{n}" for n in (4, 5, 6)]
 
 with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4, "--meta-nodes", 6) as c:
     data = lambda name: c.dir / "data" / name
-    paths = [f"/{(n + 1) % 16}/file" for n in range(16)]
 
     def back_up():
         [c.dev("stop", it) for it in SET]
@@ -22,13 +21,16 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4, "--meta-nodes"
         c.run("admin", "wait-healthy")
 
     def save():
-        for n, path in enumerate(paths):
-            for _ in range(5):  # more than an entry repeats
-                c.run("put", "--append", "-", f"/{n}/new", data=os.urandom(50_000))
-            c.run("cp", f"/{n}/new", f"/{n}/copy")
-            c.run("mv", f"/{n}/copy", path)
+        c.run("put", "-", f"{home}/new", data=os.urandom(17 << 20))  # more spans than an entry repeats
+        c.run("cp", f"{home}/new", paths[0])
 
-    c.run("mkdir", *(f"/{n}" for n in range(16)))
+    dirs = [f"/{n}" for n in range(32)]
+    c.run("mkdir", *dirs)
+    [c.dev("stop", it) for it in SET]
+    lists = lambda it: c.attempt("ls", it, "--timeout", "3s").returncode == 0
+    paths, home = [next(filter(lists, dirs)) + "/file"], next(it for it in dirs if not lists(it))
+    c.start(*SET)
+    c.run("admin", "wait-healthy")
     for step in (save, back_up) if os.environ.get("CONTROL") == "1" else (back_up, save):
         step()
     c.kill(*SET)

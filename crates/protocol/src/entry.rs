@@ -90,7 +90,7 @@ pub struct File {
     /// The extents that it was joined from, if they are few, and the layouts of their records, if those are short. A home
     /// that has lost the join makes it again from these. They have the ids of other files, so no user is shown them.
     #[serde(default, with = "Added::<5900>")]
-    pub pieces: Option<Since<1, Vec<crate::Extent>>>,
+    pub pieces: Option<Since<1, Vec<crate::reconcile::Piece>>>,
     /// How many of its last bytes were saved as appends, by writers that did not care where they went.
     pub appended: u64,
     /// How many bytes have been added at its end, in all its versions.

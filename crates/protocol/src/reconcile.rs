@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::block::hash;
 use crate::codec::{Added, Since};
 use crate::{
     Branch, Contents, DirId, Extent, File, FileId, Layout, Name, ShardId, Tail, Time, call,
@@ -21,7 +22,35 @@ pub type ListedFile = (FileId, Option<Layout>);
 pub type ListedTail = (FileId, (Tail, Vec<Branch>));
 
 /// A joined file by its id, with the id of its tail and its [pieces](File::pieces).
-pub type ListedJoin = (FileId, (FileId, Vec<Extent>));
+pub type ListedJoin = (FileId, (FileId, Vec<Piece>));
+
+/// One extent of a joined file, as its entry repeats it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// When its record was [born](FileId::born). The home looks for that by these four fields, if `extent` is missing.
+    pub born: Time,
+    /// A hash of the record's id and the tail's.
+    pub check: u64,
+    /// Where in the record the extent begins, if it is a slice.
+    pub start: Option<u64>,
+    /// How long the extent is.
+    pub len: u64,
+    /// The extent itself, with the layout of its record if that is short. The earliest pieces lack it.
+    #[serde(default, with = "Added::<6452>")]
+    pub extent: Option<Since<1, Extent>>,
+}
+
+impl Piece {
+    /// The piece that holds `extent`.
+    pub fn of(extent: Since<1, Extent>) -> Piece {
+        Piece { born: Time::ZERO, check: 0, start: None, len: extent.size(), extent: Some(extent) }
+    }
+
+    /// The check of any piece of `tail` that is of `record`.
+    pub fn check(tail: FileId, record: FileId) -> u64 {
+        hash(&[&b"piece"[..], &tail.0, &record.0].concat())
+    }
+}
 
 impl File {
     /// What it was joined from, if its entry repeats that.

@@ -7,6 +7,7 @@
 //! A *patched* file is joined from slices of its last version's records, and of one new record with the spans that changed.
 
 use tidewater_protocol::codec::Since;
+use tidewater_protocol::reconcile::Piece;
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{NewContents, NewFile};
 use tidewater_protocol::{
@@ -74,7 +75,8 @@ impl OpContext<'_> {
         effects.push(Effect::Join(new.id, tail, extents.to_vec()));
         let is_short = extents.len() <= MAX_REPEATED_EXTENTS
             && inline_bytes(extents) <= MAX_INLINE_BYTES as u64;
-        let pieces = is_short.then(|| extents.iter().map(|it| self.with_layout(it, new)).collect());
+        let piece = |it| Since::new(self.level, self.with_layout(it, new)).ok().map(Piece::of);
+        let pieces = is_short.then(|| extents.iter().map(piece).collect()).flatten();
         let pieces = pieces.and_then(|it| Since::new(self.level, it).ok());
         File { tail: Some(tail), pieces, ..file }
     }

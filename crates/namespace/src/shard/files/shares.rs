@@ -11,11 +11,13 @@ use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::reconcile::ListedJoin;
+use tidewater_protocol::reconcile::{ListedJoin, Piece};
 use tidewater_protocol::txn::{Fact, Lock};
-use tidewater_protocol::{Extent, FileId, FsError, MAX_REPEATED_SPANS, MAX_SPANS, Tail, Time};
+use tidewater_protocol::{
+    Extent, FileId, FsError, MAX_REPEATED_SPANS, MAX_SPANS, Stored, Tail, Time,
+};
 
-use super::{Files, tails};
+use super::{Files, RECORDS, tails};
 use crate::locks::Locks;
 use crate::table::Table;
 
@@ -94,7 +96,7 @@ impl Files {
         &mut self,
         state: &mut dyn State,
         now: Time,
-        (file, (id, extents)): ListedJoin,
+        (file, (id, pieces)): ListedJoin,
         locks: &Locks,
     ) -> Result<(), KvError> {
         // An intent may be about to make it.
@@ -103,6 +105,8 @@ impl Files {
         {
             return Ok(());
         }
+        let extents = pieces.into_iter().map(|piece| extent_of(state, id, piece));
+        let Some(extents) = extents.collect::<Result<Option<Vec<_>>, _>>()? else { return Ok(()) };
         let mut lost = BTreeMap::new();
         for (record, stored) in extents.iter().filter_map(Extent::record) {
             match &stored.layout {
@@ -120,6 +124,26 @@ impl Files {
         }
         self.join(state, file, Tail::joined(id, extents.iter().map(Extent::size).sum()), extents)
     }
+}
+
+/// The extent that a `piece` of `tail` stands for, if it holds that or its record is here. Records are in the order of their birth.
+fn extent_of(state: &dyn State, tail: FileId, piece: Piece) -> Result<Option<Extent>, KvError> {
+    if let Some(extent) = piece.extent {
+        return Ok(Some(extent.into_inner()));
+    }
+    for row in RECORDS.scan(state, &(), &FileId::new(tail.home(), piece.born, 0)) {
+        let (id, record) = row?;
+        if id.born() > piece.born {
+            break;
+        } else if Piece::check(tail, id) == piece.check {
+            let stored = Stored { size: record.layout.size(), layout: None };
+            return Ok(Some(match piece.start {
+                Some(start) => Extent::Slice { id, stored, start, len: piece.len },
+                None => Extent::Stored(id, stored),
+            }));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns whether `id` has shares, and will be purged with the last.
