@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use tidewater_client::Error;
 use tidewater_deploy::{Deployment, Disk};
-use tidewater_protocol::RpcError::Expired;
+use tidewater_protocol::RpcError::{Expired, Malformed};
 use tidewater_protocol::registry::{self, ConfirmDisks, DiskStatus, ListDisks};
 use tidewater_protocol::vitals::{RoleStats, Vitals};
 use tidewater_protocol::volume::DiskAt;
@@ -214,20 +214,28 @@ impl Drain {
     }
 
     async fn mark(&self, cluster: &Cluster<'_>, disks: Vec<DiskId>) -> Result<()> {
-        let mut call = registry::Drain { disks, draining: !self.cancel, ticket: None };
-        loop {
-            let ticket =
-                cluster.client.call_leader(GroupId::Registry, &registry::GetDrainTicket).await;
-            call.ticket = match ticket.map_err(Error::before_write) {
-                // A server of release 0.2.0 has none.
-                Err(Error::Config(_)) => None,
-                ticket => Some(ticket?),
-            };
-            match cluster.client.counted(cluster.client.call_leader(GroupId::Registry, &call)).await
-            {
-                Err(Error::Refused(Expired) | Error::OutcomeUnknown(Expired)) => {}
-                verdict => return Ok(verdict?.map_err(Exit::no)?),
-            }
+        Ok(set_draining(cluster, disks, !self.cancel).await?.map_err(Exit::no)?)
+    }
+}
+
+/// Makes a [`registry::Drain`] with a fresh ticket, and returns the registry's objection if it has one.
+async fn set_draining(
+    Cluster { client, .. }: &Cluster<'_>,
+    disks: Vec<DiskId>,
+    draining: bool,
+) -> Result<Result<(), String>, Error> {
+    let (mut call, mut doubt) = (registry::Drain { disks, draining, ticket: None }, None);
+    loop {
+        call.ticket = match client.call_leader(GroupId::Registry, &registry::GetDrainTicket).await {
+            Ok(ticket) => Some(ticket),
+            // A server of release 0.2.0 has none.
+            Err(Error::Config(_) | Error::OutcomeUnknown(Malformed(_))) => None,
+            Err(error) => return Err(doubt.unwrap_or(error)),
+        };
+        match client.call_leader(GroupId::Registry, &call).await {
+            Err(Error::Refused(Expired)) => {}
+            Err(unknown @ Error::OutcomeUnknown(Expired)) => doubt = Some(unknown),
+            verdict => return verdict.map_err(|error| doubt.unwrap_or(error)),
         }
     }
 }
@@ -255,8 +263,7 @@ impl Standstill {
 
 /// Has a drain that is under way judged again.
 async fn require_room(cluster: &Cluster<'_>, disks: Vec<DiskId>) -> Result<()> {
-    let call = registry::Drain { disks, draining: true };
-    if let Err(why) = cluster.client.call_leader(GroupId::Registry, &call).await? {
+    if let Err(why) = set_draining(cluster, disks, true).await? {
         bail!(Exit::retry_later(format!(
             "the drain has stopped: {why}. It goes on once there is room, unless you run this with --cancel"
         )));
