@@ -6,7 +6,7 @@
 
 **Cause.** A learner holds back what lies beyond its region's tide mark only until its memory or its log is full, or it needs a snapshot.
 
-**Still open.** Three ways were thought through, and none was built:
+**Given up.** Three ways were thought through, and none was built:
 
 - *Learners stop at that limit.* There is then always a cut, at the start of the outage. But it gives up every write of the sound sets since, which `--accept-damage` keeps today, and none of those files would be copied to another region meanwhile. That loses more confirmed data than it saves.
 - *Take the uneven cut without asking.* It is consistent if the set was really down. But the survivors cannot tell that from a set that was only cut off from them, and took part in moves.
