@@ -10,6 +10,8 @@
 
 **The option that lost.** To move every inherited reader would mix two versions for a parent that is in the middle of one, as in `while read ...; done < f`, or with forked workers that lock. It was not built. Such a reader is its opener's, has taken no lock, and keeps its version.
 
+That caused [3260](3260-a-flock-moved-a-siblings-reader.md).
+
 **Cost.** A few reads of `/proc` for such a grant. An ancestor that reads only by `pread` or a mapping is at offset 0 too, and is moved if it lets `flock` inherit that descriptor.
 
 **Test.** `subshell-under-flock-reads-an-inherited-old-version.py`, which has such a loop too.

@@ -235,17 +235,25 @@ impl FileSystem {
     }
 
     /// `flock 9` locks for the shell that has opened that descriptor. Whether `open` is that shell's, and of a saved version.
-    /// One that the shell has inherited counts too, unless an ancestor may be in the middle of it.
+    /// One that the shell has inherited counts too. Neither does if somebody may be in the middle of it.
     fn is_shells_reader(&self, open: &Open, lock: &Lock) -> bool {
         let processes = &*self.desk.processes;
         let is_inherited = || {
             lineage(processes, lock.thread).any(|it| it.process == open.process)
                 && processes.may_have_inherited(lock.thread, open.process, open.ino)
-                && processes.is_at_start(lock.thread, open.ino)
         };
+        // An opener with fewer descriptors than opens has handed one on, whose offset is not known.
+        let is_at_start = || {
+            let is_alike = |it: &&Arc<Open>| (it.process, it.ino) == (open.process, open.ino);
+            processes.descriptors_of(open.process, open.ino).len()
+                >= self.files.all().iter().filter(is_alike).count()
+                && processes.is_at_start(open.process, open.ino)
+        };
+        let is_unseen = || processes.descriptors_of(lock.thread, lock.ino).is_empty();
         lock.process != lock.opener
             && open.draft().is_none()
             && (open.process == lock.opener || is_inherited())
+            && (is_at_start() || is_unseen())
     }
 
     /// The opens of a file that have no part in the lock that is `wanted` through `open`, nor in one that is `held`.
