@@ -32,4 +32,7 @@ with Cluster("--regions", 2, "--storage-nodes", 6, "--shards", 4, "--disk-size",
             c.run("put", "--replace", "-", path, data=os.urandom(size))
         within(20, lambda: is_copied("2s"))
     has_recovered = within(40, lambda: is_copied("2s"))
-    promise(has_recovered, f"39 MiB are listed, where 60 fit, but a minute later west is still full:\n{c.run('df', '-h').decode()}")
+    promise(
+        has_recovered,
+        f"39 MiB are listed, where 60 fit, but a minute later west is still full:\n{c.run('df', '-h').decode()}",
+    )

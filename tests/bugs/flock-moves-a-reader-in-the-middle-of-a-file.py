@@ -3,6 +3,7 @@
 Instead, `flock 4` in one job moves the input of another job, which their parent had opened and closed. Its `cat` gives half of each version.
 CONTROL=1: the job takes no lock.
 """
+
 import os
 import subprocess
 

@@ -24,6 +24,9 @@ with Cluster("--regions", 2, "--storage-nodes", 5, "--shards", 32, "--rtt", 10) 
         list(pool.map(lambda it: c.run("put", "-", f"{it}/{n}", data=os.urandom(5000)), dirs))
         synced = c.attempt("sync", "--contents", "/", "--timeout", "40s")
         status = " ".join(c.attempt("status").stdout.decode().split())[:200]
-        promise(synced.returncode == 0, f"with the link {link} cut, sync --contents exits with {synced.returncode}; {status}")
+        promise(
+            synced.returncode == 0,
+            f"with the link {link} cut, sync --contents exits with {synced.returncode}; {status}",
+        )
         c.start(link[0]) if CONTROL else cut.clear()
         c.run("admin", "wait-healthy")

@@ -3,6 +3,7 @@
 Instead, once a bind-mounted file has been renamed by its writer, a stranger reads its writer's draft, and later opens to write give ESTALE for good.
 CONTROL=1: no rename.
 """
+
 import os
 import subprocess
 import sys
@@ -25,7 +26,9 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
                 wrong.append(f"a stranger with uid {user} read {read}")
         given(c.run("cat", "/g" if move else "/f") == b"saved bytes", "it was saved early")
         writer.communicate()
-        if not within(3, lambda: subprocess.run(["sh", "-c", f"echo new > {bound}"], capture_output=True).returncode == 0):
+        if not within(
+            3, lambda: subprocess.run(["sh", "-c", f"echo new > {bound}"], capture_output=True).returncode == 0
+        ):
             wrong.append("with nothing open, it cannot be written any more")
         promise(not wrong, "; ".join(wrong))
     finally:

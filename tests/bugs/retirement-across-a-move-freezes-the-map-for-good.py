@@ -10,7 +10,7 @@ import subprocess
 import threading
 import time
 
-from rig import BINARY, Cluster, given, promise, within
+from rig import BINARY, Cluster, promise, within
 from stepwise import lines_in_lockstep
 
 with Cluster("--regions", 3, "--storage-nodes", 3, "--shards", 4, "--rtt", 10) as c:

@@ -3,6 +3,7 @@
 Instead, through a bind mount of the file it shows the length from before a rewrite, until somebody opens it there.
 CONTROL=1: by the file's own path.
 """
+
 import os
 import subprocess
 

@@ -3,6 +3,7 @@
 Instead, with two such processes, each query of both takes long and ends in "locking protocol", once a writer has reset the log.
 CONTROL=1: one reader.
 """
+
 import os
 import subprocess
 import sys
@@ -19,7 +20,10 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards"
     make(path, "wal")
     env = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
     count = 1 if os.environ.get("CONTROL") == "1" else 2
-    readers = [subprocess.Popen([sys.executable, "-c", ASK, uri], stdin=-1, stdout=-1, bufsize=0, env=env) for _ in range(count)]
+    readers = [
+        subprocess.Popen([sys.executable, "-c", ASK, uri], stdin=-1, stdout=-1, bufsize=0, env=env)
+        for _ in range(count)
+    ]
     for sum_, more in (100, ""), (200, "pragma wal_checkpoint(truncate)"):
         subprocess.run([sys.executable, "-c", RUN, path, f"{ADD}; {more}"], check=True)
         for reader in readers:
