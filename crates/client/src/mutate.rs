@@ -223,9 +223,7 @@ impl Client {
                 }
                 Err(Error::Refused(it @ RpcError::Deferred { .. })) => retry.recover(it, 1).await?,
                 Ok(Timed { value: Err(FsError::TooLate), .. }) => {
-                    // The primary has answered, so if no time is left, that is no outage.
-                    let recovered = retry.recover(RpcError::Behind, 2).await;
-                    recovered.or(Err(Error::RetryLater(RpcError::Busy)))?
+                    retry.recover(RpcError::Behind, 2).await?
                 }
                 Ok(Timed { value: Err(FsError::NeedsCoordinator), .. })
                     if !request.to_coordinator =>
