@@ -78,3 +78,7 @@ Each ran beside compilers or other tests, at a load average of 60 to 300 on 32 c
 | 640000 | f07cf1b2 | 98,473; 18 | 2597 four times, 2593 once |
 | 640001 | f07cf1b2 | 105,296; 17 | 2597 twelve times |
 | 640002 | a merge that had the primary's lease and most fixes up to 2906, a debug build | 84,375; 20 | Nothing. It has boto3's retries through paused gateways too. No round met 2851, which is open |
+| 650003 | 13ad9f7c | 86,638; 18 | Nothing |
+| 650004 | 13ad9f7c | 123,845; 24 | 2851 once |
+| 650000 | 13ad9f7c | 116,020; 19 | 2851 once |
+| 650001 | 09d71d88 with the fixes of 3005 to 3009, and the Python package of 13ad9f7c | 137,817; 20 | 2851 three times. And an abort and a completion of one upload both succeeded: 3280 |

@@ -112,7 +112,7 @@ impl Client {
             let value = then.xattrs.get(&name);
             if value != has.get(&name) {
                 self.change_xattr(&path, only, XattrChange { name, value, expect: None }).await?;
-                has = self.xattrs(&path).await?.value;
+                has = file_of(&self.lookup(&path).await?)?.xattrs.clone();
             }
         }
         let mode = Some(now.access.mode & then.access.mode).filter(|&it| it != now.access.mode);

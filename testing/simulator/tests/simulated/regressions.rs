@@ -43,6 +43,26 @@ fn a_restore_that_has_found_nothing_does_not_take_what_another_has_restored_sinc
 }
 
 #[test]
+fn a_history_finds_a_file_whose_directory_is_removed_meanwhile() {
+    check(0..50, Shape::default(), async |cluster| {
+        let (slow, fast) = (cluster.caller(EAST).await?, cluster.caller(EAST).await?);
+        fast.must("mkdir /d").await?;
+        fast.must("put /d/x 1").await?;
+        fast.must("rm /d/x").await?;
+        let route = Route::around(Side::of([&slow.machine]));
+        cluster.world.afflict(route, Trouble::Lag(Duration::from_millis(20)));
+        let client = slow.client.clone();
+        let search = slow.client.env().spawn_owned(async move {
+            tidewater_client::History::of(&client, "/d/x").await?.versions().await
+        });
+        sleep(cluster.world.draw_ms(0..100)).await;
+        fast.must("rmdir /d").await?;
+        assert_eq!(search.await.map(|versions| versions.len()), Ok(1));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_version_is_still_removed_as_of_a_time_before_its_restore() {
     check(0..1, Shape::default(), async |cluster| {
         let caller = cluster.caller(EAST).await?;
