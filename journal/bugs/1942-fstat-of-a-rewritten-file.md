@@ -12,3 +12,5 @@
 I got none in about 32,000 opens with ten sets of flags: as root and as a user, from the primary, from afar and with `--cache`, while another mount rewrote, replaced, moved and removed the file. `an_open_succeeds_whatever_another_mount_does_to_the_file_meanwhile` demands that.
 
 **Test.** `fstat-beside-a-new-open-gives-estale.py`, which is expected to fail.
+
+**The race is still open.** In one full run of the tests, a writer of `racing_replacements_never_mix` got `ESTALE`, from its open or its close. It did not show again in 60 runs of that test, nor in about 4,000 racing rewrites on each of four builds. So we know neither its cause nor whether it is new.

@@ -270,7 +270,9 @@ impl Node {
         if self.must_forward(&context, GroupId::Registry) {
             return self.forward(GroupId::Registry, &call).await;
         }
-        if self.only_retires_rival(&call.0)? && self.transition.lease.is_held(&self.map()) {
+        if primary_lease::is_last_survivor(&self)
+            || (self.only_retires_rival(&call.0)? && self.transition.lease.is_held(&self.map()))
+        {
             return self.change_map(call.0).await;
         }
         self.under_lease(self.change_map(call.0)).await
