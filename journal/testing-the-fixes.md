@@ -56,7 +56,7 @@ The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full q
 - `tail -F` once missed a line after another mount had emptied the log. An append can get `ESTALE` while another mount renames over the file.
 - With `region_grace` at 5 s, listings said "retry" in two long cuts, which is near 2311.
 - No tester has run 2565, 2591, 2700, 2701, 2704, 2707, 2303, 2905, 2853, or half of 2760 to 2772.
-- Nor 2805, 2831 to 2833, 2841, 2907, 2306, 3001, 3003 to 3009, 3030 to 3039, 3060, 3064, 3101, 3121, 3125, 3126, 3140, 3146, 3162, 3200 to 3202, 3220 to 3225, 3242, 3243, 3260 or 3280.
+- Nor 2805, 2831 to 2833, 2841, 2907, 2306, 3001, 3003 to 3009, 3030 to 3039, 3060, 3064, 3101, 3121, 3125, 3126, 3140, 3146, 3162, 3200 to 3202, 3220 to 3225, 3242, 3243, 3260, 3281 or 3282.
 
 ## Failures on a starved machine that nobody has explained
 
