@@ -107,9 +107,10 @@ async fn purge(
             let mut going = Vec::new();
             for (it, finding) in std::mem::take(&mut left).into_iter().zip(findings) {
                 let Some(finding) = finding else { continue };
-                if finding.is_needed || read.contains(&it.file) {
+                let is_given_up = |file| !finding.is_needed && gone.contains(&file);
+                if (finding.is_needed && finding.waits_for.is_none()) || read.contains(&it.file) {
                     kept += 1;
-                } else if finding.waits_for.is_none_or(|file| gone.contains(&file)) {
+                } else if finding.waits_for.is_none_or(is_given_up) {
                     gone.insert(it.file);
                     going.push(it);
                 } else {

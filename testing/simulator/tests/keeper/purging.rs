@@ -379,3 +379,17 @@ fn a_walk_reads_what_has_been_purged_since_it_began_and_nobody_else_does() {
         until_no_block_is_left(shelf).await
     });
 }
+
+#[test]
+fn a_purge_waits_for_word_of_a_replacement_that_has_another_name() {
+    check(0..3, two_sets(), async |shelf| {
+        let root = rationed(shelf).await;
+        put(root, "/q/f", 2 * KB).await.and(put(root, "/q/f", 2 * KB).await).unwrap();
+        crate::heirs::save(root, "/q/f", Onto::Append(None), &"x".repeat(2000)).await;
+        root.link("/q/f", "/q/g").await.and(root.remove("/q/f").await).unwrap();
+        pass_s(10).await;
+        assert_eq!(Quotas::of(root).purge(PurgeScope::Everywhere, None, Time::MAX).await, Ok(0));
+        assert_eq!(usage(root, "/q").await.history_bytes, 0);
+        Ok(())
+    });
+}
