@@ -11,8 +11,12 @@ use tidewater_simulator::seed::{
 use tidewater_simulator::sim::Detail;
 use tidewater_simulator::sweep::{cores, sweep};
 
-/// The seeds that pass. A planted bug must fail one of these same seeds, unless only a scenario catches it.
+/// The seeds that pass.
 const SEEDS: u64 = 2_000;
+
+/// How many seeds are searched for one that catches a planted bug. Any change to the order of calls draws all seeds
+/// anew. About one in 200 catches the rarest bug, so the search cannot miss by chance, and it ends at the first.
+const SEARCHED_SEEDS: u64 = 5_000;
 
 /// How many seeds with storage nodes pass.
 const STORAGE_SEEDS: u64 = 100;
@@ -29,30 +33,41 @@ const LONG_SEEDS: u64 = 30;
 /// How many seeds with one node in trouble pass.
 const SERVICE_SEEDS: u64 = 40;
 
-fn first_failure(seeds: Range<u64>, bug: Option<Bug>) -> Option<String> {
-    let run = |seed| {
-        plant(bug);
-        run(seed, Detail::Calls).result
-    };
-    sweep(seeds, cores(), run, |seed, result| match result {
-        Ok(()) => ControlFlow::Continue(()),
-        Err(why) => ControlFlow::Break(format!("seed {seed}: {why}")),
-    })
-}
-
 fn passes(quarter: u64) {
     all_pass(quarter * SEEDS / 4..(quarter + 1) * SEEDS / 4);
 }
 
 fn all_pass(seeds: Range<u64>) {
-    if let Some(failure) = first_failure(seeds, None) {
+    let inspect = |seed, result| match result {
+        Ok(()) => ControlFlow::Continue(()),
+        Err(why) => ControlFlow::Break(format!("seed {seed}: {why}")),
+    };
+    if let Some(failure) = sweep(seeds, cores(), |seed| run_with(None, seed), inspect) {
         panic!("{failure}\nto repeat a seed: {}", repeat_command("SEED"));
     }
 }
 
+fn run_with(bug: Option<Bug>, seed: u64) -> Result<(), String> {
+    plant(bug);
+    run(seed, Detail::Calls).result.map_err(|why| why.to_string())
+}
+
 fn is_caught(bug: Bug) {
-    let failure = first_failure(0..SEEDS, Some(bug));
-    println!("{}", failure.unwrap_or_else(|| panic!("no seed catches {bug:?}")));
+    is_caught_from(0, bug, "");
+}
+
+/// Some seed from the `first` on must show the `symptom` with the bug, and pass without it.
+fn is_caught_from(first: u64, bug: Bug, symptom: &str) {
+    let catch = |seed| {
+        let failure = run_with(Some(bug), seed).err().filter(|why| why.contains(symptom));
+        failure.filter(|_| run_with(None, seed).is_ok())
+    };
+    let inspect = |seed, failure| match failure {
+        Some(why) => ControlFlow::Break(format!("seed {seed}: {why}")),
+        None => ControlFlow::Continue(()),
+    };
+    let caught = sweep(first..first + SEARCHED_SEEDS, cores(), catch, inspect);
+    println!("{}", caught.unwrap_or_else(|| panic!("no seed catches {bug:?}")));
 }
 
 macro_rules! tests {
@@ -71,12 +86,12 @@ tests! {
     the_fourth_quarter_passes: passes(3),
     those_with_storage_pass: all_pass(FIRST_WITH_STORAGE..FIRST_WITH_STORAGE + STORAGE_SEEDS),
     those_that_share_files_pass: all_pass(SHARING_SEEDS),
-    catches_save_with_lost_lock: assert!(first_failure(SHARING_SEEDS, Some(Bug::SaveWithLostLock)).is_some_and(|it| it.contains("is lost"))),
+    catches_save_with_lost_lock: is_caught_from(FIRST_SHARING, Bug::SaveWithLostLock, "is lost"),
     those_that_roll_back_data_and_marks_pass: all_pass(ROLLBACK_SEEDS),
     those_that_restore_whole_machines_pass: all_pass(FIRST_IMAGE..FIRST_IMAGE + 60),
-    catches_trust_mark_unasked: assert!(first_failure(ROLLBACK_SEEDS, Some(Bug::TrustMarkUnasked)).is_some()),
-    whole_machines_catch_trust_mark_unasked: assert!(first_failure(FIRST_IMAGE..FIRST_IMAGE + 100, Some(Bug::TrustMarkUnasked)).is_some()),
-    catches_trust_old_log: assert!(first_failure(ROLLBACK_SEEDS, Some(Bug::TrustOldLog)).is_some()),
+    catches_trust_mark_unasked: is_caught_from(FIRST_ROLLBACK, Bug::TrustMarkUnasked, ""),
+    whole_machines_catch_trust_mark_unasked: is_caught_from(FIRST_IMAGE, Bug::TrustMarkUnasked, ""),
+    catches_trust_old_log: is_caught_from(FIRST_ROLLBACK, Bug::TrustOldLog, ""),
     every_call_is_served_while_one_node_is_in_trouble: all_pass(FIRST_SERVICE..FIRST_SERVICE + SERVICE_SEEDS),
     and_while_one_node_has_lost_its_clients: all_pass(FIRST_WITHOUT_CLIENTS..FIRST_WITHOUT_CLIENTS + SERVICE_SEEDS / 4),
     and_while_one_node_resets_its_connections: all_pass(FIRST_RESETTING..FIRST_RESETTING + SERVICE_SEEDS / 4),
