@@ -67,6 +67,17 @@ impl<'a> History<'a> {
         let (mut dirs, mut missing) = (vec![self.path.base], FsError::NotFound.into());
         let mut ways = BTreeMap::<_, Way>::new();
         for (depth, component) in self.path.components(0..self.path.last().start).enumerate() {
+            // The present is read first, so a directory that is removed meanwhile is found by one of the two reads.
+            let way = (self.path.base, self.path.prefix(component.end));
+            let listed = match self.client.stat(way).await.map(|stat| stat.id) {
+                Ok(Id::Directory(dir)) => Some(dir),
+                Ok(Id::File(_)) => None,
+                Err(no @ Error::FsError(..)) => {
+                    missing = no;
+                    None
+                }
+                Err(error) => return Err(error),
+            };
             let mut former = Vec::new();
             for &dir in dirs.iter().filter(|_| self.path.bytes(&component) != b"..") {
                 for (until, listed) in self.removed(dir, &self.path.name(&component)?).await? {
@@ -78,16 +89,7 @@ impl<'a> History<'a> {
                 }
             }
             former.sort_by_key(|(until, _)| Reverse(*until));
-            let way = (self.path.base, self.path.prefix(component.end));
-            dirs = match self.client.stat(way).await.map(|stat| stat.id) {
-                Ok(Id::Directory(dir)) => vec![dir],
-                Ok(Id::File(_)) => Vec::new(),
-                Err(no @ Error::FsError(..)) => {
-                    missing = no;
-                    Vec::new()
-                }
-                Err(error) => return Err(error),
-            };
+            dirs = Vec::from_iter(listed.filter(|&dir| former.iter().all(|it| it.1 != dir)));
             dirs.extend(former.iter().take(max_dirs).map(|it| it.1));
         }
         if dirs.is_empty() { Err(missing) } else { Ok((dirs, ways)) }

@@ -43,7 +43,6 @@ fn a_restore_that_has_found_nothing_does_not_take_what_another_has_restored_sinc
 }
 
 #[test]
-#[should_panic = "NotFound"] // bug 3280
 fn a_history_finds_a_file_whose_directory_is_removed_meanwhile() {
     check(0..50, Shape::default(), async |cluster| {
         let (slow, fast) = (cluster.caller(EAST).await?, cluster.caller(EAST).await?);
