@@ -12,8 +12,8 @@ We have not seen it without that delay, but a thread need only lose its core bet
 - To let one thread at a time take a request. That costs every request a wake-up.
 - To search for the draft's descriptors. Any process may have inherited one.
 
-**Test.** `it_waits_for_a_runnable_thread_until_that_dispatches_or_sleeps`. With every release held up, seed 37 failed 3 runs of 3 before, and none of 3 after.
+**Test.** `it_waits_for_a_runnable_thread_from_its_first_request_until_that_dispatches_or_sleeps`. With every release held up, seed 37 failed 3 runs of 3 before, and none of 3 after.
 
 **Cost.** Up to seven reads of `/proc` for such a lookup. Other lookups look into two tables.
 
-**Left.** A thread is not known before its first request, and one that sleeps on a mutex with its release in hand is not waited for.
+**Left.** A thread was not known before its first request, and one that slept on a mutex with its release in hand was not waited for. That became [3420](3420-a-new-mounts-first-release-was-overtaken.md).

@@ -13,4 +13,4 @@ I got none in about 32,000 opens with ten sets of flags: as root and as a user, 
 
 **Test.** `fstat-beside-a-new-open-gives-estale.py`, which is expected to fail.
 
-**The race is still open.** In one full run of the tests, a writer of `racing_replacements_never_mix` got `ESTALE`, from its open or its close. It did not show again in 60 runs of that test, nor in about 4,000 racing rewrites on each of four builds. So we know neither its cause nor whether it is new.
+One full run of the tests did give a writer of `racing_replacements_never_mix` `ESTALE`. The likely cause is [3420](3420-a-new-mounts-first-release-was-overtaken.md), which is mended.
