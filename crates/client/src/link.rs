@@ -7,7 +7,7 @@ use tidewater_protocol::link::{CountLinks, LinkId, LinkSource};
 use tidewater_protocol::read::Found;
 use tidewater_protocol::write::{NewContents, NewFile};
 use tidewater_protocol::{
-    Contents, Date, Entry, FsError, InodeNumber, Kind, Place, RpcError, Time, Timed, Version,
+    Contents, Date, Entry, File, FsError, Kind, Place, RpcError, Time, Timed, Version,
 };
 use tokio::time::Instant;
 
@@ -18,18 +18,21 @@ use crate::retry::deadline_after;
 use crate::walk::Walk;
 use crate::{AsPath, Client, Error, Excerpt, Pause, Result};
 
+/// Says whether a file may be taken for the source of a link.
+type Wanted<'a> = &'a (dyn Fn(&File) -> bool + Sync);
+
 impl Client {
     /// Atomically gives the file or symbolic link at `from` the further name `to`, which must be free. Only its owner may.
     /// While it has several names, a change of its bytes ends in [`FsError::Linked`].
     pub async fn link(&self, from: impl AsPath, to: impl AsPath) -> Result<Time> {
-        self.link_file(from, None, to).await
+        self.link_file(from, &|_| true, to).await
     }
 
-    /// Like [`Client::link`]. With `only`, of no other file than that.
+    /// Like [`Client::link`]. It says [`FsError::NotFound`] if the name holds a file that is not `only`.
     pub async fn link_file(
         &self,
         from: impl AsPath,
-        only: Option<InodeNumber>,
+        only: Wanted<'_>,
         to: impl AsPath,
     ) -> Result<Time> {
         let mut pause = None;
@@ -43,7 +46,7 @@ impl Client {
     async fn link_pausing(
         &self,
         from: impl AsPath,
-        only: Option<InodeNumber>,
+        only: Wanted<'_>,
         to: impl AsPath,
         pause: &mut Option<Pause>,
     ) -> Result<Time> {
@@ -86,7 +89,7 @@ impl Client {
     }
 }
 
-async fn find_source(client: &Client, path: &Path, only: Option<InodeNumber>) -> Result<Excerpt> {
+async fn find_source(client: &Client, path: &Path, only: Wanted<'_>) -> Result<Excerpt> {
     let mut walk = client.walk_to_write(path)?;
     loop {
         let found = walk.reach(LastLink::Keep).await.and_then(|reached| match reached {
@@ -103,12 +106,10 @@ async fn find_source(client: &Client, path: &Path, only: Option<InodeNumber>) ->
 fn require_linkable(
     client: &Client,
     found: Timed<Found>,
-    only: Option<InodeNumber>,
+    only: Wanted<'_>,
 ) -> Result<Timed<Found>> {
     let no = match &found.value.entry {
-        Entry::File(file) if only.is_some_and(|it| it != file.inode().number()) => {
-            FsError::NotFound
-        }
+        Entry::File(file) if !only(file) => FsError::NotFound,
         Entry::File(file)
             if file.access.is_owned_by(client.user())
                 && !matches!(file.contents.kind(), Kind::Special(_)) =>

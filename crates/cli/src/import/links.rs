@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_client::{Client, DirId, InodeNumber, Listed, Name, Result};
+use tidewater_protocol::File;
 use tokio::sync::OwnedMutexGuard;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -100,11 +101,12 @@ impl FirstCopy {
         is_taken: bool,
     ) -> Result<()> {
         let from = (self.at.0, &self.at.1[..]);
+        let is_own = |it: &File| it.inode().number() == self.inode;
         if !is_taken {
-            return client.link_file(from, Some(self.inode), target).await.map(drop);
+            return client.link_file(from, &is_own, target).await.map(drop);
         }
         let beside = (target.0, format!("{TEMPORARY}{:016x}", xxh3_64(target.1)).into_bytes());
-        client.link_file(from, Some(self.inode), &beside).await?;
+        client.link_file(from, &is_own, &beside).await?;
         client.rename(&beside, target).await.map(drop)
     }
 }

@@ -6,8 +6,9 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidewater_client::{Date, Found, FsError, Id, Time, Timed};
-use tidewater_protocol::Entry;
+use parking_lot::Mutex;
+use tidewater_client::{Date, Found, FsError, Id, Kind, Time, Timed};
+use tidewater_protocol::{Entry, File};
 
 use super::versions::as_found;
 use super::{FileSystem, Handle};
@@ -53,14 +54,25 @@ impl Linking<'_> {
         }
         fs.desk.require_not_outdated(&from).await?;
         fs.desk.prefixes.require_whole(&from).await?;
-        let number = fs.inode(ino)?.attributes(ino).stat.inode();
-        let time = match caller.on_path().link_file(&from, number, &to).await {
+        let own = fs.inode(ino)?.attributes(ino).stat;
+        // A call that names the file is for whatever has that name. The kernel would look only once more, and could be
+        // overtaken again. It does insist on the kind that it has found.
+        let by_name =
+            fs.scout.call_of(caller).await.is_some_and(|it| it.starts_at(from.name.as_bytes()));
+        let taken = Mutex::new(None);
+        let is_wanted = |it: &File| {
+            *taken.lock() = Some(it.inode().number());
+            Some(it.inode().number()) == own.inode()
+                || (by_name && (own.kind, it.contents.kind()) == (Kind::File, Kind::File))
+        };
+        let time = match caller.on_path().link_file(&from, &is_wanted, &to).await {
             // The name may hold another file by now.
             Err(error) if error.is(FsError::NotFound) => return Err(Error::WALK_AGAIN),
             linked => linked?,
         };
         fs.desk.changes.note(&from);
-        fs.desk.inodes.lock().get(ino)?.stat.is_linked = true;
+        let number = taken.into_inner();
+        fs.desk.inodes.lock().get(ino)?.stat.is_linked |= number == own.inode();
         drafts.iter_mut().for_each(|it| it.note_link(number, &to, time));
         fs.find_made(caller, to, Timed { time, value: () }).await
     }

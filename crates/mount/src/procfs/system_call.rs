@@ -138,6 +138,18 @@ impl SystemCall {
         self.source_for(target) == Some(source)
     }
 
+    /// Whether its first path ends in `name`, and that is not followed. It could be a descriptor's link in `/proc`.
+    pub fn starts_at(&self, name: &[u8]) -> bool {
+        let last_name = self.paths.first().and_then(|it| it.rsplit(|&byte| byte == b'/').next());
+        last_name == Some(name) && !self.follows_source()
+    }
+
+    /// Whether it is a link with `AT_SYMLINK_FOLLOW`.
+    fn follows_source(&self) -> bool {
+        self.registers.number == Some(libc::SYS_linkat)
+            && self.registers.arguments[4] & libc::AT_SYMLINK_FOLLOW as usize != 0
+    }
+
     /// The last name of its source, if it is a rename whose other path ends in `target`.
     fn source_for(&self, target: &[u8]) -> Option<&[u8]> {
         let mut last_names = self.paths.iter().map(|path| {

@@ -177,3 +177,21 @@ fn the_opener_hears_of_its_childs_lost_lines_and_a_bystander_does_not() {
         "#,
     );
 }
+
+#[test]
+fn a_link_by_a_descriptor_never_takes_the_file_that_has_replaced_its_own() {
+    Machine::new().python(
+        r#"
+        for name in "f", None:
+            write("b/f", b"old")
+            fd, directory = os.open("a/f", os.O_RDONLY), os.open("a", os.O_RDONLY)
+            # Even the path to its descriptor may end in the file's name.
+            path = name or f"/proc/self/fd/{fd}"
+            name and os.symlink(f"/proc/self/fd/{fd}", name)
+            write("b/new", b"new"), os.rename("b/new", "b/f")
+            with raises(errno.ESTALE, errno.ENOENT):
+                os.link(path, "g", dst_dir_fd=directory, follow_symlinks=True)
+            assert not exists("b/g")
+        "#,
+    );
+}
