@@ -1,4 +1,4 @@
-//! Opens through a bind mount of one file.
+//! Opens and `stat` through a bind mount of one file.
 //!
 //! They come with no lookup, so no second walk can lead them to another inode. The bound inode itself therefore moves to the
 //! newest version, and is lent to a draft for as long as that is open. It has one length and one set of pages, so an open
@@ -13,6 +13,7 @@ use super::FileSystem;
 use super::files::{opens_to_write, permissions_for};
 use super::handover::{READER_GRACE, READER_POLL};
 use super::names::unpack;
+use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::draft::{Base, Draft, Hold, Outline};
 use crate::error::{Error, Result};
@@ -34,12 +35,49 @@ impl FileSystem {
         Ok(old.bound.is_some() || self.inode(ino)?.stat.size > old.stat.size)
     }
 
+    /// What a `stat` that has come with no lookup must show, if it has come through a bind mount.
+    pub(super) async fn newest_by_bind_mount(
+        &self,
+        caller: &Caller,
+        ino: Ino,
+    ) -> Result<Option<Attributes>> {
+        let inode = self.inode(ino)?;
+        // Most of these calls are an open file's `fstat`, which must stay cheap.
+        let may_differ = !inode.is_in_use()
+            || inode.bound.is_some()
+            || inode.trail.as_ref().is_some_and(|it| it.has_ended);
+        if inode.stat.kind != Kind::File
+            || !may_differ
+            || !self.may_be_by_bind_mount(caller, ino).await?
+        {
+            return Ok(None);
+        }
+        let call = self.scout.call_of(caller).await;
+        let has_path = call.map(|it| it.paths.first().is_some_and(|it| !it.is_empty()));
+        if !has_path.unwrap_or(!inode.is_in_use()) {
+            return Ok(None);
+        }
+        let newest = match &inode.draft {
+            Some(draft) => draft
+                .newest()
+                .await?
+                .filter(|it| !(draft.stands_in_for(&it.found) && draft.is_kin(caller.thread))),
+            None => self.newest_of(ino).await?,
+        };
+        let Some(Located { found, place }) = newest else { return Ok(None) };
+        // This drops no page, but the kernel then shows the reply without taking its length for the inode's.
+        self.drop_pages(ino, u64::MAX).await?;
+        Ok(Some(Attributes { has_name: place.is_some(), ..Attributes::new(ino, unpack(found).0) }))
+    }
+
     /// Only a bind mount and a descriptor's link in `/proc` lead to an inode with no lookup.
     pub(super) async fn may_be_by_bind_mount(&self, caller: &Caller, ino: Ino) -> Result<bool> {
         let inode = self.inode(ino)?;
-        let name = inode.bound.map(|it| it.name.clone()).or(inode.place.map(|it| it.name));
-        let may_have_bound = |name: &[u8]| self.desk.processes.may_have_bound(caller.thread, name);
-        if caller.walked.end == Some(ino) || !name.is_some_and(|it| may_have_bound(it.as_bytes())) {
+        let is_listed =
+            |it: Place| self.desk.processes.may_have_bound(caller.thread, it.name.as_bytes());
+        // Once it has been lent, the kernel may list the bind mount under any name that the file has had since.
+        let may_be_bound = || inode.bound.is_some() || inode.place.is_some_and(is_listed);
+        if caller.walked.end == Some(ino) || !may_be_bound() {
             return Ok(false);
         }
         let call = self.scout.call_of(caller).await;

@@ -254,3 +254,44 @@ fn a_bind_mount_of_a_file_never_opens_an_old_version() {
         "#,
     );
 }
+
+#[test]
+fn stat_of_a_bound_file_shows_what_its_name_would_and_changes_nothing_for_those_who_have_it_open() {
+    if !super::is_root() {
+        return;
+    }
+    Machine::new().python(
+        r#"
+        def sent(fd):
+            out = os.memfd_create("copy")
+            return os.pread(out, os.sendfile(out, fd, 0, 99), 0)
+
+        write("b/f", b"the first"), write("bound", b"")
+        subprocess.run(["mount", "--bind", "a/f", "bound"], check=True)
+        try:
+            for contents in b"short", b"the longest of them":
+                write("b/f", contents)
+                assert os.stat("bound").st_size == len(contents)
+            reader = os.open("bound", os.O_RDONLY)
+            write("b/f", b"last")
+            eventually(lambda: os.stat("bound").st_size == 4)
+            assert sent(reader) == contents and os.fstat(reader).st_size == len(contents)
+            os.close(reader)
+
+            # The kernel lists the bind mount under a name that is neither the first nor the present one.
+            writer = Process()
+            writer("fd = os.open('bound', os.O_RDWR); os.rename('a/f', 'a/g')")
+            assert read("a/g") == b"last"
+            writer("os.rename('a/g', 'a/h'); os.write(fd, b'not saved')")
+            assert writer("os.stat('bound').st_size") == 9 and os.stat("bound").st_size == 4
+            with raises(errno.ESTALE):
+                read("bound")
+            assert writer("os.lseek(fd, 0, os.SEEK_END)") == 9
+            writer("os.close(fd)"), writer.kill()
+            write("bound", b"anew")
+            assert read("b/h") == b"anew"
+        finally:
+            subprocess.run(["umount", "-l", "bound"])
+        "#,
+    );
+}
