@@ -74,6 +74,7 @@ impl Occupant {
 impl Walk<'_> {
     /// Applies `op` exactly once. If it needs a name that is claimed, it waits for the claim to end.
     /// So it does if it would remove a directory with claims in it, unless their holder shows that it lives.
+    /// And to move an unended stream, it waits for the writer to vouch for that.
     pub(crate) async fn mutate(&mut self, mut op: Op) -> Result<Timed<Option<Made>>> {
         if self.client.hops.is_some() {
             Box::pin(self.retrace(&mut op)).await?;

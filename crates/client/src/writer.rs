@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::format::Level;
 use tidewater_protocol::lease::Lease;
 use tidewater_protocol::quota::Amount;
@@ -12,8 +13,8 @@ use tidewater_protocol::read::Found;
 use tidewater_protocol::slice::SliceKey;
 use tidewater_protocol::write::{Change, Made, Mutate, NewContents, NewFile, Onto, Op, Opened};
 use tidewater_protocol::{
-    DirId, Entry, FileId, FsError, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, Name, RpcError, ShardId,
-    Special, Time, Timed, User, Version, Xattrs,
+    DirId, Entry, FileId, FsError, LeaseId, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, Name, RpcError,
+    ShardId, Special, Time, Timed, User, Version, Xattrs,
 };
 use tokio::time::Instant;
 
@@ -25,8 +26,8 @@ use crate::path::Path;
 use crate::read::LastLink;
 use crate::retry::{Purpose, deadline_after};
 use crate::{
-    AsPath, Client, Error, Excerpt, FileLock, FileSecret, Guard, Premise, Quotas, Result, implied,
-    join,
+    AsPath, Client, Error, Excerpt, FileLock, FileSecret, Guard, Premise, Quotas, Result, Unended,
+    implied, join,
 };
 
 const DEFAULT_MODE: u16 = 0o644;
@@ -52,6 +53,7 @@ pub struct Writer {
     xattrs: Option<Xattrs>,
     opened: Option<Opened>,
     continues_overwrite: bool,
+    unended: Option<Since<1, LeaseId>>,
     lock: Option<Box<Lease>>,
     upload: Upload,
     patch: Option<Patch>,
@@ -132,6 +134,7 @@ impl Client {
             xattrs: None,
             opened: None,
             continues_overwrite: onto == Onto::Nothing,
+            unended: None,
             lock: None,
             upload: Upload::new(self.clone(), id, secret.key),
             patch: None,
@@ -160,6 +163,7 @@ impl Client {
             xattrs: file.xattrs,
             opened: file.opened,
             continues_overwrite: file.continues_overwrite,
+            unended: file.unended,
             lock,
             upload: Upload::new(self.clone(), file.id, file.key?),
             patch: None,
@@ -310,6 +314,16 @@ impl Writer {
     pub fn set_continues_overwrite(&mut self, continues: bool) -> &mut Writer {
         self.continues_overwrite = continues;
         self
+    }
+
+    /// Says that more of a stream is to follow. Before format level 1 that does nothing.
+    pub fn set_unended(&mut self, lease: &Unended) {
+        self.unended = Since::new(self.client.map().level, lease.id()).ok();
+    }
+
+    /// The lease that its save takes, if any.
+    pub fn unended(&self) -> Option<LeaseId> {
+        self.unended.map(Since::into_inner)
     }
 
     /// Has it save a link or a special file, and no bytes.
@@ -717,6 +731,7 @@ impl Writer {
                 xattrs,
                 opened,
                 continues_overwrite,
+                unended: self.unended,
                 remembers_branch: onto.appends(),
                 contents,
                 sources: self.sources.clone(),

@@ -222,9 +222,16 @@ impl Writers {
     /// The writers that may still have the draft open, and have nothing unsaved in it.
     pub fn idle(&self) -> Vec<Pid> {
         let saved = self.rules.writers().filter(|(_, has_writes)| !has_writes).map(|it| it.0);
-        saved
-            .filter(|&it| !self.processes.has_ended(it) && self.other_has_open(it) != Some(false))
-            .collect()
+        saved.filter(|&it| self.may_have_descriptor(it)).collect()
+    }
+
+    /// Whether any writer may still have a descriptor that can write to the draft.
+    pub fn may_have_it_open(&self) -> bool {
+        self.rules.writers().any(|(it, _)| self.may_have_descriptor(it))
+    }
+
+    fn may_have_descriptor(&self, process: Pid) -> bool {
+        !self.processes.has_ended(process) && self.other_has_open(process) != Some(false)
     }
 
     /// Whether an unlock has to save the draft for the process. A lock does not stand for a file that was left

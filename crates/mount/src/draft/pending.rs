@@ -282,8 +282,10 @@ impl Desk {
             xattrs: note.pending.1.unwrap_or_default(),
             ..outline
         };
+        let mut lease = None;
         let unsettled = note.in_doubt.and_then(|(request, _, Range { start: from, end: size })| {
             let writer = client.resume(request)?;
+            lease = writer.unended().map(|id| client.unended(dir, place.name.clone(), Some(id)));
             let (onto, id) = (writer.onto(), writer.id());
             let attempt = Attempt { place, onto, id, from, size, is_dated: false };
             Some(Unsettled { writer, attempt })
@@ -291,7 +293,7 @@ impl Desk {
         let draft = Draft::begin_with(self, 0, outline, base, None, |outline, work| {
             outline.stat.size = note.spooled.end;
             work.body.take_up(spool, note.spooled.end, &note.lacking);
-            (work.unsettled, work.route) = (unsettled, note.route);
+            (work.unsettled, work.route, work.output.lease) = (unsettled, note.route, lease);
             work.body.spool.adopt();
             work.fate.note_save(Err(Error(if note.is_private {
                 libc::ENOTCONN

@@ -123,7 +123,12 @@ impl OpContext<'_> {
                 self.require_held(lock.as_deref())?;
                 match &file.link_of {
                     Some(source) => self.link(at, file, source),
-                    None => self.unless_linked(file, *onto, self.save(at, file, *onto)?),
+                    None => {
+                        let mut effects =
+                            self.unless_linked(file, *onto, self.save(at, file, *onto)?)?;
+                        effects.extend(self.lease_stream(at, file, *onto));
+                        Ok(effects)
+                    }
                 }
             }
             Op::Remove { at } => self.remove(at),
@@ -200,9 +205,7 @@ impl OpContext<'_> {
             Entry::File(file) => {
                 self.may_remove_file(from, entry)?;
                 self.may_put_file(to, replace)?;
-                if file.cut_short.is_some() {
-                    return Err(FsError::NotPermitted);
-                }
+                self.require_whole(from, file)?;
                 Vec::new()
             }
         };
