@@ -222,6 +222,7 @@ impl Loader<'_> {
                     may_share_tail: false,
                     earlier_branches: Vec::new(),
                     pieces: None,
+                    is_long_join: None,
                     appended: 0,
                     ever_appended: 0,
                     is_overwrite: false,

@@ -308,10 +308,24 @@ impl ClusterStatus {
 
     /// How many files the region cannot copy, because no region has their blocks.
     pub fn lost_files(&self, region: RegionId) -> u64 {
-        let lost = |shard| {
-            self.replicas_in(shard, region).max_by_key(|it| it.time).map(|it| it.lost_files)
-        };
-        self.map.shards.all().filter_map(lost).fold(0, u64::saturating_add)
+        self.latest_replicas(region).map(|it| it.lost_files).fold(0, u64::saturating_add)
+    }
+
+    /// How many files that are listed or restorable cannot be read whole, because a replica set has lost writes.
+    pub fn broken_files(&self) -> u64 {
+        let replicas = self.latest_replicas(self.map.primary);
+        replicas.map(|it| it.broken_files).fold(0, u64::saturating_add)
+    }
+
+    /// Whether the pass that follows a `vouch` has yet to end.
+    pub fn is_being_mended(&self) -> bool {
+        self.latest_replicas(self.map.primary).any(|it| it.is_being_mended)
+    }
+
+    /// One for each shard that has any in the region.
+    fn latest_replicas(&self, region: RegionId) -> impl Iterator<Item = &ReplicaStatus> {
+        let latest = move |shard| self.replicas_in(shard, region).max_by_key(|it| it.time);
+        self.map.shards.all().filter_map(latest)
     }
 
     fn replicas_in(

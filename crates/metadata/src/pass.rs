@@ -11,11 +11,12 @@ use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::format::Level;
+use tidewater_protocol::read::GetExtents;
 use tidewater_protocol::reconcile::{
-    Bookmark, FindPurged, GetBookmark, ListSuspects, ListedJoin, OldVersion, Progress, Step,
-    Suspects,
+    Bookmark, FindPurged, GetBookmark, GetLongJoin, ListSuspects, ListedJoin, OldVersion, Piece,
+    Progress, Step, Suspects,
 };
-use tidewater_protocol::{File, FileId, ShardId, Time, Timed};
+use tidewater_protocol::{File, FileId, ShardId, Tail, Time, Timed};
 use tokio::time::{Instant, sleep};
 
 use crate::erased::BlockSearch;
@@ -138,7 +139,19 @@ impl Pass<'_> {
     async fn reconcile(&self, shard: ShardId, at: Time, page: Suspects) -> Result<(), Superseded> {
         self.tell_homes(page.files, Step::Keep).await?;
         self.tell_homes(page.joins, keep_joins).await?;
+        for (file, tail) in page.long_joins {
+            let extents = self.node.insist(shard, &GetLongJoin { shard, at, tail }).await;
+            let Some(extents) = extents else { continue };
+            let pieces = extents.into_iter().map(|it| Piece::of(with_pieces(it))).collect();
+            self.tell(file.home(), |began| keep_joins(began, vec![(file, (tail, pieces))])).await?;
+        }
+        let tails: Vec<_> = page.tails.iter().map(|(_, (tail, _))| *tail).collect();
         self.tell_homes(page.tails, Step::KeepTails).await?;
+        let mut broken = Vec::new();
+        for tail in tails {
+            broken.extend(self.is_broken(tail, at).await.then_some((tail.id, None)));
+        }
+        self.tell_homes(broken, Step::Keep).await?;
         self.tell_homes(page.owners, Step::Count).await?;
         let purged = self.purged_among(at, &page.old).await?;
         let (mut gone, others): (Vec<_>, _) =
@@ -158,6 +171,18 @@ impl Pass<'_> {
             );
         }
         self.tell(shard, |began| Step::Unlist(began, owners)).await
+    }
+
+    /// Whether the home lacks an extent of a tail that was listed `at` that time.
+    async fn is_broken(&self, tail: Tail, at: Time) -> bool {
+        let mut next = (tail.len > 0).then_some(0);
+        while let Some(offset) = next {
+            match self.node.insist(tail.id.home(), &GetExtents { tail, offset, seen: at }).await {
+                Ok(page) => next = tail.goes_on_at(&page),
+                Err(_) => return true,
+            }
+        }
+        false
     }
 
     async fn purged_among(
@@ -196,10 +221,11 @@ impl Pass<'_> {
 }
 
 fn keep_joins(began: Time, joins: Vec<ListedJoin>) -> Step {
-    Step::KeepJoins(
-        began,
-        Since::new(Level(1), joins).expect("entries have pieces from that level on"),
-    )
+    Step::KeepJoins(began, with_pieces(joins))
+}
+
+fn with_pieces<T>(value: T) -> Since<1, T> {
+    Since::new(Level(1), value).expect("entries have pieces from that level on")
 }
 
 pub fn by_home<T>(

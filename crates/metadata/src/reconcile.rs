@@ -15,7 +15,7 @@ use tidewater_net::{Context, Router};
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::reconcile::{
-    FindPurged, GetBookmark, ListSuspects, Progress, Reconcile, Step,
+    FindPurged, GetBookmark, GetLongJoin, ListSuspects, Progress, Reconcile, Step,
 };
 use tidewater_protocol::{Call, GroupId, RpcError, ShardId, Time, call};
 use tokio::time::sleep;
@@ -49,6 +49,9 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, async |node: Arc<Node>, _, call: FindPurged| {
         let read = |it: &Shard, state: &dyn State, now| it.purged(state, now, &call);
         node.read_for_pass(call.shard, call.at, call.at, read).await
+    });
+    router.on(node, async |node: Arc<Node>, _, GetLongJoin { shard, at, tail }| {
+        node.read_for_pass(shard, at, at, |it, state, _| it.long_join(state, tail)).await
     });
     router.on(node, async |node: Arc<Node>, _, WantPass| {
         node.require_leader(GroupId::Coordinator)?;

@@ -52,10 +52,13 @@ impl Node {
         disk.is_stalled |= statuses.iter().any(|status| status.is_disk_hung);
         let replicas = statuses.into_iter().filter_map(|status| {
             let (mut oldest_intent, mut oldest_copy, mut lost_files) = (None, None, 0);
+            let (mut broken_files, mut is_being_mended) = (0, false);
             let work = self.host.read(status.group, |machine, state, _| match &machine.kind {
                 Kind::Shard(shard) => {
                     oldest_intent = shard.oldest_intent();
                     lost_files = shard.files().lost_files(self.region);
+                    broken_files = shard.files().broken();
+                    is_being_mended = shard.is_being_mended(state).unwrap_or(true);
                     let uncopied = shard.files().uncopied(state, self.region).ok()?;
                     if !uncopied.is_empty() {
                         oldest_copy =
@@ -85,6 +88,8 @@ impl Node {
                 uncopied,
                 oldest_copy,
                 lost_files,
+                broken_files,
+                is_being_mended,
             })
         });
         let replicas = replicas.collect();

@@ -161,6 +161,7 @@ methods! {
     229 ListSuspects: Meta,
     165 GetBookmark: Admin,
     166 FindPurged: Meta,
+    167 GetLongJoin: Meta,
     215 HoldHistory: Meta,
     124 FindListSerials: Meta,
     216 ShortOfRoom: Meta,

@@ -91,6 +91,9 @@ pub struct File {
     /// that has lost the join makes it again from these. They have the ids of other files, so no user is shown them.
     #[serde(default, with = "Added::<5900>")]
     pub pieces: Option<Since<1, Vec<crate::reconcile::Piece>>>,
+    /// Set if `pieces` has no room for all of that, and the shard that lists the file keeps it as a [`LongJoin`](crate::reconcile::LongJoin).
+    #[serde(default, with = "Added::<7200>")]
+    pub is_long_join: Option<Since<1, ()>>,
     /// How many of its last bytes were saved as appends, by writers that did not care where they went.
     pub appended: u64,
     /// How many bytes have been added at its end, in all its versions.

@@ -267,6 +267,12 @@ pub struct ReplicaStatus {
     pub oldest_copy: Option<Time>,
     /// How many of this shard's files the node's region cannot copy, because no region has them.
     pub lost_files: u64,
+    /// How many of this shard's files cannot be read whole, because it has lost writes.
+    #[serde(default, with = "crate::codec::Added::<7202>")]
+    pub broken_files: u64,
+    /// Whether an operator has vouched for this shard, and the pass that gets back its lost records has yet to end.
+    #[serde(default, with = "crate::codec::Added::<7203>")]
+    pub is_being_mended: bool,
 }
 
 /// Enough of a log to tell whether it goes with another. Each entry is named by its term and index.

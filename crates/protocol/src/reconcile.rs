@@ -24,6 +24,12 @@ pub type ListedTail = (FileId, (Tail, Vec<Branch>));
 /// A joined file by its id, with the id of its tail and its [pieces](File::pieces).
 pub type ListedJoin = (FileId, (FileId, Vec<Piece>));
 
+/// The id of a joined file's tail, and the extents that it was joined from. The first extent of each record has its layout.
+pub type LongJoin = (FileId, Vec<Extent>);
+
+/// The most bytes in a [`LongJoin`]. A log entry of the coordinator has room for this beside the longest request.
+pub const MAX_LONG_JOIN_BYTES: usize = 1 << 20;
+
 /// One extent of a joined file, as its entry repeats it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
@@ -58,6 +64,11 @@ impl File {
         Some((self.id, (self.tail?.id, self.pieces.clone()?.into_inner())))
     }
 
+    /// The id of its tail, if it has a [`LongJoin`].
+    pub fn long_join(&self) -> Option<FileId> {
+        self.is_long_join.and(self.tail).map(|tail| tail.id)
+    }
+
     /// Its last whole save, if that has blocks.
     pub fn listed_whole(&self) -> Option<ListedFile> {
         let Contents::Stored(stored) = &self.contents else { return None };
@@ -88,7 +99,7 @@ call!(Reconcile => Progress);
 pub enum Step {
     /// Begins a pass, in place of any other.
     Begin,
-    /// These files of this home are listed.
+    /// These files of this home are listed. A tail that has lost extents is given as a file without a layout.
     Keep(Time, Vec<ListedFile>),
     /// Every shard has been read.
     End(Time),
@@ -141,6 +152,18 @@ pub struct FindPurged {
     pub ids: Vec<FileId>,
 }
 call!(FindPurged => Option<Vec<FileId>>);
+
+/// Asks the leader of a shard that lists a joined file for the extents of its [`LongJoin`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetLongJoin {
+    /// The shard.
+    pub shard: ShardId,
+    /// The time at which it listed the file.
+    pub at: Time,
+    /// The id of the file's tail.
+    pub tail: FileId,
+}
+call!(GetLongJoin => Option<Vec<Extent>>);
 
 /// A live version from before its shard's loss. It may have been removed and purged in the lost time.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -200,6 +223,9 @@ pub struct Suspects {
     /// The joined files whose first extents may be missing.
     #[serde(default, with = "Added::<5901>")]
     pub joins: Vec<ListedJoin>,
+    /// Those that have a [`LongJoin`], each with the id of its tail.
+    #[serde(default, with = "Added::<7201>")]
+    pub long_joins: Vec<(FileId, FileId)>,
     /// The versions that may have been purged.
     pub old: Vec<OldVersion>,
     /// Whether the shard has logged [`Step::Vouched`] since the last pass ended.

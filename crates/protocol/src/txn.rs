@@ -15,6 +15,7 @@ use crate::heirs::{Descent, Heir};
 use crate::lease::{Grant, Leased, Ranges};
 use crate::link::{LinkId, LinkedNames};
 use crate::quota::QuotaChange;
+use crate::reconcile::LongJoin;
 use crate::terms::Condition;
 use crate::write::{Bulk, Change, Removed};
 use crate::{
@@ -119,6 +120,8 @@ pub enum Question {
     NameOf(DirId, DirId),
     /// Whether this is true.
     Holds(Since<1, Condition>),
+    /// The [`LongJoin`] of this tail, whose file is in that directory or its history.
+    LongJoin(DirId, Since<1, FileId>),
 }
 
 /// What a shard found under a [`Lock`].
@@ -154,8 +157,10 @@ pub enum Fact {
     Quotas(DirId, Vec<DirId>),
     /// So many bytes of the [restorable](Fact::Restorable) file are counted with the version after it.
     SharedBytes(u64),
-    /// The records that are to be shared have these layouts, as far as an entry can [repeat](File::pieces) them.
+    /// The records that are to be shared have these layouts, as far as they fit a [`LongJoin`].
     Layouts(crate::codec::Since<1, Vec<(FileId, Layout)>>),
+    /// A file that is moved or restored was joined from these extents.
+    LongJoin(Since<1, LongJoin>),
 }
 
 /// A shard's word that it holds an intent. A prepare gets none if its locks are taken, if the reply is full, or if a
@@ -242,4 +247,6 @@ pub enum Effect {
     ),
     /// Gives a directory that the same step has made the extended attributes that it begins with.
     FirstXattrs(DirId, Since<1, Xattrs>),
+    /// Keeps the extents of a joined file that the same step lists in this directory.
+    KeepLongJoin(DirId, Since<1, LongJoin>),
 }

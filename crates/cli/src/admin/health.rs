@@ -80,7 +80,10 @@ fn troubles_in(status: &ClusterStatus, down: &[NodeId], goals: &mut Goals) -> Ve
     let of_regions = map.region_ids().filter_map(|id| {
         Some(format!("{} {}", map.region_name(id), region_trouble(status, id, down)?))
     });
-    of_nodes.chain(of_regions).collect()
+    // With a node down, the pass may wait for its disks for as long as `region_grace`.
+    let of_pass = (status.is_being_mended() && down.is_empty())
+        .then(|| "the pass that follows a `vouch` has yet to end".to_owned());
+    of_nodes.chain(of_regions).chain(of_pass).collect()
 }
 
 fn node_trouble(status: &ClusterStatus, id: NodeId, goals: &Goals) -> Option<&'static str> {

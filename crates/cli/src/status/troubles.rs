@@ -66,6 +66,7 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
             doctor.diverged_voters();
             doctor.leaders();
             doctor.intents();
+            doctor.lost_writes();
         } else {
             doctor.secondary(region);
         }
@@ -86,7 +87,9 @@ pub fn find(status: &ClusterStatus, storage: &[Storage]) -> Vec<Trouble> {
 /// Whether there is a trouble that a change of leader also shows for a moment.
 pub fn may_pass(status: &ClusterStatus) -> bool {
     let doctor = Doctor { status, troubles: Vec::new() };
-    doctor.stuck_intent().is_some() || status.nodes.keys().any(|&node| doctor.is_out_of_touch(node))
+    status.is_being_mended()
+        || doctor.stuck_intent().is_some()
+        || status.nodes.keys().any(|&node| doctor.is_out_of_touch(node))
 }
 
 impl Doctor<'_> {
@@ -175,6 +178,22 @@ impl Doctor<'_> {
             let what = format!("{name} cannot copy {files} that no region has the blocks of.");
             let remedy = "Bring back the disks of the region that wrote them. If those are gone, `tidewater check` names the files: restore what they replaced, or remove them.";
             self.note(Degraded, "a-lost-replacement", what, remedy);
+        }
+    }
+
+    fn lost_writes(&mut self) {
+        if self.status.is_being_mended() {
+            let what = "The pass that follows a `vouch` has yet to end. If writes were lost, some files may be unreadable.";
+            let remedy =
+                "Wait. The pass needs every shard, and may wait for disks that do not answer.";
+            self.note(Degraded, "a-diverged-region", what.to_owned(), remedy);
+        }
+        if let broken @ 1.. = self.status.broken_files() {
+            let files = count(broken as usize, "file");
+            let what =
+                format!("{files} cannot be read whole, since a replica set has lost writes.");
+            let remedy = "`tidewater admin lost-files` names those that are listed: restore an earlier version, or remove them. They count until they are purged.";
+            self.note(Degraded, "a-diverged-region", what, remedy);
         }
     }
 

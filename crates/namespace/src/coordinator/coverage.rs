@@ -56,7 +56,7 @@ pub fn is_locked(
         // The driver's outbox holds the lock of a new list.
         Effect::Links(id, _) => holds(Lock::Links(*id)) || is_link,
         // A tail is reached only through its file's entry, which another effect changes.
-        Effect::Extend(..) | Effect::BeginTail(..) => true,
+        Effect::Extend(..) | Effect::BeginTail(..) | Effect::KeepLongJoin(..) => true,
     };
     let has_intent = |effect| shard_of_effect(shards, effect).is_none_or(|it| reach.contains(&it));
     effects.iter().all(|effect| has_intent(effect) && has_lock(effect))

@@ -328,6 +328,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             | Effect::BeginTail(..)
             | Effect::Extend(..)
             | Effect::Join(..)
+            | Effect::KeepLongJoin(..)
             | Effect::Links(..)
             | Effect::Lease(..)
             | Effect::DirXattrs(..)

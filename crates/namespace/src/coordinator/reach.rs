@@ -79,6 +79,7 @@ pub fn shard_of_lock(shards: ShardCount, lock: &Lock) -> Option<ShardId> {
         | Lock::Directory(dir)
         | Lock::NewDirectory(dir)
         | Lock::Passed(dir, ..)
+        | Lock::Ask(Question::LongJoin(dir, _))
         | Lock::Ask(Question::Xattrs(dir) | Question::Directory(dir) | Question::NameOf(dir, _)) => {
             Some(shards.of(*dir))
         }
@@ -105,6 +106,7 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::Rewrite(dir, ..)
         | Effect::DirXattrs(dir, _)
         | Effect::FirstXattrs(dir, _)
+        | Effect::KeepLongJoin(dir, _)
         | Effect::Remove(dir, ..)
         | Effect::MoveOut(dir, _)
         | Effect::MoveFile(dir, ..)

@@ -6,12 +6,15 @@
 //!
 //! A *patched* file is joined from slices of its last version's records, and of one new record with the spans that changed.
 
-use tidewater_protocol::codec::Since;
-use tidewater_protocol::reconcile::Piece;
-use tidewater_protocol::txn::{Effect, Fact};
-use tidewater_protocol::write::{NewContents, NewFile};
+use std::collections::BTreeMap;
+
+use tidewater_protocol::codec::{self, Since};
+use tidewater_protocol::reconcile::{MAX_LONG_JOIN_BYTES, Piece};
+use tidewater_protocol::txn::{Effect, Fact, Lock, Question};
+use tidewater_protocol::write::{NewContents, NewFile, Op};
 use tidewater_protocol::{
-    Extent, File, FileId, FsError, Layout, MAX_INLINE_BYTES, MAX_REPEATED_SPANS, Place, Tail,
+    Entry, Extent, File, FileId, FsError, Layout, MAX_INLINE_BYTES, MAX_REPEATED_SPANS, Place,
+    ShardCount, Tail,
 };
 
 use super::OpContext;
@@ -73,26 +76,74 @@ impl OpContext<'_> {
         let id = FileId::derived(new.id.home(), self.now, &(new.id, at.dir.id, &at.name));
         let tail = Tail::joined(id, extents.iter().map(Extent::size).sum());
         effects.push(Effect::Join(new.id, tail, extents.to_vec()));
+        let Ok(level) = Since::new(self.level, ()) else {
+            return File { tail: Some(tail), ..file };
+        };
+        let layouts = self.layouts(new);
         let is_short = extents.len() <= MAX_REPEATED_EXTENTS
             && inline_bytes(extents) <= MAX_INLINE_BYTES as u64;
-        let piece = |it| Since::new(self.level, self.with_layout(it, new)).ok().map(Piece::of);
-        let pieces = is_short.then(|| extents.iter().map(piece).collect()).flatten();
-        let pieces = pieces.and_then(|it| Since::new(self.level, it).ok());
-        File { tail: Some(tail), pieces, ..file }
+        let short = is_short.then(|| with_layouts(extents, &layouts, MAX_REPEATED_SPANS));
+        let all = with_layouts(extents, &layouts, usize::MAX);
+        let is_long = short.as_ref() != Some(&all) && codec::size(&all) <= MAX_LONG_JOIN_BYTES;
+        effects.extend(is_long.then(|| Effect::KeepLongJoin(at.dir.id, level.map(|()| (id, all)))));
+        let piece = |extent| Piece::of(level.map(|()| extent));
+        let pieces = short.map(|it| level.map(|()| it.into_iter().map(piece).collect()));
+        File { tail: Some(tail), pieces, is_long_join: is_long.then_some(level), ..file }
     }
 
-    /// An extent of `new`, with the layout of its record if that is short.
-    fn with_layout(&self, extent: &Extent, new: &NewFile) -> Extent {
-        let own = new.layout().filter(|it| it.spans.len() <= MAX_REPEATED_SPANS);
+    /// Those of the records of `new`, as far as the home has sent them.
+    fn layouts<'a>(&'a self, new: &'a NewFile) -> BTreeMap<FileId, &'a Layout> {
         let shared = self.facts.iter().flat_map(|fact| match fact {
             Fact::Layouts(layouts) => &layouts[..],
             _ => &[],
         });
-        let mut known = shared.map(|(id, it)| (*id, it)).chain(own.map(|it| (new.id, it)));
-        let mut extent = extent.clone();
-        if let Some((record, stored)) = extent.record_mut() {
-            stored.layout = known.find(|(id, _)| *id == record).map(|(_, it)| it.clone());
-        }
-        extent
+        shared.map(|(id, it)| (*id, it)).chain(new.layout().map(|it| (new.id, it))).collect()
     }
+}
+
+/// The first of the `extents` of each record gets its layout, while there is room for so many `spans`.
+fn with_layouts(
+    extents: &[Extent],
+    layouts: &BTreeMap<FileId, &Layout>,
+    mut spans: usize,
+) -> Vec<Extent> {
+    let (mut extents, mut layouts) = (extents.to_vec(), layouts.clone());
+    for (record, stored) in extents.iter_mut().filter_map(Extent::record_mut) {
+        stored.layout = layouts.remove(&record).filter(|it| it.spans.len() <= spans).cloned();
+        spans -= stored.layout.as_ref().map_or(0, |it| it.spans.len());
+    }
+    extents
+}
+
+/// Asks for the [`LongJoin`](tidewater_protocol::reconcile::LongJoin) of the file that `op` moves or restores, if it has one.
+pub(super) fn ask_for_long_join(op: &Op, facts: &[Fact]) -> Option<Lock> {
+    let (dir, file) = facts.iter().find_map(|fact| match (op, fact) {
+        (Op::Move { from, .. }, Fact::Entry(dir, name, Entry::File(file))) => {
+            ((from.dir.id, &from.name) == (*dir, name)).then_some((*dir, file))
+        }
+        (Op::Restore { from, .. }, Fact::Restorable(file)) => Some((from.dir, file)),
+        _ => None,
+    })?;
+    let (tail, level) = file.long_join().zip(file.is_long_join)?;
+    Some(Lock::Ask(Question::LongJoin(dir, level.map(|()| tail))))
+}
+
+/// Has that go with its file. No shard keeps one of which it is the home.
+pub(super) fn carry_long_join(
+    op: &Op,
+    facts: &[Fact],
+    shards: ShardCount,
+    effects: &mut Vec<Effect>,
+) {
+    if let Op::Move { to, .. } | Op::Restore { to, .. } = op
+        && !effects.is_empty()
+    {
+        effects.extend(facts.iter().find_map(|fact| match fact {
+            Fact::LongJoin(join) => Some(Effect::KeepLongJoin(to.dir.id, join.clone())),
+            _ => None,
+        }));
+    }
+    effects.retain(
+        |it| !matches!(it, Effect::KeepLongJoin(dir, join) if shards.of(*dir) == join.0.home()),
+    );
 }

@@ -23,6 +23,7 @@ use tidewater_protocol::{
     Contents, DirId, Entry, File, FileId, FsError, Kind, Name, Place, ShardCount, Time, codec,
 };
 
+use super::join::{ask_for_long_join, carry_long_join};
 use super::restore::hand_on;
 use super::{OpContext, OpPlan, Plan, put};
 
@@ -94,7 +95,7 @@ impl OpContext<'_> {
 
 /// The locks that `op` needs besides its own, as far as the `facts` show.
 pub fn locks(op: &Op, facts: &[Fact]) -> Vec<Lock> {
-    let mut locks = Vec::new();
+    let mut locks = Vec::from_iter(ask_for_long_join(op, facts));
     for id in met_by(op, facts) {
         locks.push(Lock::Links(id));
         let others = others_to_change(op, facts, id).into_iter();
@@ -103,7 +104,7 @@ pub fn locks(op: &Op, facts: &[Fact]) -> Vec<Lock> {
     locks
 }
 
-/// Adds what `plan` means for the other names of linked files. The `facts` are of all [`locks`].
+/// Adds what `plan` means for the other names of linked files, and for a long join. The `facts` are of all [`locks`].
 pub fn complete(
     op: &Op,
     facts: &[Fact],
@@ -111,6 +112,7 @@ pub fn complete(
     (now, level): (Time, Level),
     mut plan: Plan,
 ) -> Result<Plan, FsError> {
+    carry_long_join(op, facts, shards, &mut plan.effects);
     let mut sets = met_by(op, facts);
     if let Op::Save { at, file: NewFile { link_of: Some(source), id, .. }, .. } = op
         && let Some((dir, name, old)) = files(facts).find(|it| is_at(&source.at, it.0, it.1))

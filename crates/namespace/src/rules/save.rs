@@ -234,6 +234,7 @@ impl OpContext<'_> {
             may_share_tail: false,
             earlier_branches: Vec::new(),
             pieces: None,
+            is_long_join: None,
             appended: 0,
             ever_appended: 0,
             moved_size: 0,
@@ -254,6 +255,7 @@ impl OpContext<'_> {
             tail,
             earlier_branches,
             pieces: None,
+            is_long_join: None,
             ..self.written(old, new)
         })
     }

@@ -460,6 +460,11 @@ pub fn get(state: &dyn State, version: &Removed) -> Result<Option<Past>, KvError
 pub fn drop_entry(state: &mut dyn State, version: Removed, past: &Past) -> Result<(), KvError> {
     uncount(state, &version, past)?;
     PAST_ENTRIES.delete(state, &key(&version));
+    if let Entry::File(file) = &past.found.entry
+        && past.ending != Ending::LivesOn
+    {
+        super::long_joins::forget(state, file, version.until)?;
+    }
     let Removed { dir, name, until } = version;
     BY_TIME.delete(state, &((dir, class_of(&past.found, until)), until, name));
     Ok(())

@@ -24,6 +24,7 @@ mod leases;
 mod links;
 mod listing;
 mod locating;
+mod long_joins;
 mod position;
 mod queries;
 mod read;

@@ -137,6 +137,11 @@ impl Shard {
         Ok(())
     }
 
+    /// Whether an operator has vouched for this shard, and no pass has ended since.
+    pub fn is_being_mended(&self, state: &dyn State) -> Result<bool, KvError> {
+        Ok(self.files.is_reconciling() && WAS_VOUCHED_FOR.load(state)?)
+    }
+
     /// See [`GetBookmark`](tidewater_protocol::reconcile::GetBookmark).
     pub fn bookmark(&self, state: &dyn State) -> Result<Option<Bookmark>, KvError> {
         BOOKMARK.load(state)
@@ -191,6 +196,7 @@ impl Shard {
             files: suspects().filter_map(File::listed_whole).collect(),
             tails: suspects().filter_map(File::listed_tail).collect(),
             joins: suspects().filter_map(File::listed_join).collect(),
+            long_joins: suspects().filter_map(|it| Some((it.id, it.long_join()?))).collect(),
             old,
             was_vouched_for: WAS_VOUCHED_FOR.load(state)?,
             owners,

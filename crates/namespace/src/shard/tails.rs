@@ -122,6 +122,12 @@ pub fn first_records(state: &dyn State, tail: FileId) -> Result<Vec<FileId>, KvE
     rows.filter_map(|row| row.map(|(_, it)| Some(it.extent.record()?.0)).transpose()).collect()
 }
 
+/// The extents that `tail` was joined from.
+pub fn joined(state: &dyn State, tail: FileId) -> Result<Vec<Extent>, KvError> {
+    let rows = after(state, tail, Branch::default().id, 0);
+    rows.map_while(|row| row.map(|(_, it)| it.is_shared.then_some(it.extent)).transpose()).collect()
+}
+
 /// The last version on the path of `tail`, up to its length, that was there at `time`, unless it was empty.
 /// The shard's safe time must have passed `time`. It is a no if the path is broken before that version.
 pub fn at(

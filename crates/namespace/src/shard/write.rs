@@ -12,7 +12,9 @@ use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Steps, Sweep, Vote};
 use tidewater_protocol::write::{Mutate, Op, Removed, RequestId};
 use tidewater_protocol::{Date, DateOffset, DirId, Entry, FsError, Time, Timed, TxnId, codec};
 
-use super::{Output, Shard, conditions, dirs, heirs, history, links, tails, unfinished, usage};
+use super::{
+    Output, Shard, conditions, dirs, heirs, history, links, long_joins, tails, unfinished, usage,
+};
 use crate::coordinator::shard_of_lock;
 use crate::rules::{self, OpContext, Plan};
 use crate::{level, locks, tally};
@@ -241,6 +243,10 @@ impl Shard {
                 Lock::Ask(Question::NameOf(parent, dir)) => {
                     Some(Fact::NameOf(*parent, *dir, dirs::name_of(state, *parent, *dir)?))
                 }
+                Lock::Ask(Question::LongJoin(_, tail)) => {
+                    let extents = self.long_join(state, **tail)?;
+                    extents.map(|it| Fact::LongJoin(tail.map(|tail| (tail, it))))
+                }
                 Lock::Links(id) => links::fact(state, *id)?,
                 Lock::NewDirectory(_) | Lock::PathsThrough(_) => None,
             });
@@ -300,6 +306,10 @@ impl Shard {
                 Ok(())
             }
             Effect::Join(file, tail, extents) => self.files.join(state, file, tail, extents),
+            Effect::KeepLongJoin(_, join) => {
+                long_joins::keep(state, time, join);
+                Ok(())
+            }
             Effect::Links(id, names) => {
                 self.recent_counts.note(state, id, time)?;
                 links::set(state, time, offset.date_of(time), id, names);

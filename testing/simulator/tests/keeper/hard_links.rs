@@ -186,7 +186,7 @@ async fn links(client: &Client, path: &str) -> usize {
     client.count_links(link).await.unwrap().expect("a marked file has a list").0 as usize
 }
 
-async fn copy(client: &Client, from: &str, to: &str) -> tidewater_client::Result<()> {
+pub async fn copy(client: &Client, from: &str, to: &str) -> tidewater_client::Result<()> {
     let mut writer = client.create(to).await?;
     writer.join(&[Excerpt::whole(client.find_readable(from).await?)]).await?;
     writer.close().await.map(drop)
@@ -608,7 +608,6 @@ fn a_young_original_that_was_moved_away_outlives_its_copy_after_a_restore() {
 }
 
 #[test]
-#[should_panic = "bug 3122"]
 fn a_link_of_a_young_file_of_many_appends_can_be_read_after_a_restore() {
     run(0..1, shape(1), async |shelf| {
         let (east, backup) = (shelf.client(EAST), prepare(shelf, FIRST).await);
@@ -620,7 +619,7 @@ fn a_link_of_a_young_file_of_many_appends_can_be_read_after_a_restore() {
         shelf.cluster.until_at_rest().await?;
         restore(shelf.cluster, backup).await;
         pass_s(20).await;
-        assert!(east.get("/away/f").await.expect("bug 3122") == vec![7; 25_000]);
+        assert!(east.get("/away/f").await.unwrap() == vec![7; 25_000]);
         Ok(())
     });
 }

@@ -18,6 +18,7 @@ mod interrupted_checks;
 mod laggards;
 mod last_copies;
 mod lending;
+mod long_joins;
 mod long_walks;
 mod lost_records;
 mod mirrors;

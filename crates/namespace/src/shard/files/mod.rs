@@ -12,6 +12,7 @@ mod recent_chores;
 mod shares;
 mod survivors;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -48,7 +49,7 @@ const COUNTS: Cell<Counts> = Table::new(b'C');
 const PROGRESS: Cell<Progress> = Table::new(b'K');
 
 /// Files that are listed, and whose lost records could not be written again. They are not fenced
-/// until they have been purged.
+/// until they have been purged. The tails that have lost extents are here too, only to be counted.
 const SPARED: Table<FileId, ()> = Table::new(b'k');
 
 /// Stands for the fences that were dropped: no id up to this one can be saved. Going by an id's age
@@ -96,6 +97,8 @@ pub struct Files {
     counts: Counts,
     progress: Progress,
     youngest: RecentFileIds,
+    /// Those in [`SPARED`] that have got no record since.
+    broken: BTreeSet<FileId>,
     /// One for each region.
     queues: Vec<Queue>,
     /// How many spans the command that is being applied has purged.
@@ -113,8 +116,14 @@ impl Files {
         let mut counts = COUNTS.load(state)?;
         counts.backlog_bytes.resize(regions, 0);
         let queues = chores::load_queues(state, regions)?;
+        let mut broken = BTreeSet::new();
+        for row in SPARED.all(state) {
+            let (id, ()) = row?;
+            broken.extend(RECORDS.get(state, &id)?.is_none().then_some(id));
+        }
         Ok(Files {
             shard,
+            broken,
             youngest: RecentFileIds::above(counts.last_recorded),
             counts,
             progress: PROGRESS.load(state)?,
@@ -258,10 +267,16 @@ impl Files {
             "a fenced file is never saved"
         );
         self.youngest.add(file);
+        self.broken.remove(&file);
         self.counts.last_recorded = self.counts.last_recorded.max(Some(file));
         let chore = self.add_chores(state, time, file, ChoreKind::Copy, &layout);
         RECORDS.put(state, &file, &Record { layout, chore });
         Ok(())
+    }
+
+    /// How many records and tails of files that are listed or restorable lack what a pass could not write again.
+    pub fn broken(&self) -> u64 {
+        self.broken.len() as u64
     }
 
     /// Whether records may be missing, and whether a pass is looking for them.
@@ -295,7 +310,10 @@ impl Files {
         // An intent may be about to write the record, and a second one would queue its copies twice.
         match layout.filter(|_| locks.on(&Lock::Record(file)).is_none()) {
             Some(layout) => self.record(state, now, file, layout)?,
-            None => SPARED.put(state, &file, &()),
+            None => {
+                SPARED.put(state, &file, &());
+                self.broken.insert(file);
+            }
         }
         Ok(())
     }
@@ -454,7 +472,17 @@ impl Files {
             DEFERRED.put(state, &(ONE_RUN, file), &());
             return Ok(());
         }
-        if owners::has_had_two(state, file)?
+        let has_had_two = owners::has_had_two(state, file)?;
+        // Such a tail is never purged, and would be counted for ever.
+        if has_had_two
+            && self.broken.contains(&file)
+            && tails::is_kept(state, file)?
+            && level::of(state)? > Level::FIRST
+        {
+            SPARED.delete(state, &file);
+            self.broken.remove(&file);
+        }
+        if has_had_two
             || pins::put_off_purge(state, now, file)?
             || holds::put_off_purge(state, file)?
             || shares::put_off_purge(state, file)?
@@ -464,6 +492,7 @@ impl Files {
         self.counts.last_purge = now;
         if SPARED.get(state, &file)?.is_some() {
             SPARED.delete(state, &file);
+            self.broken.remove(&file);
         }
         let Some(record) = RECORDS.get(state, &file)? else {
             COUNTS.put(state, &(), &self.counts);

@@ -5,13 +5,13 @@
 //! very step that writes or drops it, and the count is exact even after the shard has gone back to a backup.
 //! A record is purged once its owner has let go and it has no share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
-use tidewater_protocol::codec::Since;
+use tidewater_protocol::codec::{self, Since};
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::reconcile::{ListedJoin, Piece};
+use tidewater_protocol::reconcile::{ListedJoin, MAX_LONG_JOIN_BYTES, Piece};
 use tidewater_protocol::txn::{Fact, Lock};
 use tidewater_protocol::{
     Extent, FileId, FsError, MAX_REPEATED_SPANS, MAX_SPANS, Stored, Tail, Time,
@@ -32,14 +32,14 @@ struct Shares {
 }
 
 impl Files {
-    /// Says no unless all `records` are here with those sizes, and else gives the short layouts. A joined file has no more
+    /// Says no unless all `records` are here with those sizes, and else gives their layouts. A joined file has no more
     /// spans than any other, which also bounds this work.
     pub(crate) fn can_share(
         &self,
         state: &dyn State,
         records: &[(FileId, u64)],
     ) -> Result<Option<Fact>, KvError> {
-        let (mut spans, mut repeated_spans, mut layouts) = (0, 0, Vec::new());
+        let (mut spans, mut bytes, mut layouts) = (0, 0, Vec::new());
         let no = |why| Ok(Some(Fact::FsError(why)));
         for &(id, size) in records {
             let Some(layout) = self.layout(state, id)? else { return no(FsError::Fenced) };
@@ -48,10 +48,9 @@ impl Files {
                 return no(FsError::Invalid);
             } else if spans > MAX_SPANS {
                 return no(FsError::TooLarge);
-            } else if repeated_spans + layout.spans.len() <= MAX_REPEATED_SPANS {
-                repeated_spans += layout.spans.len();
-                layouts.push((id, layout));
             }
+            bytes += codec::size(&(id, &layout));
+            layouts.extend((bytes <= MAX_LONG_JOIN_BYTES).then_some((id, layout)));
         }
         Ok(Since::new(crate::level::of(state)?, layouts).ok().map(Fact::Layouts))
     }
@@ -91,6 +90,19 @@ impl Files {
         Ok(())
     }
 
+    /// The extents of the [`LongJoin`](tidewater_protocol::reconcile::LongJoin) of `tail`, if that was joined here.
+    pub(crate) fn joined_from(
+        &self,
+        state: &dyn State,
+        tail: FileId,
+    ) -> Result<Option<Vec<Extent>>, KvError> {
+        let (mut extents, mut seen) = (tails::joined(state, tail)?, BTreeSet::new());
+        for (id, stored) in extents.iter_mut().filter_map(Extent::record_mut) {
+            stored.layout = if seen.insert(id) { self.layout(state, id)? } else { None };
+        }
+        Ok((!extents.is_empty()).then_some(extents))
+    }
+
     /// Makes the join of a listed file again, if this shard has lost that and has all its records, or their layouts.
     pub(crate) fn keep_joined(
         &mut self,
@@ -110,7 +122,7 @@ impl Files {
         let mut lost = BTreeMap::new();
         for (record, stored) in extents.iter().filter_map(Extent::record) {
             match &stored.layout {
-                _ if self.layout(state, record)?.is_some() => {}
+                _ if lost.contains_key(&record) || RECORDS.get(state, &record)?.is_some() => {}
                 Some(layout) if !is_on_its_way(record) && !self.is_spent(state, record)? => {
                     lost.insert(record, layout.clone());
                 }
@@ -118,9 +130,10 @@ impl Files {
             }
         }
         for (record, layout) in lost {
+            // Its owner was lost with it, unless the pass has met one. If it meets one later, it keeps the record for good.
+            let is_purge_due = !self.broken.contains(&record);
             self.record(state, now, record, layout)?;
-            // Its owner was lost with it. If the pass meets one after all, it keeps the record for good.
-            SHARES.put(state, &record, &Shares { count: 0, is_purge_due: true });
+            SHARES.put(state, &record, &Shares { count: 0, is_purge_due });
         }
         self.join(state, file, Tail::joined(id, extents.iter().map(Extent::size).sum()), extents)
     }
