@@ -8,6 +8,6 @@
 
 **Fix.** It runs the check of the tree too. It adds each entry whose record or extents are missing, if a read of it then fails.
 
-**Cost.** `lost-files` takes as long as `check --tree-only` more. `status` still says OK: it reports lost spans (O3), and reads no tree. The runbook has `check` follow every restore.
+**Cost.** `lost-files` takes as long as `check --tree-only` more. `status` went on saying OK until [3480](3480-a-link-of-many-pieces-after-a-restore.md).
 
 **Test.** `lost-files-and-status-miss-copies-that-a-restore-broke.py`.

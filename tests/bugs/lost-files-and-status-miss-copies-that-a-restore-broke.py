@@ -1,6 +1,7 @@
-"""Owed (F6): `admin lost-files` names exactly the listed files that cannot be read.
+"""Owed (F6, T1): `admin lost-files` names exactly the listed files that cannot be read, and `status` does not say OK beside one.
 
-Instead, after one replica set is restored from a backup, a listed copy whose rows went with it cannot be read, and only `check` says so.
+Instead, after one replica set is restored from a backup, a listed file whose rows went with it cannot be read, and only `check` says so.
+A large file that was moved stays so. A copy of one must come back (O15).
 CONTROL=1 takes the backup after the files are saved.
 """
 
@@ -21,14 +22,16 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4, "--meta-nodes"
         c.run("admin", "wait-healthy")
 
     def save():
-        c.run("put", "-", f"{home}/new", data=os.urandom(17 << 20))  # more spans than an entry repeats
-        c.run("cp", f"{home}/new", paths[0])
+        for command, path in zip(("cp", "mv"), paths):
+            c.run("put", "-", f"{home}/{command}", data=text)
+            c.run(command, f"{home}/{command}", path)
 
     dirs = [f"/{n}" for n in range(32)]
     c.run("mkdir", *dirs)
     [c.dev("stop", it) for it in SET]
     lists = lambda it: c.attempt("ls", it, "--timeout", "3s").returncode == 0
-    paths, home = [next(filter(lists, dirs)) + "/file"], next(it for it in dirs if not lists(it))
+    away, home = next(filter(lists, dirs)), next(it for it in dirs if not lists(it))
+    paths, text = [f"{away}/copy", f"{away}/moved"], os.urandom(17 << 20)  # more spans than an entry repeats
     c.start(*SET)
     c.run("admin", "wait-healthy")
     for step in (save, back_up) if os.environ.get("CONTROL") == "1" else (back_up, save):
@@ -42,11 +45,10 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4, "--meta-nodes"
         within(40, lambda: any("reconciling has ended" in it.read_text() for it in (c.dir / "logs").iterdir())),
         "no pass",
     )
-    reads = {it: c.attempt("cat", it, "--timeout", "2s") for it in paths if c.attempt("stat", it).returncode == 0}
-    unread = sorted(it for it in reads if reads[it].returncode)
-    named = sorted(it["path"] for it in c.json("admin", "lost-files"))
-    print([reads[it] for it in unread[:1]], c.attempt("check").stdout.decode()[:500], c.attempt("sync", "--contents"))
-    promise(
-        named == unread,
-        f"{unread} are listed and cannot be read; lost-files names {named}, and status says {c.json('status')['verdict']}",
-    )
+    c.run("admin", "wait-healthy")
+    unread = [it for it in paths if c.attempt("cat", it, "--timeout", "10s").stdout != text]
+    given(unread or os.environ.get("CONTROL") == "1", "every file can be read, so there is nothing to name")
+    named, verdict = sorted(it["path"] for it in c.json("admin", "lost-files")), c.json("status")["verdict"]
+    promise(named == unread, f"{unread} are listed and cannot be read, and lost-files names {named}")
+    promise(not unread or verdict.upper() != "OK", f"{unread} cannot be read, and status says OK")
+    promise(paths[0] not in unread, "the copy cannot be read")

@@ -100,7 +100,7 @@ impl Files {
         for (id, stored) in extents.iter_mut().filter_map(Extent::record_mut) {
             stored.layout = if seen.insert(id) { self.layout(state, id)? } else { None };
         }
-        Ok((!extents.is_empty()).then_some(extents))
+        Ok((!extents.is_empty() && codec::size(&extents) <= MAX_LONG_JOIN_BYTES).then_some(extents))
     }
 
     /// Makes the join of a listed file again, if this shard has lost that and has all its records, or their layouts.
