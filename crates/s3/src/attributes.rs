@@ -81,6 +81,10 @@ impl Attributes {
         Attributes(pairs.collect())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn headers(&self) -> HeaderMap {
         let headers = HEADERS.iter().filter_map(|&(header, attribute)| {
             let value = HeaderValue::from_bytes(self.0.get(attribute)?.as_bytes()).ok()?;
@@ -197,6 +201,16 @@ impl Digests {
             (None, Contents::Stored(_)) => file.inode().number() == InodeNumber::of(file.id),
             (None, _) => true,
         }
+    }
+
+    /// The MD5 that the bytes of `file` have if its attributes describe them, when nothing else can tell. Until `finalize`,
+    /// a link of an object of 0.2.0 has the same entry as a version that was patched, or copied onto that object.
+    pub fn md5_in_doubt(file: &File) -> Option<String> {
+        let kept = Digests::kept_in(&file.xattrs)?;
+        let is_in_doubt = kept.stamp.is_none()
+            && file.tail.is_some()
+            && kept.version != Digests::unknown(file.version()).version;
+        (is_in_doubt && !kept.etag.contains('-')).then_some(kept.etag)
     }
 
     fn kept_in(xattrs: &Xattrs) -> Option<Digests> {

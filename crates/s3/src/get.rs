@@ -13,6 +13,7 @@ use s3s::dto::{
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use crate::address::Address;
+use crate::attributes::Attributes;
 use crate::checksum::Checksum;
 use crate::error::custom;
 use crate::object::{Conditions, Object};
@@ -34,6 +35,7 @@ struct Selection {
     range: Range<u64>,
     content_range: Option<String>,
     headers: HeaderMap,
+    metadata: s3s::dto::Metadata,
 }
 
 /// The two requests have types of their own, with the same fields.
@@ -50,7 +52,8 @@ macro_rules! select {
         conditions.check(&object)?;
         let with_checksum = headers.contains_key("x-amz-checksum-mode");
         let range = input.range.filter(|_| may_resume(&headers, &object));
-        Selection::new(object, range, input.part_number, with_checksum, &uri)?
+        let attributes = object.attributes($session).await?;
+        Selection::new(object, &attributes, range, input.part_number, with_checksum, &uri)?
     }};
 }
 
@@ -63,6 +66,7 @@ fn may_resume(headers: &HeaderMap, object: &Object) -> bool {
 impl Selection {
     fn new(
         object: Object,
+        attributes: &Attributes,
         wanted: Option<s3s::dto::Range>,
         part: Option<i32>,
         with_checksum: bool,
@@ -74,7 +78,7 @@ impl Selection {
         }
         let range = wanted.map(|it| it.check(object.size)).transpose()?;
         let range = range.or(part.map(|_| 0..object.size)).filter(|range| !range.is_empty());
-        let mut headers = object.attributes().headers();
+        let mut headers = attributes.headers();
         let usual =
             if object.found.is_some() { "binary/octet-stream" } else { "application/x-directory" };
         headers.entry(CONTENT_TYPE).or_insert(HeaderValue::from_static(usual));
@@ -95,7 +99,8 @@ impl Selection {
         }
         let content_range =
             range.as_ref().map(|it| format!("bytes {}-{}/{}", it.start, it.end - 1, object.size));
-        Ok(Selection { range: range.unwrap_or(0..object.size), object, content_range, headers })
+        let (range, metadata) = (range.unwrap_or(0..object.size), attributes.metadata());
+        Ok(Selection { range, object, content_range, headers, metadata })
     }
 }
 
@@ -103,7 +108,7 @@ pub async fn get(
     session: &Session,
     request: S3Request<GetObjectInput>,
 ) -> S3Result<S3Response<GetObjectOutput>> {
-    let Selection { object, range, content_range, headers } = select!(session, request);
+    let Selection { object, range, content_range, headers, metadata } = select!(session, request);
     let len = range.end - range.start;
     let body = session.transfers.send(&session.client, &object, range).await?;
     let output = GetObjectOutput {
@@ -111,7 +116,7 @@ pub async fn get(
         content_length: Some(len as i64),
         content_range,
         e_tag: object.e_tag(),
-        metadata: Some(object.attributes().metadata()),
+        metadata: Some(metadata),
         last_modified: Some(object.modified),
         ..Default::default()
     };
@@ -122,14 +127,15 @@ pub async fn head(
     session: &Session,
     request: S3Request<HeadObjectInput>,
 ) -> S3Result<S3Response<HeadObjectOutput>> {
-    let Selection { object, range, content_range, mut headers } = select!(session, request);
+    let Selection { object, range, content_range, mut headers, metadata } =
+        select!(session, request);
     headers.extend(
         content_range.and_then(|it| it.parse().ok()).map(|it: HeaderValue| (CONTENT_RANGE, it)),
     );
     let output = HeadObjectOutput {
         content_length: Some((range.end - range.start) as i64),
         e_tag: object.e_tag(),
-        metadata: Some(object.attributes().metadata()),
+        metadata: Some(metadata),
         last_modified: Some(object.modified),
         ..Default::default()
     };

@@ -14,10 +14,15 @@ use crate::attributes::{Attributes, Copied, Digests};
 use crate::checksum::Checksum;
 use crate::directories;
 use crate::error::InS3;
+use crate::put::hash;
 use crate::session::Session;
 
 /// The MD5 of no bytes.
 pub const EMPTY_ETAG: &str = "d41d8cd98f00b204e9800998ecf8427e";
+
+/// An object whose metadata is [in doubt](Digests::md5_in_doubt) is read for each request, if it is no longer than this.
+/// The AWS tools upload in parts from 8 MiB on, and an ETag of parts cannot be confirmed.
+const MAX_CONFIRMED_BYTES: u64 = 16 << 20;
 
 #[derive(Clone)]
 pub struct Object {
@@ -92,8 +97,16 @@ impl Object {
         self.found.clone().map(|found| Excerpt { found, range, shows_id: false })
     }
 
-    pub fn attributes(&self) -> Attributes {
-        self.file().map(Attributes::of_file).unwrap_or_default()
+    pub async fn attributes(&self, session: &Session) -> S3Result<Attributes> {
+        let attributes = self.file().map(Attributes::of_file).unwrap_or_default();
+        if let Some(md5) = self.file().and_then(Digests::md5_in_doubt)
+            && !attributes.is_empty()
+            && self.size <= MAX_CONFIRMED_BYTES
+            && hash(session, self, 0..self.size, None).await?.0 != md5
+        {
+            return Ok(Attributes::default());
+        }
+        Ok(attributes)
     }
 
     /// Whether an earlier try of the session's own call has saved it.

@@ -117,9 +117,11 @@ pub async fn copy(
         saving.writer.join(source.excerpt(all).as_slice()).await.in_s3()?;
         let mut digests = saving.digests(source.size, etag, checksum);
         digests.invocation.clone_from(&session.invocation);
-        saving
-            .finish(replaced.clone().unwrap_or_else(|| source.attributes()).with(&digests)?)
-            .await?;
+        let attributes = match replaced.clone() {
+            Some(replaced) => replaced,
+            None => source.attributes(session).await?,
+        };
+        saving.finish(attributes.with(&digests)?).await?;
         if save_once(session, &mut saving, &digests, &race).await? {
             break (digests.etag, digests.checksum);
         }
@@ -160,10 +162,20 @@ pub async fn digests_of_copy(
             checksum,
         ))
     } else {
-        let bytes = object_bytes(&session.client, source, range);
-        let verifier = Verifier::computing(algorithm.or(own.filter(|_| is_whole)));
-        session.transfers.receive(bytes, Some(len), verifier, None).await?.1.finish()
+        hash(session, source, range, algorithm.or(own.filter(|_| is_whole))).await
     }
+}
+
+/// Reads a `range` of an object, for its MD5 and its checksum.
+pub async fn hash(
+    session: &Session,
+    object: &Object,
+    range: Range<u64>,
+    algorithm: Option<Algorithm>,
+) -> S3Result<(String, Option<Checksum>)> {
+    let (len, verifier) = (range.end - range.start, Verifier::computing(algorithm));
+    let bytes = object_bytes(&session.client, object, range);
+    session.transfers.receive(bytes, Some(len), verifier, None).await?.1.finish()
 }
 
 /// The conditions on the target of a copy, which `s3s` does not parse.

@@ -34,16 +34,22 @@ fn a_revoked_key_stays_so_when_its_bytes_are_saved_again() {
 
 #[test]
 fn links_and_copies_of_an_old_object_have_its_metadata_and_later_versions_do_not() {
-    check_old_objects(false);
+    check_old_objects(false, false);
+    check_old_objects(false, true);
+}
+
+#[test]
+fn nor_does_a_version_that_was_copied_onto_it_before_finalize() {
+    check_old_objects(true, false);
 }
 
 #[test]
 #[should_panic = "bug 3123"]
-fn nor_does_a_version_that_was_copied_onto_it_before_finalize() {
-    check_old_objects(true);
+fn nor_does_one_that_was_copied_onto_an_object_of_several_parts() {
+    check_old_objects(true, true);
 }
 
-fn check_old_objects(rewrites_by_a_copy: bool) {
+fn check_old_objects(rewrites_by_a_copy: bool, has_parts: bool) {
     let (_reserved, cluster) = not_finalized();
     let client = cluster.client("east");
     check_in(&cluster, "old_objects.Before");
@@ -54,7 +60,9 @@ fn check_old_objects(rewrites_by_a_copy: bool) {
             let name = tidewater_protocol::DIGESTS_XATTR;
             let new: serde_json::Value =
                 serde_json::from_slice(&xattrs.get(name.as_bytes()).unwrap()).unwrap();
-            let old = json!({"version": new["version"], "etag": new["etag"]}).to_string();
+            let parts = if has_parts && size > 10 { "-2" } else { "" };
+            let etag = format!("{}{parts}", new["etag"].as_str().unwrap());
+            let old = json!({"version": new["version"], "etag": etag}).to_string();
             let old = XattrChange { name: name.into(), value: Some(old.into()), expect: None };
             xattrs.apply(&old)?;
             match how {
@@ -90,6 +98,10 @@ fn check_old_objects(rewrites_by_a_copy: bool) {
     };
     [10, 5000].into_iter().for_each(|size| cluster.block_on(derive(size)).unwrap());
     let after = std::panic::AssertUnwindSafe(|| check_in(&cluster, "old_objects.After"));
-    let blame = if rewrites_by_a_copy { "bug 3123" } else { "an object has the wrong metadata" };
+    let blame = if rewrites_by_a_copy && has_parts {
+        "bug 3123"
+    } else {
+        "an object has the wrong metadata"
+    };
     assert!(std::panic::catch_unwind(after).is_ok(), "{blame}");
 }
