@@ -10,4 +10,6 @@
 
 **Cost.** Such a run reads a byte in each 4 MiB of its own region's copies too.
 
+**Left,** and since mended as [3482](3482-import-skipped-files-that-a-secondary-region-had-lost.md): a region can be lost with no change of the map.
+
 **Test.** `import-in-a-rebuilt-region-skips-its-lost-files.py`.

@@ -40,6 +40,7 @@ pub struct Importer {
     /// Whether other machines import the rest of the tree.
     is_part: bool,
     links: HardLinks,
+    losses: losses::Losses,
     report: Arc<Report>,
     budget: ByteBudget,
     has_stopped: AtomicBool,
@@ -60,6 +61,7 @@ impl Importer {
             verifies,
             is_part,
             links: HardLinks::default(),
+            losses: losses::Losses::default(),
             report,
             budget,
             has_stopped: AtomicBool::new(false),
@@ -463,7 +465,7 @@ impl Importer {
         }
         let verified = match self.verifies {
             true => self.passes_verification(source, target).await,
-            false => Ok(!losses::is_lost(&self.client, copy, target).await),
+            false => Ok(!self.losses.has(&self.client, copy, target).await),
         };
         match verified {
             // Its bytes may be lost. In a mere outage the new copy fails too.
