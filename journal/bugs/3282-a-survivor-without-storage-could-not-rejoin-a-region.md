@@ -6,8 +6,8 @@
 
 **Cause.** Such a primary confirms no write until a storage node or another region is its witness (3120). Since 2942 that held for changes of the map too, and a rejoin is one.
 
-**Fix.** A primary that needs no lease and has lost regions changes the map without a witness, as it did before.
+**Fix.** A primary that needs no lease and has lost regions lets one of them rejoin without a witness.
 
-**Cost.** By reading, an isolated image of such a primary, restored after the primary has moved, still confirms an `admin set` that is then lost. No test shows that.
+**Failed attempt.** At first such a primary could change the map in any way, which was [3483](3483-a-survivor-without-a-witness-confirmed-settings.md).
 
 **Test.** `failed-retirement-rejoins-a-lost-region-unseen.py`.

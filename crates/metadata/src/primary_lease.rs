@@ -124,8 +124,8 @@ pub fn may_confirm(node: &Node) -> bool {
     !is_superseded(node) && node.transition.lease.is_held(&node.map.read())
 }
 
-/// Whether this primary needs no other region's lease, and has lost regions to deal with. It may then change the map
-/// while it has no witness, since a region that rejoins may be the only one that it can get.
+/// Whether this primary needs no other region's lease, and has lost regions to deal with. It may then let one rejoin
+/// while it has no witness, since that region may be the only one that it can get.
 pub fn is_last_survivor(node: &Node) -> bool {
     let map = node.map();
     !is_superseded(node)

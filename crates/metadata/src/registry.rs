@@ -270,12 +270,23 @@ impl Node {
         if self.must_forward(&context, GroupId::Registry) {
             return self.forward(GroupId::Registry, &call).await;
         }
-        if primary_lease::is_last_survivor(&self)
+        if (primary_lease::is_last_survivor(&self) && self.only_rejoins(&call.0)?)
             || (self.only_retires_rival(&call.0)? && self.transition.lease.is_held(&self.map()))
         {
             return self.change_map(call.0).await;
         }
         self.under_lease(self.change_map(call.0)).await
+    }
+
+    /// Whether `next` changes nothing but to let lost regions back in.
+    fn only_rejoins(&self, next: &ClusterMap) -> Result<bool, RpcError> {
+        let mut map = self.read(TheRegistry, |it, _, _| Ok(it.map().clone()))?;
+        for (region, next) in map.regions.iter_mut().zip(&next.regions) {
+            if (region.state, next.state) == (RegionState::Lost, RegionState::Active) {
+                region.state = next.state;
+            }
+        }
+        Ok(*next == ClusterMap { version: next.version, ..map })
     }
 
     /// Whether this primary yields to a rival, and `next` changes nothing but to retire that region.

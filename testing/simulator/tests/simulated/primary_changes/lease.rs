@@ -310,3 +310,44 @@ fn a_region_that_has_missed_moves_is_promoted_and_the_others_rejoin() {
         report.assert_passed();
     }
 }
+
+#[test]
+fn a_last_survivor_without_a_witness_lets_a_region_rejoin_and_changes_nothing_else() {
+    check(0..2, two_regions(), async |cluster| {
+        power_off(cluster, EAST);
+        cluster.nodes(WEST, NodeKind::Storage).iter().for_each(|it| it.machine.stop(Death::Kill));
+        promote(cluster, without_east(WEST)).await?;
+        let admin = cluster.caller_as(WEST, Role::Admin).await?.client.with_timeout(5 * SECOND);
+        sleep(10 * SECOND).await;
+        let mut map = cluster.map().successor().unwrap();
+        map.retention += SECOND;
+        assert!(admin.call_leader(GroupId::Registry, &SetMap(map)).await.is_err());
+        cluster.nodes(EAST, NodeKind::Meta).iter().for_each(Node::start);
+        rejoin(cluster, EAST).await?;
+        cluster.nodes(WEST, NodeKind::Storage).iter().for_each(Node::start);
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic = "bug 3486"]
+fn a_lost_primary_of_two_regions_keeps_the_only_copy_of_a_file_that_the_survivor_lists() {
+    let mut shape = Shape { retention: 2 * SECOND, ..two_regions() };
+    shape.care.region_grace = 40 * SECOND;
+    let report = World::run(0, Detail::from_environment(), async |world| {
+        let cluster = Cluster::found(world, shape).await?;
+        let east = cluster.caller(EAST).await?.client;
+        cluster.nodes(WEST, NodeKind::Storage).iter().for_each(|it| it.machine.stop(Death::Kill));
+        east.put("/file", vec![7; 5000]).await.map_err(Violation::of)?;
+        cluster.caller(WEST).await?.client.sync().await.map_err(Violation::of)?;
+        cut_off(&cluster, EAST);
+        east.remove("/file").await.map_err(Violation::of)?;
+        promote(&cluster, without_east(WEST)).await?;
+        cluster.caller(WEST).await?.client.lookup("/file").await.map_err(Violation::of)?;
+        sleep(200 * SECOND).await;
+        let disk = cluster.storage_disks(cluster.nodes(EAST, NodeKind::Storage)[0].id).remove(0);
+        assert!(!disk.blocks().is_empty(), "bug 3486: a rejoin cannot bring the file back");
+        Ok::<_, Violation>(())
+    });
+    report.assert_passed();
+}
