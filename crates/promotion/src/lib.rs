@@ -119,23 +119,34 @@ impl Operator {
         Ok(standings.into_values().find_map(|it| it.record))
     }
 
-    /// The epoch that `promotion` would begin now, unless that has begun. This changes nothing.
+    /// The epoch that `promotion` would begin now, unless that has begun, or a move must be finished first. This changes nothing.
     pub async fn foresee(
         &self,
         promotion: &Promotion,
         patience: Duration,
     ) -> Result<Option<EpochRecord>, Refusal> {
         let mut hasty = Operator { patience, ..self.clone() };
-        hasty.insist(async |it| Ok(it.prepare(promotion).await?.map(|(_, record)| record))).await
+        let foresee = async |it: &mut Operator| match it.fenced_for_lost_region(promotion).await? {
+            Some(_) => Ok(None),
+            None => Ok(it.prepare(promotion).await?.map(|(_, record)| record)),
+        };
+        hasty.insist(foresee).await
     }
 
     /// Ends the epoch without the lost regions, and returns once the new primary has leaders. The region that has come
     /// furthest becomes the primary first, and hands on to the one that was named.
     pub async fn promote(&mut self, promotion: &Promotion) -> Result<(), Refusal> {
         let attempt = async |it: &mut Operator| {
+            if let Some(nodes) = it.fenced_for_lost_region(promotion).await? {
+                let (survivors, keep) = (it.survivors(promotion), async |_: &_, _: &_| Ok(None));
+                return it
+                    .end_epoch(&nodes, &survivors, &promotion.lost, keep)
+                    .await
+                    .map(|()| true);
+            }
             let Some((standings, _)) = it.prepare(promotion).await? else { return Ok(false) };
             let choose = async |it: &Operator, fenced: &_| it.choose_cut(promotion, fenced).await;
-            it.end_epoch(&standings, &it.survivors(promotion), choose).await.map(|()| true)
+            it.end_epoch(&standings, &it.survivors(promotion), &[], choose).await.map(|()| true)
         };
         // An attempt can turn out to finish an earlier command's work, and leave this one's to do.
         while self.insist(&attempt).await? {}
@@ -179,7 +190,10 @@ impl Operator {
             let regions = Vec::from_iter(concerned);
             let nodes = self.within(&all, &regions);
             cut::require_quorum(&self.map, &regions, &nodes)?;
-            return self.end_epoch(&nodes, &regions, async |_, _| Ok(None)).await.map(|()| true);
+            return self
+                .end_epoch(&nodes, &regions, &[], async |_, _| Ok(None))
+                .await
+                .map(|()| true);
         }
         let regions = [self.map.primary, region];
         let nodes = self.within(&all, &regions);
@@ -195,7 +209,7 @@ impl Operator {
         self.until_caught_up(region, &paused).await?;
         let choose =
             async |it: &Operator, fenced: &_| cut::at_ends(&it.map, fenced, region).map(Some);
-        self.end_epoch(&nodes, &regions, choose).await.map(|()| true)
+        self.end_epoch(&nodes, &regions, &[], choose).await.map(|()| true)
     }
 
     /// Waits until most replicas in `region` have all that the primary had `earlier`.
@@ -210,6 +224,25 @@ impl Operator {
             sleep(DRAIN_PAUSE).await;
         }
         Err(Refusal::Behind(self.map.region_name(region).into()))
+    }
+
+    /// The survivors' nodes, if the primary is among them and has accepted a move to a region that is lost. That region
+    /// may have begun the next epoch, so the move is finished, and the promotion then gives up that epoch's primary.
+    async fn fenced_for_lost_region(
+        &mut self,
+        promotion: &Promotion,
+    ) -> Result<Option<Standings>, Refusal> {
+        if promotion.lost.contains(&self.map.primary) || promotion.lost.contains(&promotion.region)
+        {
+            return Ok(None);
+        }
+        let nodes = self.hear(&self.survivors(promotion)).await?;
+        let accepted = nodes.values().filter_map(|it| it.promises.accepted.as_ref());
+        let next = accepted.max_by_key(|it| it.ballot).and_then(|it| it.next.as_ref());
+        let is_stranded = !promotion.lost.contains(&self.map.primary)
+            && next
+                .is_some_and(|it| paxos::is_move(it) && promotion.lost.contains(&it.map.primary));
+        Ok(is_stranded.then_some(nodes))
     }
 
     /// Refuses whatever can be refused before any node is fenced.

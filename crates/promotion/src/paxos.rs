@@ -17,20 +17,26 @@ use crate::{Operator, Refusal, Standings, cut};
 const CALL_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The regions besides the old primary without which an epoch may not begin, unless they are given up.
-pub(crate) fn must_accept(EpochRecord { endings, map }: &EpochRecord) -> Vec<RegionId> {
-    match endings.last().is_some_and(|it| it.lost.is_empty()) {
+pub(crate) fn must_accept(record @ EpochRecord { map, .. }: &EpochRecord) -> Vec<RegionId> {
+    match is_move(record) {
         true => vec![map.primary],
         false => map.region_ids().filter(|&it| map.region_state(it).takes_part()).collect(),
     }
 }
 
+pub(crate) fn is_move(record: &EpochRecord) -> bool {
+    record.endings.last().is_some_and(|it| it.lost.is_empty())
+}
+
 impl Operator {
     /// Fences `nodes`, which must be most of every set in `regions`. If an earlier attempt may have been chosen, this
     /// finishes that one. Otherwise it is up to `choose`, and if that gives no epoch or fails, the fence is lifted.
+    /// A move to a region that is `given_up` is finished without that region.
     pub(crate) async fn end_epoch(
         &mut self,
         nodes: &Standings,
         regions: &[RegionId],
+        given_up: &[RegionId],
         choose: impl AsyncFnOnce(&Operator, &Standings) -> Result<Option<EpochRecord>, Refusal>,
     ) -> Result<(), Refusal> {
         let round = nodes.values().map(|it| it.promises.promised.round).max().unwrap_or(0) + 1;
@@ -53,7 +59,9 @@ impl Operator {
         let (primary, others): (Vec<_>, Vec<_>) =
             regions.iter().partition(|&&it| it == self.map.primary);
         if let Some(next) = resolution.next.as_ref().filter(|_| !primary.is_empty()) {
-            cut::require_quorum(&self.map, &must_accept(next), &fenced)?;
+            let mut needed = must_accept(next);
+            needed.retain(|it| !(is_move(next) && given_up.contains(it)));
+            cut::require_quorum(&self.map, &needed, &fenced)?;
         }
         // The primary can call a move off alone, so no other region may hold one that the primary has not accepted.
         for regions in [primary, others] {

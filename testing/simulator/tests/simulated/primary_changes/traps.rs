@@ -8,7 +8,7 @@ use tidewater_protocol::planted::{Bug, plant};
 use tidewater_protocol::transition::{Conclude, GetStanding, GoAlone};
 use tidewater_protocol::{GroupId, Method, ShardId, Time, User};
 use tidewater_simulator::cluster::Caller;
-use tidewater_simulator::sim::ABOVE_IT_ALL;
+use tidewater_simulator::sim::{ABOVE_IT_ALL, Detail, World};
 use tidewater_simulator::sweep::{cores, sweep};
 use tokio::time::timeout;
 
@@ -253,4 +253,121 @@ fn a_move_is_not_finished_before_it_is_settled_though_the_clocks_of_two_sets_dif
         if is_caught { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
     assert!(caught.is_some());
+}
+
+/// The east accepts a move to the west. The command dies before it has told the west, or any node that the move was chosen.
+async fn strand_a_move(cluster: &Cluster) {
+    let [east, west] = [EAST, WEST].map(|it| cluster.nodes(it, NodeKind::Meta));
+    let garble =
+        |frame: &mut Frame| frame.method *= u8::from(frame.method != Method::Propose as u8);
+    west.iter().for_each(|it| it.machine.tamper(garble));
+    assert!(timeout(2 * SECOND, operator(cluster, WEST).move_primary(WEST)).await.is_err());
+    west.iter().for_each(|it| it.machine.tamper(|_| {}));
+    power_off(cluster, WEST);
+    let standing = cluster.observer.call(east[0].machine.name(), &GetStanding(Time::MAX)).await;
+    assert!(standing.unwrap().promises.accepted.is_some_and(|it| it.next.is_some()));
+}
+
+#[test]
+fn a_primary_whose_successor_is_lost_in_an_accepted_move_can_be_promoted_and_loses_nothing() {
+    for regions in [2, 3] {
+        check(0..3, Shape { regions, ..shape() }, async |cluster| {
+            let east = ready_to_move(cluster).await?;
+            east.must("mkdir /before").await?;
+            strand_a_move(cluster).await;
+            let promotion = Promotion { lost: vec![WEST], ..without_east(EAST) };
+            operator(cluster, EAST).foresee(&promotion, 3 * SECOND).await.map_err(Violation::of)?;
+            promote(cluster, promotion).await?;
+            cluster.caller(EAST).await?.script(&["rmdir /before", "mkdir /after"]).await?;
+            cluster.nodes(WEST, NodeKind::Meta).iter().for_each(Node::start);
+            rejoin(cluster, WEST).await?;
+            cluster.caller(WEST).await?.insist("rmdir /after").await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn so_can_one_whose_successor_has_begun_its_epoch_behind_a_cut() {
+    for regions in [2, 3] {
+        check(0..3, Shape { regions, ..shape() }, async |cluster| {
+            cluster.caller(EAST).await?.must("mkdir /before").await?;
+            let mut others = cluster.nodes(EAST, NodeKind::Meta);
+            others.extend(cluster.nodes(NORTH, NodeKind::Meta));
+            let side = |nodes: &[Node]| Side::of(nodes.iter().map(|it| &it.machine));
+            let route = Route::between(side(&others), side(&cluster.nodes(WEST, NodeKind::Meta)));
+            let garble = |frame: &mut Frame| {
+                frame.method *= u8::from(frame.method != Method::Conclude as u8)
+            };
+            let east = cluster.nodes(EAST, NodeKind::Meta);
+            others.iter().for_each(|it| it.machine.tamper(garble));
+            let cut_once_accepted = async {
+                let standing = GetStanding(Time::MAX);
+                let ask = async || cluster.observer.call(east[0].machine.name(), &standing).await;
+                while !ask().await.is_ok_and(|it| it.promises.accepted.is_some()) {}
+                cluster.world.afflict(route, Trouble::Cut)
+            };
+            let mut mover = operator(cluster, WEST);
+            let moving = timeout(4 * SECOND, mover.move_primary(WEST));
+            let (_, apart) = futures::future::join(moving, cut_once_accepted).await;
+            let cut = cut_off(cluster, WEST);
+            others.iter().for_each(|it| it.machine.tamper(|_| {}));
+            assert_eq!(mover.map().primary, WEST);
+            let standing = cluster.observer.call(east[0].machine.name(), &GetStanding(Time::MAX));
+            assert_eq!(standing.await.unwrap().map.primary, EAST);
+
+            promote(cluster, Promotion { lost: vec![WEST], ..without_east(EAST) }).await?;
+            cluster.caller(EAST).await?.script(&["rmdir /before", "mkdir /after"]).await?;
+            [apart, cut].into_iter().for_each(|it| cluster.world.mend(it));
+            rejoin(cluster, WEST).await?;
+            cluster.caller(WEST).await?.insist("rmdir /after").await.map(drop)
+        });
+    }
+}
+
+#[test]
+#[should_panic = "bug 3485"]
+fn an_accepted_move_can_be_called_off_without_giving_up_the_successor() {
+    check(0..1, shape(), async |cluster| {
+        strand_a_move(cluster).await;
+        let called_off = operator(cluster, EAST).move_primary(EAST).await;
+        assert_eq!(called_off, Ok(()), "bug 3485");
+        cluster.nodes(WEST, NodeKind::Meta).iter().for_each(Node::start);
+        Ok(())
+    });
+}
+
+/// The survivors store the same whether a set was down, or only cut off from them while it took part in a move.
+#[test]
+fn an_uneven_cut_can_tear_a_move_so_it_takes_the_operators_word() {
+    let shape = Shape { limits: Shape::default().limits, ..shape() };
+    let report = World::run(0, Detail::from_environment(), async |world| {
+        let cluster = &Cluster::found(world, shape).await?;
+        let east = cluster.caller(EAST).await?;
+        east.mkdir_on("/from", ShardId(0)).await?;
+        east.mkdir_on("/to", ShardId(1)).await?;
+        east.client.put("/from/moved", &b"once"[..]).await.map_err(Violation::of)?;
+        cluster.until_regions_keep_up().await?;
+        cut_from_abroad(cluster, &cluster.voters(ShardId(0).into()));
+        let cuts = cut_from_abroad(cluster, &cluster.voters(ShardId(1).into()));
+        east.client.rename("/from/moved", "/to/moved").await.map_err(Violation::of)?;
+        for number in 0..40 {
+            east.client.put(format!("/to/{number}"), &b"late"[..]).await.map_err(Violation::of)?;
+            sleep(SECOND / 5).await;
+        }
+        cuts.into_iter().for_each(|cut| cluster.world.mend(cut));
+        sleep(10 * SECOND).await;
+        power_off(cluster, EAST);
+        let refusal = operator(cluster, WEST).promote(&without_east(WEST)).await;
+        assert!(
+            matches!(refusal, Err(tidewater_promotion::Refusal::WouldDamage(_))),
+            "{refusal:?}"
+        );
+        promote(cluster, Promotion { accepts_damage: true, ..without_east(WEST) }).await?;
+        let west = cluster.caller(WEST).await?.client;
+        for path in ["/from/moved", "/to/moved"] {
+            west.lookup(path).await.map_err(Violation::of)?;
+        }
+        Ok::<_, Violation>(())
+    });
+    report.assert_passed();
 }
