@@ -5,6 +5,7 @@ Instead, if an unsaved line lands on another machine's rewrite, the copy ends in
 CONTROL=1 leaves out the rewrites.
 """
 
+import contextlib
 import os
 import shutil
 import signal
@@ -18,7 +19,10 @@ def in_a_loop(step, pause):
         return pid
     try:
         while True:
-            step(), time.sleep(pause)
+            # One call that fails must not end the race.
+            with contextlib.suppress(OSError):
+                step()
+            time.sleep(pause)
     finally:
         os._exit(0)
 
@@ -32,7 +36,7 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards"
         children.append(in_a_loop(lambda: (there / "log").write_bytes(b"x" * 3000), 0.02))
     try:
         end = time.monotonic() + 40
-        while time.monotonic() < end + (50 if made < 10 else 0):
+        while time.monotonic() < end + (50 if made < 100 else 0):
             try:
                 copy, made = shutil.copyfile(here / "log", c.root / "copy").read_bytes(), made + 1
             except OSError:

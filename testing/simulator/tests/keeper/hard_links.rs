@@ -581,8 +581,11 @@ fn so_can_a_link_of_a_file_that_is_younger_than_the_backup() {
             east.link("/home/f", "/away/f").await.unwrap();
             shelf.cluster.until_at_rest().await?;
             restore(shelf.cluster, backup).await;
-            pass_s(120).await;
-            assert!(east.get("/away/f").await.unwrap() == [&[7; 5000], appended].concat());
+            for seconds in [20, 100] {
+                pass_s(seconds).await;
+                let cold = shelf.cluster.caller(EAST).await?.client;
+                assert!(cold.get("/away/f").await.unwrap() == [&[7; 5000], appended].concat());
+            }
             Ok(())
         });
     }

@@ -11,7 +11,7 @@ use tidewater_simulator::sim::Death;
 
 use crate::absent_regions::until_empty;
 use crate::shelf::{contents, violation};
-use crate::{EAST, Shelf, WEST, check, pass_s, shape};
+use crate::{EAST, Shelf, WEST, check, pass_s, run, shape};
 
 fn hasty() -> Shape {
     Shape { retention: Duration::from_secs(3), ..shape(2, 3) }
@@ -63,5 +63,28 @@ fn a_walk_keeps_room_no_longer_than_the_grace_and_then_gives_the_true_reason() {
         assert_eq!(snapshot.list_tree("/0").await.unwrap_err(), Error::InstantLost);
         assert_eq!(snapshot.stat("/0/dir/file").await.unwrap_err(), Error::InstantLost);
         Ok(())
+    });
+}
+
+#[test]
+fn a_stopped_walk_keeps_no_room_from_a_writer_on_disks_that_are_nearly_full() {
+    let shape = Shape { retention: Duration::from_secs(3), disk_bytes: 16 << 20, ..shape(1, 3) };
+    run(0..1, shape, async |shelf| {
+        let (east, mut files) = (shelf.client(EAST), 0);
+        let is_nearly_full = async || {
+            let space = east.space().await.unwrap();
+            space.used_bytes > space.capacity_bytes / 100 * 86
+        };
+        while !is_nearly_full().await {
+            east.put(format!("/0/{files}"), vec![7; 256 << 10]).await.map_err(violation)?;
+            files += 1;
+            pass_s(3).await;
+        }
+        let _walk = east.snapshot().await.map_err(violation)?;
+        for number in 0..files {
+            east.remove(format!("/0/{number}")).await.map_err(violation)?;
+        }
+        pass_s(60).await;
+        east.put("/0/new", vec![7; 3 << 20]).await.map(drop).map_err(violation)
     });
 }
