@@ -30,4 +30,6 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 4, "--rtt", 10, "
     again = c.attempt("import", source, "/projects", "--timeout", "10s", *flags)
     given(again.returncode == 0, f"the second run failed: {again.stderr}")
     read = c.attempt("cat", "/projects/file", "--timeout", "10s")
-    promise(read.stdout == data, f"import says {again.stdout.decode().strip()!r}, but a read exits with {read.returncode}")
+    promise(
+        read.stdout == data, f"import says {again.stdout.decode().strip()!r}, but a read exits with {read.returncode}"
+    )
