@@ -11,12 +11,13 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_check::{Reached, survey, walk};
 use tidewater_client::{
-    Client, Found, FsError, Kind, Listed, Name, Quotas, Snapshot, Snapshots, Timed,
+    Client, Error, Found, FsError, Kind, Listed, Name, Quotas, Snapshot, Snapshots, Timed,
 };
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::quota::{Amount, Quota};
 use tidewater_protocol::{DirId, Entry, HashSet, Time};
 
+use crate::output;
 use crate::transfer::PARALLEL_FILES;
 
 /// One thing that a rejoin gives up.
@@ -83,6 +84,8 @@ pub struct Histories {
     cut: Time,
     /// The directories of the lost tree that have the path which they had at the cut.
     unmoved: RefCell<HashSet<DirId>>,
+    /// Why a part could not be compared.
+    failure: RefCell<Option<anyhow::Error>>,
 }
 
 impl Histories {
@@ -97,20 +100,47 @@ impl Histories {
             survivors: survivors.clone(),
             cut,
             unmoved: RefCell::default(),
+            failure: RefCell::default(),
         })
     }
 
-    /// Gives each change to `take`, several at a time.
+    /// Gives each change to `take`, several at a time. If a part cannot be read, it fails only after all the rest.
     pub async fn compare(&self, take: &impl AsyncFn(Change) -> Result<()>) -> Result<()> {
         // A region that was given up beside the primary may never have come as far as the cut.
         if self.end <= self.cut {
             return Ok(());
         }
         let root = Reached { dir: DirId::ROOT, path: Vec::new(), inherited: false };
-        walk(root, |it| self.directory(it, take)).await?;
-        self.rows(take).await?;
-        self.quotas(take).await?;
-        self.snapshots(take).await
+        self.tree(root, take).await?;
+        self.or_skip(b"the history", self.rows(take).await)?;
+        self.or_skip(b"the quotas", self.quotas(take).await)?;
+        self.or_skip(b"the snapshots", self.snapshots(take).await)?;
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    /// Names a `part` that could not be read, and goes on. The operator may give that up, and must not lose the rest with it.
+    fn or_skip<T: Default>(&self, part: &[u8], compared: Result<T>) -> Result<T> {
+        match compared {
+            Err(error) if error.is::<Error>() => {
+                let part = String::from_utf8_lossy(if part.is_empty() { b"/" } else { part });
+                eprintln!("{}", output::tame(&format!("not compared: {part}: {error:#}")));
+                self.failure.borrow_mut().get_or_insert(error);
+                Ok(T::default())
+            }
+            compared => compared,
+        }
+    }
+
+    async fn tree(
+        &self,
+        top: Reached<bool>,
+        take: &impl AsyncFn(Change) -> Result<()>,
+    ) -> Result<()> {
+        let visit = |here: Reached<bool>| async move {
+            let path = here.path.clone();
+            self.or_skip(&path, self.directory(here, take).await)
+        };
+        walk(top, visit).await
     }
 
     /// A directory inherits whether all that is in it has a new path.
@@ -123,17 +153,7 @@ impl Histories {
         if !here.inherited {
             self.unmoved.borrow_mut().insert(here.dir);
         }
-        let (before, earlier) = self.at_cut(here.dir).await?;
-        for name in earlier.keys().filter(|it| !entries.contains_key(it)) {
-            if before.lookup((here.dir, name)).await?.value.since <= self.cut {
-                take(Change {
-                    kind: ChangeKind::Removed,
-                    path: here.entry(name).path,
-                    subject: None,
-                })
-                .await?;
-            }
-        }
+        self.or_skip(&here.path, self.removals(&here, &entries, take).await)?;
         let visit = async |(name, listed): (&Name, &Listed)| {
             let (path, mut is_new) = (here.entry(name).path, here.inherited);
             // A listing has only dates, which wall clocks can move. So each entry is looked up.
@@ -165,7 +185,32 @@ impl Histories {
             let Listed::Directory(dir) = *listed else { return Ok(Vec::new()) };
             anyhow::Ok(vec![Reached { dir, path, inherited: is_new }])
         };
+        let visit = async |entry: (&Name, &Listed)| {
+            let visited = visit(entry).await;
+            self.or_skip(&here.entry(entry.0).path, visited)
+        };
         stream::iter(&entries).map(visit).buffer_unordered(PARALLEL_FILES).try_concat().await
+    }
+
+    /// The names that a directory had at the cut, and that are not among its last `entries`.
+    async fn removals(
+        &self,
+        here: &Reached<bool>,
+        entries: &BTreeMap<Name, Listed>,
+        take: &impl AsyncFn(Change) -> Result<()>,
+    ) -> Result<()> {
+        let (before, earlier) = self.at_cut(here.dir).await?;
+        for name in earlier.keys().filter(|it| !entries.contains_key(it)) {
+            let was_there = match before.lookup((here.dir, name)).await {
+                Err(error) if error.is(FsError::Purged) || error.is(FsError::Pruned) => true,
+                found => found?.value.since <= self.cut,
+            };
+            if was_there {
+                let path = here.entry(name).path;
+                take(Change { kind: ChangeKind::Removed, path, subject: None }).await?;
+            }
+        }
+        Ok(())
     }
 
     /// What `dir` held at the cut, and a view to look that up in. Once neither side has the history of then, it is what
@@ -204,10 +249,7 @@ impl Histories {
         for snapshot in self.snapshots.iter().filter(|it| it.published > self.cut) {
             let path = path_of(&snapshot.name);
             take(Change { kind: ChangeKind::Present, path: path.clone(), subject: None }).await?;
-            walk(Reached { dir: snapshot.top(), path, inherited: true }, |it| {
-                self.directory(it, take)
-            })
-            .await?;
+            self.tree(Reached { dir: snapshot.top(), path, inherited: true }, take).await?;
         }
         Ok(())
     }

@@ -51,6 +51,10 @@ impl Export {
         let below = OsStr::from_bytes(change.path.strip_prefix(b"/").unwrap_or(&change.path));
         let path = Path::new(&top).join(below);
         let Subject::File(found) = subject else { return self.make_dirs(&path).map(drop) };
+        // The manifest has all that there is of a pipe, a socket or a device.
+        if let Entry::File(File { contents: Contents::Special(_), .. }) = found.value.entry {
+            return Ok(());
+        }
         let (above, name) = path.parent().zip(path.file_name()).context("it has no name")?;
         let dir = self.make_dirs(above)?;
         let parent = PathBuf::from(format!("/proc/self/fd/{}", dir.as_raw_fd()));
