@@ -57,3 +57,21 @@ The range of the three runs' medians, in ms.
 
 A create waits for the primary again (1909, 1910), which is one more round trip. A mount that cannot trace its callers cannot tell a read's lookup from a write's, so it asks the primary for each (1921).
 That is the largest cost of all: such a `stat` takes over a hundred times as long. With `--cache` the kernel no longer answers by itself (1930).
+
+## The same again, at 7429db73
+
+That commit also has the fixes up to 3282. Each write waits for a storage node's answer (2831), and each open of over 1 KiB for one more (2841). The method and the kind of machine were the same, and no answer was wrong.
+
+| Build | At 200,000: bounds missed | `stat`: median, slowest 1%, ms | µs a call: metadata, storage, load | At 500,000: served | Refused | Unknown | Told to retry | Never sent | Host's delay, s |
+|---|---|---|---|---|---|---|---|---|---|
+| f470ff93 | 0 | 2.3, 5.0 | 45.4, 12.8, 35.7 | 368,052 | 88,444 | 53,039 | 206,253 | 573,088 | 4 |
+| | 0 | 2.2, 4.9 | 44.0, 12.4, 35.0 | 373,313 | 75,699 | 59,151 | 209,230 | 679,271 | 9 |
+| | **3** | 2.6, 9.2 | 49.5, 13.9, 40.8 | 345,096 | 87,150 | 56,844 | 149,298 | 331,806 | 35 |
+| 7429db73 | **27** | 3.5, 19.6 | 51.3, 14.2, 45.4 | 265,046 | 1,302 | 40,223 | 914,982 | 1,633,932 | 155 |
+| | **8** | 2.5, 8.3 | 50.8, 13.4, 39.6 | 288,414 | 912 | 41,577 | 842,400 | 1,568,502 | 24 |
+| | **23** | 3.1, 19.3 | 51.8, 14.0, 44.0 | 266,013 | 458 | 37,069 | 912,511 | 1,573,233 | 60 |
+
+At 200,000 all was served and no call failed, but **the new build kept the bounds in no run**, and a call cost the metadata nodes 13% more. Its host delayed it more, so these runs cannot say how much of the waits is the code's.
+In the flood it serves 28% less. **The second fix of 2306 did not end the refusals**: there were more than before it.
+
+From afar, each median was within 2 ms of the table above, except for one run of the untraced mount, whose save took 328 ms and whose rewrite took 335.

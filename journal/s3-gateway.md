@@ -62,7 +62,7 @@ directory, or one that somebody had closed, which the next put would make again,
 Of the 589 tests in `test_s3.py` that are not marked as failing on AWS, or as being about timed lifecycles, logging or cloud tiers, **188 pass**, 398 fail and 3 are skipped.
 The first run passed 186. After it, creating one's own bucket again succeeds, and `GetObjectAttributes` is there. The gateway survived both runs, and `check` found nothing.
 
-After each request had become [one conditional step](bugs/2007-a-confirmed-directory-object-is-pruned.md), the very same 188 passed as at f470ff93. Both runs used the suite's commit 5b39871, one region, a gateway with `--umask 077`, and a key of another uid for each of its users.
+After each request had become [one conditional step](bugs/2007-a-confirmed-directory-object-is-pruned.md), the very same 188 passed as at f470ff93. Both runs used the suite's commit 5b39871, one region, a gateway with `--umask 077`, and a key of another uid for each of its users. At 7429db73, 188 passed again.
 
 By their names, 348 of the failures are about what is not supported: ACLs, policies, versions, locks, encryption, tags, CORS, forms, lifecycles and anonymous access. Many of the other 50 use one of those to set up. The rest:
 
