@@ -1,11 +1,13 @@
-# 3261: two readers of a WAL database block each other
+# 3261: two readers of a WAL database blocked each other
 
-**Found by** a tester of the fix of 3187.
+**Found by** a tester of the fix of [3187](3187-a-wal-reader-kept-old-rows.md).
 
 **Showed.** After a checkpoint, both readers on one read-only mount got "locking protocol".
 
-**Cause.** By reading, they share the kernel's inode of the log, so neither can move it to the new version.
+**Cause.** The two processes shared the kernel's inodes of the log and of its index, and so their cached pages. A lock moves an inode to a rewritten version only if all who have it open may move, so each reader held the other back.
 
-**Open, and nothing was built.** Each could get an inode of its own, as for the database.
+**Fix.** A process already got an inode of its own for a database. It now gets one for a file whose name ends in `-wal` or `-shm` too, if it opens that as SQLite does.
 
-**Test.** `two-wal-readers-block-each-other-after-a-checkpoint.py` is expected to fail.
+**Cost.** Each such process caches the log's pages for itself, and the second one's open walks its path twice.
+
+**Test.** `two-wal-readers-block-each-other-after-a-checkpoint.py`.

@@ -17,6 +17,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::files::{Open, are_sqlites};
 use super::names::unpack;
+use super::wal_readers::is_of_wal;
 use super::{FileSystem, OpenFile};
 use crate::caller::Caller;
 use crate::changes::Stamp;
@@ -87,7 +88,7 @@ impl FileSystem {
     ///
     /// A grant can move an inode to the next commit only with all who have it open, and an SQLite connection that has
     /// not locked yet looks like `cp`, which must keep its version. So processes share no database that can be written.
-    /// One that is still empty has no header, and is known by the `flags` with which SQLite opens it.
+    /// One that is still empty has no header, and is known by the `flags` with which SQLite opens it. So are a log and its index.
     pub(super) fn take_tenancy(
         &self,
         caller: &Caller,
@@ -96,10 +97,11 @@ impl FileSystem {
     ) -> Result<bool> {
         {
             let mut inodes = self.desk.inodes.lock();
-            let Inode { tenant, stat, .. } = inodes.get(ino)?;
+            let Inode { tenant, stat, place, .. } = inodes.get(ino)?;
             let is_database = tenant.is_some()
                 || reading.has_database_header()
-                || (stat.size == 0 && are_sqlites(flags));
+                || (are_sqlites(flags)
+                    && (stat.size == 0 || place.as_ref().is_some_and(is_of_wal)));
             if stat.access.mode & ANY_WRITE == 0 || !is_database {
                 return Ok(true);
             }

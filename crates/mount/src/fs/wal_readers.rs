@@ -75,3 +75,8 @@ fn is_reader(open: &Open) -> bool {
 pub(super) fn database_of(index: &Place) -> Option<&[u8]> {
     index.name.as_bytes().strip_suffix(b"-shm")
 }
+
+/// Whether that is how SQLite names a log, or its index.
+pub(super) fn is_of_wal(place: &Place) -> bool {
+    place.name.as_bytes().ends_with(b"-wal") || database_of(place).is_some()
+}
