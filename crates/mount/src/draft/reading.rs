@@ -104,6 +104,10 @@ impl Draft {
         readers.reading.insert(handle, ino);
     }
 
+    pub fn was_read_through(&self, handle: Handle) -> bool {
+        self.readers.lock().has_read(handle)
+    }
+
     fn can_be_read(&self) -> bool {
         let has_reader = !self.readers.lock().reading.is_empty();
         has_reader || self.writers.lock().rules.is_mappable()

@@ -165,13 +165,18 @@ impl Mappings<'_> {
         {
             return Ok(());
         }
+        // The opener has asked for no newer version than the one that it has read.
+        let stays = draft.was_read_through(handle)
+            && self.fs.desk.processes.thread(thread).is_some_and(|it| it.process != open.process);
         let began = Instant::now();
         while let Some(place) = draft.place().filter(|_| !is_private) {
             // Its pages could never be saved, and few programs would hear of that.
             let is_linked = draft.is_linked().await;
             let claimed = match is_linked {
                 true => Err(FsError::Linked.into()),
-                false => self.claim(open, claim_by(Owner::Mapping(handle), handle, open)).await,
+                false => {
+                    self.claim(open, claim_by(Owner::Mapping(handle), handle, open), stays).await
+                }
             };
             let claimed = match claimed {
                 Err(error)
@@ -221,11 +226,11 @@ impl Mappings<'_> {
             None if !wanted.is_exclusive => return Err(Error::LOCKED),
             None => claim_by(Owner::WalIndex(wanted.handle), wanted.handle, open),
         };
-        Box::pin(self.claim(open, claim)).await
+        Box::pin(self.claim(open, claim, false)).await
     }
 
-    /// Takes a claim, or checks that it still holds.
-    async fn claim(self, open: &Open, claim: Lock) -> Result<()> {
+    /// Takes a claim, or checks that it still holds. A new one moves the draft to the newest version, unless that `stays`.
+    async fn claim(self, open: &Open, claim: Lock, stays: bool) -> Result<()> {
         let draft = open.mappable().expect("only what can be mapped is claimed");
         let client = draft.client();
         if let Some(place) = draft.place().filter(|_| claim_of(open, claim.handle).is_none()) {
@@ -254,7 +259,8 @@ impl Mappings<'_> {
         if !is_new {
             return Ok(());
         }
-        let caught_up = self.catch_up((open, draft), &claim, locks).await;
+        let caught_up =
+            if stays { Ok(()) } else { self.catch_up((open, draft), &claim, locks).await };
         if caught_up.is_ok() {
             locks.table.lock().insert(claim);
             self.fs.desk.locks.note_grant();
