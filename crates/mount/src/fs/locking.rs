@@ -99,8 +99,11 @@ impl FileSystem {
         let mut pause = FIRST_PAUSE;
         loop {
             let released = locks.released.notified();
-            let attempt = match self.try_lock(caller, &open, (file, locks), (wanted, glance)).await
-            {
+            let attempt = match interrupted {
+                Some(_) if wanted.is_exclusive && locks.is_left_to_others() => Ok(Attempt::Taken),
+                _ => self.try_lock(caller, &open, (file, locks), (wanted, glance)).await,
+            };
+            let attempt = match attempt {
                 // The newest version cannot be found now. The holder must not read an older one, so this waits as a read does.
                 Err(Error::OUT_OF_REACH) if interrupted.is_some() => Attempt::Taken,
                 attempt => attempt?,

@@ -10,6 +10,7 @@ use tidewater_client::{Client, Error, FileLock, FsError, Inode, Result, Wanted};
 use tidewater_protocol::RpcError;
 use tidewater_protocol::lease::{Ranges, TERM};
 
+use super::gaps::Run;
 use super::{FileLocks, Lock};
 use crate::stats::Counters;
 
@@ -19,6 +20,7 @@ pub struct Leases {
     shared: Option<Arc<FileLock>>,
     /// Who last asked for a lock, and on which file.
     asker: Option<(Client, Inode)>,
+    run: Run,
 }
 
 /// What the primary has made of a request.
@@ -87,6 +89,11 @@ impl FileLocks {
         self.leases.lock().exclusive.as_ref().is_none_or(|it| !it.is_lost() && it.is_within_term())
     }
 
+    /// Whether it is the other mounts' turn to take the exclusive lock.
+    pub fn is_left_to_others(&self) -> bool {
+        self.leases.lock().run.is_in_gap()
+    }
+
     /// Asks whether the primary would grant `wanted`.
     pub async fn test(&self, client: &Client, file: Inode, wanted: &Lock) -> Result<Answer> {
         let (is_shared, ranges) = (!wanted.is_exclusive, Ranges::new([wanted.range_in_primary()]));
@@ -130,7 +137,11 @@ impl FileLocks {
                 // The next shared lock need not wait for this.
                 let returning = self.returning.clone().read_owned().await;
                 tokio::spawn(async move { drop((lease.unlock().await, returning)) });
-            } else if lease.unlock().await.is_err_and(|error| error.is(FsError::LeaseLost)) {
+                continue;
+            }
+            let unlocked = lease.unlock().await;
+            self.leases.lock().run.note_given_back();
+            if unlocked.is_err_and(|error| error.is(FsError::LeaseLost)) {
                 tracing::warn!(
                     "a lock was lost while it was held: this mount was silent for too long"
                 );
@@ -180,6 +191,9 @@ impl FileLocks {
                 None => {
                     let wanted = Wanted { is_shared: !is_exclusive, ranges, beside };
                     let lease = client.try_lock_ranges(file, wanted).await;
+                    if is_exclusive && lease.is_ok() {
+                        self.leases.lock().run.note_taken();
+                    }
                     lease.map(|lease| *self.leases.lock().of(is_exclusive) = Some(lease.into()))
                 }
             };

@@ -8,6 +8,7 @@
 //!
 //! `fs/locking.rs` has the system calls.
 
+mod gaps;
 mod glances;
 mod guards;
 mod leases;
