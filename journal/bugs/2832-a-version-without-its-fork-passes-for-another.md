@@ -16,6 +16,8 @@ And a version whose fork is still unknown no longer passes. A client that has ou
 
 **Options that lost.** Storing the fork in each outcome would save the lookup, but would wait for `finalize`, and cost eight bytes for every append. It was not built.
 
-**Cost.** One lookup after a repeated append, and after every append while the servers still run 0.2.0. A client that has outlived a loss makes one before every conditional save. A note that a mount of 0.2.0 left has no fork, and is saved as that release would have saved it, since to refuse it would fail sound logs at the upgrade.
+**Cost.** One lookup after a repeated append, and after every append while the servers still run 0.2.0. A client that has outlived a loss makes one before every conditional save.
 
-**Test.** `nor_is_one_whose_fork_is_unknown` and the three tests after it in `primary_changes/old_clients.rs`, and `a_version_in_a_note_keeps_its_fork`.
+**A note that a mount of 0.2.0 has left** has no fork. At first it was saved as that release would have saved it, since to refuse them all would fail sound streams at the upgrade. It is now refused, in a cluster that has lost writes, if the file ends with an append by `O_APPEND`, which such a stream never makes, or with bytes that were added after a loss. The stream's rest then becomes an unfinished version. A log is not concerned, since its lines go on the end of any version. The one case that this cannot tell is [3441](3441-a-note-of-the-last-release-follows-anothers-bytes.md).
+
+**Test.** `nor_is_one_whose_fork_is_unknown` and the tests after it in `primary_changes/old_clients.rs`, and `a_version_in_a_note_keeps_its_fork`.

@@ -155,6 +155,51 @@ fn nor_is_one_that_an_earlier_process_has_left() {
     });
 }
 
+/// A stream has saved so many parts, and then one that is lost. Another writer adds as many bytes, by an append or not.
+/// The stream's note is one of release 0.2.0, which has no fork.
+fn take_up_a_lost_version_without_its_fork(parts: usize, rival_appends: bool) {
+    with_old_client(async move |cluster, old| {
+        let mut last = save(&old, Onto::Nothing, "head").await.unwrap();
+        for _ in 1..parts {
+            last = save(&old, Onto::Extend(last), "part").await.unwrap();
+        }
+        let lost = lose(cluster, save(&old, Onto::Extend(last), "lost")).await.unwrap();
+        let onto = if rival_appends { Onto::Append(None) } else { Onto::Extend(last) };
+        save(&new_client(cluster).await, onto, "kept").await.unwrap();
+        let heir = new_client(cluster).await;
+        heir.inherit_versions();
+        let answer = save(&heir, Onto::Extend(Version { fork: None, ..lost }), "late").await;
+        assert!(
+            answer.is_err_and(|it| it.is(FsError::Outdated)),
+            "bug 3441: the rest of a stream has gone onto another's bytes"
+        );
+    });
+}
+
+#[test]
+fn nor_is_one_that_the_last_release_has_left_without_its_fork() {
+    take_up_a_lost_version_without_its_fork(1, true);
+    take_up_a_lost_version_without_its_fork(2, false);
+}
+
+#[test]
+#[should_panic = "bug 3441"]
+fn nor_is_it_if_its_first_append_is_lost_and_another_writes_as_much_at_that_offset() {
+    take_up_a_lost_version_without_its_fork(1, false);
+}
+
+#[test]
+fn but_a_stream_that_has_lost_nothing_goes_on_without_its_fork() {
+    with_old_client(async |cluster, old| {
+        let head = save(&old, Onto::Nothing, "head").await.unwrap();
+        let last = save(&old, Onto::Extend(head), "part").await.unwrap();
+        lose(cluster, old.put("/other", "lost")).await.unwrap();
+        let heir = new_client(cluster).await;
+        heir.inherit_versions();
+        save(&heir, Onto::Extend(Version { fork: None, ..last }), "rest").await.unwrap();
+    });
+}
+
 #[test]
 fn nor_is_one_of_a_file_that_its_writer_may_not_read() {
     with_old_client(async |cluster, old| {
