@@ -2,8 +2,8 @@
 
 Each writer locks its file, so the model is a plain file system, and each call has one right result. The promises leave two
 choices: how much of a stream has been saved, and whether a read-only descriptor can follow a rewrite that another reader on its
-mount holds back, or the removal of one of several names.
-It runs the seeds from the first argument up to the second.
+mount holds back, or the removal of its own name from a file that has others.
+It runs the seeds from the first argument up to the second, and fails unless they have made each kind of call in each region.
 """
 
 import contextlib
@@ -26,6 +26,10 @@ NAMES = ["f", "g", "d/h", "d/i"]
 # being written, and readers must see appends within a second.
 FIRST_HARSH_SEED = 1000
 
+# A child writes to its parent's log in "redirect", and to a file that its parent has emptied, as by `>`, in "output".
+WAYS = ["update", "map", "append", "redirect", "output"]
+MIX = {*itertools.product("ab", [*WAYS, "lock", "link", "rename", "unlink"])}
+
 
 @dataclass(eq=False)
 class File:
@@ -37,7 +41,7 @@ class File:
     writer: str | None = None
     is_locked: bool = False
     is_streamed: bool = False
-    lost_links: int = 0
+    is_output: bool = False
     moves: int = 0
 
 
@@ -49,6 +53,9 @@ class Sequence:
         self.numbers = itertools.count()
         # By process: the `growth` of the version that it has open to read.
         self.readers: dict[str, list[bytes]] = {}
+        # By process: the name that it has opened, wherever that has moved. Nothing once it is gone and others are left.
+        self.names_read: dict[str, tuple[File, str | None]] = {}
+        self.made: set[tuple[str, str]] = set()
         self.is_harsh = seed >= FIRST_HARSH_SEED
         self.lock_kind = "lockf" if self.is_harsh and seed % 2 else "flock"
 
@@ -61,6 +68,7 @@ class Sequence:
         self.machines.begin(*call)
         result = self.machines.finish(*call)
         self.trace.append(f"{show(call)} -> {show(result)}")
+        self.made.add((call[0][0], call[1]))
         if result not in allowed:
             raise Disagreement(f"the promises allow only {show(allowed)}")
         return result
@@ -99,8 +107,11 @@ class Sequence:
             return
         for it in filter(None, [file, replaced]):
             it.moves += 1
-        if loser := file if call == "unlink" else replaced:
-            loser.lost_links += len(self.names_of(loser)) > 1
+        for reader, (read, name) in self.names_read.items():
+            if name == (source if call == "unlink" else target) and self.names.get(name) is read:
+                self.names_read[reader] = read, None if len(self.names_of(read)) > 1 else name
+            elif call == "rename" and (read, name) == (file, source):
+                self.names_read[reader] = read, target
         if target:
             self.names[target] = file
         if call != "link":
@@ -128,6 +139,8 @@ class Sequence:
             self.call(process, "lock", 3, self.lock_kind, is_shared, False, allowed=["EAGAIN"])
             if self.is_harsh and target not in self.names:
                 self.disturb(process, name, target)
+        elif file.is_output and self.is_harsh and target not in self.names:
+            self.move(process, "rename", name, target)
         elif not file.writer and target not in self.names:
             self.move(process, self.random.choice(["link", "rename"]), name, target)
         elif not file.writer and not self.names[target].writer:
@@ -146,9 +159,9 @@ class Sequence:
     def read(self, name: str) -> Iterator[None]:
         """A reader keeps its version and follows appends, until a lock gives it the newest."""
         process, file = self.start(), self.names[name]
-        growth, seen, lost_links = file.growth, file.versions[0], file.lost_links
+        growth, seen = file.growth, file.versions[0]
         self.open_to_read(process, name)
-        self.readers[process] = growth
+        self.readers[process], self.names_read[process] = growth, (file, name)
         for _ in range(self.random.randrange(1, 5)):
             yield
             if self.is_harsh and file.growth is growth and len(file.versions[0]) > len(seen):
@@ -157,20 +170,23 @@ class Sequence:
             seen = self.call(process, "read", 3, allowed=growth[growth.index(seen) :])
         if not file.writer:
             sharers = [other for other, it in self.readers.items() if other[0] == process[0] and it is growth]
-            is_stuck = file.lost_links > lost_links or (file.growth is not growth and len(sharers) > 1)
+            is_stuck = self.names_read[process][1] is None or (file.growth is not growth and len(sharers) > 1)
             refusals = ["EBADF" if self.lock_kind == "flock" else "ESTALE"] * is_stuck
             if not self.call(process, "lock", 3, self.lock_kind, True, True, allowed=[None, *refusals]):
                 self.call(process, "read", 3, allowed=file.versions)
-        del self.readers[process]
+        del self.readers[process], self.names_read[process]
         self.call(process, "exit")
 
     def write(self, name: str) -> Iterator[None]:
-        file, way = self.names[name], self.random.choice(["update", "map", "append", "redirect"])
+        file, way = self.names[name], self.random.choice(WAYS)
         if file.writer:
             return
         process, is_linked = self.start(), len(self.names_of(file)) > 1
-        mode = "r+" if way in ("update", "map") else "a"
-        if self.call(process, "open", name, mode, False, allowed=["EPERM" if is_linked else 3]) == 3:
+        mode = {"update": "r+", "map": "r+", "output": "o"}.get(way, "a")
+        is_open = self.call(process, "open", name, mode, False, allowed=["EPERM" if is_linked else 3]) == 3
+        if is_open and way == "output":
+            yield from Turn(self, process, file, way).run_output()
+        elif is_open:
             moves = file.moves
             # It keeps its descriptor while others take their turns.
             while process in self.machines.processes:
@@ -205,8 +221,9 @@ class Turn:
     def __init__(self, sequence: Sequence, process: str, file: File, way: str) -> None:
         self.sequence, self.process, self.file, self.way = sequence, process, file, way
         self.random, self.data = sequence.random, file.versions[-1]
-        self.is_stream = way in ("append", "redirect")
+        self.is_stream = way in ("append", "redirect", "output")
         self.is_rewritten = False
+        sequence.made.add((process[0], way))
 
     def call(self, *call: object, allowed: tuple | list = (None,)) -> None:
         self.sequence.call(self.process, *call, allowed=allowed)
@@ -248,6 +265,21 @@ class Turn:
             self.sequence.look()
             self.sequence.move(self.process, "unlink", self.random.choice([name, target]))
 
+    def run_output(self) -> Iterator[None]:
+        """A locked file is never such a stream, so the others keep away by themselves. Strangers may rename it."""
+        self.file.writer, self.file.is_output = self.process, True
+        self.call("fork", child := f"{self.process}.child")
+        self.sequence.call(child, "write", 3, 0, data := self.sequence.piece())
+        self.sequence.call(child, self.random.choice(["exit", "kill"]))
+        self.data, self.is_rewritten = data, True
+        self.note_saved()
+        for _ in range(self.random.randrange(4)):
+            yield
+            self.random.choice([self.change, self.change, self.publish])()
+        self.call(self.random.choice(["exit", "kill"]))
+        self.note_saved()
+        self.file.writer, self.file.is_output = None, False
+
     def run(self) -> Iterator[None]:
         self.call("lock", 3, self.sequence.lock_kind, False, True)
         self.file.writer, self.file.is_locked, self.file.is_streamed = self.process, True, self.is_stream
@@ -274,21 +306,22 @@ class Turn:
         self.file.writer = None
 
 
-def run(seed: int) -> str | None:
-    """Returns the trace if the mounts did what the promises do not allow."""
+def run(seed: int) -> tuple[str | None, set[tuple[str, str]]]:
+    """Returns the trace if the mounts did what the promises do not allow, and the kinds of call that each has made."""
     sequence = Sequence(seed)
     try:
         sequence.machines.mount("a"), sequence.machines.mount("b"), sequence.catch_up()
         sequence.run()
     except (Disagreement, OSError) as error:
-        return "\n".join([f"seed {seed}:", *sequence.trace, f"seed {seed} ends here: {error}\n"])
+        return "\n".join([f"seed {seed}:", *sequence.trace, f"seed {seed} ends here: {error}\n"]), sequence.made
     finally:
         sequence.machines.close()
-    return None
+    return None, sequence.made
 
 
 if __name__ == "__main__":
     with ProcessPoolExecutor(SEEDS_AT_ONCE) as pool:
-        traces = list(filter(None, pool.map(run, range(int(sys.argv[1]), int(sys.argv[2])))))
-    print(*traces, f"{len(traces)} seeds disagree", sep="\n")
-    sys.exit(len(traces) > 0)
+        traces, made = zip(*pool.map(run, range(int(sys.argv[1]), int(sys.argv[2]))))
+    traces, missed = list(filter(None, traces)), MIX.difference(*made)
+    print(*traces, f"{len(traces)} seeds disagree", f"never made: {sorted(missed)}", sep="\n")
+    sys.exit(bool(traces or missed))
