@@ -12,7 +12,18 @@ A reader checks a span against its digest, and with a disk down rebuilds it from
 
 **3. A stream that has saved a part gets `ESTALE` after another's truncating save**, though by M8 the last to close wins. The other's file stays whole.
 
-**Given up**, since no outcome keeps both promises. M5 lets only the *first* save after `O_TRUNC` replace what is there, and demands `ESTALE` of every later one whose version has gone.
-To let the stream win would undo a confirmed save, at a moment that only the mount's timer chose. The error loses nothing, since the stream's bytes become an unfinished version.
+**Given up**, since no fix is possible. The script makes five steps, each after the last has ended: A opens with `O_TRUNC` as a shell does, A writes, A's bytes are saved, B truncates and closes, and A writes and closes. A system has only these ways through them.
+
+| The system | What that breaks |
+|---|---|
+| does not save A's first bytes | M3: a stream is saved every two seconds while it grows |
+| refuses B's save | M5: the first save after `O_TRUNC` replaces whatever is there |
+| holds B's close until A has closed, so that B is the last | P6c: A goes on only after B's close has returned, so that close never ends |
+| takes B's save, and then A's second | M5: a save fails with `ESTALE` unless the name holds the version that it follows. Only a first save after `O_TRUNC`, and an append, are excepted |
+| takes B's save, and refuses A's second | M8: of two strangers that truncate, the last to close wins |
+
+So for A's last close M5 demands an error and M8 demands success, and every way round that call breaks a third promise. The fourth row is what a fix would have to be. The mount's model test, which follows M5, demands `ESTALE` for those same steps, and so does the manual of 0.2.0, on which a program may rely to notice a rival.
+
+We keep the last row because it alone loses nothing: B's confirmed file stays, A is told, and A's bytes become an unfinished version. In the fourth, A's timer and not its close would undo B's save.
 
 **Tests.** `small-change-stores-whole-spans.py` and `stream-that-has-saved-a-part-loses-to-an-earlier-close.py`, which are expected to fail.
