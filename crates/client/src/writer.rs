@@ -11,10 +11,12 @@ use tidewater_protocol::lease::Lease;
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::slice::SliceKey;
-use tidewater_protocol::write::{Change, Made, Mutate, NewContents, NewFile, Onto, Op, Opened};
+use tidewater_protocol::write::{
+    Change, Made, MoveTo, Mutate, NewContents, NewFile, Onto, Op, Opened,
+};
 use tidewater_protocol::{
-    DirId, Entry, FileId, FsError, LeaseId, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, Name, RpcError,
-    ShardId, Special, Time, Timed, User, Version, Xattrs,
+    DirId, Entry, FileId, FsError, LeaseId, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, Name, Place,
+    Resolved, RpcError, ShardId, Special, Time, Timed, User, Version, Xattrs,
 };
 use tokio::time::Instant;
 
@@ -60,6 +62,7 @@ pub struct Writer {
     /// See [`NewFile::sources`].
     sources: Vec<SliceKey>,
     link_of: Option<Box<(Path, Version)>>,
+    moves: Option<Since<1, Box<MoveTo>>>,
     /// What the upload came to, once it is finished.
     contents: Option<NewContents>,
     /// The request of a save whose outcome is unknown.
@@ -140,6 +143,7 @@ impl Client {
             patch: None,
             sources: Vec::new(),
             link_of: None,
+            moves: None,
             contents: None,
             in_doubt: None,
             asks_quotas_of: Some((place.dir.id, place.name.clone())),
@@ -169,6 +173,7 @@ impl Client {
             patch: None,
             sources: file.sources,
             link_of: None,
+            moves: file.moves,
             contents: Some(file.contents),
             in_doubt: Some(Box::new(request)),
             asks_quotas_of: None,
@@ -352,6 +357,24 @@ impl Writer {
     /// Has it save a hard link of that `version` of the file at `path`, whose bytes it must be given.
     pub(crate) fn set_link_of(&mut self, path: Path, version: Version) {
         self.link_of = Some(Box::new((path, version)));
+    }
+
+    /// Has the `mover`, which must be a view of the same client, make an append and move the file in one step.
+    pub fn set_move(
+        &mut self,
+        mover: Client,
+        (dir, name): (DirId, Name),
+        replace: bool,
+    ) -> Result<()> {
+        let moves = MoveTo { to: Place { dir: Resolved::handle(dir), name }, replace };
+        self.moves = Some(Since::new(mover.map().level, moves.into()).map_err(Error::Refused)?);
+        self.client = mover;
+        Ok(())
+    }
+
+    /// Where its save moves the file, if it does.
+    pub fn moves_to(&self) -> Option<(DirId, Name)> {
+        self.moves.as_ref().map(|it| (it.to.dir.id, it.to.name.clone()))
     }
 
     /// Sets all the extended attributes, in the same step as the save.
@@ -736,6 +759,7 @@ impl Writer {
                 contents,
                 sources: self.sources.clone(),
                 link_of: None,
+                moves: self.moves.clone(),
                 epochs,
             };
             if matches!(onto, Onto::Supersede { .. }) && self.client.map().level == Level::FIRST {

@@ -367,6 +367,9 @@ impl Op {
     /// The places whose entries the operation looks at.
     pub fn places(&self) -> impl Iterator<Item = &Place> {
         let places = match self {
+            Op::Save { at, file: NewFile { moves: Some(moves), .. }, .. } => {
+                [Some(at), Some(&moves.to)]
+            }
             Op::Save { at, file, .. } => [file.link_of.as_ref().map(|it| &it.at), Some(at)],
             Op::Remove { at }
             | Op::MakeDir { at, .. }
@@ -424,6 +427,9 @@ impl Op {
     /// The directories of [`Op::dirs`], to be changed.
     pub fn dirs_mut(&mut self) -> impl Iterator<Item = &mut Resolved> {
         let dirs = match self {
+            Op::Save { at, file: NewFile { moves: Some(moves), .. }, .. } => {
+                [Some(&mut at.dir), Some(&mut moves.to.dir)]
+            }
             Op::Save { at, file, .. } => {
                 [file.link_of.as_mut().map(|it| &mut it.at.dir), Some(&mut at.dir)]
             }
@@ -485,9 +491,21 @@ pub struct NewFile {
     /// The file of which it is to be a hard link. It gets that file's inode and attributes.
     #[serde(default, with = "crate::codec::Required::<4101>")]
     pub link_of: Option<Box<LinkSource>>,
+    /// Where the file that it is appended to is moved in the same step. The bytes then need room only in the quotas there.
+    #[serde(default, with = "crate::codec::Required::<7002>")]
+    pub moves: Option<Since<1, Box<MoveTo>>>,
     /// The epochs of the sites on which its writer found its blocks. The primary takes them out if the
     /// registry confirms them. A save that is logged with any left ends in [`FsError::SiteChanged`].
     pub epochs: BTreeMap<VolumeId, Epoch>,
+}
+
+/// The end of a move that goes with an append.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveTo {
+    /// The new name.
+    pub to: Place,
+    /// Whether a file that has that name is replaced.
+    pub replace: bool,
 }
 
 /// A file as its writer saw it. Its bytes go into no other file that would show them to more users.
@@ -599,6 +617,7 @@ impl NewFile {
             contents,
             sources: Vec::new(),
             link_of: None,
+            moves: None,
             epochs,
         }
     }

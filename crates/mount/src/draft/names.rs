@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_client::{Found, InodeNumber, Kind, Quotas, Time, Timed, Version};
-use tidewater_protocol::quota::Amount;
+use tidewater_client::{Found, InodeNumber, Kind, Time, Timed, Version};
 use tidewater_protocol::{Entry, File};
 use tokio::sync::MutexGuard;
 
@@ -197,32 +196,6 @@ impl Frozen<'_> {
         self.draft.give_up_waiting(&mut self.work).await;
         self.draft.finish_if_left(&mut self.work).await;
         saved
-    }
-
-    /// Judges a save that comes before the thread's rename `to` that place. Lines that wait for room in a quota go along if
-    /// they have room there. They also do if a stranger rotates the log while its writers are there to hear of them.
-    pub async fn excuse_quota(&self, saved: Result<()>, thread: Pid, to: &Place) -> Result<()> {
-        let draft = self.draft;
-        if saved != Err(Error(libc::EDQUOT)) || !draft.is_pending(&self.work) {
-            return saved;
-        }
-        let bytes = match &*draft.outline.lock() {
-            it if it.is_listed() && it.only_grows() => it.stat.size.saturating_sub(it.saved_len),
-            _ => return saved,
-        };
-        let is_left = draft.outline.lock().is_left;
-        if !is_left && !draft.writers.lock().are_all_gone() && !draft.is_kin(thread) {
-            return Ok(());
-        }
-        let (client, wanted) = (draft.client(), Amount { bytes, files: 0 });
-        Ok(Quotas::of(&client).require_room(to.dir, wanted, false).await?)
-    }
-
-    /// Saves such lines, now that their file has been moved.
-    pub async fn save_if_over_quota(&mut self) {
-        if self.work.fate.last_failure() == Some(Error(libc::EDQUOT)) {
-            _ = self.save_if_pending().await;
-        }
     }
 
     pub async fn settle(&mut self) -> Result<()> {

@@ -345,7 +345,7 @@ impl Draft {
 
     /// An append is refused if the file's home has become another shard than that of its `extent`. This
     /// returns whether that was so, and then the next attempt goes to the right shard.
-    async fn find_home(&self, onto: Onto, extent: FileId) -> Result<bool> {
+    pub(super) async fn find_home(&self, onto: Onto, extent: FileId) -> Result<bool> {
         let (Onto::Append(_), Some(place)) = (onto, self.place()) else { return Ok(false) };
         let found = self.look_up(&place).await?.map(|found| found.value.entry);
         let mut outline = self.outline.lock();
@@ -390,7 +390,12 @@ impl Draft {
             }
             Err(_) => return Err(Error(libc::ETIMEDOUT)),
         };
-        let attempt = work.unsettled.take().expect("it was there a moment ago").attempt;
+        let Unsettled { writer, mut attempt } =
+            work.unsettled.take().expect("it was there a moment ago");
+        if let Some((dir, name)) = writer.moves_to().filter(|_| saved.is_some()) {
+            attempt.place = Place { dir, name };
+            self.move_to(&attempt.place);
+        }
         match saved {
             Some(version) => self.note_saved(work, attempt, version).await,
             None => self.note_not_saved(),
@@ -398,12 +403,17 @@ impl Draft {
         Ok(())
     }
 
-    fn note_not_saved(&self) {
+    pub(super) fn note_not_saved(&self) {
         let mut outline = self.outline.lock();
         outline.unsaved = outline.being_saved.take().map(|changes| changes.and(outline.unsaved));
     }
 
-    async fn note_saved(&self, work: &mut Work, attempt: Attempt, saved: Timed<Version>) {
+    pub(super) async fn note_saved(
+        &self,
+        work: &mut Work,
+        attempt: Attempt,
+        saved: Timed<Version>,
+    ) {
         let (Attempt { place, onto, id, from, size, is_dated }, Timed { time, value: version }) =
             (attempt, saved);
         // The mark goes before the bytes do, or it would say that those were lost.

@@ -21,7 +21,7 @@ use tidewater_protocol::permissions::{
 use tidewater_protocol::quota::Charge;
 use tidewater_protocol::terms::Terms;
 use tidewater_protocol::txn::{Effect, Fact};
-use tidewater_protocol::write::{Bulk, Change, Made, Op};
+use tidewater_protocol::write::{Bulk, Change, Made, MoveTo, Op};
 use tidewater_protocol::{
     Access, Date, DirId, Entry, File, FileId, FsError, InodeNumber, Kind, Place, Time, Times, User,
     XattrChange,
@@ -126,6 +126,9 @@ impl OpContext<'_> {
                     None => {
                         let mut effects =
                             self.unless_linked(file, *onto, self.save(at, file, *onto)?)?;
+                        if let Some(moves) = &file.moves {
+                            return self.move_appended(at, effects, moves);
+                        }
                         effects.extend(self.lease_stream(at, file, *onto));
                         Ok(effects)
                     }
@@ -219,6 +222,19 @@ impl OpContext<'_> {
                 put(to, Entry::File(File { moved_size: file.size(), ..file.clone() })),
             ],
         });
+        Ok(effects)
+    }
+
+    /// Has the `effects` of an append put the longer file where it is moved to.
+    fn move_appended(&self, from: &Place, mut effects: Vec<Effect>, moves: &MoveTo) -> OpPlan {
+        let amended = effects.extract_if(.., |it| matches!(it, Effect::Amend(..))).next();
+        let moved = self.move_entry(from, &moves.to, moves.replace)?;
+        let (Some(Effect::Amend(.., Entry::File(file))), [leaves, _]) = (amended, &moved[..])
+        else {
+            return Err(FsError::Invalid);
+        };
+        let file = File { moved_size: file.size(), ..file };
+        effects.extend([leaves.clone(), put(&moves.to, Entry::File(file))]);
         Ok(effects)
     }
 

@@ -35,6 +35,17 @@ pub fn charge(op: &Op, restoring: Option<&Restoring>, facts: &[Fact]) -> Option<
         Op::Save { onto: Onto::Nothing, .. } | Op::Move { replace: false, .. } if files == 0 => {
             return None;
         }
+        Op::Save { at, file: file @ NewFile { moves: Some(moves), .. }, .. } => {
+            let old = match entry_among(facts, at)? {
+                Entry::File(old) if moves.replace || files > 0 => old,
+                _ => return None,
+            };
+            let added = Amount { bytes: length(file), files: 0 };
+            (
+                Amount { bytes: old.size().saturating_add(added.bytes), files },
+                Some((at.dir.id, added)),
+            )
+        }
         Op::Save { file, onto: Onto::Unfinished, .. } => {
             (Amount { bytes: length(file), files: 0 }, None)
         }

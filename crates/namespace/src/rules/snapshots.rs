@@ -8,6 +8,9 @@ use tidewater_protocol::write::Op;
 pub fn validate(op: &Op) -> Result<(), FsError> {
     match op {
         Op::MakeDir { at, .. } if at.is_snapshots() => Err(FsError::Exists),
+        Op::Save { file, .. } if file.moves.as_ref().is_some_and(|it| it.to.is_snapshots()) => {
+            Err(FsError::ReadOnly)
+        }
         // It needs a file that has the name already.
         Op::Save { onto, .. } if onto.version().is_some() => Ok(()),
         Op::Save { at, .. }

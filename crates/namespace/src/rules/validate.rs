@@ -42,6 +42,12 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
             Err(FsError::Invalid)
         }
         Op::Save { file, onto, .. }
+            if file.moves.is_some()
+                && (!onto.appends() || onto.version().is_none() || file.unended.is_some()) =>
+        {
+            Err(FsError::Invalid)
+        }
+        Op::Save { file, onto, .. }
             if file.joined().is_some() && (onto.appends() || *onto == Onto::Unfinished) =>
         {
             Err(FsError::Invalid)
