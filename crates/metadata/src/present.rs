@@ -37,7 +37,7 @@ impl Node {
         _: Context,
         Instant { seen }: Instant,
     ) -> Result<Time, RpcError> {
-        match self.in_region(When::Latest { seen })? {
+        match self.in_region(seen).await? {
             When::At(mark) => Ok(mark),
             When::Latest { .. } => self.newest_time().await,
         }
@@ -96,24 +96,19 @@ impl Node {
     /// A time no earlier than that of anything that has been answered, which all shards will soon
     /// reach.
     pub async fn newest_time(&self) -> Result<Time, RpcError> {
+        let time = self.highest_log_time().await?;
+        self.seals.want(time);
+        Ok(time)
+    }
+
+    /// It fails unless every group of the primary serves. One can wait for an operator while the rest of its set go on.
+    pub async fn highest_log_time(&self) -> Result<Time, RpcError> {
         let map = self.map();
         let asks = map.sets(self.primary).iter().map(|set| async {
             let held = |&group: &GroupId| map.replicas(group, self.primary) == &set[..];
             self.call_any(set, &LogTime(map.shards.groups().filter(held).collect())).await
         });
-        let time = try_join_all(asks).await?.into_iter().max().unwrap_or_default();
-        self.seals.want(time);
-        Ok(time)
-    }
-
-    /// Whether each replica set of the primary besides the registry's has a majority, by one of its shards.
-    pub async fn do_other_sets_serve(&self) -> bool {
-        let map = self.map();
-        let firsts = map.shards.all().take(map.sets(self.primary).len()).skip(1);
-        let asks = firsts.map(GroupId::from).map(async |group| {
-            self.call_any(map.replicas(group, self.primary), &LogTime(vec![group])).await
-        });
-        try_join_all(asks).await.is_ok()
+        Ok(try_join_all(asks).await?.into_iter().max().unwrap_or_default())
     }
 
     /// Waits until this node's clock is past every decision that the coordinator has answered.

@@ -291,6 +291,44 @@ fn nor_toward_that_of_the_files_of_another_set() {
     }
 }
 
+/// The voters come back from images that lack a rename, so only the groups that logged it wait.
+#[test]
+fn nor_does_the_time_for_which_the_coordinator_waits_for_an_operator() {
+    let shape = Shape { storage_nodes: 3, shards: 4, ..Shape::default() };
+    check(0..1, shape, async |cluster| {
+        let (caller, voters) = (cluster.caller(EAST).await?, cluster.voters(GroupId::Registry));
+        let (client, free) = (&caller.client, cluster.map().shards.all().last().unwrap());
+        caller.mkdir_on("/d", free).await?;
+        caller.mkdir_on("/other", ShardId(0)).await?;
+        client.put("/d/file", "1").await.map_err(violation)?;
+        client.remove("/d/file").await.map_err(violation)?;
+        sleep(10 * SECOND).await;
+        let images = Vec::from_iter(voters.iter().map(|it| cluster.meta_disks(it.id).image()));
+        client.rename("/other", "/moved").await.map_err(violation)?;
+        sleep(4 * SECOND).await;
+        for (node, image) in voters.iter().zip(images) {
+            node.machine.stop(Death::PowerCut);
+            cluster.meta_disks(node.id).restore_both(image);
+        }
+        voters.iter().for_each(Node::start);
+        sleep(5 * SECOND).await;
+        // A shard with so short a retention would have logged its uptime since the images, and would wait too.
+        cluster
+            .set_map(tidewater_protocol::ClusterMap { retention: 60 * SECOND, ..cluster.map() })
+            .await?;
+        assert!(client.make_dir("/refused", 0o755).await.is_err(), "the coordinator does not wait");
+        sleep(120 * SECOND).await;
+        for node in &voters {
+            let vouch = tidewater_protocol::node::Vouch { accepts_loss: true };
+            cluster.observer.call(node.machine.name(), &vouch).await.unwrap().unwrap();
+        }
+        sleep(10 * SECOND).await;
+        let client = cluster.caller(EAST).await?.client;
+        client.restore("/d/file").await.map_err(violation)?;
+        client.remove("/d/file").await.map(drop).map_err(violation)
+    });
+}
+
 /// Two voters of three have lost power, and wait for the third. They hear each other, and serve nothing.
 #[test]
 fn an_outage_without_a_leader_does_not_count_either() {
