@@ -1,4 +1,4 @@
-# 3143: a node on which every clock stood still serves an old read
+# 3143: a node on which every clock stood still served an old read
 
 **Found by** the author of the fix of [1824](1824-a-node-whose-clock-stood-still-served-an-old-read.md).
 
@@ -6,6 +6,11 @@
 
 **Cause.** It reads under a lease, and nothing on such a machine shows that time has passed. To the node, that run is the same as one with no pause, until a message from a peer arrives. So no lease can mend this.
 
-**Open.** The only fix is to ask a majority of the set after each read arrives, as the primary does. That costs every read outside the primary a round trip, and has not been built.
+**Fix.** A read of the latest state now waits for a poll of the node's replica set that began after the read arrived, and goes by the highest tide mark of a majority. A write is answered only once most of every set have a mark that covers it,
+so no clock is involved. One poll serves all the reads that came before it. The poll that new clients already had is the same one now. A peer of 0.2.0 is asked by its older, longer call.
 
-**Test.** `node-whose-clocks-all-stood-still-serves-an-old-read.py` is expected to fail.
+The leases stay. Nodes of 0.2.0 read by them, and a node without one turns a read away at once, where it would otherwise wait for a poll that fails.
+
+**Cost.** Each read of the latest state outside the primary takes one more round trip within its region, or two if a poll is under way. A read in the primary has always paid that. The effect on a region's rate of reads has not been measured. Reads at a given time, and of layouts and bytes, pay nothing.
+
+**Test.** `node-whose-clocks-all-stood-still-serves-an-old-read.py`.

@@ -219,7 +219,7 @@ impl Node {
         seen: Time,
     ) -> Result<Result<(), FsError>, RpcError> {
         let verdict = |is_open: bool| Ok(if is_open { Ok(()) } else { Err(FsError::AccessDenied) });
-        let time = match self.in_region(When::Latest { seen })? {
+        let time = match self.in_region(seen).await? {
             When::At(mark) => mark,
             // Most paths are not changing, and then no other shard need be asked for its time.
             When::Latest { .. } => match self.steady_chain(dir).await? {

@@ -243,6 +243,7 @@ impl MetadataServer {
         } else {
             tide::routes(&node, &mut router);
             tasks.push(env.spawn_owned(node.clone().follow_tide(stored_mark.clone())));
+            tasks.push(env.spawn_owned(node.clone().poll_marks()));
             tasks.push(env.spawn_owned(node.clone().dispel_doubt()));
             tasks.push(env.spawn_owned(node.clone().hear_witnesses_of_tide()));
             tasks.push(env.spawn_owned(node.clone().sync_tide(stored_mark)));

@@ -35,7 +35,7 @@ use crate::quotas::QuotaNews;
 use crate::reserve::Reserve;
 use crate::routing::Leaders;
 use crate::seals::Seals;
-use crate::tide::{StoredMark, Tide};
+use crate::tide::{MarkPolls, StoredMark, Tide};
 use crate::transactions::Requests;
 use crate::transition::Transition;
 use crate::uptime::UnloggedUptime;
@@ -76,6 +76,7 @@ pub struct Node {
     pub gate: WriteGate,
     pub uptime: UnloggedUptime,
     pub tide: watch::Sender<Tide>,
+    pub mark_polls: MarkPolls,
     /// How many drains and cancellations this process has offered to the registry. It is held while one is logged.
     pub drains: tokio::sync::Mutex<u64>,
     pub known_commits: KnownCommits,
@@ -156,6 +157,7 @@ impl Node {
             gate: WriteGate::default(),
             uptime: UnloggedUptime::default(),
             tide: watch::Sender::new(tide),
+            mark_polls: MarkPolls::default(),
             drains: Default::default(),
             known_commits: KnownCommits::default(),
             witnessing: Default::default(),

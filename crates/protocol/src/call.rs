@@ -148,6 +148,7 @@ methods! {
     22 WantSeals: Meta,
     23 Tide: Meta,
     24 RegionMark: Meta,
+    173 GetMark: Meta,
     25 PassSteps: Meta,
     199 PassOn: Meta,
     27 GetChain: Meta,

@@ -1,8 +1,8 @@
 //! Reads of a shard: linearizable in the primary region, at the tide mark elsewhere.
 //!
 //! Any replica answers. In the primary it first *confirms* that it has applied all that was
-//! committed before the call. Elsewhere it reads at a time that it has usually reached, and asks
-//! nobody.
+//! committed before the call. Elsewhere it confirms its tide mark within its own replica set, and reads at that
+//! time, which it has usually reached.
 //!
 //! `rules` decides whether a read is ready and what it finds. This file does the waiting, for calls that come over
 //! connections and for those that the `port` could not answer at once.
@@ -80,8 +80,11 @@ impl Node {
                 // Few reads go on from here, and the others should not have to carry a timer around.
                 step => return Box::pin(self.finish_read(context, query, read, step)).await,
             }
-            self.host.confirm(read.shard.into()).await?;
-            read.handle_prepared();
+            match self.is_primary() {
+                true => self.host.confirm(read.shard.into()).await?,
+                false => self.confirm_mark().await?,
+            }
+            read.handle_prepared(self)?;
         }
     }
 
@@ -105,7 +108,7 @@ impl Node {
                 Obstacle::Unconfirmed => unreachable!("a read is confirmed before all else"),
                 Obstacle::Unsealed(time) => {
                     self.bring_to(shard, time).await?;
-                    read.handle_prepared();
+                    read.handle_prepared(self)?;
                 }
                 Obstacle::Cold(miss) => {
                     self.fetch(miss, &mut admission).await?;
@@ -286,9 +289,13 @@ impl Node {
         Ok(())
     }
 
-    /// What `when` means here and now.
-    pub fn in_region(&self, when: When) -> Result<When, RpcError> {
-        Present::of(self).resolve(when)
+    /// What the latest state is here and now, for a client that has `seen` that time.
+    pub async fn in_region(&self, seen: Time) -> Result<When, RpcError> {
+        let resolve = || Present::of(self).resolve(When::Latest { seen });
+        if let When::At(_) = resolve()? {
+            self.confirm_mark().await?;
+        }
+        resolve()
     }
 
     pub fn patience(&self, shard: ShardId, when: When) -> Duration {

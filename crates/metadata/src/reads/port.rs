@@ -18,6 +18,7 @@ use crate::hindsight::PastRead;
 use crate::machine::Machine;
 use crate::node::Node;
 use crate::paths::Way;
+use crate::tide::PollId;
 
 /// How long a call may wait here for voters, or for an entry that is committed. Its handler then outlasts an election.
 const CONFIRMING_PATIENCE: Duration = Duration::from_millis(50);
@@ -56,8 +57,9 @@ pub struct DirectoryRead<Q: PastRead> {
     read: Read<Q>,
     /// How the directory was found, unless the call named it by its id.
     way: Option<Way>,
-    /// While that is the obstacle.
+    /// While that is the obstacle: in the primary, and elsewhere.
     confirmation: Option<Confirmation>,
+    mark_poll: Option<PollId>,
 }
 
 impl PortReads {
@@ -83,7 +85,7 @@ impl PortReads {
     ) -> Result<Option<DirectoryRead<Q>>, RpcError> {
         let read = Read::begin(&self.node, role, self.present, &query)?;
         self.node.host.prefetch(read.shard.into());
-        Ok(Some(DirectoryRead { query, read, way, confirmation: None }))
+        Ok(Some(DirectoryRead { query, read, way, confirmation: None, mark_poll: None }))
     }
 
     fn begin_by_path<R: PathRead + PastRead<Value = R::Found>>(
@@ -103,7 +105,7 @@ impl PortReads {
     fn poll_read<Q: PastRead<Value: serde::Serialize>>(
         &mut self,
         role: &Role,
-        DirectoryRead { query, read, way, confirmation }: &mut DirectoryRead<Q>,
+        DirectoryRead { query, read, way, confirmation, mark_poll }: &mut DirectoryRead<Q>,
         waited: Duration,
         reply: Reply<'_>,
     ) -> Result<Progress, RpcError> {
@@ -111,7 +113,7 @@ impl PortReads {
         let answer = loop {
             if let Some(pending) = confirmation {
                 match self.confirmer.poll(group, pending)? {
-                    Confirming::Done => read.handle_prepared(),
+                    Confirming::Done => read.handle_prepared(&self.node)?,
                     Confirming::Asking if waited < CONFIRMING_PATIENCE => {
                         return Ok(Progress::Waiting);
                     }
@@ -124,12 +126,22 @@ impl PortReads {
                 }
                 *confirmation = None;
             }
+            if let Some(poll) = *mark_poll {
+                let Some(outcome) = self.node.mark_polls.outcome(poll) else {
+                    return Ok(self.look_again(waited < CONFIRMING_PATIENCE));
+                };
+                outcome.and_then(|()| read.handle_prepared(&self.node))?;
+                *mark_poll = None;
+            }
             // The calls for all other shards must not wait with this one for its lock.
             if self.node.host.is_applying(group) {
                 return Ok(self.look_again(waited < CONFIRMING_PATIENCE));
             }
             match read.step(&self.node, role, query)? {
                 Step::Ready(answer) => break answer,
+                Step::NotYet(Obstacle::Unconfirmed) if !self.node.is_primary() => {
+                    *mark_poll = Some(self.node.mark_polls.join())
+                }
                 Step::NotYet(Obstacle::Unconfirmed) => {
                     *confirmation = Some(Confirmation::default())
                 }

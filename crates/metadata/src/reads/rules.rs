@@ -47,7 +47,7 @@ impl Present {
 /// One read of a directory, from its arrival to its answer.
 pub struct Read<Q: PastRead> {
     pub shard: ShardId,
-    /// As [resolved](Present::resolve).
+    /// It is [resolved](Present::resolve) once the read is prepared.
     pub when: When,
     pub(super) reading: Reading<Q>,
     /// Whether the replica has been confirmed, or asked to reach the time, if the read needs either.
@@ -62,7 +62,7 @@ pub enum Step<T> {
 }
 
 pub enum Obstacle<T> {
-    /// The replica must be confirmed to be up to date. Then call [`Read::handle_prepared`].
+    /// The replica, or outside the primary the tide mark, must be confirmed to be up to date. Then call [`Read::handle_prepared`].
     Unconfirmed,
     /// The shard's leader must be asked to seal this time. Then call [`Read::handle_prepared`].
     Unsealed(Time),
@@ -83,13 +83,17 @@ impl<Q: PastRead> Read<Q> {
         let scope = query.scope();
         permit(role.speaks_for(&scope.user))?;
         let shard = node.shards.of(scope.dir.id);
-        let when = present.resolve(scope.when)?;
-        let (reading, is_prepared) = (Reading::new(when), !node.is_primary());
-        Ok(Read { shard, when, reading, is_prepared, waits_for_disk: false })
+        // A node that is not sure of the mark asks nobody.
+        present.resolve(scope.when)?;
+        let (when, is_prepared) =
+            (scope.when, !node.is_primary() && matches!(scope.when, When::At(_)));
+        Ok(Read { shard, when, reading: Reading::new(when), is_prepared, waits_for_disk: false })
     }
 
-    pub fn handle_prepared(&mut self) {
-        self.is_prepared = true;
+    pub fn handle_prepared(&mut self, node: &Node) -> Result<(), RpcError> {
+        self.when = Present::of(node).resolve(self.when)?;
+        (self.reading, self.is_prepared) = (Reading::new(self.when), true);
+        Ok(())
     }
 
     pub fn step(
@@ -125,8 +129,10 @@ impl<Q: PastRead> Read<Q> {
     }
 
     /// A client whose path is stale has to start over anyway, so it need not wait for a confirmation first.
+    /// Outside the primary a replica knows of moves that the tide mark does not show yet.
     fn is_known_stale(&self, node: &Node, dir: &Resolved, seen: Time) -> bool {
-        !dir.via.is_empty()
+        node.is_primary()
+            && !dir.via.is_empty()
             && seen.since(dir.at) >= SUSPECT_PATH_AGE
             && node.read(self.shard, |it, _, _| Ok(it.has_broken(dir))) == Ok(true)
     }

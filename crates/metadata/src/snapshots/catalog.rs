@@ -48,7 +48,7 @@ impl View {
     /// Waits until this replica can be read as of `when`. No transaction touches the catalog, so no intent is in the way.
     async fn of(node: &Node, when: When) -> Result<View, RpcError> {
         let (When::Latest { seen } | When::At(seen)) = when;
-        let present = match (node.in_region(When::Latest { seen })?, when) {
+        let present = match (node.in_region(seen).await?, when) {
             (When::At(mark), _) => reach(node, mark).await.map(|_| mark)?,
             (_, when) => {
                 node.host.confirm(CATALOG.into()).await?;

@@ -5,8 +5,7 @@
 //! echoed to knows it, or has a lease that must have run out.
 //!
 //! A holder goes by whichever of its monotonic and its wall clock has run further, since the first stands still while a machine
-//! is suspended. If both run over a fifth slower than a giver's monotonic clock, a read may miss
-//! another client's latest write. It still sees one consistent cut, and all that its own client has seen.
+//! is suspended. Both can stand still, so a read also waits for a poll of the `majority`. Release 0.2.0 goes by the lease alone.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -1,61 +1,138 @@
-//! Asking a majority of the replica set for the tide mark, on behalf of new clients.
+//! Asking a majority of the replica set for the tide mark, before a read goes by it.
 //!
-//! Each client would otherwise shake hands with the whole set before its first read. One poll serves all whose calls came
-//! before it began, so it tells them what a poll of their own would have, and relies on no clock.
+//! A lease goes by clocks, and a machine that is paused with all of its clocks cannot tell that its lease has ended. But a write
+//! is answered only once most of every set have a mark that covers it. So a poll that began after a read arrived finds a mark
+//! that covers every write which was answered before, whatever the clocks do. One poll serves all who came before it began.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_net::{Router, highest_of_majority};
+use serde::{Deserialize, Serialize};
+use tidewater_net::{Context, Router, highest_of_majority};
 use tidewater_protocol::node::{GetSetMark, Hello};
-use tidewater_protocol::{RpcError, Time};
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::sleep;
+use tidewater_protocol::{NodeId, RpcError, Time, call};
+use tokio::sync::{Notify, watch};
 
 use crate::node::Node;
 
-/// After this the clients ask the other nodes themselves, since only the routes between nodes may be broken.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// No lease outlasts this, so by then the reads are turned away in any case.
+const PATIENCE: Duration = Duration::from_millis(500);
 
-/// The rest between two polls, so that a crowd costs at most 200 a second.
-const REST: Duration = Duration::from_millis(5);
+/// Asks another member of the caller's set for its mark.
+#[derive(Serialize, Deserialize)]
+struct GetMark;
+call!(GetMark => Time);
+
+/// The number of a poll.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PollId(u64);
+
+#[derive(Default)]
+pub struct MarkPolls {
+    progress: watch::Sender<Progress>,
+    is_wanted: Notify,
+}
+
+#[derive(Default)]
+struct Progress {
+    begun: PollId,
+    wanted: PollId,
+    ended: PollId,
+    succeeded: PollId,
+}
+
+impl Progress {
+    fn outcome(&self, poll: PollId) -> Option<Result<(), RpcError>> {
+        (self.ended >= poll).then(|| (self.succeeded >= poll).then_some(()).ok_or(RpcError::Behind))
+    }
+}
+
+impl MarkPolls {
+    /// Has another poll made, which has not begun yet.
+    pub fn join(&self) -> PollId {
+        let mut next = PollId::default();
+        self.progress.send_if_modified(|it| {
+            next = PollId(it.begun.0 + 1);
+            if std::mem::replace(&mut it.wanted, next) != next {
+                self.is_wanted.notify_one();
+            }
+            false
+        });
+        next
+    }
+
+    /// Once `poll` has ended, whether this node's mark has been raised to that of a majority.
+    pub fn outcome(&self, poll: PollId) -> Option<Result<(), RpcError>> {
+        self.progress.borrow().outcome(poll)
+    }
+}
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
-    // The server's budget of open calls bounds it.
-    let (queue, mut callers) = mpsc::unbounded_channel::<oneshot::Sender<_>>();
-    let weak = Arc::downgrade(node);
-    node.env.spawn(async move {
-        let mut batch = Vec::new();
-        while callers.recv_many(&mut batch, usize::MAX).await > 0
-            && let Some(node) = weak.upgrade()
-        {
-            let mark = poll(node).await;
-            batch.drain(..).for_each(|caller| drop(caller.send(mark.clone())));
-            sleep(REST).await;
+    router.on(node, async |node, context: Context, GetMark| {
+        // A node that has been replaced must not read by the word of its former set.
+        match context.role.node().is_some_and(|caller| own_set(&node).contains(&caller)) {
+            true => Ok(node.tide.borrow().mark()),
+            false => Err(RpcError::NotHere),
         }
     });
-    router.on(&(node.region, queue), async |(own, queue), _, GetSetMark(region)| {
-        if region != own {
+    // This spares a new client its handshakes with the whole set.
+    router.on(node, async |node, _, GetSetMark(region)| {
+        if region != node.region {
             return Err(RpcError::NotHere);
         }
-        let (caller, mark) = oneshot::channel();
-        _ = queue.send(caller);
-        mark.await.map_err(|_| RpcError::Behind)?
+        node.confirm_mark().await?;
+        Ok(node.tide.borrow().mark())
     });
 }
 
-async fn poll(node: Arc<Node>) -> Result<Time, RpcError> {
-    let map = node.map();
-    let set = map.sets(node.region).iter().find(|set| set.contains(&node.id));
-    let (node, hello) = (&node, &Hello { map_version: map.version });
-    let mark_of = |id| async move {
-        if id == node.id {
-            return Ok(node.tide.borrow().mark());
+impl Node {
+    /// Waits until this node's mark, if it has one, covers every write that the region had answered at the call.
+    pub async fn confirm_mark(&self) -> Result<(), RpcError> {
+        let (poll, mut progress) = (self.mark_polls.join(), self.mark_polls.progress.subscribe());
+        let ended = progress.wait_for(|it| it.ended >= poll).await;
+        ended.ok().and_then(|it| it.outcome(poll)).unwrap_or(Err(RpcError::Behind))
+    }
+
+    pub async fn poll_marks(self: Arc<Self>) {
+        let MarkPolls { progress, is_wanted } = &self.mark_polls;
+        loop {
+            is_wanted.notified().await;
+            progress.send_if_modified(|it| {
+                it.begun = it.wanted;
+                false
+            });
+            let set = own_set(&self);
+            let mark =
+                highest_of_majority(set.iter().map(|&id| mark_of(&self, id)).collect()).await;
+            if let Ok(mark) = mark {
+                self.update_tide(|tide, _, _| tide.mark.handle_poll(mark));
+            }
+            progress.send_modify(|it| {
+                it.ended = it.begun;
+                it.succeeded = if mark.is_ok() { it.begun } else { it.succeeded };
+            });
         }
-        let welcome = node.peer(id)?.call_within(PATIENCE, hello).await?;
-        // By a newer map the set may have other members.
-        welcome.map.is_none().then_some(welcome.mark).ok_or(RpcError::Behind)
+    }
+}
+
+fn own_set(node: &Node) -> Vec<NodeId> {
+    let map = node.map();
+    map.sets(node.region).iter().find(|set| set.contains(&node.id)).cloned().unwrap_or_default()
+}
+
+/// A node that has rebooted has no mark for a while, and cannot speak for what it has covered.
+async fn mark_of(node: &Node, id: NodeId) -> Result<Time, RpcError> {
+    let mark = if id == node.id {
+        node.tide.borrow().mark()
+    } else {
+        let peer = node.peer(id)?;
+        match peer.call_within(PATIENCE, &GetMark).await {
+            // A node of release 0.2.0 does not know the call.
+            Err(RpcError::Malformed(_)) => {
+                peer.call_within(PATIENCE, &Hello { map_version: u64::MAX }).await?.mark
+            }
+            mark => mark?,
+        }
     };
-    let marks = Vec::from_iter(set.ok_or(RpcError::NotHere)?.iter().copied().map(mark_of));
-    highest_of_majority(marks).await
+    Some(mark).filter(|&mark| mark > Time::ZERO).ok_or(RpcError::Behind)
 }

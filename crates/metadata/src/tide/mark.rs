@@ -91,6 +91,14 @@ impl Mark {
         self.visible = self.visible.max(visible);
     }
 
+    /// Takes in the mark of another node, as a report of it would.
+    pub fn handle_poll(&mut self, mark: Time) {
+        if self.mark > Time::ZERO {
+            self.mark = self.mark.max(mark);
+            self.doubt.handle_mark(self.mark);
+        }
+    }
+
     /// Whether `node` last said that it has no mark.
     pub fn is_missed_by(&self, node: NodeId) -> bool {
         self.reports.get(&node).is_some_and(|report| report.mark == Time::ZERO)
