@@ -6,6 +6,13 @@
 
 **Cause.** The list of a file's names has no stored history, and a shard remembers only its last 1,024 counts, in memory. By reading, a replica that is loaded anew lacks them too. Killing and restarting a node did not show that.
 
-**Open, and nothing was built.** To store those counts would still leave the limit. To wait for the mark would stop `stat` for the whole outage. A whole fix keeps the lists' history as that of entries is kept.
+**Fix.** Each change of a list now stores the count that it ends, and those rows are pruned with the shard's other history. A count also says when it began. So a replica that no longer has the count of the time that it is asked for says "retry", and never gives a later one.
 
-**Test.** `link-count-runs-ahead-in-an-outage.py`, which is expected to fail.
+**Before `finalize`** no new row may be stored, so the last 1,024 counts are still in memory. Beyond those, or after a restart, `stat` of a file whose names have changed since the mark waits for the mark.
+One case is left at that level: a replica that has restarted gives 1 for a file that has lost all but one name since the mark. Nothing that 0.2.0 stores shows that the file had a list.
+
+**The option that lost.** Always waiting for the mark would stop `stat` for a whole outage.
+
+**Cost.** Two small rows for each `link`, and for each removal or move of a linked name, until the retention ends.
+
+**Tests.** `link-count-runs-ahead-in-an-outage.py`; `a_count_of_the_past_is_right_until_it_is_pruned_and_then_unknown`.

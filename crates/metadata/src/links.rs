@@ -24,7 +24,7 @@ async fn count(
     _: Context,
     CountLinks { link, seen }: CountLinks,
 ) -> Result<Option<(u32, Date)>, RpcError> {
-    let (home, when) = (link.home(), node.in_region(When::Latest { seen })?);
+    let (home, when) = (link.home(), node.in_region(seen).await?);
     if !node.shards.contains(home) {
         return Ok(None);
     }
@@ -39,7 +39,7 @@ async fn count(
     let counted = node.read_until(home, node.patience(home, when), |shard, state, now| {
         let is_settled =
             now >= time && shard.intent_on_links(link).is_none_or(|since| since > time);
-        let count = is_settled.then(|| shard.count_links(state, link, at)).transpose()?;
+        let count = is_settled.then(|| shard.count_links(state, link, at)).transpose()?.flatten();
         // The intent that begins a list does not name it. But the client has seen that transaction.
         Ok(count.filter(|count| count.is_some() || shard.safe_time(seen) == seen))
     });

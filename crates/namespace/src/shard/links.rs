@@ -1,15 +1,15 @@
 //! The lists of the names of linked files, for those whose home this shard is. `rules/links.rs` decides what is in them.
 
-use std::collections::VecDeque;
-
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::link::{LinkId, LinkedNames};
+use tidewater_protocol::read::Found;
 use tidewater_protocol::txn::{Fact, Lock};
-use tidewater_protocol::{Date, FileId, Time};
+use tidewater_protocol::write::Mutate;
+use tidewater_protocol::{Date, Entry, FileId, Time, Timed};
 
-use super::Shard;
+use super::{Shard, dirs};
 use crate::Inspection;
 use crate::table::Table;
 
@@ -22,37 +22,10 @@ struct Links {
     ctime: Date,
 }
 
-/// How many of a shard's last changes to lists are remembered. A guess: far more than it makes while the tide mark lags.
-const MAX_RECENT: usize = 1024;
-
-/// How many names a list has, and when that last changed.
-type Count = Option<(u32, Date)>;
-
-/// The time of each of the last changes, and the count before it. A list has no stored history, and a region reads at its
-/// tide mark, which is a little behind its shards. No log entry depends on these, so they are only in memory.
-#[derive(Default)]
-pub struct RecentCounts(VecDeque<(LinkId, Time, Count)>);
-
-/// They are no part of the state on which replicas agree.
-impl std::fmt::Debug for RecentCounts {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("RecentCounts").finish_non_exhaustive()
-    }
-}
-
-impl RecentCounts {
-    /// Comes before a change at `time`.
-    pub fn note(&mut self, state: &dyn State, id: LinkId, time: Time) -> Result<(), KvError> {
-        if self.0.len() == MAX_RECENT {
-            self.0.pop_front();
-        }
-        self.0.push_back((id, time, count(state, id)?));
-        Ok(())
-    }
-}
-
-fn count(state: &dyn State, id: LinkId) -> Result<Count, KvError> {
-    Ok(LINKS.get(state, &id.0)?.map(|links| (links.names.len() as u32, links.ctime)))
+/// How many names a list has, and the date of its last change, with the time of that.
+pub fn count(state: &dyn State, id: LinkId) -> Result<Option<Timed<(u32, Date)>>, KvError> {
+    let count = |it: Links| Timed { time: it.since, value: (it.names.len() as u32, it.ctime) };
+    Ok(LINKS.get(state, &id.0)?.map(count))
 }
 
 pub fn fact(state: &dyn State, id: LinkId) -> Result<Option<Fact>, KvError> {
@@ -73,10 +46,24 @@ impl Shard {
         self.intents.locks().on(&Lock::Links(id)).map(|held| held.since)
     }
 
-    /// See [`CountLinks`](tidewater_protocol::link::CountLinks).
-    pub fn count_links(&self, state: &dyn State, id: LinkId, at: Time) -> Result<Count, KvError> {
-        let next = self.recent_counts.0.iter().find(|&&(of, time, _)| of == id && time > at);
-        next.map_or_else(|| count(state, id), |&(.., before)| Ok(before))
+    /// Whether `request` names a linked file that has a name in a directory with an intent. This shard decides such a request
+    /// only if it has the list.
+    pub(super) fn has_link_among_intents(
+        &self,
+        state: &dyn State,
+        request: &Mutate,
+    ) -> Result<bool, KvError> {
+        for at in request.op.places().filter(|_| self.intents.len() > 0) {
+            if let Some(Found { entry: Entry::File(file), .. }) =
+                dirs::entry(state, at.dir.id, &at.name)?
+                && let Some(id) = file.link
+                && let Some(links) = LINKS.get(state, &id.0)?
+                && links.names.iter().any(|&(dir, _)| self.intents.locks().any_name_in(dir))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

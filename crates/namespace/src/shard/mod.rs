@@ -21,6 +21,7 @@ mod held;
 mod history;
 mod intents;
 mod leases;
+mod link_counts;
 mod links;
 mod listing;
 mod locating;
@@ -137,7 +138,7 @@ pub enum Output {
     Done,
 }
 
-/// The part of a shard that is also kept in memory. All of it but `recent_counts` can be loaded from the shard's keys.
+/// The part of a shard that is also kept in memory. All of it but `past_counts` can be loaded from the shard's keys.
 #[derive(Debug)]
 pub struct Shard {
     shards: ShardCount,
@@ -152,7 +153,7 @@ pub struct Shard {
     /// The earliest time that can still be read.
     history_begins: Time,
     reported_leap: u64,
-    recent_counts: links::RecentCounts,
+    past_counts: link_counts::PastCounts,
 }
 
 impl Shard {
@@ -170,7 +171,7 @@ impl Shard {
             last_loss: LastLoss::load(state)?,
             history_begins: history::begins(state)?,
             reported_leap: REPORTED_LEAP.load(state)?,
-            recent_counts: links::RecentCounts::default(),
+            past_counts: link_counts::PastCounts::default(),
         })
     }
 
@@ -262,7 +263,12 @@ impl Shard {
     /// Whether `request` changes a directory in which some name has an intent. That transaction may
     /// have been answered already, at a time that this shard has yet to reach. A listing shows the
     /// directory as of one time, so the request must not be given an earlier one.
-    pub fn is_among_intents(&self, request: &Mutate) -> bool {
+    /// A change of a linked file can change the directories of its other names too.
+    pub fn is_among_intents(&self, state: &dyn State, request: &Mutate) -> Result<bool, KvError> {
+        Ok(self.has_place_among_intents(request) || self.has_link_among_intents(state, request)?)
+    }
+
+    fn has_place_among_intents(&self, request: &Mutate) -> bool {
         request.op.places().any(|at| self.intents.locks().any_name_in(at.dir.id))
     }
 
@@ -331,6 +337,7 @@ impl Shard {
         Ok(history::any_ended_by(state, time)?
             || self.files.any_pin_ended_by(state, time)?
             || Parts::first_released_by(state, time)?.is_some()
+            || link_counts::any_ended_by(state, time)?
             || catalog::any_deleted_by(state, time)?
             || unfinished::any_stored_by(state, Space::Inline, time)?
             || unfinished::any_stored_by(state, Space::Blocks, time)?)
@@ -388,6 +395,7 @@ impl Shard {
         self.files.prune_pins(state, now, until)?;
         self.parts.prune(state, &mut self.files, now, until)?;
         catalog::prune(state, until)?;
+        link_counts::prune(state, until)?;
         for space in [Space::Inline, Space::Blocks] {
             unfinished::prune(state, &mut self.files, now, space, until)?;
         }

@@ -46,7 +46,13 @@ impl Shard {
             }
             _ => self.meets_intent(request),
         };
-        if meets_intent || (!is_after_decisions && self.is_among_intents(request)) {
+        // Nor do they look at the other names of a linked file.
+        let is_among_intents = match is_after_decisions || self.intents.len() == 0 {
+            true => false,
+            false if level::of(state)? == Level::FIRST => self.has_place_among_intents(request),
+            false => self.is_among_intents(state, request)?,
+        };
+        if meets_intent || is_among_intents {
             return Ok(Output::MetIntent);
         }
         let value = match self.judge(state, now, offset.date_of(now), request)? {
@@ -311,7 +317,7 @@ impl Shard {
                 Ok(())
             }
             Effect::Links(id, names) => {
-                self.recent_counts.note(state, id, time)?;
+                self.past_counts.note(state, id, time)?;
                 links::set(state, time, offset.date_of(time), id, names);
                 Ok(())
             }

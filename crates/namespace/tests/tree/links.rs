@@ -1,9 +1,13 @@
 //! Hard links whose names are on two shards.
 
+use std::time::Duration;
+
+use tidewater_namespace::{level, shard};
+use tidewater_protocol::format::Level;
 use tidewater_protocol::link::{LinkId, LinkSource};
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{Change, Mutate, NewContents, NewFile, Onto, Op};
-use tidewater_protocol::{Entry, File, Place, Time, codec};
+use tidewater_protocol::{DirId, Entry, File, Place, Time, codec};
 
 use crate::world::*;
 
@@ -40,7 +44,13 @@ fn begin(world: &mut World, op: Op) {
 
 fn count(world: &World, id: Option<LinkId>) -> u32 {
     id.map_or(1, |id| {
-        world.shard(0).count_links(&world.shards[0].state, id, Time::MAX).unwrap().unwrap().0
+        world
+            .shard(0)
+            .count_links(&world.shards[0].state, id, Time::MAX)
+            .unwrap()
+            .flatten()
+            .unwrap()
+            .0
     })
 }
 
@@ -121,4 +131,47 @@ fn the_votes_of_a_batch_are_bounded_however_short_its_prepares_are() {
     for file in 0..FILES {
         assert_eq!(count(&world, file_at(&world, at(B, &file.to_string())).link), NAMES);
     }
+}
+
+/// A world at the newest level, in which `/a/f` is also `/c/g`. Both directories are on shard 0.
+fn linked_on_one_shard() -> (World, DirId) {
+    let (mut world, other) = (World::new(), DirId(12));
+    world.shards.iter_mut().for_each(|it| level::raise(&mut it.state, Level::NEWEST));
+    level::raise(&mut world.coordinator.state, Level::NEWEST);
+    world.make_dir(DirId::ROOT, "c", other);
+    world.run(empty(0, at(A, "f"), None)).unwrap();
+    world.run(link(&world, at(A, "f"), at(other, "g"))).unwrap();
+    (world, other)
+}
+
+#[test]
+fn a_chmod_comes_after_an_answered_move_beside_another_name_of_its_file() {
+    let (mut world, other) = linked_on_one_shard();
+    world.run(save(at(other, "x"), file(1))).unwrap();
+    world.coordinator.now = world.shards[0].now + Duration::from_secs(1);
+    begin(&mut world, mv(at(other, "x"), at(B, "x")));
+    world.advance();
+    let moved = world.leader.driver().poll_answer().unwrap().1.unwrap().time;
+    assert!(world.run(chmod(at(A, "f"))).unwrap() > moved);
+    world.finish();
+    assert_eq!(file_at(&world, at(other, "g")).access.mode, 0o600);
+}
+
+#[test]
+fn a_count_of_the_past_is_right_until_it_is_pruned_and_then_unknown() {
+    let (mut world, other) = linked_on_one_shard();
+    let (id, two) = (file_at(&world, at(A, "f")).link.unwrap(), world.shards[0].now);
+    let three = world.run(link(&world, at(A, "f"), at(A, "h"))).unwrap();
+    world.run(Op::Remove { at: at(A, "h") }).unwrap();
+    let one = world.run(Op::Remove { at: at(other, "g") }).unwrap();
+    let counts = |world: &World| {
+        let count = |at| world.shard(0).count_links(&world.shards[0].state, id, at).unwrap();
+        [two, three, one].map(|at| count(at).map(|it| it.map_or(1, |(names, _)| names)))
+    };
+    assert_eq!(counts(&world), [Some(2), Some(3), Some(1)]);
+    world.on_shard(0, shard::Command::Prune(three));
+    assert_eq!(counts(&world), [None, Some(3), Some(1)]);
+    world.on_shard(0, shard::Command::Prune(one));
+    assert_eq!(counts(&world), [None, None, Some(1)]);
+    assert!(!world.shard(0).has_history(&world.shards[0].state).unwrap());
 }

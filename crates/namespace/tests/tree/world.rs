@@ -255,7 +255,9 @@ impl World {
             let (id, request) = (usize::from(id.0), Box::new(request.clone()));
             let mut output = self.on_shard(id, shard::Command::Mutate(request.clone()));
             // As the shard's leader does.
-            if output == shard::Output::MetIntent && self.shard(id).is_among_intents(&request) {
+            if output == shard::Output::MetIntent
+                && self.shard(id).is_among_intents(&self.shards[id].state, &request).unwrap()
+            {
                 self.shards[id].now = self.shards[id].now.max(self.coordinator.now);
                 output = self.on_shard(id, shard::Command::MutateAfterDecisions(request));
             }
