@@ -213,6 +213,7 @@ impl<M: Machine> Node<M> {
         let batch_began = awake.iter().filter_map(|it| self.replicas[it].applying_since).min();
         self.schedule.handle_pulse(batch_began.map_or(0, |began| self.cx.pulse - began));
         self.cx.is_disk_stalled = self.schedule.is_stalled(&self.cx, &self.voters);
+        self.cx.shared_stall_pulses = self.schedule.shared_stall(&self.cx, &self.voters);
         self.cx.shared.is_disk_hung.store(self.schedule.is_hung(), Relaxed);
         if std::mem::take(&mut self.cx.members_changed) {
             self.find_partners();

@@ -52,6 +52,8 @@ pub struct Context<M> {
     pub store: Arc<dyn Store>,
     /// How old the oldest write of the log was when a sync last ended.
     pub sync_pulses: u64,
+    /// How old the running one is, if the other voters seem to be no quicker.
+    pub shared_stall_pulses: u64,
     /// How far the store's writes had come when it last said, and whether a log waits for them to settle.
     pub writes: Writes,
     pub needs_settling: bool,
@@ -119,6 +121,7 @@ impl<M> Context<M> {
             needs_settling: false,
             store,
             sync_pulses: 0,
+            shared_stall_pulses: 0,
             cache: Arc::new(Cache::new(config.limits.cache_bytes)),
             links: Links::new(
                 me,

@@ -211,6 +211,7 @@ impl<M: Machine> Replica<M> {
     fn wait_for_election(&mut self, cx: &Context<M>) {
         let doublings = MAX_DOUBLINGS.min(self.raft.term.saturating_sub(self.timers.led_term));
         let pulses = (ELECTION_PULSES << doublings) + cx.jitter(self.group, ELECTION_PULSES + 1);
-        self.timers.wait_pulses = pulses;
+        // The candidate syncs its vote and then the voters sync theirs, and each may find a write under way.
+        self.timers.wait_pulses = pulses + doublings * cx.sync_pulses;
     }
 }

@@ -197,3 +197,28 @@ fn a_leader_that_alone_is_out_of_room_hands_over() {
     cluster.write("a");
     assert_ne!(cluster.cast(), [leader]);
 }
+
+/// Syncs of 1.8 s, of the log and then of the mark.
+const CRAWL_MS: u64 = 3600;
+
+#[test]
+fn a_set_whose_disks_all_crawl_at_once_keeps_its_leader_and_can_elect_another() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::found(placement(1, &[1, 2, 3], &[]), 1, Default::default());
+        let [leader] = cluster.cast();
+        cluster.run(1000 + 130 * seed);
+        let term = cluster.status(leader).seat.term;
+        cluster.ids().into_iter().for_each(|id| cluster.server(id).disk_delay_ms = CRAWL_MS);
+        for line in ["a", "b"] {
+            let proposed = cluster.propose(leader, FIRST, line);
+            cluster.run(3 * CRAWL_MS);
+            assert!(cluster.answer(proposed).is_ok());
+        }
+        assert_eq!(cluster.status(leader).seat.term, term);
+
+        cluster.kill(leader);
+        cluster.run(60_000);
+        let heir = cluster.leader_of(FIRST).expect("no leader was elected");
+        assert_eq!(cluster.read(heir).unwrap(), ["a", "b"]);
+    }
+}
