@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -17,7 +18,7 @@ use tidewater_protocol::fetch::{SHORT_SPAN_BYTES, claim};
 use tidewater_protocol::upkeep::{
     ChoreKind, ChorePage, Chores, Finished, ReplicationTask, Task, Upkeep,
 };
-use tidewater_protocol::{FileId, NodeId, NodeKind, RegionId, ShardId, Span, Time};
+use tidewater_protocol::{FileId, GroupId, NodeId, NodeKind, RegionId, ShardId, Span, Time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
@@ -198,6 +199,8 @@ struct Follower {
     keeper: Arc<Maintenance>,
     queues: Mutex<BTreeMap<ShardId, Queue>>,
     allowances: Allowances,
+    /// Whether the last chores came by way of the registry's set. The reports then go that way too.
+    has_detour: AtomicBool,
 }
 
 /// How many more chores each cursor may start. All of a node's followers share them.
@@ -216,7 +219,8 @@ impl Maintenance {
             let sets = self.client.map().sets(self.region).len();
             let follow = |set| {
                 let (keeper, allowances) = (self.clone(), allowances.clone());
-                Arc::new(Follower { keeper, queues: Mutex::default(), allowances }).run(set, sets)
+                let (queues, has_detour) = Default::default();
+                Arc::new(Follower { keeper, queues, allowances, has_detour }).run(set, sets)
             };
             join_all((0..sets).map(follow)).await;
         }
@@ -360,11 +364,30 @@ impl Follower {
         let group = from.first()?.0.into();
         let (mut call, mut pages) = (Chores { from, limit: PAGE }, Vec::new());
         while !call.from.is_empty() {
-            let lists = self.keeper.client.call_replica(group, &call).await.ok()?;
+            let lists = self.ask(group, &call).await?;
             let answered = call.from.drain(..lists.len().clamp(1, call.from.len()));
             pages.extend(answered.zip(lists).map(|((id, from), page)| (id, from, page)));
         }
         Some(pages)
+    }
+
+    /// This node keeps its shards for as long as the registry hears it, even if it has lost the way to their own set.
+    async fn ask(&self, group: GroupId, call: &Chores) -> Option<Vec<ChorePage>> {
+        let Maintenance { client, region, .. } = &*self.keeper;
+        let set_of = |group| client.map().set_of(group, *region);
+        let (pages, is_detour) = match client.call_replica(group, call).await {
+            Ok(pages) => (pages, false),
+            Err(_) if set_of(group) == set_of(GroupId::Registry) => return None,
+            Err(_) => (client.call_replica(GroupId::Registry, call).await.ok()?, true),
+        };
+        self.has_detour.store(is_detour, Relaxed);
+        Some(pages)
+    }
+
+    /// Has a shard log a report, and says whether it is known to have.
+    async fn log(&self, call: &Upkeep) -> bool {
+        let way = if self.has_detour.load(Relaxed) { GroupId::Registry } else { call.shard.into() };
+        self.keeper.client.call_leader(way, call).await.is_ok()
     }
 
     /// Starts the chores that are neither under way nor done, as `allowance` permits. Those of all shards share batches.
@@ -475,7 +498,7 @@ impl Follower {
 
     /// A report that fails is forgotten, since the next attempt at the chore finds the same.
     async fn report_lost(&self) {
-        let Maintenance { client, region, .. } = &*self.keeper;
+        let region = self.keeper.region;
         loop {
             sleep(RETRY_PAUSE).await;
             let calls: Vec<_> = (self.queues.lock().iter_mut())
@@ -483,16 +506,16 @@ impl Follower {
                 .map(|(&shard, queue)| {
                     let chores =
                         std::mem::take(&mut queue.lost).into_iter().take(MAX_REPORTED).collect();
-                    Upkeep { shard, task: Task::Lost(*region, chores) }
+                    Upkeep { shard, task: Task::Lost(region, chores) }
                 })
                 .collect();
-            join_all(calls.iter().map(|call| client.call_leader(call.shard.into(), call))).await;
+            join_all(calls.iter().map(|call| self.log(call))).await;
         }
     }
 
     /// Logs what is done. While the primary is out of reach this fails, and the copying goes on.
     async fn report(&self) {
-        let Maintenance { client, region, .. } = &*self.keeper;
+        let region = self.keeper.region;
         loop {
             let late_after = self.keeper.longest_open();
             let due =
@@ -501,8 +524,8 @@ impl Follower {
             let is_behind = done.iter().any(|(_, report)| report.chores.len() == MAX_REPORTED);
             let count = done.iter().map(|(_, report)| report.chores.len()).sum();
             let log = |(shard, report): (ShardId, Finished)| async move {
-                let call = Upkeep { shard, task: Task::Done(*region, report.clone()) };
-                let is_logged = client.call_leader(shard.into(), &call).await.is_ok();
+                let call = Upkeep { shard, task: Task::Done(region, report.clone()) };
+                let is_logged = self.log(&call).await;
                 if let Some(queue) = self.queues.lock().get_mut(&shard) {
                     queue.handle_report(&report, is_logged);
                 }

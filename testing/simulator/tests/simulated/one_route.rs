@@ -218,3 +218,25 @@ fn quotas_and_snapshots_work_while_any_two_voters_have_lost_each_other() {
         Ok(())
     });
 }
+
+#[test]
+fn files_are_copied_while_a_storage_node_has_lost_one_replica_set() {
+    let shape = || Shape { storage_nodes: 3, shards: 2, sets: 2, learner_sets: 2, ..two_regions() };
+    for (own, other, shard) in [(WEST, EAST, 1), (EAST, WEST, 1), (WEST, EAST, 0)] {
+        check(0..1, shape(), async |cluster| {
+            let (reader, writer) = (cluster.caller(own).await?, cluster.caller(other).await?);
+            writer.mkdir_on("/d", ShardId(shard)).await?;
+            let set = cluster.map().replicas(ShardId(shard).into(), own).to_vec();
+            let set = Vec::from_iter(set.into_iter().map(|id| cluster.node(id).machine));
+            for node in cluster.nodes(own, NodeKind::Storage) {
+                let route = Route::between(Side::of([&node.machine]), Side::of(&set));
+                let cut = cluster.world.afflict(route, Trouble::Cut);
+                sleep(NOTICED_WITHIN).await;
+                writer.client.put(format!("/d/{}", node.id), vec![7; 5000]).await.unwrap();
+                reader.client.with_timeout(Duration::from_secs(30)).sync_contents().await.unwrap();
+                cluster.world.mend(cut);
+            }
+            Ok(())
+        });
+    }
+}
