@@ -10,6 +10,6 @@
 
 **Options that lost.** Neither was built. Keeping the drain's room from writers would refuse users' files for an operator's chore, on an estimate. Letting the drain use the slack would leave none for the repair of a dead disk.
 
-**Cost.** A script that waited for the room to come must run the command again. Judging again marks the disks again, so a `--cancel` in that very second can be undone, which the waiting command shows by going on.
+**Cost.** A script that waited for the room to come must run the command again. Judging again marks the disks again, which at first could undo a `--cancel`. That was [3463](3463-a-waiting-drain-undid-a-cancel.md).
 
 **Test.** `drain-waits-for-ever-once-its-room-is-taken.py`.

@@ -197,7 +197,7 @@ impl Drain {
             }
             let left: u32 = disks.iter().map(|it| it.volumes).sum();
             if has_stalled && left > 0 {
-                require_room(cluster, named.clone()).await?;
+                require_room(cluster, &regions, &named).await?;
             }
             let owed: Option<u64> = disks.iter().map(|disk| disk.owed_blocks.map(u64::from)).sum();
             Ok(match (left, owed) {
@@ -226,10 +226,8 @@ async fn set_draining(
 ) -> Result<Result<(), String>, Error> {
     let (mut call, mut doubt) = (registry::Drain { disks, draining, ticket: None }, None);
     loop {
-        call.ticket = match client.call_leader(GroupId::Registry, &registry::GetDrainTicket).await {
-            Ok(ticket) => Some(ticket),
-            // A server of release 0.2.0 has none.
-            Err(Error::Config(_) | Error::OutcomeUnknown(Malformed(_))) => None,
+        call.ticket = match drain_ticket(client).await {
+            Ok(ticket) => ticket,
             Err(error) => return Err(doubt.unwrap_or(error)),
         };
         match client.call_leader(GroupId::Registry, &call).await {
@@ -261,14 +259,37 @@ impl Standstill {
     }
 }
 
-/// Has a drain that is under way judged again.
-async fn require_room(cluster: &Cluster<'_>, disks: Vec<DiskId>) -> Result<()> {
-    if let Err(why) = set_draining(cluster, disks, true).await? {
-        bail!(Exit::retry_later(format!(
-            "the drain has stopped: {why}. It goes on once there is room, unless you run this with --cancel"
-        )));
+async fn drain_ticket(client: &tidewater_client::Client) -> Result<Option<(u64, u64)>, Error> {
+    match client.call_leader(GroupId::Registry, &registry::GetDrainTicket).await {
+        // A server of release 0.2.0 has none.
+        Err(Error::Config(_) | Error::OutcomeUnknown(Malformed(_))) => Ok(None),
+        ticket => ticket.map(Some),
     }
-    Ok(())
+}
+
+/// Has a drain that is under way judged again. That marks its disks again, so it takes its ticket before it looks at them,
+/// and no second one. It thus undoes no `--cancel`.
+async fn require_room(
+    cluster: &Cluster<'_>,
+    regions: &BTreeSet<RegionId>,
+    named: &[DiskId],
+) -> Result<()> {
+    let (ticket, mut disks) = (drain_ticket(&cluster.client).await?, Vec::new());
+    for &region in regions {
+        let draining = cluster.confirmed_disks(region).await?.into_iter().filter(|it| it.draining);
+        disks.extend(draining.map(|it| it.at.disk).filter(|disk| named.contains(disk)));
+    }
+    if disks.is_empty() {
+        return Ok(());
+    }
+    let call = registry::Drain { disks, draining: true, ticket };
+    match cluster.client.call_leader(GroupId::Registry, &call).await {
+        Ok(Ok(())) | Err(Error::Refused(Expired) | Error::OutcomeUnknown(Expired)) => Ok(()),
+        Ok(Err(why)) => bail!(Exit::retry_later(format!(
+            "the drain has stopped: {why}. It goes on once there is room, unless you run this with --cancel"
+        ))),
+        Err(error) => Err(error.into()),
+    }
 }
 
 impl Cluster<'_> {
