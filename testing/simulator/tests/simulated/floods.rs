@@ -174,3 +174,25 @@ fn a_client_that_is_starved_of_time_calls_no_write_refused() {
         assert_eq!(errors(ends), [].into());
     });
 }
+
+/// Each newcomer has heard nothing of the load when it writes, and gives its write less time than the queue takes.
+#[test]
+fn a_newcomer_whose_write_is_too_late_in_a_flood_does_not_call_it_refused() {
+    check(60, async |_, node, clients| {
+        let (crowd, newcomers) = clients.split_at(20);
+        node.set_disk_latency(400..=400);
+        let flood = join_all((0..12_000).map(async |number| {
+            sleep(number as u32 * MS).await;
+            crowd[number % crowd.len()].put(format!("/{number}"), "x").await
+        }));
+        let writes = join_all(newcomers.iter().zip(0..).map(async |(client, number)| {
+            sleep(250 * number * MS).await;
+            let client = client.with_timeout((100 + 50 * number) * MS);
+            client.put(format!("/new-{number}"), "x").await
+        }));
+        let (_, mut ends) = tokio::join!(flood, writes);
+        assert!(ends.iter().any(Result::is_err), "none ran out of time");
+        ends.retain(|it| matches!(it, Err(Error::Refused(_))));
+        assert_eq!(errors(ends), [].into());
+    });
+}
