@@ -9,7 +9,7 @@
 **Fix.** That part is undone. The client's usual evidence of load decides.
 
 **Cost.** We feared that a write which load makes too late, before its client has seen any sign of that load, would be called refused. That did not show. Forty clients that had heard nothing of a flood each wrote once during it, with timeouts of 0.1 to 2 s. Some ran out of time, and none was refused.
-"Too late" is an outcome from the log, so it comes only once the write has been through the whole queue. By then the client has waited long enough to ping the node, and a crowded node says so. A write that is too late at a node which is not crowded was held up by a fault, and "refused" is true of it: it has changed nothing, and never will.
-A flood that drops the pings too is what remains of [2306](2306-load-alone-got-writes-refused.md).
+A request is too late only if it waits for 2 s before it is logged, and the client then sends a new one while it has time. A node defers writes as soon as one has taken 0.6 s, and a deferral is a sign of load. So the case takes a machine that is too starved to defer in time.
+That belongs to what remains of [2306](2306-load-alone-got-writes-refused.md).
 
 **Tests.** Those sweeps, `many_sets::every_promise_holds_under_faults`, and `a_newcomer_whose_write_is_too_late_in_a_flood_does_not_call_it_refused`.

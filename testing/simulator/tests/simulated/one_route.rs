@@ -234,6 +234,7 @@ fn files_are_copied_while_a_storage_node_has_lost_one_replica_set() {
                 sleep(NOTICED_WITHIN).await;
                 writer.client.put(format!("/d/{}", node.id), vec![7; 5000]).await.unwrap();
                 reader.client.with_timeout(Duration::from_secs(30)).sync_contents().await.unwrap();
+                writer.client.remove(format!("/d/{}", node.id)).await.unwrap();
                 cluster.world.mend(cut);
             }
             Ok(())
