@@ -6,6 +6,14 @@
 
 **Cause.** A restore hands the discount of the version before an update to the version that it replaces, also if those two share nothing.
 
-**Open, and nothing was built.** The quota is short by at most that version, until it is purged. Without the discount such a restore would need bytes, which quotas.md says it does not. A fix would give the discount to the version in between, whose row the restore does not lock yet.
+**Fix.** The discount goes to the oldest versions of the file that came after the restored one, each of which keeps one byte of its count, and only what is left goes to the replaced version. The sum stays the same, so the restore still needs no room.
+History is purged oldest first, so whatever is left at any time is counted for at least what it holds. That also mends the same fault after a small update and a large one, with no rewrite.
 
-**Test.** `restore-across-a-rewrite-leaves-a-version-uncounted.py`.
+A write that borrows the room of history plans by what each version counts for. So such a restore waits for a loan of versions in its directory, and the ledger forgets the plans that it has made there before.
+
+**Options that lost.** Giving each version the discount of the one before it undercounts the last one after a large update and a small one. Charging the restore would break the promise that it needs no bytes. Neither was built.
+
+**Cost.** The restore reads up to 4,096 rows of the name's history. If the file has had more changes than that since, or they were made in another directory, the replaced version keeps the rest of the discount. The sum is still right, and is too low only once the versions in between have been purged, by at most that rest, until the retention ends.
+
+**Test.** `restore-across-a-rewrite-leaves-a-version-uncounted.py`, and `what_a_restore_replaces_counts_for_all_that_the_updates_since_have_stored`.
+The script used to purge by a write of 96 MiB, which fitted only by the miscount. It now writes what the versions in between count for.

@@ -151,22 +151,44 @@ impl Client {
         Ok(Writer::new(path, writer))
     }
 
-    /// Fails as the first of these saves would that cannot be made now. Each has the mode of its file, and when that was begun.
-    fn check_saves(&self, py: Python<'_>, saves: Vec<(OsString, String, u64)>) -> PyResult<()> {
+    /// Fails as the first of these saves would that cannot be made now. Each has the mode of its file, and its finished writer.
+    fn check_saves(
+        &self,
+        py: Python<'_>,
+        saves: Vec<(OsString, String, PyRef<'_, Writer>)>,
+    ) -> PyResult<()> {
         let Some((first, ..)) = saves.first() else { return Ok(()) };
         let client = &self.writing(py, first)?;
         call(py, first, client.catch_up())?;
-        let check = |(path, mode, begun): (OsString, String, u64)| async move {
+        let foresee = |(path, mode, writer): (_, _, PyRef<'_, Writer>)| {
+            Ok((path, mode, tidewater_client::Time(writer.begun), writer.prospect(py)?.opened))
+        };
+        let saves: Vec<_> = saves.into_iter().map(foresee).collect::<PyResult<_>>()?;
+        let check = |(path, mode, begun, opened): (OsString, String, _, _)| async move {
             // If that fails, so does the check.
-            _ = implied::remake_parents(client, path.as_bytes(), tidewater_client::Time(begun))
-                .await;
+            _ = implied::remake_parents(client, path.as_bytes(), begun).await;
             let checked = match &*mode {
-                "ab" => client.check_append(path.as_bytes()).await,
+                "ab" => client.check_append(path.as_bytes(), opened).await,
                 mode => client.check_save(path.as_bytes(), mode == "wb").await,
             };
             checked.map_err(about(&path))
         };
         wait(py, stream::iter(saves).map(check).buffered(PARALLEL_OPENS).try_collect())?
+    }
+
+    /// Fails unless the bytes of these finished writers fit in the quotas of their paths together.
+    fn check_room(
+        &self,
+        py: Python<'_>,
+        saves: Vec<(OsString, Vec<PyRef<'_, Writer>>)>,
+    ) -> PyResult<()> {
+        let Some((first, _)) = saves.first() else { return Ok(()) };
+        let mut sums = Vec::new();
+        for (path, writers) in &saves {
+            let sizes = writers.iter().map(|it| Ok(it.prospect(py)?.bytes));
+            sums.push((path.as_bytes().to_vec(), sizes.sum::<PyResult<u64>>()?));
+        }
+        call(py, first, self.writing(py, first)?.check_room(sums))
     }
 
     fn make_dir(&self, py: Python<'_>, path: OsString, mode: u16) -> PyResult<()> {

@@ -30,12 +30,20 @@ pub async fn list(client: &Client, top: &[u8], levels: usize, follow: bool) -> R
         for entry in tree.value {
             let path = [&prefix, &entry.path[..]].concat();
             let is_link = matches!(entry.listed, Listed::File(file) if file.kind == Kind::Symlink);
-            let target = if is_link { target(&snapshot, whole(&path)).await? } else { None };
+            let would_enter = follow && depth(&path) + 1 < levels;
+            let target = match is_link {
+                true => match target(&snapshot, whole(&path)).await {
+                    // As with a closed directory, only what lies below is missed.
+                    Err(error) if error.is(FsError::AccessDenied) && !would_enter => None,
+                    target => target?,
+                },
+                false => None,
+            };
             let listed = target.unwrap_or(entry.listed);
             if let Listed::Directory(dir) = listed {
                 let inside = [&path, &b"/"[..]].concat();
                 let is_circle = || (0..path.len()).any(|end| dirs.get(&path[..end]) == Some(&dir));
-                if is_link && follow && depth(&inside) < levels && !is_circle() {
+                if is_link && would_enter && !is_circle() {
                     unlisted.push(inside.clone());
                 }
                 dirs.insert(inside, dir);

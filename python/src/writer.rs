@@ -7,7 +7,7 @@ use bytes::Bytes;
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
-use tidewater_client::{Client, Entry, Excerpt, FsError, Pin};
+use tidewater_client::{Client, Entry, Excerpt, FsError, Pin, Prospect};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::errors::{about, os_error};
@@ -42,8 +42,7 @@ impl Original {
 pub struct Writer {
     path: OsString,
     /// When it was begun, in cluster time.
-    #[pyo3(get)]
-    begun: u64,
+    pub begun: u64,
     slot: Unshared<Mutex<Slot>>,
 }
 
@@ -102,6 +101,13 @@ impl Writer {
 impl Writer {
     pub fn new(path: OsString, writer: tidewater_client::Writer) -> Writer {
         Writer { path, begun: writer.begun().0, slot: Unshared::new(Mutex::new(Some(writer))) }
+    }
+
+    pub fn prospect(&self, py: Python<'_>) -> PyResult<Prospect> {
+        wait(py, async {
+            let (writer, mut slot) = self.take().await?;
+            Ok(slot.insert(writer).prospect())
+        })?
     }
 
     async fn take(&self) -> PyResult<(tidewater_client::Writer, MutexGuard<'_, Slot>)> {

@@ -316,7 +316,10 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
         """Shows a link as what it leads to, or a dataset would leave out a linked file."""
         if info["type"] != "link":
             return info
-        return (self._info_if_any(info["name"]) or info) | {"islink": True}
+        try:
+            return (self._info_if_any(info["name"]) or info) | {"islink": True}
+        except PermissionError:
+            return info | {"islink": True}
 
     # Reading.
 
@@ -405,6 +408,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     ) -> Mapper:
         return Mapper(root, self, check, create, missing_exceptions)
 
+    @insisting
     def _open(
         self,
         path: str,

@@ -7,6 +7,7 @@ from fsspec.spec import AbstractBufferedFile
 
 from . import _native
 from ._errors import PurgedError, os_error, unwrap
+from ._swallowing import insisting
 
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
@@ -97,6 +98,7 @@ class FileReader(AbstractBufferedFile):
         file_id, self.loc = state
         self._check_same(self._own_reader(), file_id)
 
+    @insisting
     def _fetch_range(self, start: int, end: int) -> bytes:
         [result] = _native.read_ranges([(self._own_reader(), start, max(end - start, 0))])
         if isinstance(result, OSError) and result.errno == errno.ESTALE:

@@ -20,6 +20,7 @@ from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.transaction import Transaction
 
 from ._errors import in_steps, os_error
+from ._native import Writer
 from ._unwinding import is_own_exit, object_to_silence
 
 if TYPE_CHECKING:
@@ -87,17 +88,22 @@ class OwnTransaction(Transaction):
 
     def _prepare(self) -> None:
         """Meets every failure that can be foreseen before the first file is saved."""
-        modes: dict[str, list[str]] = {}
+        saves: dict[str, dict[str, Writer]] = {}
+        lasting: dict[str, list[Writer]] = {}
         for file in self.files:
-            if file.prepare():
-                earlier = modes.setdefault(file.path, [])
+            if writer := file.prepare():
+                earlier = saves.setdefault(file.path, {})
                 if file.mode == "xb" and earlier:
                     raise os_error(errno.EEXIST, file.path)
                 # Once the transaction has saved the whole file, the one that is there now has no say.
-                if set(earlier) <= {"ab"} and file.mode not in earlier:
-                    earlier.append(file.mode)
-        begun = {file.path: file._begun for file in self.files}
-        self.fs._client.check_saves([(path, mode, begun[path]) for path in modes for mode in modes[path]])
+                if set(earlier) <= {"ab"}:
+                    earlier.setdefault(file.mode, writer)
+                # What it replaces of its own may give way.
+                if file.mode != "ab":
+                    lasting.pop(file.path, None)
+                lasting.setdefault(file.path, []).append(writer)
+        self.fs._client.check_saves([(path, *save) for path in saves for save in saves[path].items()])
+        self.fs._client.check_room(list(lasting.items()))
 
 
 class Started:

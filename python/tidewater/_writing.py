@@ -62,7 +62,6 @@ class FileWriter(AbstractBufferedFile):
         client = fs._writer_of(path)
         writer = client.append(path) if mode == "ab" else client.create(path, mode == "wb", source_mode)
         self._writer: _native.Writer | None = writer
-        self._begun = writer.begun
         self._turn, self._is_in_call = threading.RLock(), False
         self._gathered = bytearray()
         self._failure: OSError | None = None
@@ -118,11 +117,11 @@ class FileWriter(AbstractBufferedFile):
         """Saves the file, wherever this is called from. Once it has failed, it always fails."""
         self._in_turn(self._commit)
 
-    def prepare(self) -> bool:
-        """Stores all the bytes of a transaction's file. Returns whether it has yet to be saved."""
+    def prepare(self) -> _native.Writer | None:
+        """Stores all the bytes of a transaction's file. Returns its writer, if it has yet to be saved."""
         return self._in_turn(self._prepare)
 
-    def _prepare(self) -> bool:
+    def _prepare(self) -> _native.Writer | None:
         self._check_closed()
         if self._failure:
             raise self._failure
@@ -130,7 +129,7 @@ class FileWriter(AbstractBufferedFile):
             self._confirm_parents()
             self._send(writer)
             writer.finish()
-        return writer is not None
+        return writer
 
     def _commit(self) -> None:
         if not self.autocommit:

@@ -30,7 +30,10 @@ pub struct Doubted<'a> {
 
 impl<'a> Doubted<'a> {
     pub async fn in_region_of(client: &'a Client) -> Result<Doubted<'a>> {
-        let call = ListDoubts { heard_within: Heartbeat::PERIOD * MISSED_HEARTBEATS };
+        let call = ListDoubts {
+            heard_within: Heartbeat::PERIOD * MISSED_HEARTBEATS,
+            away: Default::default(),
+        };
         let mut all = client.call_replica(GroupId::Registry, &call).await?;
         let mut doubts = all.remove(&client.region()).unwrap_or_default();
         let losses =

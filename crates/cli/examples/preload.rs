@@ -228,6 +228,7 @@ impl Loader<'_> {
                     is_overwrite: false,
                     moved_size: 0,
                     cut_short: None,
+                    saved_early: None,
                     access_changes: Default::default(),
                     xattrs: Xattrs::default(),
                 };

@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use tidewater_protocol::read::{Found, Listed};
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_protocol::read::{Found, ListRemoved, Listed};
 use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::write::Removed;
 use tidewater_protocol::{Date, DirId, Entry, FsError, Name, Resolved, Time, Timed};
@@ -15,6 +16,9 @@ use crate::{AsPath, Client, Error, Id, Onto, Reader, Result};
 
 /// [`History::of`] looks into so many of the directories that have had one path, the newest. A guess.
 const MAX_FORMER_DIRS: usize = 64;
+
+/// How many versions are read at once. A guess.
+const PARALLEL_LOOKUPS: usize = 16;
 
 /// For each name on the path to a directory, the one that was removed there, with the last time at which it was listed.
 pub(crate) type Way = Vec<Option<Timed<DirId>>>;
@@ -203,6 +207,31 @@ impl<'a> History<'a> {
             }
         }
         Ok(all)
+    }
+
+    /// The file that is there, and `at_most` so many of those that last left the name after `time`, by a move too.
+    pub async fn recent_files(&self, time: Time, at_most: usize) -> Result<Vec<Timed<Found>>> {
+        let present = self.present().await?.map(|value| Timed { time: self.client.seen(), value });
+        let (walk, mut ends) = (Walk::new(self.client, &self.path, Purpose::Read), Vec::new());
+        for &dir in &self.dirs {
+            let call = ListRemoved {
+                scope: walk.scope(Resolved::handle(dir)),
+                only: Some(self.name.clone()),
+                after: Some((self.name.clone(), time)),
+                with_purged: false,
+                with_moved: true,
+            };
+            let page = unless_no(walk.all_pages(call).await)?;
+            ends.extend(page.into_iter().flat_map(|it| it.value.entries).map(|it| (it.0, dir)));
+        }
+        ends.sort_by_key(|it| Reverse(it.0));
+        ends.truncate(at_most);
+        let look = |(until, dir): (Time, DirId)| async move {
+            unless_no(self.client.at(until.previous()).lookup((dir, &self.name)).await)
+        };
+        let past: Vec<_> =
+            stream::iter(ends).map(look).buffered(PARALLEL_LOOKUPS).try_collect().await?;
+        Ok(present.into_iter().chain(past.into_iter().flatten()).collect())
     }
 
     /// The directories that were removed from the name, oldest first, each with its last moment.

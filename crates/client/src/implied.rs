@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewater_protocol::permissions::{of_new_dir, under_another_group};
+use tidewater_protocol::permissions::{changed_access, of_new_dir, under_another_group};
 use tidewater_protocol::{
     Access, DirId, FileId, FsError, Inode, ShardId, Time, Timed, XattrChange, Xattrs,
 };
@@ -152,7 +152,12 @@ async fn remake(client: &Client, at: (DirId, &[u8]), old: Access) -> Result<()> 
     if (uid, gid) == (None, None) {
         return make_dir(client, at, mode).await;
     }
+    let change = Change { mode: Some(old.mode), uid, gid, ..Change::default() };
+    if client.heeds_all_premises() {
+        let mark = marking(changed_access(plain, user, &change, true)?);
+        return client.with_dir_change(change).make_dir_with(at, mode, mark).await;
+    }
     let dir = client.make_dir(at, mode | 0o700).await?.value;
-    client.change(dir, Change { mode: Some(old.mode), uid, gid, ..Change::default() }).await?;
+    client.change(dir, change).await?;
     mark_anew(client, dir).await
 }

@@ -179,7 +179,7 @@ impl Client {
     }
 
     /// From format level 1 on, whatever would replace the file waits too.
-    pub(crate) async fn pause_for_link(&self, path: impl AsPath) -> Result<Pause> {
+    pub async fn pause_for_link(&self, path: impl AsPath) -> Result<Pause> {
         self.pause_with(path, Since::new(self.map().level, ()).ok()).await
     }
 

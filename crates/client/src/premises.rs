@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::terms::{Condition, Terms};
-use tidewater_protocol::write::{Detour, Op};
+use tidewater_protocol::write::{Change, Detour, Op};
 use tidewater_protocol::{
     DirId, FsError, LeaseId, Place, RpcError, Time, Timed, XattrChange, Xattrs,
 };
@@ -33,6 +33,7 @@ enum Term {
     OwnPause(LeaseId),
     Wanted(Arc<dyn Fn() -> bool + Send + Sync>),
     DirXattrs(Xattrs),
+    DirChange(Change),
     FreeRoom,
 }
 
@@ -119,6 +120,11 @@ impl Client {
         client.make_dir(path, mode).await.map(drop)
     }
 
+    /// A view whose new directories get that owner, group and mode at once, if the cluster heeds all premises.
+    pub(crate) fn with_dir_change(&self, change: Change) -> Client {
+        self.provided(self.terms().cloned().chain([Term::DirChange(change)]).map(Premise))
+    }
+
     fn terms(&self) -> impl Iterator<Item = &Term> {
         self.premises().iter().map(|it| &it.0)
     }
@@ -166,6 +172,7 @@ impl Walk<'_> {
                 Term::Condition(condition) => terms.conditions.push(condition),
                 Term::OwnPause(id) => terms.pause = Some(id),
                 Term::DirXattrs(xattrs) => terms.dir_xattrs = xattrs,
+                Term::DirChange(it) => terms.dir_change = Since::new(client.map().level, it).ok(),
                 Term::Wanted(_) | Term::FreeRoom => {}
             }
         }

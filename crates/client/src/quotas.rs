@@ -242,9 +242,24 @@ impl<'a> Quotas<'a> {
         wanted: Amount,
         beside: Vec<UnsavedAmount>,
     ) -> Result<bool> {
-        let call = GetRoom { beside, ..self.question(dir, Some(name), wanted, true) };
-        let room = self.0.call_replica(self.0.shared.routing.shards.of(dir).into(), &call).await?;
-        Ok(wanted.fits_in(room.left))
+        self.fits(GetRoom { beside, ..self.question(dir, Some(name), wanted, true) }).await
+    }
+
+    /// The same for files that are all saved, [one after another](GetRoom::is_in_turn).
+    pub(crate) async fn would_fit_in_turn(
+        self,
+        dir: DirId,
+        name: Name,
+        wanted: Amount,
+        beside: Vec<UnsavedAmount>,
+    ) -> Result<bool> {
+        let call = self.question(dir, Some(name), wanted, true);
+        self.fits(GetRoom { beside, is_in_turn: true, ..call }).await
+    }
+
+    async fn fits(self, call: GetRoom) -> Result<bool> {
+        let shard = self.0.shared.routing.shards.of(call.dir);
+        Ok(call.wanted.fits_in(self.0.call_replica(shard.into(), &call).await?.left))
     }
 
     /// Purges for good the history of the files of `owner`, or of everybody, that had ended by that time. Returns how many

@@ -58,8 +58,15 @@ impl Client {
         if !made.is_no(FsError::Exists) {
             return made;
         }
-        let found = self.find(&Path::new(path)?, LastLink::Follow).await;
-        let Timed { time, value: found } = found.map_err(Error::before_write)?;
+        let mut found = self.lookup(path).await.map_err(Error::before_write)?;
+        if matches!(&found.value.entry, Entry::File(it) if it.contents.kind() == crate::Kind::Symlink)
+        {
+            // The caller is going to fill it, so a stranger's link must not choose which directory that is.
+            self.stat_to_change(path).await.map_err(Error::before_write)?;
+            let followed = self.find(&Path::new(path)?, LastLink::Follow).await;
+            found = followed.map_err(Error::before_write)?;
+        }
+        let Timed { time, value: found } = found;
         match found.entry {
             Entry::Directory(value) => Ok(Timed { time, value }),
             Entry::File(_) => Err(Error::FsError(FsError::Exists, time)),

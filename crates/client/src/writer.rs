@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 use crate::contents::{UnsavedSpans, Upload};
 use crate::error::IsNo;
+use crate::foresight::Prospect;
 use crate::link::SourceWalk;
 use crate::patch::{Base, Part, Patch};
 use crate::path::Path;
@@ -53,6 +54,7 @@ pub struct Writer {
     onto: Onto,
     change: Change,
     xattrs: Option<Xattrs>,
+    has_own_xattrs: bool,
     opened: Option<Opened>,
     continues_overwrite: bool,
     unended: Option<Since<1, LeaseId>>,
@@ -135,6 +137,7 @@ impl Client {
             onto,
             change: Change::default(),
             xattrs: None,
+            has_own_xattrs: false,
             opened: None,
             continues_overwrite: onto == Onto::Nothing,
             unended: None,
@@ -165,6 +168,7 @@ impl Client {
             onto,
             change: file.change,
             xattrs: file.xattrs,
+            has_own_xattrs: file.has_own_xattrs.is_some(),
             opened: file.opened,
             continues_overwrite: file.continues_overwrite,
             unended: file.unended,
@@ -381,6 +385,17 @@ impl Writer {
     pub fn set_xattrs(&mut self, xattrs: Xattrs) -> &mut Writer {
         self.xattrs = Some(xattrs);
         self
+    }
+
+    /// The same for the attributes that the bytes had in the version which they are copied from.
+    pub(crate) fn set_own_xattrs(&mut self, xattrs: Xattrs) {
+        self.set_xattrs(xattrs).has_own_xattrs = true;
+    }
+
+    /// What the save will ask of its name and its quotas. The writer must be [finished](Writer::finish).
+    pub fn prospect(&self) -> Prospect {
+        let bytes = self.contents.as_ref().and_then(NewContents::size).unwrap_or(0);
+        Prospect { bytes, opened: self.opened }
     }
 
     /// Says which file the bytes are meant for. If the name holds another that more users may read, the save
@@ -752,6 +767,9 @@ impl Writer {
                 mode,
                 change,
                 xattrs,
+                has_own_xattrs: Since::new(self.client.map().level, ())
+                    .ok()
+                    .filter(|_| self.has_own_xattrs),
                 opened,
                 continues_overwrite,
                 unended: self.unended,

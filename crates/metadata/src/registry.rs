@@ -133,10 +133,11 @@ impl Node {
     async fn list_doubts(
         &self,
         context: &Context,
-        ListDoubts { heard_within }: ListDoubts,
+        ListDoubts { heard_within, away }: ListDoubts,
     ) -> Result<BTreeMap<RegionId, Doubts>, RpcError> {
         let is_fresh = self.census.heard_within(heard_within);
-        let mut doubts = self.confirmed_survey(|survey| survey.doubts(is_fresh)).await?;
+        let mut doubts =
+            self.confirmed_survey(move |survey| survey.doubts(is_fresh, &away)).await?;
         if !matches!(*context.role, Role::Meta(_)) {
             doubts.values_mut().for_each(|doubts| doubts.files.clear());
         }

@@ -17,6 +17,7 @@ use tidewater_protocol::{
 
 use crate::node::Node;
 use crate::pruning::MAX_BATCHES;
+use crate::quotas::MAX_LAG;
 use crate::reads::PATIENCE;
 
 const _: () = assert!(HeldVersion::BATCH <= AreReplicated::MAX_FILES);
@@ -66,7 +67,7 @@ impl Node {
     pub async fn are_replicated(
         self: Arc<Self>,
         _: Context,
-        AreReplicated { shard, files, saved_by, heard_within }: AreReplicated,
+        AreReplicated { shard, files, saved_by, heard_within, believes_absent }: AreReplicated,
     ) -> Result<Vec<bool>, RpcError> {
         self.until_final(shard, files.iter().map(|it| it.home()), saved_by).await?;
 
@@ -91,7 +92,10 @@ impl Node {
         let doubts = match copied.iter().flatten().any(|it| it.1.len() >= wanted) {
             true => {
                 let registry = map.replicas(GroupId::Registry, self.region);
-                self.call_any(registry, &ListDoubts { heard_within }).await?
+                let lags =
+                    map.region_ids().map(|it| (it, self.now().since(marks[usize::from(it.0)])));
+                let away = lags.filter(|it| believes_absent && it.1 > MAX_LAG).collect();
+                self.call_any(registry, &ListDoubts { heard_within, away }).await?
             }
             false => BTreeMap::new(),
         };
@@ -163,7 +167,7 @@ impl Node {
         for _ in 0..MAX_BATCHES {
             let held = self.read(id, |shard, state, _| shard.held(state, from.as_ref()))?;
             from = held.get(HeldVersion::BATCH - 1).map(|last| last.version.clone());
-            let released = self.releasable(held).await;
+            let released = self.releasable(held, false).await;
             if released.is_empty() {
                 break;
             }
@@ -176,8 +180,8 @@ impl Node {
     }
 
     /// Those of `held` whose replacement is in two regions, is purged, or is about to be, and the names
-    /// of the directories that are no longer kept.
-    pub async fn releasable(&self, held: Vec<HeldVersion>) -> Vec<Removed> {
+    /// of the directories that are no longer kept. See [`AreReplicated::believes_absent`].
+    pub async fn releasable(&self, held: Vec<HeldVersion>, believes_absent: bool) -> Vec<Removed> {
         let (mut files, mut dirs) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         for version in &held {
             match version.waits_for {
@@ -193,8 +197,13 @@ impl Node {
         // A shard that does not answer holds back only the versions that wait for it.
         let files = join_all(files.into_iter().map(|(home, waits)| async move {
             let mut settled = Vec::new();
-            for few in waits.chunks(REPLACEMENTS_PER_CALL) {
-                settled.extend(self.settled_among(home, few.to_vec()).await?);
+            // A call is judged by its latest version, which a region that is away may not show.
+            let passed = if believes_absent { self.lowest_mark() } else { Time::MAX };
+            let (shown, later): (Vec<_>, Vec<_>) =
+                waits.into_iter().partition(|it| it.1.version.until <= passed);
+            for few in [&shown, &later].into_iter().flat_map(|it| it.chunks(REPLACEMENTS_PER_CALL))
+            {
+                settled.extend(self.settled_among(home, few.to_vec(), believes_absent).await?);
             }
             Ok::<_, RpcError>(settled)
         }));
@@ -230,18 +239,24 @@ impl Node {
         &self,
         home: ShardId,
         waits: Vec<(FileId, &HeldVersion)>,
+        believes_absent: bool,
     ) -> Result<Vec<Removed>, RpcError> {
         let replaced = waits.iter().map(|(_, held)| held.version.until).max().unwrap_or_default();
         let files = waits.iter().map(|&(file, _)| file).collect();
-        let call =
-            AreReplicated { shard: home, files, saved_by: replaced, heard_within: Duration::MAX };
+        let call = AreReplicated {
+            shard: home,
+            files,
+            saved_by: replaced,
+            heard_within: Duration::MAX,
+            believes_absent,
+        };
         let wholes = self.ask_home(home, &call).await?;
         let files = waits.iter().map(|(file, held)| (*file, held.since)).collect();
         let tails = self.ask_home(home, &FindTails { shard: home, files }).await?;
         let judge = async |((&(_, held), is_whole_safe), tail): ((&(_, &HeldVersion), _), _)| {
             let is_safe = match tail {
                 Some(tail) if is_whole_safe => {
-                    self.is_tail_replicated(tail, held).await == Ok(true)
+                    self.is_tail_replicated(tail, held, believes_absent).await == Ok(true)
                 }
                 _ => is_whole_safe,
             };
@@ -252,7 +267,12 @@ impl Node {
     }
 
     /// Whether the tail that a version is `held` for is in two regions or is purged.
-    async fn is_tail_replicated(&self, tail: Tail, held: &HeldVersion) -> Result<bool, RpcError> {
+    async fn is_tail_replicated(
+        &self,
+        tail: Tail,
+        held: &HeldVersion,
+        believes_absent: bool,
+    ) -> Result<bool, RpcError> {
         let (home, mut next) = (tail.id.home(), Some(0));
         while let Some(offset) = next {
             let call = GetExtents { tail, offset, seen: held.since };
@@ -260,7 +280,11 @@ impl Node {
             for call in
                 AreReplicated::calls(tail.records_on(&page).collect(), held.since, Duration::MAX)
             {
-                if self.ask_home(home, &call).await?.contains(&false) {
+                if self
+                    .ask_home(home, &AreReplicated { believes_absent, ..call })
+                    .await?
+                    .contains(&false)
+                {
                     return Ok(false);
                 }
             }

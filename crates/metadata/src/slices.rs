@@ -44,7 +44,13 @@ async fn is_replicated(
 ) -> Result<bool, RpcError> {
     // A version that has been purged has nothing left to lose.
     let Ok(SliceLayout { record, .. }) = layout(&node, key).await? else { return Ok(true) };
-    let call = AreReplicated { shard: record.home(), files: vec![record], saved_by, heard_within };
+    let call = AreReplicated {
+        shard: record.home(),
+        files: vec![record],
+        saved_by,
+        heard_within,
+        believes_absent: false,
+    };
     Ok(node.are_replicated(context, call).await? == [true])
 }
 

@@ -106,6 +106,9 @@ pub struct File {
     /// Set if it has only the start of a stream whose rest could not be saved. It cannot be moved or linked until it is overwritten.
     #[serde(default, with = "Added::<6202>")]
     pub cut_short: Option<crate::codec::Since<1, ()>>,
+    /// When its contents were saved, if their id is [born](FileId::born) later. A writer's clock is ahead after an outage.
+    #[serde(default, with = "Added::<6800>")]
+    pub saved_early: Option<Since<1, crate::Time>>,
     /// How often its permissions have been set.
     pub access_changes: AccessChanges,
     /// Its extended attributes.

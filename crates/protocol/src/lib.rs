@@ -91,7 +91,7 @@ pub use role::Role;
 pub use time::{Time, Timed};
 pub use veil::{Redact, is_closed_to};
 pub use version::{Branch, Extent, Fork, Inode, InodeNumber, InodeSalt, Tail, Version};
-pub use xattrs::{DIGESTS_XATTR, MAX_XATTR_BYTES, XattrChange, Xattrs, s3_tag};
+pub use xattrs::{DIGESTS_XATTR, MAX_XATTR_BYTES, XattrChange, Xattrs, is_s3_xattr, s3_tag};
 
 /// A hash map that iterates in the same order on every run, as the simulator needs.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

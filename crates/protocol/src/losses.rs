@@ -67,6 +67,9 @@ pub struct ListDoubts {
     /// A disk counts only if it has been heard within this time. A caller passes the time since it was
     /// itself called, so that no disk counts that was gone by then.
     pub heard_within: Duration,
+    /// These regions have been away for so long. Each counts as it was when it was last heard.
+    #[serde(default, with = "crate::codec::Added::<6803>")]
+    pub away: BTreeMap<RegionId, Duration>,
 }
 call!(ListDoubts => BTreeMap<RegionId, Doubts>);
 

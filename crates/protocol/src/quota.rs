@@ -187,6 +187,9 @@ pub struct GetRoom {
     /// What else that user is about to save. Each takes room in the quotas that its directory shares with `dir`.
     #[serde(default, with = "crate::codec::Added::<6200>")]
     pub beside: Vec<UnsavedAmount>,
+    /// Whether those are saved one after another. Each may then leave all the room of its file's last earlier version to the rest.
+    #[serde(default, with = "crate::codec::Added::<6802>")]
+    pub is_in_turn: bool,
 }
 call!(GetRoom => Room);
 
@@ -197,7 +200,7 @@ impl GetRoom {
     /// Asks only which quotas `dir` is under, and about what they leave.
     pub fn of(dir: DirId) -> GetRoom {
         let (wanted, purges_for, name, beside) = Default::default();
-        GetRoom { dir, wanted, purges_for, asked: Time::ZERO, name, beside }
+        GetRoom { dir, wanted, purges_for, asked: Time::ZERO, name, beside, is_in_turn: false }
     }
 }
 

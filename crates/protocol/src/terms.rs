@@ -4,6 +4,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Since;
+use crate::write::Change;
 use crate::{DirId, LeaseId, Name, Time, Xattrs};
 
 /// What a request adds to its operation, so that reading, deciding and writing are one step.
@@ -15,6 +17,9 @@ pub struct Terms {
     pub pause: Option<LeaseId>,
     /// The extended attributes of the directory that it makes.
     pub dir_xattrs: Xattrs,
+    /// A `chown` and `chmod` of that directory. Its times are ignored.
+    #[serde(default, with = "crate::codec::Required::<6806>")]
+    pub dir_change: Option<Since<1, Change>>,
 }
 
 /// Something about one directory. It takes no lock of its own, so it may be only about a name or a directory that the

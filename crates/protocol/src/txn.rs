@@ -249,4 +249,7 @@ pub enum Effect {
     FirstXattrs(DirId, Since<1, Xattrs>),
     /// Keeps the extents of a joined file that the same step lists in this directory.
     KeepLongJoin(DirId, Since<1, LongJoin>),
+    /// The same step has restored that version under this name in its directory. The bytes that the version which it has
+    /// replaced is not counted for go to the oldest versions between the two.
+    PassDiscount(Removed, Since<1, Name>),
 }

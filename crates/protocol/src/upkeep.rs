@@ -215,6 +215,9 @@ pub struct AreReplicated {
     pub saved_by: Time,
     /// As in [`ListDoubts`](crate::losses::ListDoubts). A region does not count for a file that is in doubt there.
     pub heard_within: Duration,
+    /// Whether a region that is away counts as it was when it was last heard.
+    #[serde(default, with = "crate::codec::Added::<6804>")]
+    pub believes_absent: bool,
 }
 call!(AreReplicated => Vec<bool>);
 
@@ -270,6 +273,7 @@ impl AreReplicated {
             files: files.to_vec(),
             saved_by,
             heard_within,
+            believes_absent: false,
         };
         batches.map(call).collect()
     }

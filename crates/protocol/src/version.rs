@@ -277,6 +277,11 @@ impl File {
         self.whole_record().into_iter().chain(self.tail.map(|tail| tail.id))
     }
 
+    /// Its contents were saved no more than a second before this time.
+    pub fn unsaved_until(&self) -> crate::Time {
+        self.saved_early.map_or(self.id.born(), Since::into_inner)
+    }
+
     /// Its identity across versions.
     pub fn inode(&self) -> Inode {
         self.inherited.unwrap_or_else(|| Inode::of(self.id))

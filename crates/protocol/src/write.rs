@@ -469,6 +469,9 @@ pub struct NewFile {
     pub change: Change,
     /// All its extended attributes, unless they are to stay as they were.
     pub xattrs: Option<Xattrs>,
+    /// Set if those `xattrs` were read together with these very bytes, so that the S3 digests among them are not outdated.
+    #[serde(default, with = "crate::codec::Added::<6801>")]
+    pub has_own_xattrs: Option<Since<1, ()>>,
     /// The file that its writer meant it for, if the save may find another under the name.
     pub opened: Option<Opened>,
     /// Whether it goes on with a version by which the same writer overwrote the file.
@@ -612,6 +615,7 @@ impl NewFile {
             xattrs,
             opened,
             continues_overwrite,
+            has_own_xattrs: None,
             unended: None,
             remembers_branch: false,
             contents,

@@ -24,6 +24,11 @@ pub fn s3_tag(name: &[u8]) -> [u8; 3] {
     std::array::from_fn(|n| b'#' + hash[n] % (b'\\' - b'#'))
 }
 
+/// Whether the gateway keeps an object's metadata, or its digests, in the attribute of that `name`.
+pub fn is_s3_xattr(name: &[u8]) -> bool {
+    name.starts_with(b"user.s3.") || name == b"user.mime_type"
+}
+
 /// The extended attributes of a file or directory.
 ///
 /// They are kept encoded, and are empty if there are none. As a map, many short ones would take thirty
@@ -58,6 +63,27 @@ impl Xattrs {
     /// The value of one attribute.
     pub fn get(&self, name: &[u8]) -> Option<Bytes> {
         self.pairs().find(|(other, _)| other == name).map(|(_, value)| value)
+    }
+
+    /// The same for a program that may be copying them. Digests then name the metadata that there is now, as far as
+    /// there is room: some may have been set by hand, and release 0.2.0 named none.
+    pub fn get_for_copy(&self, name: &[u8]) -> Option<Bytes> {
+        let value = self.get(name)?;
+        let digests = str::from_utf8(&value).ok().filter(|_| name == DIGESTS_XATTR.as_bytes());
+        Some(digests.and_then(|it| self.with_present_tags(it)).map_or(value.clone(), Bytes::from))
+    }
+
+    fn with_present_tags(&self, digests: &str) -> Option<Vec<u8>> {
+        let (start, end) = match digests.split_once(TAGS) {
+            Some((start, rest)) => (start, rest[rest.find('"')?..].to_owned()),
+            None => ("{", format!("\",{}", digests.strip_prefix('{')?)),
+        };
+        let used: usize = self.pairs().map(|(name, value)| name.len() + value.len()).sum();
+        let bare = used - digests.len() + start.len() + TAGS.len() + end.len();
+        let names = self.names().filter(|it| is_s3_xattr(it) && it != DIGESTS_XATTR);
+        let tags = names.map(|it| s3_tag(&it)).take(MAX_XATTR_BYTES.checked_sub(bare)? / 3);
+        let tags = Vec::from_iter(tags);
+        Some([start.as_bytes(), TAGS.as_bytes(), tags.as_flattened(), end.as_bytes()].concat())
     }
 
     /// The names, in order.
@@ -99,9 +125,7 @@ impl Xattrs {
             new.and_then(|it| str::from_utf8(it).ok()?.split_once(TAGS)?.1.split('"').next());
         if let Some((tags, _)) = tags.map(|it| it.as_bytes().as_chunks()) {
             let is_former = |name: &Bytes| {
-                (name.starts_with(b"user.s3.") || name == "user.mime_type")
-                    && name != DIGESTS_XATTR
-                    && !tags.contains(&s3_tag(name))
+                is_s3_xattr(name) && name != DIGESTS_XATTR && !tags.contains(&s3_tag(name))
             };
             self.0 = encode(&self.pairs().filter(|(name, _)| !is_former(name)).collect());
         }
@@ -126,5 +150,25 @@ fn add(bytes: usize, name: &[u8], value: &[u8]) -> Result<usize, FsError> {
         _ if name.is_empty() || name.contains(&0) => Err(FsError::Invalid),
         bytes @ ..=MAX_XATTR_BYTES => Ok(bytes),
         _ => Err(FsError::NoSpace),
+    }
+}
+
+#[test]
+fn digests_that_are_read_for_a_copy_still_fit_beside_the_other_attributes() {
+    let set = |xattrs: &mut Xattrs, name: &str, value: Bytes| {
+        let name = Bytes::copy_from_slice(name.as_bytes());
+        xattrs.apply(&XattrChange { name, value: Some(value), expect: None })
+    };
+    let mut xattrs = Xattrs::default();
+    set(&mut xattrs, DIGESTS_XATTR, r#"{"etag":"0"}"#.into()).unwrap();
+    for number in 0.. {
+        if set(&mut xattrs, &format!("user.s3.meta.{number}"), Bytes::new()).is_err() {
+            break;
+        }
+        let digests = xattrs.get_for_copy(DIGESTS_XATTR.as_bytes()).unwrap();
+        assert!(
+            number > 100 || digests.len() == r#"{"tags":"","etag":"0"}"#.len() + 3 * (number + 1)
+        );
+        set(&mut xattrs.clone(), DIGESTS_XATTR, digests).unwrap();
     }
 }

@@ -58,7 +58,7 @@ impl Client {
         }
         let xattrs = file_of(&old)?.xattrs.clone();
         let mut copy = writer.begin_copy(old, to, onto).await?;
-        copy.set_xattrs(xattrs);
+        copy.set_own_xattrs(xattrs);
         Ok(copy.close().await?.time)
     }
 

@@ -189,6 +189,7 @@ async fn reserve(
         copies: restores.map(|it| it.veiled()),
         sources: request.sources.clone(),
         restores,
+        recounts: found.iter().any(|it| matches!(it, Fact::SharedBytes(_))).then_some(to.dir.id),
         bytes_onto: BTreeMap::new(),
     };
     node.quotas.under_way.begin(&call, node.now());

@@ -4,7 +4,7 @@
 //! known not to have it open. A region that is away and a walk are waited for no longer than `region_grace`. An open
 //! file is waited for until its retention has ended too, and from then on its pin keeps it.
 //!
-//! A file that was born after a region went away does not wait for that region, or a job could fill the cluster meanwhile.
+//! A file that was saved after a region went away does not wait for that region, or a job could fill the cluster meanwhile.
 
 use std::sync::Arc;
 
@@ -86,16 +86,18 @@ async fn collect(node: &Node, shard: ShardId, marks: Marks) -> Result<(), RpcErr
     let mut from = None;
     loop {
         let mut batch = node.read(shard, |_, state, _| usage::remains(state, from))?;
-        batch.retain(|((until, _), _)| *until <= unread_nearby.max(overdue).min(purgeable));
+        batch.retain(|((until, _), ..)| *until <= unread_nearby.max(overdue).min(purgeable));
         if batch.is_empty() {
             return Ok(());
         }
         from = batch.get(PURGE_BATCH - 1).map(|it| it.0);
         let readers = readers::of(node, batch.iter().map(|it| it.1).collect()).await;
-        batch.retain(|((until, _), file)| match readers.open.contains(file) {
+        // Another region may have gone away since the marks were taken.
+        let unheard_after = marks.unheard_after.max(readers.away_mark + MAX_LAG);
+        batch.retain(|((until, _), file, unsaved_at)| match readers.open.contains(file) {
             true => *until <= expired,
             false if *until <= overdue => true,
-            false if file.born() > marks.unheard_after => readers.doubt != Some(Doubt::Node),
+            false if *unsaved_at > unheard_after => readers.doubt != Some(Doubt::Node),
             false => *until <= unread && readers.doubt.is_none(),
         });
         if !batch.is_empty() {

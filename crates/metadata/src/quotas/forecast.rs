@@ -19,7 +19,7 @@ use crate::node::{Node, authorize, permit};
 const PARALLEL_READS: usize = 32;
 
 pub async fn room(node: Arc<Node>, context: Context, call: GetRoom) -> Result<Room, RpcError> {
-    let GetRoom { dir, wanted, purges_for, asked, name, mut beside } = call;
+    let GetRoom { dir, wanted, purges_for, asked, name, mut beside, is_in_turn } = call;
     if let Some(user) = &purges_for {
         authorize(&context, user).and(permit(!matches!(*context.role, Role::ReadOnly(_))))?;
     }
@@ -44,12 +44,16 @@ pub async fn room(node: Arc<Node>, context: Context, call: GetRoom) -> Result<Ro
     if let (Target::File(id), false) = (onto, beside.is_empty()) {
         beside.push(UnsavedAmount { dir, onto: Some(id), amount: wanted });
     }
+    let mut bytes_onto = bytes_by_file(&beside);
+    if is_in_turn {
+        bytes_onto.values_mut().for_each(|bytes| *bytes = u64::MAX);
+    }
     let call = ReserveRoom {
         amounts: quotas.iter().zip(&others).map(|(&it, &sum)| (it, wanted.plus(sum))).collect(),
         purges_for: purges_for.map(|it| it.uid),
         asked: asked.min(node.now()),
         onto,
-        bytes_onto: bytes_by_file(&beside),
+        bytes_onto,
         ..ReserveRoom::default()
     };
     let (fits, least) = call_ledger(&node, &call).await?;

@@ -3,7 +3,7 @@
 //! The room of a quota is its limit, less the last sums of the shards, less what is reserved. A reservation ends only when
 //! sums have been read that include its write. So old sums never show too much room, and a yes needs no new ones. A no does.
 //!
-//! None of it is stored. A new leader reads the sums again, and learns of the writes that are under way by a `handover`.
+//! Only its loans are stored. A new leader reads the sums again, and learns of the writes that are under way by a `handover`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::LEDGER;
 use super::admission::PostRooms;
 use super::handover::{self, Reservations};
-use super::loans::{Loans, SettleWrite};
+use super::loans::{Loans, Restore, SettleWrite};
 use super::mixed::has_old_nodes;
 use super::orphans;
 use super::sums::{self, Sum, Sums};
@@ -57,6 +57,9 @@ pub struct ReserveRoom {
     /// The contents that the write takes back from the history.
     #[serde(default, with = "Added::<5104>")]
     pub restores: Option<FileId>,
+    /// The directory in which that changes what other versions count for.
+    #[serde(default, with = "Added::<6805>")]
+    pub recounts: Option<DirId>,
     /// If the `amounts` are a forecast of several saves: how many of those bytes go onto each file, by its veiled id. The
     /// last earlier version of a file makes room only for its own.
     #[serde(default, with = "Added::<6201>")]
@@ -101,7 +104,7 @@ call!(RefreshLedger => ());
 /// What the ledger knows in one term.
 #[derive(Default)]
 pub struct Book {
-    term: u64,
+    pub term: u64,
     sums: Sums,
     /// The sums before those.
     earlier: Sums,
@@ -133,6 +136,16 @@ impl Book {
 
     pub fn reserved(&self, quota: DirId) -> Amount {
         self.reserved.get(&quota).copied().unwrap_or_default()
+    }
+
+    /// Whether no sums have been read in this term.
+    pub fn is_blank(&self) -> bool {
+        self.reading == 0
+    }
+
+    /// Whether writes that an earlier ledger has admitted may still be under way.
+    pub fn has_inherited(&self) -> bool {
+        !self.inherited.is_empty()
     }
 
     pub fn has_reservation(&self, id: u64) -> bool {
@@ -211,7 +224,10 @@ impl Book {
             add(&mut self.reserved, &call.amounts);
             self.reservations.insert(id, (reservation, call.amounts.clone()));
             if let Some(file) = call.restores {
-                self.loans.note_restore(id, file, reservation.until);
+                self.loans.note_restore(
+                    id,
+                    Restore { file, recounts: call.recounts, until: reservation.until },
+                );
             }
         }
         (fits, least)
@@ -326,6 +342,9 @@ impl Ledger {
             book.readings += 1;
             (book.readings, book.reading == 0 || !book.inherited.is_empty())
         };
+        if self.book()?.is_blank() {
+            Box::pin(self.adopt_orphans()).await?;
+        }
         let under_way = if inherits { Some(handover::under_way(&self.node).await) } else { None };
         let began = Instant::now();
         let sums = sums::of_quotas(&self.node, Time::ZERO).await?;

@@ -13,14 +13,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_namespace::shard::usage::Candidate;
-use tidewater_protocol::quota::Amount;
+use tidewater_namespace::shard::usage::{Candidate, LoanTerms};
+use tidewater_protocol::quota::{Amount, Sources};
 use tidewater_protocol::{DirId, FileId, RpcError, Time, call};
 use tokio::sync::{OwnedMutexGuard, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::ledger::{Answer, Book, LOOK_PERIOD, Ledger, PATIENCE, ReserveRoom, Target};
-use super::orphans::Terms;
 use super::planning::{Plan, SURVEY_LIFE, Survey};
 use super::purging;
 
@@ -42,17 +41,27 @@ type Surveys = BTreeMap<DirId, Survey>;
 pub struct Loans {
     /// By the ids of their first reservations.
     open: BTreeMap<u64, Loan>,
-    /// The files that restores have been given room for, by reservation, with when. They outlast every finding from before.
-    restores: BTreeMap<u64, (FileId, Time)>,
+    /// By reservation. They outlast every finding from before.
+    restores: BTreeMap<u64, Restore>,
     turns: BTreeMap<u32, Arc<tokio::sync::Mutex<Surveys>>>,
+}
+
+/// A restore that has been given room.
+pub struct Restore {
+    pub file: FileId,
+    /// See [`ReserveRoom::recounts`].
+    pub recounts: Option<DirId>,
+    /// The latest time that it can have.
+    pub until: Time,
 }
 
 struct Loan {
     /// The write that it was planned for.
     first: ReserveRoom,
-    /// The bytes that it lends in each quota, and the files that it may purge.
+    /// The bytes that it lends in each quota, the files that it may purge, and their directories.
     credits: BTreeMap<DirId, u64>,
     files: BTreeSet<FileId>,
+    dirs: BTreeSet<DirId>,
     /// The reservations that have joined it. None can once its purge has begun.
     joined: BTreeSet<u64>,
     can_be_joined: bool,
@@ -76,26 +85,32 @@ impl Loans {
 
     /// Whether `call` must wait for a loan to be repaid.
     pub fn hold_up(&self, call: &ReserveRoom) -> bool {
-        self.open.values().any(|Loan { credits, files, .. }| {
+        self.open.values().any(|Loan { credits, files, dirs, .. }| {
             call.amounts
                 .iter()
                 .any(|(quota, amount)| amount.bytes > 0 && credits.contains_key(quota))
                 || call.restores.is_some_and(|file| files.contains(&file))
+                || call.recounts.is_some_and(|dir| dirs.contains(&dir))
         })
     }
 
-    /// Notes that `file` may be restored `until` that time.
-    pub fn note_restore(&mut self, id: u64, file: FileId, until: Time) {
-        self.restores.insert(id, (file, until));
+    pub fn note_restore(&mut self, id: u64, restore: Restore) {
+        self.restores.insert(id, restore);
     }
 
     pub fn end_restore(&mut self, id: u64, time: Time) {
-        self.restores.entry(id).and_modify(|it| it.1 = time);
+        self.restores.entry(id).and_modify(|it| it.until = time);
     }
 
     /// The files that may have been restored after `time`.
     fn restored_since(&self, time: Time) -> BTreeSet<FileId> {
-        self.restores.values().filter(|it| it.1 >= time).map(|it| it.0).collect()
+        self.restores.values().filter(|it| it.until >= time).map(|it| it.file).collect()
+    }
+
+    /// Whether some versions in `survey` may count for less by now.
+    fn outdate(&self, survey: &Survey) -> bool {
+        let since = self.restores.values().filter(|it| it.until >= survey.began);
+        since.filter_map(|it| it.recounts).any(|dir| survey.has_any_in(dir))
     }
 
     /// Drops what no plan can use any more.
@@ -110,7 +125,7 @@ impl Loans {
             !surveys.is_empty() || Arc::strong_count(turn) > 1
         });
         let kept_for = if is_idle { SURVEY_LIFE } else { 10 * SURVEY_LIFE };
-        self.restores.retain(|_, it| now.since(it.1) < kept_for);
+        self.restores.retain(|_, it| now.since(it.until) < kept_for);
     }
 }
 
@@ -132,12 +147,17 @@ impl Ledger {
         let (reply, answer) = oneshot::channel();
         // A long search outlasts its call, and the client's next try finds it done.
         self.node.env.spawn(async move {
+            let (mut noted, is_awaited) = (None, || !reply.is_closed());
             let judged =
-                ledger.judge(&call, uid, waiting, &mut surveys, || !reply.is_closed()).await;
+                ledger.judge(&call, (uid, waiting), &mut surveys, &mut noted, is_awaited).await;
             let (answer, debts) = judged.map_or_else(|it| (Err(it), None), |it| (Ok(it.0), it.1));
             _ = reply.send(answer);
             if let Some(((id, _), debts)) = call.reservation.zip(debts) {
                 ledger.repay(id, debts, &mut surveys).await;
+            }
+            drop(surveys);
+            if let Some(id) = noted {
+                ledger.strike_loan(id).await;
             }
         });
         timeout(2 * PATIENCE, answer).await.ok().and_then(Result::ok).ok_or(RpcError::Behind)?
@@ -159,13 +179,13 @@ impl Ledger {
         timeout(PATIENCE, turn.lock_owned()).await.or(Err(RpcError::Behind))
     }
 
-    /// Gives the answer, and the debts if it has opened a loan.
+    /// Gives the answer, and the debts if it has opened a loan. It sets `noted` to the id under which it has left word of that.
     async fn judge(
         &self,
         call: &ReserveRoom,
-        uid: u32,
-        waiting: u64,
+        (uid, waiting): (u32, u64),
         surveys: &mut Surveys,
+        noted: &mut Option<u64>,
         is_awaited: impl Fn() -> bool,
     ) -> Result<(Option<Answer>, Option<Vec<Debt>>), RpcError> {
         self.refresh().await?;
@@ -175,12 +195,21 @@ impl Ledger {
             let more = self.book()?.lacks_with(call, &lacks, waiting);
             planned = self.plan(call, uid, &more, surveys).await?.or(planned);
         }
-        if matches!(planned, Err(Plan::NoRoom)) {
-            self.refresh().await?;
+        let term = self.book()?.term;
+        match &planned {
+            Err(Plan::NoRoom) => self.refresh().await?,
+            Ok(debts) if call.reservation.is_some() && !debts.is_empty() => {
+                let id = *noted.insert(self.node.env.random());
+                self.note_loan(id, terms_of(call, uid, debts)).await?;
+            }
+            _ => {}
         }
         let mut book = self.book()?;
+        let is_outdated = book.term != term || surveys.values().any(|it| book.loans.outdate(it));
         let debts = match planned {
-            _ if book.loans.hold_up(call) || !is_awaited() => return Ok((None, None)),
+            _ if book.loans.hold_up(call) || is_outdated || !is_awaited() => {
+                return Ok((None, None));
+            }
             Ok(debts) => debts,
             Err(Plan::NoRoom) if book.lacks_for_good(&call.amounts, &lacks) => {
                 return Ok((Some(book.try_grant(call, true, |_| 0)), None));
@@ -195,9 +224,6 @@ impl Ledger {
         let answer = Some(book.try_grant(call, true, credit)).filter(|it| it.0);
         let Some((id, _)) = answer.and(call.reservation) else { return Ok((answer, None)) };
         book.open_loan(id, call, &debts);
-        let within = debts.iter().filter(|it| !it.was_exceeded);
-        let limit_bytes = within.map(|it| (it.quota, it.limit_bytes)).collect();
-        self.tell_successors(id, Some(Terms { call: call.clone(), limit_bytes }));
         self.lent.notify_waiters();
         Ok((answer, Some(debts)))
     }
@@ -215,6 +241,7 @@ impl Ledger {
         surveys.retain(|_, it| {
             node.now().since(it.began) < SURVEY_LIFE && (it.began >= call.asked || it.is_long())
         });
+        self.book().map(|book| surveys.retain(|_, it| !book.loans.outdate(it)))?;
         for &(quota, bytes) in lacks.iter().rev() {
             let sum = self.book()?.sum(quota).cloned().ok_or(RpcError::Behind)?;
             let anew = || Survey::new(quota, uid, node.now(), sum.history_on.clone());
@@ -249,9 +276,7 @@ impl Ledger {
         let purged = &lent - &files_of(&debts);
         surveys.values_mut().for_each(|it| it.forget(&purged));
         if let Ok(mut book) = self.book() {
-            if book.loans.open.remove(&id).is_some() {
-                self.tell_successors(id, None);
-            }
+            book.loans.open.remove(&id);
             book.succeeded.remove(&id);
         }
         self.news.notify_waiters();
@@ -320,29 +345,29 @@ impl Ledger {
             _ = timeout(LOOK_PERIOD, news).await;
         }
         match call.purges_for {
-            Some(uid) if !is_known => self.repay_forgotten(call, uid).await,
+            Some(uid) if !is_known => self.repay_forgotten(call, uid).await.map(drop),
             _ => Ok(()),
         }
     }
 
-    /// Makes up for a loan that an earlier leader gave, and had no time to have repaid.
+    /// Makes up for a loan that an earlier leader gave, and had no time to have repaid. Returns whether there was enough history.
     pub(super) async fn repay_forgotten(
         &self,
         call: ReserveRoom,
         uid: u32,
-    ) -> Result<(), RpcError> {
+    ) -> Result<bool, RpcError> {
         let mut surveys = self.turn_of(uid).await?;
         self.refresh().await?;
         let nothing = Vec::from_iter(call.amounts.iter().map(|it| (it.0, Amount::default())));
         let lacks = self.book()?.excesses(&nothing);
         match self.plan(&call, uid, &lacks, &mut surveys).await? {
-            _ if lacks.is_empty() => Ok(()),
+            _ if lacks.is_empty() => Ok(true),
             _ if self.book()?.loans.hold_up(&call) => Err(RpcError::Behind),
             Ok(debts) => {
                 let versions = debts.into_iter().flat_map(|it| it.versions).collect();
-                purging::purge_all(&self.node, versions).await.map(drop)
+                purging::purge_all(&self.node, versions).await.map(|_| true)
             }
-            Err(Plan::NoRoom) => Ok(()),
+            Err(Plan::NoRoom) => Ok(false),
             Err(_) => Err(RpcError::Behind),
         }
     }
@@ -407,6 +432,7 @@ impl Book {
             },
             credits: self.credits(debts),
             files: files_of(debts),
+            dirs: debts.iter().flat_map(|it| &it.versions).map(|it| it.version.dir).collect(),
             joined: BTreeSet::new(),
             can_be_joined: !debts.iter().any(|it| it.was_exceeded),
         };
@@ -432,4 +458,18 @@ impl Book {
 
 fn files_of(debts: &[Debt]) -> BTreeSet<FileId> {
     debts.iter().flat_map(|it| &it.versions).map(|it| it.file).collect()
+}
+
+fn terms_of(call: &ReserveRoom, uid: u32, debts: &[Debt]) -> LoanTerms {
+    let within = debts.iter().rev().filter(|it| !it.was_exceeded);
+    let sources = match (&call.sources, call.copies) {
+        (Sources::None, Some(file)) => Sources::of([file]),
+        (sources, _) => sources.clone(),
+    };
+    LoanTerms {
+        uid,
+        limit_bytes: within.map(|it| (it.quota, it.limit_bytes)).collect(),
+        onto: if let Target::File(file) = call.onto { Some(file) } else { None },
+        sources,
+    }
 }

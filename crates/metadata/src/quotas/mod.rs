@@ -27,14 +27,16 @@ mod vetting;
 use std::sync::Arc;
 
 pub use admission::{QuotaNews, admit};
+pub use readers::MAX_LAG;
 use tidewater_net::{Router, Task};
 use tidewater_protocol::{Call, GroupId, RpcError, ShardId};
 
 use crate::node::Node;
 use crate::reads::PATIENCE;
 
-/// The group whose leader keeps the ledger. It stores nothing of it.
-const LEDGER: GroupId = GroupId::Shard(ShardId(0));
+/// The shard whose leader keeps the ledger. It stores only the open loans.
+const LEDGER_SHARD: ShardId = ShardId(0);
+const LEDGER: GroupId = GroupId::Shard(LEDGER_SHARD);
 
 /// Serves quotas for as long as the tasks are kept.
 pub fn start(node: &Arc<Node>, router: &mut Router) -> Vec<Task> {

@@ -110,7 +110,7 @@ async fn trace_name(
         let mut last_before = listed(&stages);
         let (mut present, mut followed) = (Present { owner: 0, is_listed: false }, HashSet::new());
         let (mut later, mut is_later_purged) = (None::<&Stage>, false);
-        let mut is_later_shared = false;
+        let (mut is_later_shared, mut later_ended) = (false, None);
         for stage in stages.iter().rev() {
             if later.is_none_or(|it| !it.inherits_from(stage)) {
                 present = Present { owner: stage.uid, is_listed: stage.fate == Fate::Listed };
@@ -126,6 +126,7 @@ async fn trace_name(
                     waits_for: later
                         .filter(|_| !is_later_purged || is_later_shared)
                         .map(|it| it.file),
+                    replacement_ended: later_ended.filter(|_| !is_later_shared),
                     is_replacement_shared: is_later_shared,
                     is_needed: stage.until > purgeable,
                 };
@@ -135,6 +136,7 @@ async fn trace_name(
             }
             if stage.fate != Fate::HandedOn || later.is_none_or(|it| it.file != stage.file) {
                 (is_later_purged, is_later_shared) = (stage.fate == Fate::Purged, false);
+                later_ended = (stage.fate == Fate::Restorable).then_some(stage.until);
             }
             is_later_shared |= is_shared;
             (later, last_before) = (Some(stage), last_before.or(sequel));

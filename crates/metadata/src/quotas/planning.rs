@@ -87,6 +87,10 @@ impl Survey {
         self.offers.len() > PURGE_BATCH
     }
 
+    pub fn has_any_in(&self, dir: DirId) -> bool {
+        self.offers.iter().any(|it| it.candidate.version.dir == dir)
+    }
+
     pub fn forget(&mut self, purged: &BTreeSet<FileId>) {
         self.offers.retain(|it| !purged.contains(&it.candidate.file));
     }

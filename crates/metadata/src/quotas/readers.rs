@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_net::Router;
 use tidewater_protocol::codec::Added;
-use tidewater_protocol::{ClusterMap, FileId, NodeId, NodeKind, RpcError, call};
+use tidewater_protocol::{ClusterMap, FileId, NodeId, NodeKind, RpcError, Time, call};
 use tokio::time::Instant;
 
 use crate::node::Node;
@@ -82,6 +82,8 @@ pub struct Readers {
     pub open: BTreeSet<FileId>,
     /// Why the others may be open too.
     pub doubt: Option<Doubt>,
+    /// The highest tide mark of the regions that could not be asked because they are away.
+    pub away_mark: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -127,17 +129,19 @@ pub async fn of(node: &Node, mut files: Vec<FileId>) -> Readers {
     let (map, call) = (node.map(), FindOpen(files));
     let nodes: Vec<_> = map.members().filter(|it| it.1.kind == NodeKind::Meta).collect();
     let answers = join_all(nodes.iter().map(|it| ask(node, &map, *it.0, &call))).await;
-    let mut readers =
-        Readers { open: BTreeSet::new(), doubt: node.quotas.members.note(&node.map()) };
+    let doubt = node.quotas.members.note(&node.map());
+    let mut readers = Readers { open: BTreeSet::new(), doubt, away_mark: Time::ZERO };
     let (marks, mut silences) = (node.marks(), node.quotas.silences.0.lock());
     let earlier = std::mem::take(&mut *silences);
     for ((&id, asked), answer) in nodes.into_iter().zip(answers) {
+        let mark = marks[usize::from(asked.region.0)];
         let doubt = match answer {
             Ok(OpenHere { files, is_starting }) => {
                 readers.open.extend(files);
                 is_starting.then_some(Doubt::Node)
             }
-            Err(_) if node.now().since(marks[usize::from(asked.region.0)]) > MAX_LAG => {
+            Err(_) if node.now().since(mark) > MAX_LAG => {
+                readers.away_mark = readers.away_mark.max(mark);
                 Some(Doubt::Region)
             }
             Err(_) => {

@@ -30,6 +30,8 @@ pub struct Finding {
     pub last_before: Option<FileId>,
     /// Its replacement, if that is not in two regions. It may then be purged only together with that.
     pub waits_for: Option<FileId>,
+    /// When that replacement was removed or replaced in its turn. Nothing was appended to it later.
+    pub replacement_ended: Option<Time>,
     /// Whether that replacement is listed as a link or a copy, so that no purge gives it up.
     pub is_replacement_shared: bool,
     /// Whether it must stay for now: for such a replacement, a snapshot that is being built, a restore or a pass.
@@ -72,11 +74,13 @@ pub async fn vet(
     };
     let mut findings: Vec<_> = batch.iter().map(find).collect();
     let waiting = batch.iter().zip(&findings).filter_map(|(it, finding)| {
-        let waits_for = Some(Awaited::Replacement(finding.as_ref()?.waits_for?));
+        let finding = finding.as_ref()?;
+        let waits_for = Some(Awaited::Replacement(finding.waits_for?));
+        let since = finding.replacement_ended.map_or(since, |ended| ended.min(since));
         Some(HeldVersion { version: it.version.clone(), since, owns: None, waits_for })
     });
     let waiting = waiting.collect();
-    let copied = node.releasable(waiting).await;
+    let copied = node.releasable(waiting, true).await;
     for (it, finding) in batch.iter().zip(&mut findings) {
         if let Some(finding) = finding {
             finding.waits_for.take_if(|_| copied.contains(&it.version));

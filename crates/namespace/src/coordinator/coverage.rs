@@ -45,7 +45,9 @@ pub fn is_locked(
         Effect::BreakPaths(dir) => {
             holds(Lock::PathsThrough(*dir)) || matches!(effects, [Effect::MoveOut(..), _])
         }
-        Effect::Reclaim(removed) => holds(Lock::Removed(removed.clone())),
+        Effect::Reclaim(removed) | Effect::PassDiscount(removed, _) => {
+            holds(Lock::Removed(removed.clone()))
+        }
         Effect::HandOn(version, _) => {
             holds(Lock::Removed(version.clone()))
                 || holds(locks::on_history_of(version))

@@ -118,7 +118,9 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::HandOnDir(dir, ..)
         | Effect::ChangeDir(dir, ..)
         | Effect::RemoveDir(dir, _) => Some(shards.of(*dir)),
-        Effect::Reclaim(removed) | Effect::HandOn(removed, _) => Some(shards.of(removed.dir)),
+        Effect::Reclaim(removed)
+        | Effect::PassDiscount(removed, _)
+        | Effect::HandOn(removed, _) => Some(shards.of(removed.dir)),
         Effect::Record(file, _) | Effect::BeginTail(file, ..) | Effect::Join(file, ..) => {
             Some(file.home())
         }

@@ -93,7 +93,7 @@ pub(super) struct Heard {
     pub is_in_last_heartbeat: bool,
     /// For how long this replica has known of it.
     pub known_for: Duration,
-    unheard: Duration,
+    pub unheard: Duration,
     /// The part of that time in which most of its region was heard, and so the fault was its own.
     pub silence: Duration,
 }
@@ -106,6 +106,11 @@ impl Heard {
 
     pub fn is_silent(&self) -> bool {
         self.unheard >= SILENT_AFTER
+    }
+
+    /// Whether it was silent already so long `ago`.
+    pub fn was_silent(&self, ago: Duration) -> bool {
+        self.unheard.saturating_sub(ago) >= SILENT_AFTER
     }
 
     /// Whether it is silent by a fault of its own, and not because its region is out of reach.

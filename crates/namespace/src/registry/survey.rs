@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidewater_protocol::block::{MAX_BLOCK_BYTES, longest_block_in};
 use tidewater_protocol::generation::{Generation, Generations, ListGenerations};
@@ -245,10 +246,15 @@ impl StorageView<'_> {
 
     /// Answers [`ListDoubts`](tidewater_protocol::losses::ListDoubts). `is_fresh` says whether a node
     /// has been heard lately enough.
-    pub fn doubts(&self, is_fresh: impl Fn(NodeId) -> bool) -> BTreeMap<RegionId, Doubts> {
+    pub fn doubts(
+        &self,
+        is_fresh: impl Fn(NodeId) -> bool,
+        away: &BTreeMap<RegionId, Duration>,
+    ) -> BTreeMap<RegionId, Doubts> {
         let doubts = |region| {
             let losses = self.catalog.losses(region);
-            let mut volumes = self.unsound_volumes(region, &is_fresh);
+            let away_for = away.get(&region).copied().unwrap_or_default();
+            let mut volumes = self.unsound_volumes(region, &is_fresh, away_for);
             volumes.extend(losses.recoverable().map(|span| span.volume));
             let doubts = Doubts {
                 volume_count: volumes.len() as u32,
@@ -265,12 +271,19 @@ impl StorageView<'_> {
         &self,
         region: RegionId,
         is_fresh: impl Fn(NodeId) -> bool,
+        away_for: Duration,
     ) -> BTreeSet<VolumeId> {
+        // Its storage nodes may have been heard for longer than its metadata nodes.
+        let unheard = self.catalog.disks_in(region).map(|it| self.census.heard(it.at));
+        let quiet = unheard
+            .filter(|it| it.report.is_some())
+            .map(|it| it.unheard)
+            .fold(away_for, Duration::min);
         let is_sound = |disk: &Disk| {
             let heard = self.census.heard(disk.at);
             is_fresh(disk.at.node)
                 && heard.is_in_last_heartbeat
-                && !heard.is_silent()
+                && !heard.was_silent(quiet)
                 && is_checked(disk, &heard)
         };
         let unsound = self.catalog.disks_in(region).filter(|disk| !is_sound(disk));

@@ -175,7 +175,10 @@ impl OpContext<'_> {
         self.require(at.dir.id, Access::WRITE)?;
         self.require_unclaimed(at)?;
         let dir = self.new_dir.ok_or(FsError::NeedsCoordinator)?;
-        let access = of_new_dir(self.access(at.dir.id)?, self.user, mode);
+        let mut access = of_new_dir(self.access(at.dir.id)?, self.user, mode);
+        if let Some(change) = self.terms.and_then(|it| it.dir_change) {
+            access = changed_access(access, self.user, &change, true)?;
+        }
         let made = [Effect::MakeDir(dir, at.dir.id, access), put(at, Entry::Directory(dir))];
         let xattrs =
             self.terms.map(|it| Effect::FirstXattrs(dir, it.clone().map(|it| it.dir_xattrs)));

@@ -47,11 +47,21 @@ impl OpContext<'_> {
             moved_size,
             ..file.clone()
         };
-        let listing = match kept_share(self.op, self.restoring, self.facts) {
-            0 => put(to, Entry::File(file)),
-            shared => Effect::Rewrite(to.dir.id, to.name.clone(), Entry::File(file), shared),
-        };
-        Ok(vec![Effect::Reclaim(from.clone()), listing])
+        let mut effects = vec![Effect::Reclaim(from.clone())];
+        match kept_share(self.op, self.restoring, self.facts) {
+            0 => effects.push(put(to, Entry::File(file))),
+            shared => {
+                effects.push(Effect::Rewrite(
+                    to.dir.id,
+                    to.name.clone(),
+                    Entry::File(file),
+                    shared,
+                ));
+                let name = Since::new(self.level, to.name.clone()).ok();
+                effects.extend(name.map(|name| Effect::PassDiscount(from.clone(), name)));
+            }
+        }
+        Ok(effects)
     }
 
     /// The leader has found what the version belongs to. Those that are listed may have changed since.

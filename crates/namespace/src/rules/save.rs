@@ -2,8 +2,10 @@
 
 use std::borrow::Cow;
 use std::mem::take;
+use std::time::Duration;
 
 use bytes::Bytes;
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::format::Level;
 use tidewater_protocol::permissions::{
     after_write, bits_for_group, in_place_of, may_be_planted, of_new_file, widens,
@@ -13,7 +15,7 @@ use tidewater_protocol::write::{AccessChanges, Change, NewContents, NewFile, Ont
 use tidewater_protocol::{
     Access, Branch, Contents, DIGESTS_XATTR, Entry, Extent, File, FileId, FsError, Inode,
     InodeNumber, Kind, MAX_EARLIER_BRANCHES, MAX_REPEATED_SPANS, Place, Special, Stored, Tail,
-    Times, XattrChange, Xattrs,
+    Time, Times, XattrChange, Xattrs,
 };
 
 use super::{OpContext, OpPlan, put, times_at};
@@ -239,6 +241,7 @@ impl OpContext<'_> {
             ever_appended: 0,
             moved_size: 0,
             cut_short: None,
+            saved_early: self.saved_early(new),
             is_overwrite: false,
             access_changes: AccessChanges::default(),
             xattrs: Xattrs::default(),
@@ -256,8 +259,14 @@ impl OpContext<'_> {
             earlier_branches,
             pieces: None,
             is_long_join: None,
+            saved_early: self.saved_early(new),
             ..self.written(old, new)
         })
+    }
+
+    fn saved_early(&self, new: &NewFile) -> Option<Since<1, Time>> {
+        let is_postdated = new.id.born().since(self.now) > Duration::from_secs(1);
+        Since::new(self.level, self.now).ok().filter(|_| is_postdated)
     }
 
     fn appended(
@@ -350,7 +359,8 @@ impl OpContext<'_> {
 fn outdate_digests(old: &File, new: &NewFile, file: &mut File) -> Result<(), FsError> {
     let digests = |file: &File| file.xattrs.get(DIGESTS_XATTR.as_bytes());
     // As by a second `cp -a` of one original, or a restore of the same version.
-    let is_same_again = new.xattrs.is_some() && old.times.mtime_ns == file.times.mtime_ns;
+    let is_same_again = new.xattrs.is_some()
+        && (old.times.mtime_ns == file.times.mtime_ns || new.has_own_xattrs.is_some());
     if digests(file).is_none()
         || digests(file) != digests(old)
         || is_same_again

@@ -380,6 +380,19 @@ pub fn update(state: &mut dyn State, version: &Removed, past: &Past) {
     PAST_ENTRIES.put(state, &key(version), past);
 }
 
+/// Has a version counted for all but so many of its bytes.
+pub fn set_shared(
+    state: &mut dyn State,
+    version: &Removed,
+    shared_bytes: u64,
+    past: Past,
+) -> Result<(), KvError> {
+    let (old, past) = (Item::of_past(&past), Past { shared_bytes, ..past });
+    update(state, version, &past);
+    let row = (Counted::History, &key(version));
+    usage::note(state, version.dir, row, Some(old), Some(Item::of_past(&past)))
+}
+
 /// Notes that the file of a removed or replaced version has been let go. The version stays, for listings at its time.
 pub fn note_purged(state: &mut dyn State, version: &Removed, past: Past) -> Result<(), KvError> {
     uncount(state, version, &past)?;

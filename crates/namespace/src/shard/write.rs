@@ -330,6 +330,9 @@ impl Shard {
                 dirs::set_first_xattrs(state, dir, xattrs.into_inner())
             }
             Effect::Reclaim(removed) => history::disown(state, time, &removed),
+            Effect::PassDiscount(restored, name) => {
+                usage::pass_discount(state, time, restored, name.into_inner())
+            }
             Effect::HandOn(version, heir) => heirs::add(state, time, version, heir),
             Effect::HandOnDir(dir, heir, descent) => {
                 heirs::add_for_dir(state, time, dir, heir, descent.map(|it| *it))

@@ -393,3 +393,45 @@ fn a_purge_waits_for_word_of_a_replacement_that_has_another_name() {
         Ok(())
     });
 }
+
+/// Fills `/q` with ten versions of one file, each with an append, that have all reached the west.
+async fn fill_with_versions<'a>(shelf: &'a Shelf<'_>) -> &'a Client {
+    let root = rationed(shelf).await;
+    for _ in 0..10 {
+        put(root, "/q/f", 8 * KB).await.unwrap();
+        crate::heirs::save(root, "/q/f", Onto::Append(None), &"x".repeat(2000)).await;
+    }
+    pass_s(10).await;
+    root
+}
+
+#[test]
+fn versions_give_way_while_the_region_that_has_their_replacements_is_away() {
+    check(0..2, two_sets(), async |shelf| {
+        let root = fill_with_versions(shelf).await;
+        let cut = shelf.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        pass_s(60).await;
+        for _ in 0..8 {
+            put(root, "/q/f", 10 * KB).await.unwrap();
+        }
+        // The west has none of those.
+        refused(put(root, "/q/f", 20 * KB).await);
+        shelf.world.mend(cut);
+        Ok(())
+    });
+}
+
+#[test]
+fn but_not_if_its_disks_had_failed_before_it_went_away() {
+    check(0..2, two_sets(), async |shelf| {
+        let (root, nodes) = (fill_with_versions(shelf).await, shelf.nodes(WEST));
+        nodes.iter().for_each(|node| node.machine.stop(Death::Kill));
+        pass_s(5).await;
+        let cut = shelf.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        pass_s(60).await;
+        refused(put(root, "/q/f", 10 * KB).await);
+        shelf.world.mend(cut);
+        nodes.iter().for_each(|node| node.start());
+        Ok(())
+    });
+}

@@ -1,6 +1,7 @@
 //! A restore takes the room of other history as any write does, never that of its own sources, and brings a quota back.
 
-use tidewater_client::Onto;
+use tidewater_client::{Client, Onto, Part};
+use tidewater_protocol::Entry;
 
 use crate::EAST;
 use crate::heirs::save;
@@ -72,6 +73,44 @@ fn a_directory_comes_back_with_its_quota() {
             assert_eq!(usage(root, "/home/q").await.charged().bytes, 60 * KB);
             refused(put(alice, "/home/q/sub/g", 60 * KB).await);
         }
+        Ok(())
+    });
+}
+
+/// Stores the first `len` of the 100 kB of `/q/db` anew.
+async fn patch(client: &Client, len: u64) {
+    let found = client.lookup("/q/db").await.unwrap();
+    let Entry::File(file) = &found.value.entry else { unreachable!() };
+    let mut writer = client.writer("/q/db", Onto::Follow(file.version())).await.unwrap();
+    let parts = [(0..len, Part::New), (len..100 * KB, Part::Kept)];
+    for range in writer.patch(Some(&found), &parts).await.unwrap() {
+        writer.write(vec![7; range.count()]).await.unwrap();
+    }
+    writer.close().await.unwrap();
+}
+
+#[test]
+fn what_a_restore_replaces_counts_for_all_that_the_updates_since_have_stored() {
+    check(0..2, two_sets(), async |shelf| {
+        let root = shelf.client(EAST);
+        limit(root, "/q", 1000 * KB, 100).await;
+        let mut writer = root.create("/q/db").await.unwrap();
+        for _ in 0..50 {
+            writer.write(vec![7; 2000]).await.and(writer.flush().await).unwrap();
+        }
+        writer.close().await.unwrap();
+        let first = root.date_of(root.sync().await.unwrap());
+        for len in [10, 60 * KB] {
+            patch(root, len).await;
+        }
+        let charged = usage(root, "/q").await.charged().bytes;
+        limit(root, "/q", charged, 100).await;
+        root.restore_as_of("/q/db", first).await.unwrap();
+        assert_eq!(usage(root, "/q").await.charged().bytes, charged);
+        // Only the version in between can give way.
+        refused(put(root, "/q/other", 30 * KB).await);
+        put(root, "/q/other", 1).await.unwrap();
+        assert!(usage(root, "/q").await.history_bytes >= 60 * KB);
         Ok(())
     });
 }

@@ -8,8 +8,10 @@
 //! what `lineage` says of each version, and leaves its `remains` to be collected.
 
 mod counting;
+mod discounts;
 mod labels;
 mod lineage;
+mod loans;
 mod purging;
 pub(super) mod remains;
 
@@ -22,8 +24,10 @@ use tidewater_protocol::{DirId, Entry, File, Time};
 
 pub(super) use self::counting::{Counted, note};
 pub use self::counting::{is_counted, recount};
+pub(super) use self::discounts::pass_discount;
 pub use self::labels::{Label, Unspread, Whereabouts, unspread, whereabouts};
 pub use self::lineage::{Fate, Lineage, Stage, lineage};
+pub use self::loans::{LoanTerms, loans};
 pub use self::purging::{Candidate, Candidates, HistoryCount, PURGE_BATCH, histories};
 pub use self::purging::{past_candidates, unfinished_candidates};
 pub use self::remains::{RemainsKey, are_remains_whole, has_remains, remains};
@@ -85,6 +89,10 @@ pub enum UsageStep {
     Collect(Since<1, Vec<RemainsKey>>),
     /// This directory, if it has been removed, is no longer below that quota.
     Leave(Since<1, (DirId, DirId)>),
+    /// The ledger may give the loan with that id.
+    OpenLoan(u64, Since<1, LoanTerms>),
+    /// It has been repaid, or was not given.
+    CloseLoan(Since<1, u64>),
 }
 
 /// What one row adds to the sums, and for which owner.
@@ -242,6 +250,8 @@ impl Shard {
             UsageStep::Purge(versions) => return self.purge_early(state, now, versions),
             UsageStep::Collect(keys) => self.collect(state, now, keys.into_inner())?,
             UsageStep::Leave(leaving) => self.leave_quota(state, leaving.into_inner())?,
+            UsageStep::OpenLoan(id, terms) => loans::open(state, id, &terms),
+            UsageStep::CloseLoan(id) => loans::close(state, id.into_inner()),
             UsageStep::PurgeUnfinished(versions) => {
                 for version in versions {
                     super::unfinished::purge(state, &mut self.files, now, version)?;

@@ -21,13 +21,14 @@ const REMAINS: Table<(u64, RemainsKey), Since<1, Version>> = Table::in_runs(b'~'
 pub type RemainsKey = (Time, FileId);
 type Version = (DirId, Name, Found);
 
-/// A batch of the remains from `from` on, oldest first, each with the id by which its file is opened.
+/// A batch of the remains from `from` on, oldest first, each with the id by which its file is opened, and a time
+/// before which that was not listed.
 pub fn remains(
     state: &dyn State,
     from: Option<RemainsKey>,
-) -> Result<Vec<(RemainsKey, FileId)>, KvError> {
+) -> Result<Vec<(RemainsKey, FileId, Time)>, KvError> {
     let describe = |((_, key), version): (_, Since<1, Version>)| match &version.2.entry {
-        Entry::File(file) => (key, file.id),
+        Entry::File(file) => (key, file.id, file.unsaved_until().min(version.2.since)),
         Entry::Directory(_) => unreachable!("only files leave remains"),
     };
     REMAINS.scan(state, &ONE_RUN, &from).take(PURGE_BATCH).map(|row| row.map(describe)).collect()
