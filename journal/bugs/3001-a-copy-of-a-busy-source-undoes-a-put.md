@@ -10,6 +10,6 @@
 
 **Options that lost.** Reading the target before the source would keep every confirmed put, but a reader could still see the old bytes arrive after newer ones were in the source. Pausing for a user who may only read the source would let any reader hold up a file's writers. Neither was built.
 
-**Cost.** The source's writers wait for one try of the copy, and for 10 s at most. A user who may only read the source gets 503 if it never rests for a round trip until the timeout. That answer is true, and a get and a put still work.
+**Cost.** The source's writers wait for one try of the copy, and for 10 s at most. A user who could only read the source got 503 if it never rested, which was [3401](3401-a-readers-copy-of-a-busy-source-was-refused.md).
 
 **Test.** `s3-copy-of-a-busy-source-undoes-a-confirmed-put.py`.

@@ -10,6 +10,7 @@ use crate::address::Address;
 use crate::caller::Caller;
 use crate::checksum::hex;
 use crate::object::Object;
+use crate::pauses::SourcePauses;
 use crate::session::Session;
 use crate::transfer::Transfers;
 use crate::uploads::Uploads;
@@ -20,6 +21,7 @@ pub struct Api {
     pub root: Client,
     pub umask: u16,
     pub transfers: Transfers,
+    pub source_pauses: SourcePauses,
 }
 
 impl Api {
@@ -32,6 +34,11 @@ impl Api {
             client: self.root.as_user(user.clone()),
             invocation: invocation
                 .map(|id| hex(&Md5::checksum(&[id.as_bytes(), &user.uid.to_be_bytes()].concat()))),
+            is_retry: request
+                .headers
+                .get("amz-sdk-request")
+                .is_some_and(crate::retries::is_later_attempt),
+            source_pauses: self.source_pauses.clone(),
             umask: self.umask,
             transfers: self.transfers.of_user(user.uid),
             uploads: Uploads::new(self.root.clone()),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::SystemTime;
 
 use futures::TryStreamExt;
-use hyper::HeaderMap;
+use hyper::{HeaderMap, StatusCode};
 use s3s::dto::{
     CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopySource, ETag, ETagCondition,
     MetadataDirective, PutObjectInput, PutObjectOutput,
@@ -19,6 +19,7 @@ use crate::directories;
 use crate::error::{InS3, unsupported};
 use crate::object::{Conditions, EMPTY_ETAG, Object};
 use crate::race::Race;
+use crate::retries;
 use crate::saving::{Expected, Saving};
 use crate::session::Session;
 use crate::transfer::{object_bytes, request_body};
@@ -26,24 +27,65 @@ use crate::transfer::{object_bytes, request_body};
 /// A copy of no more than this gets the MD5 of its bytes for its ETag. Reading them takes about as long as the save.
 const MAX_HASHED_BYTES: u64 = 1 << 20;
 
+/// The ETag and the checksum of an object.
+type Saved = (String, Option<Checksum>);
+
 pub async fn put(
     session: &Session,
     request: S3Request<PutObjectInput>,
 ) -> S3Result<S3Response<PutObjectOutput>> {
+    let address = Address::new(&request.input.bucket, &request.input.key)?;
+    let saved = save_body(session, &address, request).await;
+    let (etag, checksum) = or_earlier_try(session, &address, saved).await?;
+    let output = PutObjectOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() };
+    Ok(S3Response::with_headers(output, checksum.map(|it| it.headers()).unwrap_or_default()))
+}
+
+/// A retry may be refused for what its own earlier try has done, or for what has changed since that succeeded.
+async fn or_earlier_try(
+    session: &Session,
+    address: &Address,
+    saved: S3Result<Saved>,
+) -> S3Result<Saved> {
+    let is_no = |it: StatusCode| it.is_client_error() || it == StatusCode::INSUFFICIENT_STORAGE;
+    let refusal = match saved {
+        Err(error) if session.is_retry && error.status_code().is_some_and(is_no) => error,
+        saved => return saved,
+    };
+    if !address.is_directory() {
+        return retries::earlier_object(session, address)
+            .await?
+            .map(|it| (it.etag, it.checksum))
+            .ok_or(refusal);
+    }
+    // A directory does not say who has put it.
+    match *refusal.code() == S3ErrorCode::PreconditionFailed {
+        true => Err(s3_error!(InternalError, "The object is there, perhaps from an earlier try.")),
+        false => Err(refusal),
+    }
+}
+
+async fn save_body(
+    session: &Session,
+    address: &Address,
+    request: S3Request<PutObjectInput>,
+) -> S3Result<Saved> {
     let S3Request { input, headers, trailing_headers, .. } = request;
-    let address = Address::new(&input.bucket, &input.key)?;
     let attributes = Attributes::of_request(&headers, input.metadata)?;
     let verifier = Verifier::new(&headers, trailing_headers, None)?;
     let expected = Expected { if_match: input.if_match, if_none_match: input.if_none_match };
     let (mut body, len) = (request_body(input.body), input.content_length.map(|len| len as u64));
-    let (etag, checksum) = if address.is_directory() && body.try_next().await?.is_none() {
+    if address.is_directory() && body.try_next().await?.is_none() {
         let digests = verifier.finish()?;
-        put_directory(session, &address, expected).await.map(|()| digests)?
+        put_directory(session, address, expected).await.map(|()| digests)
     } else {
-        let mut saving = Saving::begin(session, &address, expected, None, Vec::new()).await?;
+        let mut saving = Saving::begin(session, address, expected, None, Vec::new()).await?;
         let (size, verifier) =
             session.transfers.receive(body, len, verifier, Some(&mut saving.writer)).await?;
         let (etag, checksum) = verifier.finish()?;
+        if retries::earlier_object(session, address).await?.is_some_and(|it| it.etag == etag) {
+            return Ok((etag, checksum));
+        }
         let mut digests = saving.digests(size, etag, checksum);
         digests.invocation.clone_from(&session.invocation);
         saving.finish(attributes.with(&digests)?).await?;
@@ -51,10 +93,8 @@ pub async fn put(
         while !save_once(session, &mut saving, &digests, &race).await? {
             race.lost_at(session, address.path()).await?;
         }
-        (digests.etag, digests.checksum)
-    };
-    let output = PutObjectOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() };
-    Ok(S3Response::with_headers(output, checksum.map(|it| it.headers()).unwrap_or_default()))
+        Ok((digests.etag, digests.checksum))
+    }
 }
 
 /// One try, unless an earlier try of the same call has saved the object.
@@ -88,45 +128,9 @@ pub async fn copy(
     session: &Session,
     request: S3Request<CopyObjectInput>,
 ) -> S3Result<CopyObjectOutput> {
-    let S3Request { input, headers, .. } = request;
-    let (address, expected) = (Address::new(&input.bucket, &input.key)?, expected_in(&headers)?);
-    let conditions = Conditions {
-        if_match: input.copy_source_if_match,
-        if_none_match: input.copy_source_if_none_match,
-        if_modified_since: input.copy_source_if_modified_since,
-        if_unmodified_since: input.copy_source_if_unmodified_since,
-    };
-    let (algorithm, mut race) = (Algorithm::wanted_in(&headers)?, Race::new(session));
-    let replaced = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
-        Some(MetadataDirective::REPLACE) => Some(Attributes::of_request(&headers, input.metadata)?),
-        _ => None,
-    };
-    let from = address_of(&input.copy_source)?;
-    let (etag, checksum) = loop {
-        let (source, unchanged) = open_source(session, &from, &conditions).await?;
-        if from == address && replaced.is_none() {
-            return Err(s3_error!(InvalidRequest, "A copy onto itself must replace the metadata."));
-        } else if address.is_directory() && source.size == 0 {
-            break put_directory(session, &address, expected)
-                .await
-                .map(|()| (EMPTY_ETAG.into(), None))?;
-        }
-        let (all, mode, premises) = (0..source.size, Some(source.access.mode), vec![unchanged]);
-        let mut saving = Saving::begin(session, &address, expected.clone(), mode, premises).await?;
-        let (etag, checksum) = digests_of_copy(session, &source, all.clone(), algorithm).await?;
-        saving.writer.join(source.excerpt(all).as_slice()).await.in_s3()?;
-        let mut digests = saving.digests(source.size, etag, checksum);
-        digests.invocation.clone_from(&session.invocation);
-        let attributes = match replaced.clone() {
-            Some(replaced) => replaced,
-            None => source.attributes(session).await?,
-        };
-        saving.finish(attributes.with(&digests)?).await?;
-        if save_once(session, &mut saving, &digests, &race).await? {
-            break (digests.etag, digests.checksum);
-        }
-        race.lost_copy(session, from.path(), address.path()).await?;
-    };
+    let address = Address::new(&request.input.bucket, &request.input.key)?;
+    let saved = save_copy(session, &address, request).await;
+    let (etag, checksum) = or_earlier_try(session, &address, saved).await?;
     let sums = Checksum::fields(checksum.as_ref());
     let result = CopyObjectResult {
         e_tag: Some(ETag::Strong(etag)),
@@ -139,6 +143,55 @@ pub async fn copy(
         checksum_type: sums.checksum_type,
     };
     Ok(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() })
+}
+
+async fn save_copy(
+    session: &Session,
+    address: &Address,
+    request: S3Request<CopyObjectInput>,
+) -> S3Result<Saved> {
+    let S3Request { input, headers, .. } = request;
+    let expected = expected_in(&headers)?;
+    let conditions = Conditions {
+        if_match: input.copy_source_if_match,
+        if_none_match: input.copy_source_if_none_match,
+        if_modified_since: input.copy_source_if_modified_since,
+        if_unmodified_since: input.copy_source_if_unmodified_since,
+    };
+    let (algorithm, mut race) = (Algorithm::wanted_in(&headers)?, Race::new(session));
+    let replaced = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
+        Some(MetadataDirective::REPLACE) => Some(Attributes::of_request(&headers, input.metadata)?),
+        _ => None,
+    };
+    let from = address_of(&input.copy_source)?;
+    if let Some(own) = retries::earlier_object(session, address).await? {
+        return Ok((own.etag, own.checksum));
+    }
+    loop {
+        let (source, unchanged) = open_source(session, &from, &conditions).await?;
+        if from == *address && replaced.is_none() {
+            return Err(s3_error!(InvalidRequest, "A copy onto itself must replace the metadata."));
+        } else if address.is_directory() && source.size == 0 {
+            return put_directory(session, address, expected)
+                .await
+                .map(|()| (EMPTY_ETAG.into(), None));
+        }
+        let (all, mode, premises) = (0..source.size, Some(source.access.mode), vec![unchanged]);
+        let mut saving = Saving::begin(session, address, expected.clone(), mode, premises).await?;
+        let (etag, checksum) = digests_of_copy(session, &source, all.clone(), algorithm).await?;
+        saving.writer.join(source.excerpt(all).as_slice()).await.in_s3()?;
+        let mut digests = saving.digests(source.size, etag, checksum);
+        digests.invocation.clone_from(&session.invocation);
+        let attributes = match replaced.clone() {
+            Some(replaced) => replaced,
+            None => source.attributes(session).await?,
+        };
+        saving.finish(attributes.with(&digests)?).await?;
+        if save_once(session, &mut saving, &digests, &race).await? {
+            return Ok((digests.etag, digests.checksum));
+        }
+        race.lost_copy(session, from.path(), address.path()).await?;
+    }
 }
 
 /// The ETag and the checksum of a `range` of `source`. Its bytes are read only for a checksum that it does not have, or if

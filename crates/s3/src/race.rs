@@ -8,6 +8,7 @@ use tidewater_client::{Client, Error, Pause, Premise, User};
 use tokio::time::{Instant, sleep};
 
 use crate::error::InS3;
+use crate::pauses::Share;
 use crate::session::Session;
 
 /// See [`Race::is_hopeless`]. Guesses: ten round trips from a far region, and enough for tries that are slow.
@@ -22,7 +23,7 @@ pub struct Race {
     losses: u32,
     timeout: Duration,
     pause: Option<Pause>,
-    source_pause: Option<Pause>,
+    source_pause: Option<Share>,
 }
 
 impl Race {
@@ -61,7 +62,7 @@ impl Race {
         // Crosswise copies take their pauses in one order.
         for name in BTreeSet::from([source, path]) {
             if name != path {
-                renew(&mut self.source_pause, &session.client, name).await?;
+                self.source_pause = Some(session.source_pauses.share(&session.client, name).await);
             } else if session.client.heeds_all_premises() {
                 renew(&mut self.pause, &session.client, name).await?;
             }
@@ -85,12 +86,13 @@ impl Race {
     }
 }
 
-/// Pauses the saves of `path`, if the user may put it. A mere reader may not hold up its writers.
+/// Pauses whatever would replace `path`, if the user may put it.
 async fn renew(pause: &mut Option<Pause>, client: &Client, path: &str) -> S3Result<()> {
     // A pause takes the right to write the file, and a put only the right to replace it.
     let pausing = async {
         client.check_save(path, true).await?;
-        client.as_user(User::ROOT).provided(pause.iter().map(Premise::own_pause)).pause(path).await
+        let root = client.as_user(User::ROOT).provided(pause.iter().map(Premise::own_pause));
+        root.pause_for_link(path).await
     };
     match pausing.await {
         Err(Error::FsError(..)) => {}

@@ -98,7 +98,12 @@ impl Gateway {
         home::prepare(&root).await?;
         let auth = Auth::new(root.clone(), Keys::new(&root, cluster));
         let uploads = Uploads::new(root.clone());
-        let api = Api { root, umask: settings.umask, transfers: Transfers::new() };
+        let api = Api {
+            root,
+            umask: settings.umask,
+            transfers: Transfers::new(),
+            source_pauses: Default::default(),
+        };
         let mut service = S3ServiceBuilder::new(api.clone());
         service.set_route(BatchDelete { api, auth: auth.clone() });
         service.set_auth(auth.clone());

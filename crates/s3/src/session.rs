@@ -8,6 +8,7 @@ use tidewater_protocol::Entry;
 use crate::address::Address;
 use crate::caller::Caller;
 use crate::error::InS3;
+use crate::pauses::SourcePauses;
 use crate::transfer::Transfers;
 use crate::uploads::Uploads;
 
@@ -17,6 +18,9 @@ pub struct Session {
     pub caller: Caller,
     /// What the retries of one call have in common, if its SDK says so.
     pub invocation: Option<String>,
+    /// Whether its SDK says that it has sent the request before.
+    pub is_retry: bool,
+    pub source_pauses: SourcePauses,
     pub umask: u16,
     pub transfers: Transfers,
     pub uploads: Uploads,
