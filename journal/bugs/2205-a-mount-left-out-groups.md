@@ -9,6 +9,6 @@ A caller that the mount cannot see at all must also pass as a member of the file
 
 **The options that lost.** Refusing such a user would take the whole mount from them. Sending only the groups that matter needs the owner of each directory before it is looked up.
 
-**Cost, and what is left.** A user's lookup that the cache answers now reads `/proc` too. A server of 0.2.0 refuses a user in over 1,024 groups. For the lookups of a caller outside the mount's pid namespace, see [3162](3162-an-unseen-caller-entered-a-closed-directory.md). Its right to change a directory's entries still goes by its primary group alone, which matters only with a mode such as 757.
+**Cost, and what is left.** A user's lookup that the cache answers now reads `/proc` too. A server of 0.2.0 refuses a user in over 1,024 groups. For the lookups of a caller outside the mount's pid namespace, see [3162](3162-an-unseen-caller-entered-a-closed-directory.md). For its writes, see [3403](3403-an-unseen-caller-wrote-where-its-group-may-not.md).
 
 **Tests.** `mount-ignores-groups-beyond-1024.py`, now also with 65,536 groups, and `mount-without-descriptors-forgets-a-callers-groups.py`.

@@ -10,6 +10,6 @@
 
 **Options that lost.** Dropping the attributes at each rewrite would not help `cp -a`, and would take `user.mime_type` from programs that expect it to last. Hiding unnamed attributes in the gateway would hide those that were set by hand. Neither was built.
 
-**Cost.** Three bytes for each attribute, and `copy2`'s part needs `finalize`. Objects of 0.2.0 have no such hashes, so a copy of one drops nothing. Metadata that was added to the source by hand can be missing from a copy onto another object.
+**Cost.** Three bytes for each attribute, and `copy2`'s part needs `finalize`. It left [3402](3402-a-copy-mislaid-metadata-that-its-digests-did-not-name.md) and [3331](3331-cp-a-relabelled-the-version-that-it-replaced.md), which are mended.
 
 **Test.** `copy-onto-an-object-gives-it-the-wrong-metadata.py`.

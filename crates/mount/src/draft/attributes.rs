@@ -165,9 +165,11 @@ impl Draft {
         let change_listed = async |place: Place, number| {
             caller.guarded().change_xattr(place, Some(number), change.clone()).await.map(drop)
         };
-        // These describe the bytes that have yet to be saved. On the listed version, the save would take them for outdated.
-        let waits_for_save = change.name == tidewater_protocol::DIGESTS_XATTR
-            && self.outline.lock().unsaved.is_some();
+        // These describe the bytes that have yet to be saved. On the listed version they would be false, and the save
+        // would take the digests for outdated. A log keeps its bytes.
+        let describes_bytes = change.name == tidewater_protocol::DIGESTS_XATTR
+            || (tidewater_protocol::is_s3_xattr(&change.name) && !self.is_log());
+        let waits_for_save = describes_bytes && self.outline.lock().unsaved.is_some();
         if !waits_for_save && self.change_if_listed(change_listed).await? {
             self.show_xattr(&change);
         } else {

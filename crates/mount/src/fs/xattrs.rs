@@ -18,7 +18,7 @@ impl FileSystem {
     pub async fn xattr(&self, caller: &Caller, ino: Ino, name: &[u8]) -> Result<Bytes> {
         require_namespace(name)?;
         self.access(caller, ino, Access::READ).await?;
-        self.xattrs(caller, ino).await?.get(name).ok_or(FsError::NoXattr.into())
+        self.xattrs(caller, ino).await?.get_for_copy(name).ok_or(FsError::NoXattr.into())
     }
 
     /// The names, each followed by a zero byte.

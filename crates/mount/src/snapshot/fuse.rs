@@ -245,8 +245,10 @@ impl Filesystem for Fuse {
         }
         let (caller, name) = (self.caller(request), name.to_owned());
         self.run(async move |tree| {
-            let value =
-                tree.xattrs(caller.as_ref(), ino.0).await.map(|all| all.get(name.as_bytes()));
+            let value = tree
+                .xattrs(caller.as_ref(), ino.0)
+                .await
+                .map(|all| all.get_for_copy(name.as_bytes()));
             reply.send(
                 value.and_then(|value| Ok((value.ok_or(Error::from(FsError::NoXattr))?, room))),
             );
