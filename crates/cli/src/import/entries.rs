@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
-use tidewater_client::{AsPath, Change, Client, DirId, Error, FsError, Onto};
+use tidewater_client::{AsPath, Change, Client, DirId, Error, FsError, Id, Onto};
 use tidewater_protocol::permissions::bits_for_group;
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Contents, Entry, File, Kind, Xattrs};
@@ -140,8 +140,9 @@ impl Importer {
         let read = local_io(move || Attributes::of(&directory.file, &directory.metadata, &user));
         let attributes = read.await?;
         let copy = match place {
-            None => match self.client.lookup(self.top.join(".")).await.map(|it| it.value.entry) {
-                Ok(Entry::Directory(id)) => DirectoryCopy { id, is_new: false },
+            None => match self.client.stat_to_change(&self.top).await.map(|it| it.id) {
+                Ok(Id::Directory(id)) => DirectoryCopy { id, is_new: false },
+                Err(error) if is_denied(&error) => bail!(error),
                 _ => self.make_directory(self.top.parts(), true, false).await?,
             },
             Some((parent, name)) => {
@@ -355,7 +356,8 @@ impl Importer {
             }
             _ => {
                 self.close(source, copy, target).await?;
-                Ok(self.save(source, target).await?.then(|| Outcome::Copied(source.metadata.len())))
+                let is_saved = self.save(source, copy, target).await?;
+                Ok(is_saved.then(|| Outcome::Copied(source.metadata.len())))
             }
         }
     }
@@ -488,7 +490,22 @@ impl Importer {
     }
 
     /// Saves a copy in place of any file that is there, unless the source changes meanwhile.
-    async fn save(&self, source: &Arc<Source>, target: Target<'_>) -> Result<bool> {
+    ///
+    /// It is the next version of an earlier `copy` if it can be, since a file's permissions then close all its past.
+    async fn save(
+        &self,
+        source: &Arc<Source>,
+        copy: Option<&File>,
+        target: Target<'_>,
+    ) -> Result<bool> {
+        let (wanted, user) = (source.attributes.access, self.client.user());
+        let goes_on = |it: &&File| {
+            source.node.is_none()
+                && it.contents.kind() == Kind::File
+                && it.link.is_none()
+                && it.access.uid == wanted.uid
+                && (it.access.gid == wanted.gid || user.is_root())
+        };
         let size = source.metadata.len();
         let share = self.budget.share(size).await?;
         let mut writer = self.client.writer(target, Onto::Replace).await?;
@@ -506,7 +523,21 @@ impl Importer {
                 }
             }
         }
-        writer.close().await?;
+        let followed = match copy.filter(goes_on) {
+            Some(copy) => {
+                writer.set_onto(Onto::Follow(copy.version())).set_continues_overwrite(true);
+                Some(writer.save().await)
+            }
+            None => None,
+        };
+        match followed {
+            // Somebody else may have changed it.
+            None | Some(Err(Error::FsError(..))) => {
+                writer.set_onto(Onto::Replace).set_continues_overwrite(false);
+                writer.close().await?;
+            }
+            Some(saved) => _ = saved?,
+        }
         drop(share);
         if !self.passes_verification(source, target).await? {
             bail!("its copy was read back, and differs");
