@@ -6,14 +6,16 @@
 //!
 //! Mappings share pages only within one inode. So a reader stays on the draft's if it may have to share a writer's mapping.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use fuser::INodeNo;
 use tokio::time::timeout;
 
 use super::FileSystem;
-use super::files::permissions_for;
+use super::files::{Open, permissions_for};
 use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::draft::Draft;
@@ -105,11 +107,12 @@ impl FileSystem {
         }
     }
 
-    /// Has the kernel ask for the length of each view, as far as their openers' descriptors can be seen.
+    /// Has the kernel ask for the length of each view, as far as its opener or its last reader is seen to have a descriptor.
     async fn refresh_views(&self, draft: &Draft) {
         let (views, processes) = (draft.views(), self.desk.processes.clone());
         let opens = self.files.all().into_iter().filter(|it| views.contains(&it.ino));
-        let opens: Vec<_> = opens.map(|it| (it.process, it.ino)).collect();
+        let holders = |it: Arc<Open>| [it.process, it.last_reader.load(SeqCst)].map(|by| (by, it.ino));
+        let opens: BTreeSet<_> = opens.flat_map(holders).collect();
         let refresh = move || opens.into_iter().for_each(|it| processes.refresh_length(it.0, it.1));
         self.client.env().blocking(refresh).await;
     }
