@@ -50,7 +50,7 @@ impl Draft {
     /// Whether a mapping by the thread may have to share the pages of one that writes. Few programs map a log, so one that
     /// is open to append counts only if it is mapped already.
     pub async fn may_share_pages_with(&self, thread: Pid) -> bool {
-        if self.is_mapped() {
+        if self.is_mapped() || self.writers.lock().may_be_mapped_by_ancestor(thread) {
             return true;
         }
         let mappers = self.writers.lock().rules.mappers();

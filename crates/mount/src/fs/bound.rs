@@ -104,6 +104,7 @@ impl FileSystem {
                 _ => return Err(Error::WALK_AGAIN),
             };
             caller.require(stat.access, permissions_for(flags))?;
+            self.outwait_readers(ino, |_| false).await;
             if self.desk.inodes.lock().reserve(ino, (&stat, &file)) {
                 let base = Base::saved(file.version(), place.clone(), stat.as_of);
                 base.pin(&self.client, file.id);

@@ -249,10 +249,11 @@ impl FileSystem {
                 >= self.files.all().iter().filter(is_alike).count()
                 && processes.is_at_start(open.process, open.ino)
         };
+        let is_unseen = || processes.descriptors_of(lock.thread, lock.ino).is_empty();
         lock.process != lock.opener
             && open.draft().is_none()
             && (open.process == lock.opener || is_inherited())
-            && is_at_start()
+            && (is_at_start() || is_unseen())
     }
 
     /// The opens of a file that have no part in the lock that is `wanted` through `open`, nor in one that is `held`.
