@@ -7,9 +7,11 @@ The child's `read` still gives its old version. But its `fstat` gives the new le
 
 **Cause.** The child is on the draft's kernel inode, since a descendant is promised the pages of a mapping that its parent may yet make ([1913](1913-child-missed-its-parents-pages.md)). The holder is promised the newest version on that same inode. The kernel serves cached pages without asking the mount.
 
-**Open.** At the child's open the mount cannot know which of the two will be needed, and an open file cannot change its inode later. So a fix must take away something that the manual says works. Neither was built:
+**Given up.** At the child's open the mount cannot know which of the two will be needed, and an open file cannot change its inode later. One inode cannot show two lengths and two sets of pages. So any fix must take away something that the manual says works.
 
-- A view for every reader whose file is not mapped yet. A child that maps before its parent does would then read old bytes in silence until the parent's `msync`. That takes no second machine, and so is likelier than this bug.
+- **Built, and taken back:** a view for every reader whose file is not mapped yet (the commit "Try a view for every reader of a draft that is not mapped yet"). This bug's script then passed, and so did that of 1913.
+  But a child that had mapped the file before its parent missed three of its parent's stores in a row, in silence, and caught up only after a pause. That is a wrong answer too, and it takes no second machine and no lock.
 - Refusing the grant while such a reader is open, as for a saved version. A `cp` by a child would then make its parent's SQLite transactions fail.
+- Refusing only the holder's mappings and `sendfile` meanwhile. That keeps the new pages out of the cache, but the holder's `lseek` to the end and the child's `sendfile` still go by one length.
 
 **Test.** `reader-beside-an-updater-mixes-versions-after-a-lock.py`, which is expected to fail.

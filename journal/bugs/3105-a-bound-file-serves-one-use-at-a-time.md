@@ -6,6 +6,9 @@
 
 **Cause.** Every such open comes to one kernel inode, which has one length and one set of pages.
 
-**Open, and nothing was built.** To admit those opens would let the kernel empty or resize the inode under a reader, or show unsaved pages to a stranger. The error is the lesser harm. A bind mount of the directory has no such limit.
+`stat` has the same limit. While the file is open there, it can take half a second to show a rewrite, and shows what is open if the mount cannot see paths ([3262](3262-stat-of-a-bound-file-shows-a-length-that-it-does-not-have.md)).
+
+**Given up.** We lent the inode to a writer beside its readers (the commit "Try lending a bound inode to a writer beside its readers"), and this bug's script passed. But beside an appender the reader's `fstat` showed the unsaved length. After a truncating open its `read` and `sendfile` gave 4 of its version's 10 bytes, with no error.
+The kernel changes the inode's length by itself at such an open and at each write, and answers reads from its pages without asking. No reply of a mount can keep two uses of one inode apart, and no reply can lead a bind mount to another inode. So the error stays, as the lesser harm. A bind mount of the directory has no such limit.
 
 **Test.** `bind-mounted-file-takes-no-writer-beside-a-reader.py`, which is expected to fail.

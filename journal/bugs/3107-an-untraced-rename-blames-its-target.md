@@ -2,10 +2,14 @@
 
 **Found by** the review of f470ff93, as a part of [1942](1942-fstat-of-a-rewritten-file.md).
 
-**How it shows.** On a mount that cannot see its caller's paths, `RENAME_NOREPLACE` says `EEXIST`, though the source was gone before the target came. `ENOENT` was due. Nothing is changed either way.
+**How it shows.** On a mount that may not trace its caller, `RENAME_NOREPLACE` says `EEXIST`, though the source was gone before the target came. `ENOENT` was due. Nothing is changed either way.
 
 **Cause.** The kernel looks up the source and then the target, and answers by itself. A mount that sees the call checks the source again, and hides the target if that has changed. Here the second lookup might be a `stat`'s, which must be told the truth.
 
-**Open, and nothing was built.** The lookup could answer `ESTALE` if the thread's previous name has changed. But the kernel walks again only once, so a second loss would be as wrong. And an unrelated open to write would lose the second walk that it needs.
+A mount with `--no-prefetch` reads no paths, but does see which call it is. That part is mended, as [3424](3424-a-rename-blamed-its-target-without-prefetch.md). What is left is a mount that may not trace its caller at all.
+
+**Given up.** We had any lookup answer `ESTALE` if the thread's previous name had changed since (the commit "Try having an unseen call walk again if its previous name has changed"). The rename then gave the right error.
+But an `O_EXCL` open that finds its name taken also ends after a lookup. If that file was then removed, as a lock file is, the thread's next open to write failed with `ESTALE`: the kernel walks again only once, and such an open needs that walk itself.
+The two cases send the mount the same requests, so no rule can tell them apart. A wrong errno for a rename that fails either way is the lesser harm.
 
 **Test.** `untraced-rename-blames-its-target.py`, which is expected to fail. It is a race, and showed within a second.

@@ -8,6 +8,9 @@
 
 **Fix and cost.** When a draft shrinks, the mount first has the kernel ask for each view's length, by a `statx` through `/proc`, and only then drops pages.
 
-**What is left, by reading.** That misses a view whose open is under way, and one whose descriptor the mount cannot see. It does nothing for the readers of [3100](3100-reader-beside-an-updater.md).
+**What that left.** It missed a view whose opener had no descriptor for it. That is mended as [3421](3421-a-handed-on-reader-of-an-emptied-log-got-zeros.md) once the view has been read, and is otherwise [3422](3422-a-first-copy-of-an-emptied-log-gets-zeros.md). It does nothing for the readers of [3100](3100-reader-beside-an-updater.md).
+
+**A lead that we could not reproduce.** A tester once saw `tail -F` miss a line after another mount had emptied its log. We emptied logs 515 times under 18 followers, in three ways, with appenders on both mounts and with and without a relative that held the log open. Every line arrived.
+By reading, lines are missed if the log is emptied a second time before `tail` has opened the name again, which takes it several of its polls. On a local disk one poll is enough.
 
 **Test.** `copy-of-an-own-log-that-is-emptied-gets-zeros.py`. It is a load, not a staged race, since the steps lie in the kernel. It failed within a second before, and held in eight runs of 20 s after.

@@ -8,6 +8,6 @@
 
 **Fix.** A reader follows another process's `flock` only if its opener still has a descriptor for each of its opens, and all are at offset 0.
 
-**Cost.** A mount that cannot see descriptors still moves the shell's own readers, since leaving them would lose an update.
+**Cost.** A mount that cannot see descriptors still moves the shell's own readers, since leaving them would lose an update. That is [3423](3423-a-flock-moves-an-unseen-reader.md).
 
 **Test.** `flock-moves-a-reader-in-the-middle-of-a-file.py`.

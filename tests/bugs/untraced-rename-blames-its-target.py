@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Owed (E3): a definite no, and the reason that it gives, was true at some moment.
 
-Instead, on a mount that may not see its caller's paths, a rename with RENAME_NOREPLACE says EEXIST, though its source and its target never
-existed together. The kernel answers that by itself, from two lookups. This is a race. CONTROL=1: the mount sees the paths.
+Instead, on a mount that may not trace its caller, a rename with RENAME_NOREPLACE says EEXIST, though its source and its target never
+existed together. The kernel answers that by itself, from two lookups. This is a race. CONTROL=1: the mount may trace it.
 """
 
 import ctypes
@@ -13,7 +13,7 @@ import subprocess
 import sys
 import time
 
-from rig import Cluster, promise
+from rig import BINARY, Cluster, given, promise, within
 
 RIVAL = """
 import contextlib, os, signal, sys
@@ -23,12 +23,16 @@ while True:
         os.kill(int(sys.argv[1]), signal.SIGCONT), os.listdir(), os.listdir(), os.kill(int(sys.argv[1]), signal.SIGSTOP)
         os.unlink(name)
 """
+UNTRACED = [] if os.environ.get("CONTROL") else ["setpriv", "--bounding-set", "-sys_ptrace"]
 AT_FDCWD, RENAME_NOREPLACE = -100, 1
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 4) as c:
     # This user may not rename, so the true answers are ENOENT and EACCES.
     c.run("issue", c.dir, "user:1002:1002", c.root / "user.toml")
-    here = c.mount("east", "--cluster", c.root / "user.toml", *[] if os.environ.get("CONTROL") else ["--no-prefetch"])
+    (here := c.root / "confined").mkdir()
+    command = [*UNTRACED, BINARY, "mount", "--cluster", c.root / "user.toml", here]
+    c.mounts[here] = subprocess.Popen(command, env=c.env(), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    given(within(30, lambda: os.path.ismount(here)), "the mount did not come up")
     rival = subprocess.Popen([sys.executable, "-c", RIVAL, str(c.mounts[here].pid)], cwd=c.mount())
     libc, end = ctypes.CDLL(None, use_errno=True), time.monotonic() + 30
     try:

@@ -111,7 +111,8 @@ impl FileSystem {
     async fn refresh_views(&self, draft: &Draft) {
         let (views, processes) = (draft.views(), self.desk.processes.clone());
         let opens = self.files.all().into_iter().filter(|it| views.contains(&it.ino));
-        let holders = |it: Arc<Open>| [it.process, it.last_reader.load(SeqCst)].map(|by| (by, it.ino));
+        let holders =
+            |it: Arc<Open>| [it.process, it.last_reader.load(SeqCst)].map(|by| (by, it.ino));
         let opens: BTreeSet<_> = opens.flat_map(holders).collect();
         let refresh = move || opens.into_iter().for_each(|it| processes.refresh_length(it.0, it.1));
         self.client.env().blocking(refresh).await;

@@ -83,6 +83,12 @@ pub struct Registers {
 }
 
 impl Registers {
+    /// Whether they are those of a rename with `RENAME_NOREPLACE`.
+    pub fn keeps_target(&self) -> bool {
+        self.number == Some(libc::SYS_renameat2)
+            && self.arguments[4] & libc::RENAME_NOREPLACE as usize != 0
+    }
+
     fn parse(line: &str) -> Option<Registers> {
         let mut words = line.split_ascii_whitespace();
         let (number, mut arguments) = (words.next()?.parse().ok(), [0; 8]);
@@ -167,8 +173,7 @@ impl SystemCall {
 
     /// Whether it has `RENAME_NOREPLACE`.
     pub fn keeps_target(&self) -> bool {
-        self.registers.number == Some(libc::SYS_renameat2)
-            && self.registers.arguments[4] & libc::RENAME_NOREPLACE as usize != 0
+        self.registers.keeps_target()
     }
 }
 
