@@ -1,11 +1,13 @@
-# 3108: calls on a spooled file hang for as long as the spool's disk does
+# 3108: some calls on a spooled file hang for as long as the spool's disk does
 
 **Found by** the author of the fix of [2303](2303-a-hung-spool-stopped-the-mount.md), which leaves it.
 
-**How it shows.** With the spool's file system frozen, a writer whose file has bytes there gets no answer at the timeout. It goes on when the disk does.
+**How it shows.** With the spool's file system frozen, a rename, a truncation, an open or an unlock of a file that has bytes there gets no answer at the timeout. Nor does any call on a redirection that is no log. They go on when the disk does.
 
 **Cause.** A draft waits for its spool's reads, writes and notes without a limit.
 
-**Open, and nothing was built.** A call to the disk cannot be taken back. A note that landed after its draft had given up, or had saved, would have the next mount save those lines again. A fix needs a way to void such a note that does not use the hung disk.
+**Mended in part.** A write, an `fsync` and a close of a log or a private file now end at the timeout: see [3443](3443-a-write-hung-with-its-spool.md).
 
-**Test.** `write-to-a-spooled-file-hangs-with-the-spool.py`, which is expected to fail.
+**The rest is open, and nothing was built for it.** That fix answers the caller and lets the work go on. A rename or a truncation that went on so could take effect after the caller's next write, which breaks P11, so each would need its own way to be called off. And a redirection's writer would not hear of the error, so the next command could publish the start of its output.
+
+**Test.** `rename-of-a-spooled-file-hangs-with-the-spool.py`, which is expected to fail.
