@@ -324,8 +324,10 @@ impl Pause {
 }
 
 impl Unended {
-    pub(crate) fn id(&self) -> LeaseId {
-        self.0.lease.id
+    /// What [`Client::unended`] needs to make it again.
+    pub fn parts(&self) -> (DirId, Name, LeaseId) {
+        let Leased::Name(dir, name) = &self.0.lease.on else { unreachable!("it is on a name") };
+        (*dir, name.clone(), self.0.lease.id)
     }
 
     /// Whether it is on that name.
@@ -344,11 +346,15 @@ impl Unended {
         self.0.renewing.take().is_some()
     }
 
-    /// Gives it up, in the background if this fails or is dropped.
+    /// Gives it up, however long that takes.
     pub async fn end(mut self) {
-        let ending = Held::new(&self.0.client, self.0.lease.clone(), None);
         self.fall_silent();
-        drop(ending.release().await);
+        let began = Instant::now();
+        while let Err(Error::Refused(_) | Error::OutcomeUnknown(_) | Error::RetryLater(_)) =
+            self.0.release().await
+        {
+            sleep((began.elapsed() / 4).min(VOUCH_EVERY)).await;
+        }
     }
 }
 

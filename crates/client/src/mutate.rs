@@ -28,6 +28,10 @@ use crate::{Client, Error, Result};
 const MIN_PAUSE: Duration = Duration::from_millis(2);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 
+/// How long a move waits for the writer of an unended stream, which a living one vouches for twice as often. The kernel
+/// keeps a mount's directories locked meanwhile.
+const AWAIT_VOUCHING_FOR: Duration = Duration::from_secs(5);
+
 /// For how long a request may take effect, unless writes are slow. It outlasts a failover, so that few
 /// need a second request.
 pub(crate) const MIN_LIFETIME: Duration = Duration::from_secs(2);
@@ -116,7 +120,9 @@ impl Walk<'_> {
                         return Err(Error::FsError(FsError::NotEmpty, now));
                     }
                     let pause = pause_since(self.client.env(), occupant.met);
-                    if Instant::now() + pause >= self.deadline {
+                    let is_silent =
+                        renewed == Time::ZERO && occupant.met.elapsed() >= AWAIT_VOUCHING_FOR;
+                    if is_silent || Instant::now() + pause >= self.deadline {
                         return Err(Error::Refused(RpcError::Busy));
                     }
                     sleep(pause).await;

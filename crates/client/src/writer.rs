@@ -58,6 +58,7 @@ pub struct Writer {
     opened: Option<Opened>,
     continues_overwrite: bool,
     unended: Option<Since<1, LeaseId>>,
+    cut_short: Option<Since<1, ()>>,
     lock: Option<Box<Lease>>,
     upload: Upload,
     patch: Option<Patch>,
@@ -141,6 +142,7 @@ impl Client {
             opened: None,
             continues_overwrite: onto == Onto::Nothing,
             unended: None,
+            cut_short: None,
             lock: None,
             upload: Upload::new(self.clone(), id, secret.key),
             patch: None,
@@ -172,6 +174,7 @@ impl Client {
             opened: file.opened,
             continues_overwrite: file.continues_overwrite,
             unended: file.unended,
+            cut_short: file.cut_short,
             lock,
             upload: Upload::new(self.clone(), file.id, file.key?),
             patch: None,
@@ -327,7 +330,12 @@ impl Writer {
 
     /// Says that more of a stream is to follow. Before format level 1 that does nothing.
     pub fn set_unended(&mut self, lease: &Unended) {
-        self.unended = Since::new(self.client.map().level, lease.id()).ok();
+        self.unended = Since::new(self.client.map().level, lease.parts().2).ok();
+    }
+
+    /// Says that the rest of a stream is lost. Before format level 1 that does nothing.
+    pub fn set_cut_short(&mut self) {
+        self.cut_short = Since::new(self.client.map().level, ()).ok();
     }
 
     /// The lease that its save takes, if any.
@@ -773,6 +781,7 @@ impl Writer {
                 opened,
                 continues_overwrite,
                 unended: self.unended,
+                cut_short: self.cut_short,
                 remembers_branch: onto.appends(),
                 contents,
                 sources: self.sources.clone(),

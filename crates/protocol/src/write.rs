@@ -481,6 +481,9 @@ pub struct NewFile {
     /// Any save without it ends the lease, except an [`Onto::Append`].
     #[serde(default, with = "crate::codec::Added::<7000>")]
     pub unended: Option<Since<1, LeaseId>>,
+    /// Set if it is the last that is left of a stream whose rest is lost. The file is marked as [cut short](crate::File::cut_short).
+    #[serde(default, with = "crate::codec::Added::<7004>")]
+    pub cut_short: Option<Since<1, ()>>,
     /// Whether an append adds to the [earlier branches](crate::File::earlier_branches). Every append asks for it. It is
     /// logged, so that an entry of a release that had none has the same effect on every replica.
     #[serde(default, with = "crate::codec::Added::<166>")]
@@ -617,6 +620,7 @@ impl NewFile {
             continues_overwrite,
             has_own_xattrs: None,
             unended: None,
+            cut_short: None,
             remembers_branch: false,
             contents,
             sources: Vec::new(),

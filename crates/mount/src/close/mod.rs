@@ -24,6 +24,9 @@ use crate::procfs::{Numbers, Pid, Processes, Thread, WRITING, unless_in_exec};
 /// How many of a caller's ancestors are looked at. A guess: deeper than any real tree of processes.
 pub const MAX_ANCESTORS: usize = 64;
 
+/// How many of a closer's youngest children are looked at. A guess: a launcher closes just after it has started its job.
+const MAX_HEIRS: usize = 8;
+
 /// The kernel gives no id for a caller outside the mount's pid namespace. Its death would look like
 /// a close, and half a file would be saved.
 pub fn require_seen(writer: Pid) -> Result<()> {
@@ -228,6 +231,19 @@ impl Writers {
     /// Whether any writer may still have a descriptor that can write to the draft.
     pub fn may_have_it_open(&self) -> bool {
         self.rules.writers().any(|(it, _)| self.may_have_descriptor(it))
+    }
+
+    /// Whether the thread's close is seen to be the last of `handle`. Only its opener's can be: any other closer has got the
+    /// descriptor from a process that may still have it. And an opener may have passed it on to a child.
+    pub fn is_last_close(&self, thread: Pid, handle: Handle) -> bool {
+        let Some(process) =
+            self.process_of(thread).filter(|&it| Some(it) == self.rules.opener_of(handle))
+        else {
+            return false;
+        };
+        let children = self.processes.children_of(process, thread);
+        !self.may_have_it_open()
+            && !children.into_iter().rev().take(MAX_HEIRS).any(|it| self.may_have_descriptor(it))
     }
 
     fn may_have_descriptor(&self, process: Pid) -> bool {

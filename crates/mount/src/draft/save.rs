@@ -48,7 +48,7 @@ impl Draft {
         let mut told = self.writers.lock().take_loss_at_close(thread, handle);
         let decision = self.writers.lock().flushed_by(thread, handle, self.is_dirty());
         tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
-        self.note_closing(&mut work);
+        self.note_closing(&mut work, thread, handle);
         let mut outcome = self.act_on(decision, &mut work).await;
         if decision == Decision::Save && !work.fate.has_ended() {
             self.give_up_waiting(&mut work).await;

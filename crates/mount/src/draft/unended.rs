@@ -10,13 +10,17 @@ use tidewater_protocol::lease::VOUCHED_FOR;
 use tokio::time::{Instant, sleep_until};
 
 use super::{Draft, Work};
+use crate::fs::Handle;
 use crate::inodes::Place;
+use crate::procfs::Pid;
 
 #[derive(Default)]
 pub struct Output {
     pub lease: Option<Unended>,
-    /// Set during a close after which no writer has the stream open.
+    /// Set during a close that is seen to be the stream's last.
     pub is_closing: bool,
+    /// Whether an earlier mount has ended while the job had it open.
+    pub is_broken_off: bool,
     /// When the last renewal before a failure stops counting.
     vouched_until: Option<Instant>,
 }
@@ -43,19 +47,23 @@ impl Draft {
         !self.is_log() && self.writers.lock().rules.has_open_stream()
     }
 
-    /// Comes before the save of a close.
-    pub(super) fn note_closing(&self, work: &mut Work) {
+    /// Whether more of the stream may follow what it has now.
+    pub(super) fn may_go_on(&self, work: &Work) -> bool {
+        self.is_open_output() && !work.output.is_closing
+    }
+
+    /// Comes before the save of a close. One that is not seen to be the last leaves the lease to the release.
+    pub(super) fn note_closing(&self, work: &mut Work, thread: Pid, handle: Handle) {
         let is_concerned =
             self.is_open_output() && (self.is_dirty() || work.output.lease.is_some());
-        work.output.is_closing = is_concerned && !self.writers.lock().may_have_it_open();
+        work.output.is_closing = is_concerned && self.writers.lock().is_last_close(thread, handle);
     }
 
     /// Has `writer` take the lease on `place`, if more may follow its bytes.
     pub(super) fn lease_if_unended(&self, work: &mut Work, writer: &mut Writer, place: &Place) {
-        if work.output.is_closing
-            || !self.is_open_output()
-            || self.desk.client.map().level == Level::FIRST
-        {
+        if work.output.is_broken_off {
+            return writer.set_cut_short();
+        } else if !self.may_go_on(work) || self.desk.client.map().level == Level::FIRST {
             return;
         }
         // A lease on an earlier name ends with that name's next file.
@@ -92,12 +100,9 @@ impl Draft {
     }
 
     async fn end_lease(&self, work: &mut Work) {
-        let is_whole = !self.is_dirty() && !work.fate.has_ended();
+        let is_whole = !self.is_dirty() && !work.fate.has_ended() && !work.output.is_broken_off;
         if let Some(lease) = work.output.lease.take_if(|_| is_whole || self.is_log()) {
-            let ending = self.desk.runtime.spawn(lease.end());
-            if let Some(place) = self.place() {
-                self.desk.unless_out_of_reach(place.dir, ending).await;
-            }
+            self.desk.end_lease(lease).await;
         }
     }
 }
