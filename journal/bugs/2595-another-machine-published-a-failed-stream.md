@@ -10,6 +10,6 @@
 
 **Options that lost.** Neither was built. An extended attribute would show in listings and be copied. Marking every stream until its close would also cover a stream that waits in a cut, but a running job's output could then not be moved.
 
-**Cost.** A field in the entry, so it needs `finalize`. The refusal is `EPERM`, which old clients know. A machine that is cut off cannot set the mark, so other machines could still move the start of a stream whose rest waits. That was [3161](3161-a-mv-elsewhere-publishes-a-cut-off-stream.md).
+**Cost.** A field in the entry, so it needs `finalize`. The refusal is `EPERM`, which old clients know. A machine that is cut off cannot set the mark, so other machines can still move the start of a stream whose rest waits. That is [3161](3161-a-mv-elsewhere-publishes-a-cut-off-stream.md).
 
 **Test.** `mv-on-another-machine-publishes-a-failed-stream.py`.

@@ -1,24 +1,24 @@
-# 3161: a `mv` in the primary published the start of a cut-off stream
+# 3161: a `mv` in the primary publishes the start of a cut-off stream
 
-**Found by.** The author of the fix of [2595](2595-another-machine-published-a-failed-stream.md), which left it.
+**Found by.** The author of the fix of [2595](2595-another-machine-published-a-failed-stream.md), which leaves it.
 
-**Showed.** `job > tmp` saved its first half, and its region was then cut off. After the job's end, `mv tmp final` in the primary replaced a good file by that half. The job itself had failed. The same happened after the job's mount was killed.
+**Shows.** `job > tmp` saves its first half, and its region is then cut off. After the job's end, `mv tmp final` in the primary replaces a good file by that half. The job itself has failed. The same happens after the job's mount is killed.
 
-**Cause.** The primary learnt that a file was only the start of a stream from a mark that the mount sent after the failure. A mount that is cut off or dead sends nothing.
+**Cause.** The primary learns that a file is only the start of a stream from a mark that the mount sends after the failure. A mount that is cut off or dead sends nothing.
 
-**Fix.** The burden of proof is turned round. A save that more of the stream may follow takes a lease on the name, in the same step. The mount renews the lease for as long as no save has failed. The shard moves or links such a file only within a second of a renewal, and until then the mover waits, by an answer that clients of 0.2.0 already wait on. After 30 s of silence the answer is `EPERM`. A close that fails returns only once the last renewal is a second old.
+**The attempt.** Commit bf2432c6, "Move the start of a stream only while its mount vouches for it", turned the burden of proof round. A save that more of the stream might follow took a lease on the name, in the same step. The mount renewed it while no save had failed, and ended it at the last close. The shard moved or linked the file only within a second of a renewal. Until then the mover waited, and after 30 s of silence it got `EPERM`. That passed this bug's script, and one for a killed mount, an outage and a link.
 
-The lease ends with the stream's last save, with its last close, or when the name gets another file or a rewrite. So `echo a > f` takes none, and the output of a job that is running can still be moved from anywhere.
+A tester of the fix then broke it in four ways within twenty minutes.
 
-**Options that lost.** None was built. A mark in the file's entry would follow the file into its history and its backups, and renewing it would add a version every few seconds. One lease for all streams in a directory would let one job's silence hold up the finished outputs of others.
+| Find | What happened |
+|---|---|
+| 3500 | A launcher such as `Popen(job, stdout=open(...))` closes its own descriptor before the job writes. The mount took that for the last close, so the output had no lease, and its start was published as before |
+| 3501 | A mount ended while the job ran. The next mount saved what was in the spool, which ended the lease, and the start was published as before |
+| [3502](3502-a-move-of-a-silent-output-stalled-a-healthy-mount.md) | A move that waited for a silent mount held the kernel's locks for 27 s, and stalled unrelated calls on a healthy mount |
+| [3503](3503-a-whole-output-could-never-be-moved.md) | A whole output was closed in a cut, and its mount was unmounted. The lease never ended, so the file could never be moved |
 
-**Cost.**
+The commit "Try to close the holes in the lease of an unended stream" answers all four, and was never run. We dropped it with the rest, because of a cost that no such repair removes.
 
-- The lease is a stored field, so it needs `finalize`.
-- An open output that is idle costs one write every 2.5 s, and a move of it waits up to 1.5 s.
-- If a parent still has the file open at its child's exit, as `dash` does, its own close takes one more round trip.
-- The output that a job had open when its machine died cannot be renamed for 30 days, or for an hour where hundreds of leases share its shard, unless it is written anew. Nobody can know that it is whole. It can be read, copied and removed.
+**Given up.** The primary sees the same thing in two cases: a saved start, and then silence. In one the job has printed more, which is lost, and M24 demands that the `mv` fails. In the other the job has printed nothing more, or its machine has died, and its output must stay a file that can be moved, as what a killed job leaves on a local disk is. Whatever the primary answers is wrong in one of them. With 40,000 machines one dies every day, so the lease made outputs unmovable daily, to prevent a harm that needs a cut, a `mv` on another machine, and a caller who ignores the job's failure. And the file that such a `mv` replaces can be restored.
 
-**What the lease does not claim.** A log takes none, since rotation must work whatever has become of its writers. A move within a second of a mount's death is decided as if it had come just before, when the job was still running. A running job's output that somebody has moved is leased again at its next save.
-
-**Tests.** `mv-elsewhere-publishes-the-start-of-a-cut-off-stream.py`, and `mv-publishes-an-output-whose-mount-is-silent.py` for a killed mount, an outage, a link, and the moves that must still work.
+**Test.** `mv-elsewhere-publishes-the-start-of-a-cut-off-stream.py` is expected to fail.

@@ -26,10 +26,6 @@ use crate::{AsPath, Client, Error, FileSecret, Guard, Result};
 /// A lock is renewed so often that its holder can lose most of a term to faults.
 const RENEWALS_IN_A_TERM: u32 = 6;
 
-/// How often an idle stream is vouched for. Whoever moves it waits for that. A guess, above the time between the saves
-/// of one that grows, which then needs no renewal.
-const VOUCH_EVERY: Duration = Duration::from_millis(2500);
-
 /// For how long a release is repeated. A guess at a long outage; after a longer one the lease runs out.
 const RELEASE_FOR: Duration = Duration::from_secs(60 * 60);
 
@@ -62,10 +58,6 @@ pub struct Claim {
 /// Keeps other saves of a file waiting. Dropping it lets them go on.
 #[must_use = "dropping the pause ends it"]
 pub struct Pause(Held);
-
-/// The lease of an [unended](NewFile::unended) stream, which its saves take. Dropping it leaves the lease as it is, so
-/// that the file cannot be moved.
-pub struct Unended(Held);
 
 struct Held {
     client: Client,
@@ -164,12 +156,6 @@ impl Client {
         let mut claim = self.claim((dir, &name), 0).await?;
         claim.held.renewing = None;
         Ok(claim)
-    }
-
-    /// A lease for [`Writer::set_unended`](crate::Writer::set_unended), or the one that an earlier client's save had.
-    pub fn unended(&self, dir: DirId, name: Name, id: Option<LeaseId>) -> Unended {
-        let id = id.unwrap_or_else(|| LeaseId(self.env().random()));
-        Unended(Held::new(self, Lease { on: Leased::Name(dir, name), id }, None))
     }
 
     /// Has the saves of the file at `path` wait for a few seconds, so that an [`Onto::Carry`](crate::Onto::Carry) is not
@@ -323,47 +309,6 @@ impl Pause {
     }
 }
 
-impl Unended {
-    /// What [`Client::unended`] needs to make it again.
-    pub fn parts(&self) -> (DirId, Name, LeaseId) {
-        let Leased::Name(dir, name) = &self.0.lease.on else { unreachable!("it is on a name") };
-        (*dir, name.clone(), self.0.lease.id)
-    }
-
-    /// Whether it is on that name.
-    pub fn is_at(&self, dir: DirId, name: &Name) -> bool {
-        self.0.lease.on == Leased::Name(dir, name.clone())
-    }
-
-    /// Renews it from now on, since a save has succeeded.
-    pub fn vouch(&mut self) {
-        self.0.is_over.store(false, Relaxed);
-        self.0.keep_renewing(VOUCH_EVERY);
-    }
-
-    /// Stops renewing it. Returns whether it was being renewed.
-    pub fn fall_silent(&mut self) -> bool {
-        self.0.renewing.take().is_some()
-    }
-
-    /// Gives it up, however long that takes.
-    pub async fn end(mut self) {
-        self.fall_silent();
-        let began = Instant::now();
-        while let Err(Error::Refused(_) | Error::OutcomeUnknown(_) | Error::RetryLater(_)) =
-            self.0.release().await
-        {
-            sleep((began.elapsed() / 4).min(VOUCH_EVERY)).await;
-        }
-    }
-}
-
-impl Drop for Unended {
-    fn drop(&mut self) {
-        self.0.is_over.store(true, Relaxed);
-    }
-}
-
 impl Claim {
     /// The empty file that the first save must follow, whether or not it has been listed meanwhile.
     pub fn version(&self) -> Version {
@@ -404,22 +349,19 @@ impl Held {
     async fn take(&mut self, request: impl Future<Output = Result<Time>>) -> Result<()> {
         let granted = self.guard.note_renewal(&self.client, request).await;
         granted.inspect_err(|error| self.is_over.store(!error.may_have_applied(), Relaxed))?;
-        self.keep_renewing(match self.lease.on {
-            Leased::File(_) | Leased::Share(..) => TERM / RENEWALS_IN_A_TERM,
-            Leased::Name(..) => LIST_CLAIM_AFTER,
-        });
-        Ok(())
-    }
-
-    fn keep_renewing(&mut self, period: Duration) {
         let (client, lease, is_over, guard) =
             (self.client.clone(), self.lease.clone(), self.is_over.clone(), self.guard.clone());
+        let period = match lease.on {
+            Leased::File(_) | Leased::Share(..) => TERM / RENEWALS_IN_A_TERM,
+            Leased::Name(..) => LIST_CLAIM_AFTER,
+        };
         self.renewing = Some(self.client.env().spawn_owned(async move {
             while !is_over.load(Relaxed) {
                 sleep(period).await;
                 _ = renew(&client, &lease, &guard, &is_over).await;
             }
         }));
+        Ok(())
     }
 
     async fn release(&self) -> Result<Time> {

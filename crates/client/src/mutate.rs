@@ -28,10 +28,6 @@ use crate::{Client, Error, Result};
 const MIN_PAUSE: Duration = Duration::from_millis(2);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 
-/// How long a move waits for the writer of an unended stream, which a living one vouches for twice as often. The kernel
-/// keeps a mount's directories locked meanwhile.
-const AWAIT_VOUCHING_FOR: Duration = Duration::from_secs(5);
-
 /// For how long a request may take effect, unless writes are slow. It outlasts a failover, so that few
 /// need a second request.
 pub(crate) const MIN_LIFETIME: Duration = Duration::from_secs(2);
@@ -78,7 +74,6 @@ impl Occupant {
 impl Walk<'_> {
     /// Applies `op` exactly once. If it needs a name that is claimed, it waits for the claim to end.
     /// So it does if it would remove a directory with claims in it, unless their holder shows that it lives.
-    /// And to move an unended stream, it waits for the writer to vouch for that.
     pub(crate) async fn mutate(&mut self, mut op: Op) -> Result<Timed<Option<Made>>> {
         if self.client.hops.is_some() {
             Box::pin(self.retrace(&mut op)).await?;
@@ -120,9 +115,7 @@ impl Walk<'_> {
                         return Err(Error::FsError(FsError::NotEmpty, now));
                     }
                     let pause = pause_since(self.client.env(), occupant.met);
-                    let is_silent =
-                        renewed == Time::ZERO && occupant.met.elapsed() >= AWAIT_VOUCHING_FOR;
-                    if is_silent || Instant::now() + pause >= self.deadline {
+                    if Instant::now() + pause >= self.deadline {
                         return Err(Error::Refused(RpcError::Busy));
                     }
                     sleep(pause).await;

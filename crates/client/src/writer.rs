@@ -15,8 +15,8 @@ use tidewater_protocol::write::{
     Change, Made, MoveTo, Mutate, NewContents, NewFile, Onto, Op, Opened,
 };
 use tidewater_protocol::{
-    DirId, Entry, FileId, FsError, LeaseId, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, Name, Place,
-    Resolved, RpcError, ShardId, Special, Time, Timed, User, Version, Xattrs,
+    DirId, Entry, FileId, FsError, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, Name, Place, Resolved,
+    RpcError, ShardId, Special, Time, Timed, User, Version, Xattrs,
 };
 use tokio::time::Instant;
 
@@ -29,8 +29,8 @@ use crate::path::Path;
 use crate::read::LastLink;
 use crate::retry::{Purpose, deadline_after};
 use crate::{
-    AsPath, Client, Error, Excerpt, FileLock, FileSecret, Guard, Premise, Quotas, Result, Unended,
-    implied, join,
+    AsPath, Client, Error, Excerpt, FileLock, FileSecret, Guard, Premise, Quotas, Result, implied,
+    join,
 };
 
 const DEFAULT_MODE: u16 = 0o644;
@@ -57,8 +57,6 @@ pub struct Writer {
     has_own_xattrs: bool,
     opened: Option<Opened>,
     continues_overwrite: bool,
-    unended: Option<Since<1, LeaseId>>,
-    cut_short: Option<Since<1, ()>>,
     lock: Option<Box<Lease>>,
     upload: Upload,
     patch: Option<Patch>,
@@ -141,8 +139,6 @@ impl Client {
             has_own_xattrs: false,
             opened: None,
             continues_overwrite: onto == Onto::Nothing,
-            unended: None,
-            cut_short: None,
             lock: None,
             upload: Upload::new(self.clone(), id, secret.key),
             patch: None,
@@ -173,8 +169,6 @@ impl Client {
             has_own_xattrs: file.has_own_xattrs.is_some(),
             opened: file.opened,
             continues_overwrite: file.continues_overwrite,
-            unended: file.unended,
-            cut_short: file.cut_short,
             lock,
             upload: Upload::new(self.clone(), file.id, file.key?),
             patch: None,
@@ -326,21 +320,6 @@ impl Writer {
     pub fn set_continues_overwrite(&mut self, continues: bool) -> &mut Writer {
         self.continues_overwrite = continues;
         self
-    }
-
-    /// Says that more of a stream is to follow. Before format level 1 that does nothing.
-    pub fn set_unended(&mut self, lease: &Unended) {
-        self.unended = Since::new(self.client.map().level, lease.parts().2).ok();
-    }
-
-    /// Says that the rest of a stream is lost. Before format level 1 that does nothing.
-    pub fn set_cut_short(&mut self) {
-        self.cut_short = Since::new(self.client.map().level, ()).ok();
-    }
-
-    /// The lease that its save takes, if any.
-    pub fn unended(&self) -> Option<LeaseId> {
-        self.unended.map(Since::into_inner)
     }
 
     /// Has it save a link or a special file, and no bytes.
@@ -780,8 +759,6 @@ impl Writer {
                     .filter(|_| self.has_own_xattrs),
                 opened,
                 continues_overwrite,
-                unended: self.unended,
-                cut_short: self.cut_short,
                 remembers_branch: onto.appends(),
                 contents,
                 sources: self.sources.clone(),

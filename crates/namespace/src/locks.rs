@@ -34,7 +34,7 @@ pub fn needed_by(request: &Mutate, shards: ShardCount) -> Vec<Lock> {
         Op::Lock(LockRequest { inode, turn: 0, .. }) => {
             Some(Question::HasRoomForLease(inode.home(), user.uid))
         }
-        Op::Claim { at, .. } | Op::Pause { at, .. } | Op::Save { at, .. } if op.leases_a_name() => {
+        Op::Claim { at, .. } | Op::Pause { at, .. } => {
             Some(Question::HasRoomForLease(shards.of(at.dir.id), user.uid))
         }
         Op::ChangeDirXattr { dir, .. } => Some(Question::Xattrs(dir.id)),

@@ -70,8 +70,7 @@ pub enum FsError {
     /// Only from clients, which restore a directory in many steps.
     #[error("restored only in part: the rest was removed before the retention period")]
     PartlyPruned,
-    /// The client waits to see whether those files are still wanted. They last were at that time. With
-    /// [`Time::ZERO`] it waits for the writer of an [unended](crate::write::NewFile::unended) stream.
+    /// The client waits to see whether those files are still wanted. They last were at that time.
     #[error("files are being created in the directory")]
     Occupied(Time),
     #[error("snapshots cannot be changed")]

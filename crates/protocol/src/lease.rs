@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Date, DirId, File, Inode, LeaseId, Name, ShardCount, ShardId, Time, call};
+use crate::{DirId, File, Inode, LeaseId, Name, ShardCount, ShardId, Time, call};
 
 /// Others may take a lease that has not been renewed for this long. Until one does, its holder keeps
 /// it. A guess: long enough to sit out a failover many times over, short enough to wait for.
@@ -21,10 +21,6 @@ pub const LIST_CLAIM_AFTER: Duration = Duration::from_secs(1);
 /// The longest that a truncation keeps other saves waiting. It needs a few round trips, and if it takes longer it is
 /// only tried again. A guess, well within a waiting writer's timeout.
 pub const MAX_PAUSE: Duration = Duration::from_secs(10);
-
-/// An [unended](crate::write::NewFile::unended) stream can be moved for so long after its writer has vouched for it. A
-/// writer whose save fails waits as long before it says so. A guess: several tries of a client that waits to move it.
-pub const VOUCHED_FOR: Duration = Duration::from_secs(1);
 
 /// The most leases that one user has on one shard, which keeps them in memory. It leaves room for a
 /// claim by each of 40,000 machines in one directory.
@@ -50,8 +46,7 @@ pub enum Leased {
     File(Inode),
     /// A name that is free: a claim, as `O_EXCL` needs. It ends when the name gets an entry, and until
     /// then keeps its directory from being removed.
-    /// Or a name that has a file: a [pause](crate::write::Op::Pause), whose grant has no unlisted file,
-    /// or the lease of an [unended](crate::write::NewFile::unended) stream.
+    /// Or a name that has a file: a [pause](crate::write::Op::Pause), whose grant has no unlisted file.
     Name(DirId, Name),
     /// One holder's advisory shared lock on a file. It ends with its term, since nobody takes its place.
     Share(Inode, LeaseId),
@@ -96,9 +91,6 @@ pub struct Grant {
     /// For a pause, whether it keeps the file from being replaced.
     #[serde(default, with = "crate::codec::Added::<6503>")]
     pub for_link: Option<crate::codec::Since<1, ()>>,
-    /// For an unended stream, the date of `renewed`. Unlike a lease's term, that goes on in an outage.
-    #[serde(default, with = "crate::codec::Added::<7001>")]
-    pub vouched: Option<crate::codec::Since<1, Date>>,
 }
 
 impl Grant {

@@ -405,14 +405,6 @@ impl Op {
         self.places().map(|place| &place.dir).chain(own)
     }
 
-    /// Whether it may add to the leases on one of its places.
-    pub fn leases_a_name(&self) -> bool {
-        match self {
-            Op::Save { file, .. } => file.unended.is_some(),
-            _ => matches!(self, Op::Claim { .. } | Op::Pause { .. }),
-        }
-    }
-
     /// What the lease is on that the operation takes, keeps, ends or relies on, besides the claims
     /// on its places.
     pub fn leased(&self) -> Option<Leased> {
@@ -476,14 +468,6 @@ pub struct NewFile {
     pub opened: Option<Opened>,
     /// Whether it goes on with a version by which the same writer overwrote the file.
     pub continues_overwrite: bool,
-    /// Set if it is the start of a stream, whose rest is to follow. The save takes this lease on the name. Until that
-    /// ends, the file is moved or linked only just after a renewal, by which its writer vouches that no save has failed.
-    /// Any save without it ends the lease, except an [`Onto::Append`].
-    #[serde(default, with = "crate::codec::Added::<7000>")]
-    pub unended: Option<Since<1, LeaseId>>,
-    /// Set if it is the last that is left of a stream whose rest is lost. The file is marked as [cut short](crate::File::cut_short).
-    #[serde(default, with = "crate::codec::Added::<7004>")]
-    pub cut_short: Option<Since<1, ()>>,
     /// Whether an append adds to the [earlier branches](crate::File::earlier_branches). Every append asks for it. It is
     /// logged, so that an entry of a release that had none has the same effect on every replica.
     #[serde(default, with = "crate::codec::Added::<166>")]
@@ -619,8 +603,6 @@ impl NewFile {
             opened,
             continues_overwrite,
             has_own_xattrs: None,
-            unended: None,
-            cut_short: None,
             remembers_branch: false,
             contents,
             sources: Vec::new(),

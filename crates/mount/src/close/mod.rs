@@ -24,9 +24,6 @@ use crate::procfs::{Numbers, Pid, Processes, Thread, WRITING, unless_in_exec};
 /// How many of a caller's ancestors are looked at. A guess: deeper than any real tree of processes.
 pub const MAX_ANCESTORS: usize = 64;
 
-/// How many of a closer's youngest children are looked at. A guess: a launcher closes just after it has started its job.
-const MAX_HEIRS: usize = 8;
-
 /// The kernel gives no id for a caller outside the mount's pid namespace. Its death would look like
 /// a close, and half a file would be saved.
 pub fn require_seen(writer: Pid) -> Result<()> {
@@ -225,29 +222,9 @@ impl Writers {
     /// The writers that may still have the draft open, and have nothing unsaved in it.
     pub fn idle(&self) -> Vec<Pid> {
         let saved = self.rules.writers().filter(|(_, has_writes)| !has_writes).map(|it| it.0);
-        saved.filter(|&it| self.may_have_descriptor(it)).collect()
-    }
-
-    /// Whether any writer may still have a descriptor that can write to the draft.
-    pub fn may_have_it_open(&self) -> bool {
-        self.rules.writers().any(|(it, _)| self.may_have_descriptor(it))
-    }
-
-    /// Whether the thread's close is seen to be the last of `handle`. Only its opener's can be: any other closer has got the
-    /// descriptor from a process that may still have it. And an opener may have passed it on to a child.
-    pub fn is_last_close(&self, thread: Pid, handle: Handle) -> bool {
-        let Some(process) =
-            self.process_of(thread).filter(|&it| Some(it) == self.rules.opener_of(handle))
-        else {
-            return false;
-        };
-        let children = self.processes.children_of(process, thread);
-        !self.may_have_it_open()
-            && !children.into_iter().rev().take(MAX_HEIRS).any(|it| self.may_have_descriptor(it))
-    }
-
-    fn may_have_descriptor(&self, process: Pid) -> bool {
-        !self.processes.has_ended(process) && self.other_has_open(process) != Some(false)
+        saved
+            .filter(|&it| !self.processes.has_ended(it) && self.other_has_open(it) != Some(false))
+            .collect()
     }
 
     /// Whether an unlock has to save the draft for the process. A lock does not stand for a file that was left

@@ -420,11 +420,7 @@ impl Rules {
 
     /// Whether that is so, or a stream is open.
     pub fn has_stream(&self) -> bool {
-        self.has_streamed || self.has_open_stream()
-    }
-
-    pub fn has_open_stream(&self) -> bool {
-        self.opens.values().any(|it| it.kind == Kind::Stream)
+        self.has_streamed || self.opens.values().any(|it| it.kind == Kind::Stream)
     }
 
     pub fn is_unfinished(&self) -> bool {

@@ -118,7 +118,6 @@ impl Draft {
             }
         }
         work.fate.note_save(outcome);
-        work.output.note(outcome.is_ok());
         if let Err(error) = outcome
             && !work.fate.has_ended()
             && self.is_stream()
@@ -127,7 +126,6 @@ impl Draft {
             self.fail(work, error);
         }
         self.keep_pending(work).await;
-        self.end_lease_if_unneeded(work).await;
         self.finish_if_left(work).await;
     }
 
@@ -172,7 +170,6 @@ impl Draft {
     /// Ends the draft with an error, which every later call gets.
     pub(super) fn fail(&self, work: &mut Work, error: Error) -> Error {
         work.fate.state = State::Ended(error);
-        work.output.note(false);
         work.demand.clear();
         self.note_if_cut_short(work);
         if let Some(place) = self.place()

@@ -5,7 +5,7 @@
 //!
 //! `outline` is what is known of it and `body` its bytes, of which `spool` and `held` keep those that are local, `sums` checks them, and `backing` finds the others.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
-//! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `unended`, `endings`, `cut_short` and `prefixes` keep a part of one from being published.
+//! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `cut_short` and `prefixes` keep a part of one from being published.
 //! `mapping` takes the pages of its shared mappings, and `over_quota` moves a log with the lines that wait for room. `fate` is what errors do to it, `overdue` what a hung spool does, and `foresight` fails the writes that could not be saved beside the `demands` of other drafts. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved, by `insurance` also those of a killed mount.
 
 mod attributes;
@@ -14,7 +14,6 @@ mod body;
 mod bystanders;
 mod cut_short;
 mod demands;
-mod endings;
 mod fate;
 mod following;
 mod foresight;
@@ -40,7 +39,6 @@ mod sharing;
 mod spool;
 mod sums;
 mod table;
-mod unended;
 mod unfinished;
 mod upload;
 mod waiting;
@@ -71,7 +69,6 @@ use save::Unsettled;
 pub use spool::Room;
 pub use table::Desk;
 use tidewater_client::{Claim, Found, FsError, Stat, Timed};
-use unended::Output;
 use upload::Upload;
 
 use crate::attributes::Attributes;
@@ -136,7 +133,6 @@ struct Work {
     has_saved: bool,
     /// Marks its file as a prefix for good.
     marking: Option<tokio::task::JoinHandle<()>>,
-    output: Output,
 }
 
 impl Work {
@@ -225,7 +221,6 @@ impl Draft {
             is_marked: false,
             has_saved: false,
             marking: None,
-            output: Output::default(),
         };
         prepare(&mut outline, &mut work);
         let place = outline.place.clone();
@@ -335,7 +330,7 @@ impl Draft {
             outline.emptied(caller);
             work.fate.note_whole();
             work.demand.clear();
-            (work.is_outdated, work.output.is_broken_off) = (false, false);
+            work.is_outdated = false;
             work.body.reset(None);
             work.upload.restart(0);
         }

@@ -64,9 +64,6 @@ struct Note {
     /// Whether it is no stream, and so becomes an unfinished version.
     #[serde(default, with = "Required::<6204>")]
     is_private: bool,
-    /// Whether it is an output that its job still has open. Its end is then lost with the mount.
-    #[serde(default, with = "Added::<7003>")]
-    is_open: bool,
 }
 
 impl Note {
@@ -215,7 +212,6 @@ impl Draft {
 
     fn note(&self, work: &Work, place: Place) -> Note {
         let (is_log, is_private) = (self.is_log(), self.is_insured(work));
-        let is_open = work.output.is_broken_off || self.may_go_on(work);
         let outline = self.outline.lock();
         let in_doubt = work.unsettled.as_ref().and_then(|Unsettled { writer, attempt }| {
             Some((writer.in_doubt()?.clone(), outline.being_saved?, attempt.from..attempt.size))
@@ -239,7 +235,6 @@ impl Draft {
                 .map(|others| others.into_iter().map(|it| (it.dir, it.name)).collect()),
             is_output: !is_log,
             is_private,
-            is_open,
             route: work.route.clone(),
             lacking: work.body.lacking(),
         }
@@ -253,7 +248,6 @@ impl Desk {
 
     /// Takes up the logs that earlier mounts have left in the spool. They are saved like any other.
     pub async fn take_up_logs(self: &Arc<Desk>) {
-        self.take_up_endings().await;
         let identity = self.identity();
         let read = move |note: &[u8], len: u64| {
             Note::read(note, len).map(|note| (note.0.left_by == identity).then_some(note))
@@ -292,10 +286,8 @@ impl Desk {
             xattrs: note.pending.1.unwrap_or_default(),
             ..outline
         };
-        let mut lease = None;
         let unsettled = note.in_doubt.and_then(|(request, _, Range { start: from, end: size })| {
             let writer = client.resume(request)?;
-            lease = writer.unended().map(|id| client.unended(dir, place.name.clone(), Some(id)));
             let (onto, id) = (writer.onto(), writer.id());
             let attempt = Attempt { place, onto, id, from, size, is_dated: false };
             Some(Unsettled { writer, attempt })
@@ -303,9 +295,7 @@ impl Desk {
         let draft = Draft::begin_with(self, 0, outline, base, None, |outline, work| {
             outline.stat.size = note.spooled.end;
             work.body.take_up(spool, note.spooled.end, &note.lacking);
-            (work.unsettled, work.route, work.output.lease) =
-                (unsettled, note.route, lease.filter(|_| !note.is_open));
-            work.output.is_broken_off = note.is_open;
+            (work.unsettled, work.route) = (unsettled, note.route);
             work.body.spool.adopt();
             work.fate.note_save(Err(Error(if note.is_private {
                 libc::ENOTCONN

@@ -48,7 +48,6 @@ impl Draft {
         let mut told = self.writers.lock().take_loss_at_close(thread, handle);
         let decision = self.writers.lock().flushed_by(thread, handle, self.is_dirty());
         tracing::debug!(ino = self.ino, thread, ?decision, "flushed");
-        self.note_closing(&mut work, thread, handle);
         let mut outcome = self.act_on(decision, &mut work).await;
         if decision == Decision::Save && !work.fate.has_ended() {
             self.give_up_waiting(&mut work).await;
@@ -60,7 +59,6 @@ impl Draft {
             outcome = outcome.map_err(|error| self.fail_close(&mut work, (thread, handle), error));
         }
         self.until_marked(&mut work).await;
-        self.after_close(&mut work).await;
         self.writers.lock().closed_by(thread, outcome.is_err());
         told.and(outcome)
     }
@@ -273,7 +271,6 @@ impl Draft {
             let pause = carrying.pause.take();
             let ready = self.get_ready(work, &mut sending.writer, &place).await;
             sending.writer.set_guards(self.guards(work, onto));
-            self.lease_if_unended(work, &mut sending.writer, &place);
             let (attempt, fence) = {
                 let mut outline = self.outline.lock();
                 let is_dated = outline.describe(sending.writer.set_path(&place)?, onto);
@@ -286,7 +283,6 @@ impl Draft {
             let error = match future::ready(ready).and_then(|()| saving).await {
                 Ok(version) => {
                     pause.into_iter().for_each(Pause::saved);
-                    work.output.note_saved(&sending.writer, onto);
                     break self.note_saved(work, attempt, version).await;
                 }
                 Err(error @ ClientError::OutcomeUnknown(_)) => {
@@ -510,7 +506,6 @@ impl Draft {
             let stat = self.outline.lock().stat;
             self.desk.inodes.lock().retire(self.ino, place, stat);
         }
-        self.finish_output(work).await;
         work.fate.note_finished();
         work.demand.clear();
         self.leave_table();

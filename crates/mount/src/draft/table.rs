@@ -12,7 +12,6 @@ use tidewater_protocol::{Entry, File};
 use tokio::runtime::Handle as Runtime;
 
 use super::demands::Demands;
-use super::endings::Endings;
 use super::occupancy::Occupancies;
 use super::overdue::Probe;
 use super::prefixes::Prefixes;
@@ -62,7 +61,6 @@ pub struct Desk {
     pub(super) runtime: Runtime,
     pub(super) turns: Turns,
     pub(super) probe: Probe,
-    pub(super) endings: Endings,
     pub(super) forecast: Forecast,
     pub(super) demands: Arc<Mutex<Demands>>,
 }
@@ -121,7 +119,6 @@ impl Desk {
             runtime: Runtime::current(),
             turns: Turns::new(),
             probe: Probe::default(),
-            endings: Endings::default(),
             demands: Arc::default(),
         }
     }

@@ -90,11 +90,6 @@ pub trait Processes: Send + Sync {
     /// Whether the thread has a descriptor that writes to the draft with one of the `modes`. Nothing if that cannot be seen.
     fn has_open(&self, thread: Pid, file: Numbers, modes: &[Mode]) -> Option<bool>;
 
-    /// The children that one thread of a process has started, oldest first.
-    fn children_of(&self, _process: Pid, _thread: Pid) -> Vec<Pid> {
-        Vec::new()
-    }
-
     /// Whether the `heir` has the inode with that node id open, and is not seen to lack any open of it that the `process` has.
     fn may_have_inherited(&self, _heir: Pid, _process: Pid, _node: u64) -> bool {
         true

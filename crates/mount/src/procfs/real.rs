@@ -143,12 +143,6 @@ impl Processes for Procfs {
         unless_in_exec(self, process, look).unwrap_or_default()
     }
 
-    fn children_of(&self, process: Pid, thread: Pid) -> Vec<Pid> {
-        let text =
-            read_text(&format!("/proc/{process}/task/{thread}/children")).unwrap_or_default();
-        text.split_ascii_whitespace().filter_map(|it| it.parse().ok()).collect()
-    }
-
     fn may_have_inherited(&self, heir: Pid, process: Pid, node: u64) -> bool {
         let own = self.descriptors_of(heir, node);
         let is_shared =

@@ -1,10 +1,10 @@
 //! What taking, keeping and ending a lock or a claim means.
 
 use tidewater_protocol::codec::Since;
-use tidewater_protocol::lease::{Grant, Lease, Leased, LockRequest, MAX_PAUSE, VOUCHED_FOR};
+use tidewater_protocol::lease::{Grant, Lease, Leased, LockRequest, MAX_PAUSE};
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact};
-use tidewater_protocol::write::{NewFile, Onto};
+use tidewater_protocol::write::NewFile;
 use tidewater_protocol::{Access, Entry, File, FsError, Kind, LeaseId, Place, Time};
 
 use super::{OpContext, OpPlan, put};
@@ -72,41 +72,8 @@ impl OpContext<'_> {
             self.may_write(file.ok_or(FsError::Invalid)?)?;
         }
         self.require_unclaimed(at)?;
-        if for_link.is_some() {
-            // The pause takes the place of a stream's lease.
-            self.require_whole(at, file)?;
-        }
         let grant = Grant { for_link, ..self.new_grant(id) };
         Ok(vec![Effect::Lease(Leased::Name(at.dir.id, at.name.clone()), Some(grant))])
-    }
-
-    /// What a save does to the lease of an unended stream. A new entry or a rewrite has ended any lease on the name.
-    pub(super) fn lease_stream(&self, at: &Place, new: &NewFile, onto: Onto) -> Option<Effect> {
-        let grant = match new.unended {
-            _ if onto == Onto::Unfinished => return None,
-            Some(id) => Some(Grant { vouched: Some(id.map(|_| self.date)), ..self.new_grant(*id) }),
-            None if matches!(onto, Onto::Extend(_)) && self.stream_at(at).is_some() => None,
-            None => return None,
-        };
-        Some(Effect::Lease(Leased::Name(at.dir.id, at.name.clone()), grant))
-    }
-
-    /// Refuses to give another name to a `file` that may lack the end of its stream. The client waits for a renewal.
-    pub(super) fn require_whole(&self, at: &Place, file: &File) -> Result<(), FsError> {
-        let is_vouched_for = |it: &Grant| {
-            self.now.since(it.renewed) < VOUCHED_FOR
-                && it.vouched.is_some_and(|date| self.date.since(*date) < VOUCHED_FOR)
-        };
-        match self.stream_at(at).filter(|it| !is_vouched_for(it)) {
-            _ if file.cut_short.is_some() => Err(FsError::NotPermitted),
-            Some(grant) if grant.excludes_at(self.now) => Err(FsError::Occupied(Time::ZERO)),
-            Some(_) => Err(FsError::NotPermitted),
-            None => Ok(()),
-        }
-    }
-
-    fn stream_at(&self, at: &Place) -> Option<&Grant> {
-        self.grant_on_name(at).filter(|it| it.vouched.is_some())
     }
 
     pub(super) fn require_no_link_under_way(&self, at: &Place) -> Result<(), FsError> {
@@ -128,9 +95,7 @@ impl OpContext<'_> {
     }
 
     pub(super) fn renew(&self, lease: &Lease) -> OpPlan {
-        let held = self.held(lease)?;
-        let vouched = held.vouched.map(|it| it.map(|_| self.date));
-        let grant = Grant { renewed: self.now, vouched, ..held.clone() };
+        let grant = Grant { renewed: self.now, ..self.held(lease)?.clone() };
         Ok(vec![Effect::Lease(lease.on.clone(), Some(grant))])
     }
 
@@ -166,14 +131,10 @@ impl OpContext<'_> {
 
     /// The claim on a name, or its pause.
     pub(super) fn claim_on(&self, at: &Place) -> Option<&Grant> {
-        let is_pause = |it: &Grant| it.vouched.is_none() && self.now.since(it.since) < MAX_PAUSE;
-        self.grant_on_name(at).filter(|it| it.unlisted.is_some() || is_pause(it))
-    }
-
-    fn grant_on_name(&self, at: &Place) -> Option<&Grant> {
         self.grant(
             |on| matches!(on, Leased::Name(dir, name) if (*dir, name) == (at.dir.id, &at.name)),
         )
+        .filter(|it| it.unlisted.is_some() || self.now.since(it.since) < MAX_PAUSE)
     }
 
     /// A lease that has outlasted its term is still held if nobody else has had it meanwhile. A shared lock is
@@ -192,7 +153,7 @@ impl OpContext<'_> {
     }
 
     fn new_grant(&self, id: LeaseId) -> Grant {
-        let (unlisted, ranges, turn, for_link, vouched) = Default::default();
+        let (unlisted, ranges, turn, for_link) = Default::default();
         Grant {
             id,
             uid: self.user.uid,
@@ -202,7 +163,6 @@ impl OpContext<'_> {
             ranges,
             turn,
             for_link,
-            vouched,
         }
     }
 }

@@ -124,13 +124,12 @@ impl OpContext<'_> {
                 match &file.link_of {
                     Some(source) => self.link(at, file, source),
                     None => {
-                        let mut effects =
+                        let effects =
                             self.unless_linked(file, *onto, self.save(at, file, *onto)?)?;
-                        if let Some(moves) = &file.moves {
-                            return self.move_appended(at, effects, moves);
+                        match &file.moves {
+                            Some(moves) => self.move_appended(at, effects, moves),
+                            None => Ok(effects),
                         }
-                        effects.extend(self.lease_stream(at, file, *onto));
-                        Ok(effects)
                     }
                 }
             }
@@ -211,7 +210,9 @@ impl OpContext<'_> {
             Entry::File(file) => {
                 self.may_remove_file(from, entry)?;
                 self.may_put_file(to, replace)?;
-                self.require_whole(from, file)?;
+                if file.cut_short.is_some() {
+                    return Err(FsError::NotPermitted);
+                }
                 Vec::new()
             }
         };

@@ -66,7 +66,6 @@ impl OpContext<'_> {
             file.is_overwrite = onto.overwrites() || new.continues_overwrite;
             file.cut_short.take_if(|_| file.is_overwrite && !onto.appends());
         }
-        file.cut_short = file.cut_short.or(new.cut_short);
         if let Some(xattrs) = &new.xattrs {
             file.xattrs = xattrs.clone();
         }

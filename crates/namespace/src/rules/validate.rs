@@ -42,8 +42,7 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
             Err(FsError::Invalid)
         }
         Op::Save { file, onto, .. }
-            if file.moves.is_some()
-                && (!onto.appends() || onto.version().is_none() || file.unended.is_some()) =>
+            if file.moves.is_some() && (!onto.appends() || onto.version().is_none()) =>
         {
             Err(FsError::Invalid)
         }
