@@ -27,7 +27,10 @@ def run(*command):
     given(subprocess.run(list(map(str, command)), capture_output=True).returncode == 0, f"{command} failed")
 
 
-with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 2) as c, contextlib.ExitStack() as undo:
+with (
+    Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 2) as c,
+    contextlib.ExitStack() as undo,
+):
     spool = c.root / "spool"
     spool.mkdir()
     run("truncate", "-s", "128M", c.root / "disk")

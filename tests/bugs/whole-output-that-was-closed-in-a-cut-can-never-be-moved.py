@@ -35,5 +35,7 @@ with Cluster("--regions", 2, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
     c.dev("heal")
     c.mount("west", "--spool", spool)
     tries = []
-    moved = within(45, lambda: tries.append(c.attempt("mv", "--timeout", "3s", "/tmp", "/final")) or tries[-1].returncode == 0)
+    moved = within(
+        45, lambda: tries.append(c.attempt("mv", "--timeout", "3s", "/tmp", "/final")) or tries[-1].returncode == 0
+    )
     promise(moved, f"45 s after the cut a whole output cannot be moved: {tries[-1].stderr.decode().strip()}")
