@@ -55,7 +55,7 @@ pub async fn survey(
     let mut workspace = Workspace::temporary(std::env::temp_dir());
     let (mut rows, mut all_places) = (Vec::new(), Piles::default());
     let take = |row| {
-        if let Row::Entry { dir, name, found, until } = &row
+        if let Row::Entry { dir, name, found, until, .. } = &row
             && let Entry::Directory(id) = found.entry
         {
             let note = (id, ((*dir, name.clone()), found.since..*until));

@@ -73,7 +73,7 @@ impl Tree {
                 self.dirs.add(spill, id, DirNote::Exists { access, is_live: until == Time::MAX })
             }
             Row::Dir { .. } | Row::Record { .. } => Ok(()),
-            Row::Entry { dir, name, found, until } => {
+            Row::Entry { dir, name, found, until, .. } => {
                 let is_listed = (found.since..until).contains(&self.time);
                 self.add_entry(spill, is_listed.then_some((dir, name)), found.entry)
             }
@@ -255,6 +255,7 @@ impl SuspectRows {
                 name,
                 found: Found { entry: Entry::File(file), since, .. },
                 until,
+                ..
             } => {
                 self.owned.extend(file.whole_record());
                 if (since..until).contains(&time) {

@@ -84,8 +84,15 @@ pub enum Row {
     Extent { tail: FileId, branch: Branch, end: u64, extent: Extent },
     /// A version of a directory.
     Dir { id: DirId, access: Access, since: Time, until: Time },
-    /// A version of an entry.
-    Entry { dir: DirId, name: Name, found: Found, until: Time },
+    /// A version of an entry, with the file that replaced it if one did.
+    Entry {
+        dir: DirId,
+        name: Name,
+        found: Found,
+        until: Time,
+        #[serde(default, with = "crate::codec::Added::<7204>")]
+        replaced_by: Option<FileId>,
+    },
     /// A file or tail whose purge is under way.
     Unrelayed(FileId),
     /// A directory as the coordinator has it, unchanged since that time.

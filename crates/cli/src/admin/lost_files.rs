@@ -1,6 +1,6 @@
 //! `admin lost-files`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tidewater_check::{Named, Place, SoleCopies, Survey, survey, unreadable};
-use tidewater_client::{Client, Error, User};
+use tidewater_client::{Client, Error, FsError, User};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::read::{Found, GetExtents, GetTailAt};
 use tidewater_protocol::{Entry, Extent, File, FileId, HashMap, HashSet, Inode, Tail, Time, Timed};
@@ -29,6 +29,7 @@ const READ_PATIENCE: Duration = Duration::from_secs(3);
 /// Every name is listed: links, copies and files in snapshots too. Each comes with its owner, and a time at which
 /// `get --at` finds the last version that can be read. If it had another path then, that is given too.
 /// The version before a lost append is beyond `get --at` after the retention period, but `restore --at` brings it back.
+/// So is a version whose directory has been moved since, which is marked.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin lost-files --json")]
 pub struct LostFiles {
@@ -47,6 +48,9 @@ struct LostFile {
     /// Where it was at that time, if elsewhere.
     #[serde(skip_serializing_if = "Option::is_none")]
     then: Option<ExactPath>,
+    /// Whether the path that it had then has been forgotten, so that only `restore --at` of the present one finds it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    only_restorable: bool,
 }
 
 impl LostFiles {
@@ -62,7 +66,8 @@ impl LostFiles {
         }
         let row = |it: LostFile| {
             let then = it.then.map(|then| [b" (then ", then.bytes(), b")"].concat());
-            let path = [it.path.bytes(), &then.unwrap_or_default()].concat();
+            let note = if it.only_restorable { " (only by restore --at)" } else { "" };
+            let path = [it.path.bytes(), &then.unwrap_or_default(), note.as_bytes()].concat();
             [
                 it.uid.to_string().into(),
                 it.size.to_string().into(),
@@ -110,7 +115,7 @@ async fn describe(client: &Client, lost: &SoleCopies) -> Result<Vec<LostFile>> {
     if files.is_empty() {
         return Ok(Vec::new());
     }
-    let past = &Past::read(client, lost, files.iter().map(|it| it.2.inode()).collect()).await?;
+    let past = &Past::read(client, lost, files.iter().map(|it| &it.2)).await?;
     let calendar = &client.calendar().await?;
     let describe = |(named, since, file): (Named, Time, File)| async move {
         let unappended = match lost.broken.contains(&named) {
@@ -124,7 +129,14 @@ async fn describe(client: &Client, lost: &SoleCopies) -> Result<Vec<LostFile>> {
             .map(|it| it.time)
             .or(unappended.map(|it| Time(it.start.0.midpoint(it.end.0))));
         let then = last.as_ref().map(|it| past.survey.path(&it.value, it.time));
+        let only_restorable = match last.as_ref().zip(then.as_ref()) {
+            Some((last, path)) => {
+                client.at(last.time).lookup(&path[..]).await.is_err_and(|it| it.is(FsError::Pruned))
+            }
+            None => false,
+        };
         Ok(LostFile {
+            only_restorable,
             path: ExactPath::new(&named.path),
             uid: file.access.uid,
             size: file.size(),
@@ -193,22 +205,35 @@ struct Past<'a> {
     survey: Survey,
     /// The name that a file left at some time.
     left: HashMap<(Inode, Time), Place>,
+    /// For a file, when and where its own earlier versions ended, and the version that it replaced. That one is held
+    /// after those between have been pruned.
+    earlier: HashMap<FileId, BTreeMap<Time, Place>>,
 }
 
 impl<'a> Past<'a> {
     async fn read(
         client: &'a Client,
         lost: &'a SoleCopies,
-        files: HashSet<Inode>,
+        files: impl Iterator<Item = &File>,
     ) -> Result<Past<'a>> {
+        let (inodes, ids): (HashSet<_>, HashSet<_>) = files.map(|it| (it.inode(), it.id)).unzip();
         let is_wanted = |row: &Row| {
             ended(row)
-                .is_some_and(|(file, ..)| files.contains(&file.inode()) || is_lost(lost, file))
+                .is_some_and(|(file, ..)| inodes.contains(&file.inode()) || is_lost(lost, file))
+                || replacement(row)
+                    .is_some_and(|id| ids.contains(&id) || lost.records.contains_key(&id))
         };
         let survey = survey(client, lost.time, is_wanted).await?;
         let left = survey.rows.iter().filter_map(ended);
         let left = left.map(|(file, place, until)| ((file.inode(), until), place)).collect();
-        Ok(Past { client, lost, survey, left })
+        let mut earlier = HashMap::<_, BTreeMap<_, _>>::default();
+        for row in &survey.rows {
+            let Some((file, place, until)) = ended(row) else { continue };
+            for id in replacement(row).into_iter().chain([file.id]) {
+                earlier.entry(id).or_default().insert(until, place.clone());
+            }
+        }
+        Ok(Past { client, lost, survey, left, earlier })
     }
 
     /// The newest version that can be read through, before the `file` that has been at `place` from `since` on. It gives
@@ -259,7 +284,9 @@ impl<'a> Past<'a> {
         file: &File,
     ) -> impl Iterator<Item = (Time, Place)> {
         let moved_from = self.left.get(&(file.inode(), since)).cloned();
-        moved_from.into_iter().chain([place]).map(move |it| (since, it))
+        let kept = self.earlier.get(&file.id).and_then(|it| it.range(..=since).next_back());
+        let kept = kept.map(|(until, place)| (*until, place.clone()));
+        moved_from.into_iter().chain([place]).map(move |it| (since, it)).chain(kept)
     }
 }
 
@@ -276,9 +303,13 @@ fn is_lost(lost: &SoleCopies, file: &File) -> bool {
     file.records().any(|it| lost.records.contains_key(&it))
 }
 
+fn replacement(row: &Row) -> Option<FileId> {
+    if let Row::Entry { replaced_by, .. } = row { *replaced_by } else { None }
+}
+
 /// The file of a row, its place, and until when it had that.
 fn ended(row: &Row) -> Option<(&File, Place, Time)> {
-    let Row::Entry { dir, name, found, until } = row else { return None };
+    let Row::Entry { dir, name, found, until, .. } = row else { return None };
     let Entry::File(file) = &found.entry else { return None };
     Some((file, (*dir, name.clone()), *until))
 }

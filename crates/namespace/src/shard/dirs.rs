@@ -326,8 +326,9 @@ pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), KvError> 
 
 pub fn inspect_entries(state: &dyn State, page: &mut Inspection) -> Result<(), KvError> {
     let until = Time::MAX;
-    ENTRIES
-        .inspect(state, page, |(dir, name), found| Ok(Some(Row::Entry { dir, name, found, until })))
+    ENTRIES.inspect(state, page, |(dir, name), found| {
+        Ok(Some(Row::Entry { dir, name, found, until, replaced_by: None }))
+    })
 }
 
 pin_tables!(DIRS, ENTRIES);

@@ -531,8 +531,14 @@ pub fn inspect_entries(
     PAST_ENTRIES.inspect(
         state,
         page,
-        |(dir, InnerName(name), until), Past { found, ending, .. }| {
-            Ok(is_wanted(until, &ending).then_some(Row::Entry { dir, name, found, until }))
+        |(dir, InnerName(name), until), Past { found, ending, replaced_by, .. }| {
+            Ok(is_wanted(until, &ending).then_some(Row::Entry {
+                dir,
+                name,
+                found,
+                until,
+                replaced_by,
+            }))
         },
     )
 }

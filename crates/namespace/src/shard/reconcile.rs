@@ -223,7 +223,7 @@ fn suspect<'a>(row: &'a Row, call: &ListSuspects) -> Option<&'a File> {
 }
 
 fn old_version(row: &Row, lost_after: Time) -> Option<OldVersion> {
-    let Row::Entry { dir, name, found, until: Time::MAX } = row else { return None };
+    let Row::Entry { dir, name, found, until: Time::MAX, .. } = row else { return None };
     let Entry::File(file) = &found.entry else { return None };
     (found.since <= lost_after && file.records().next().is_some()).then(|| OldVersion {
         owner: (*dir, name.clone(), found.since),

@@ -147,7 +147,7 @@ pub fn prune(
 pub fn inspect(state: &dyn State, page: &mut Inspection) -> Result<(), KvError> {
     VERSIONS.inspect(state, page, |(dir, InnerName(name), time), (date, file)| {
         let found = Unfinished { time, date, file }.into_found();
-        Ok(Some(Row::Entry { dir, name, found, until: time }))
+        Ok(Some(Row::Entry { dir, name, found, until: time, replaced_by: None }))
     })
 }
 

@@ -296,6 +296,7 @@ impl Histories {
                     name,
                     found: found @ Found { entry: Entry::File(file), .. },
                     until,
+                    ..
                 } => {
                     let version = (*until, (*dir, name.clone()), found);
                     let known = last.entry(file.id).or_insert_with(|| version.clone());

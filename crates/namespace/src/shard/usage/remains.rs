@@ -93,7 +93,7 @@ pub(in crate::shard) fn inspect_owners(
 ) -> Result<(), KvError> {
     REMAINS.inspect(state, page, |(_, (until, _)), version| {
         let (dir, name, found) = version.into_inner();
-        Ok(Some(Row::Entry { dir, name, found, until }))
+        Ok(Some(Row::Entry { dir, name, found, until, replaced_by: None }))
     })
 }
 
