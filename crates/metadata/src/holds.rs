@@ -55,12 +55,10 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 pub async fn report(node: Arc<Node>) {
-    // How full each region was when the oldest walk was first seen.
-    let mut began = (Time::ZERO, Vec::new());
     loop {
         sleep(REPORT_PERIOD).await;
         if let Some(instant) = node.open_files.oldest_instant()
-            && !is_storage_short(&node, instant, &mut began).await
+            && !is_storage_short(&node).await
         {
             for (_, peer) in node.peers_in(node.primary) {
                 peer.notify(&HoldHistory(instant));
@@ -69,17 +67,9 @@ pub async fn report(node: Arc<Node>) {
     }
 }
 
-/// A walk may use up half of the room that was left when it began, however little that was.
-async fn is_storage_short(node: &Node, instant: Time, began: &mut (Time, Vec<u64>)) -> bool {
+async fn is_storage_short(node: &Node) -> bool {
+    let is_short = |it: &RegionHealth| it.used_bytes > it.capacity_bytes / 100 * MAX_USED_PERCENT;
     let map = node.map();
     let health = node.call_any(map.replicas(GroupId::Registry, node.region), &Health).await;
-    let Ok(regions) = health else { return false };
-    if began.0 != instant {
-        *began = (instant, regions.iter().map(|it| it.used_bytes).collect());
-    }
-    let is_short = |(it, then): (&RegionHealth, &u64)| {
-        let percent = it.capacity_bytes / 100;
-        it.used_bytes > (percent * MAX_USED_PERCENT).max(then.midpoint(percent * 95))
-    };
-    regions.iter().zip(&began.1).any(is_short)
+    health.is_ok_and(|regions| regions.iter().any(is_short))
 }

@@ -33,16 +33,19 @@ impl HeldFlush {
 
     pub fn hold(&mut self, flush: Flush) {
         assert!(self.is_empty());
+        let installs = flush.iter().any(|(.., changes)| changes.is_none());
         let latest = flush.iter().map(|(_, checkpoint, _)| checkpoint.applied.time).max();
-        self.held = Some((latest.unwrap_or_default(), flush));
+        self.held = Some((latest.filter(|_| !installs).unwrap_or_default(), flush));
     }
 
     /// Has the flush that is held, if any, wait no longer.
-    pub fn hurry(&mut self) {}
+    pub fn hurry(&mut self) {
+        self.held.iter_mut().for_each(|(time, _)| *time = Time::ZERO);
+    }
 
     pub fn poll<M>(&mut self, cx: &Context<M>) -> Option<Flush> {
         let limit = Time(cx.shared.flush_limit_ns.load(Relaxed));
-        let is_full = cx.dirty_bytes >= MAX_DIRTY_BYTES && limit == Time::MAX;
+        let is_full = cx.dirty_bytes >= MAX_DIRTY_BYTES;
         Some(self.held.take_if(|(time, _)| *time <= limit || is_full)?.1)
     }
 }
