@@ -1,9 +1,15 @@
-# 2123: a walk on full disks, an accepted move, and a lost region's purges
+# 2123: a walk loses its instant when disks are nearly full
 
-**Found by.** The review of f470ff93, in the documents. It has three parts.
+**Found by.** The review of f470ff93, in the documents. It had two more parts, which now have their own pages and tests: an accepted move ([3484](3484-a-move-to-a-region-that-is-lost-stopped-the-cluster.md), [3485](3485-an-accepted-move-cannot-be-called-off.md)), and a lost region's purges ([3486](3486-a-lost-primary-of-two-regions-purges-listed-files.md)).
 
-**A region that rejoins may have purged the lost files.** A cut-off primary removed a file that only it had, and purged it after the retention and `region_grace`, while the survivors still listed it. Now a primary without its [lease](2111-the-old-primary-confirmed-writes-after-a-promotion.md) prunes nothing. That costs it no room, since it takes no writes either. With two regions this is a part of [2830](2830-no-lease-with-two-regions.md). The test is `a_primary_without_its_lease_purges_nothing`.
+**Showed.** A `get -r` is stopped for longer than the retention, while a region's disks are over 85% full and its files are removed. It fails with a true error.
 
-**A move that the old primary has accepted cannot be called off.** This cannot be mended. The new primary may have accepted it too, and be confirming writes behind a cut. The old one cannot tell that from a target that has died, so going on would make two primaries.
+**Cause.** A walk keeps all that anybody removes. So its hold ends at 85%, to leave writers their room.
 
-**A walk loses its instant when disks are over 85% full.** **Given up.** No fix loses nothing. A stopped walk keeps all that anybody removes, so on finite disks either it or the writers must fail, and it does so with a true error. A higher threshold would pass the script and only move the case, so that was not done. Keeping only the walk's own subtree would narrow it, but is a snapshot, which a user can make. `tests/bugs/walk-loses-its-instant-when-disks-are-nearly-full.py` is expected to fail.
+**Given up.** The commit "Try letting a walk keep half of the room that is left" ended the hold only once writers had used half of the room that was free when the walk began. The script then passed. But a user who had removed all files a minute earlier was told "no space" for one of 3 MiB on disks of 16 MiB, since the walk still kept them. `a_stopped_walk_keeps_no_room_from_a_writer_on_disks_that_are_nearly_full` shows that.
+
+No other threshold would do. If the walk needs the removed bytes, a writer needs their room, and the disks cannot hold both, one of the two must fail. A walk can be run again, and any user can leave one stopped, so the writer comes first.
+
+**How to avoid it.** Walk a snapshot.
+
+**Test.** `tests/bugs/walk-loses-its-instant-when-disks-are-nearly-full.py` is expected to fail.

@@ -1,6 +1,6 @@
 //! Visiting the blocks of every span that should be in the region, and making sure that the others can be read from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -10,7 +10,7 @@ use tidewater_client::{Client, Result};
 use tidewater_protocol::block::{BlockId, BlockServiceError, ReadBlock, SpanId};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::volume::{DiskAt, Geometry, GetVolumes, Site, Volume};
-use tidewater_protocol::{FileId, GroupId, RegionId, RpcError, Span, VolumeId};
+use tidewater_protocol::{FileId, GroupId, NodeId, RegionId, RpcError, Span, VolumeId};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,6 +24,9 @@ const BYTES_AT_ONCE: usize = 128 << 20;
 /// How long a storage node has for one block, and the pause when it says that it is busy.
 const PATIENCE: Duration = Duration::from_secs(10);
 const BUSY_PAUSE: Duration = Duration::from_millis(50);
+
+/// A call that fails sooner than this is cheap enough to make again. A guess.
+const LONG_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Presence {
@@ -42,12 +45,19 @@ pub struct Visitor<'a> {
     turns: Semaphore,
     room: Semaphore,
     volumes: Mutex<BTreeMap<(RegionId, VolumeId), (Volume, Instant)>>,
+    /// The nodes that have been waited for in vain, if those are not asked again.
+    silent: Option<parking_lot::Mutex<BTreeSet<NodeId>>>,
 }
 
 impl<'a> Visitor<'a> {
     pub fn new(client: &'a Client, scope: Scope<'a>) -> Visitor<'a> {
         let (turns, room) = (Semaphore::new(SPANS_AT_ONCE), Semaphore::new(BYTES_AT_ONCE));
-        Visitor { client, scope, turns, room, volumes: Mutex::default() }
+        Visitor { client, scope, turns, room, volumes: Mutex::default(), silent: None }
+    }
+
+    /// For [`Visitor::presence`]. It waits only once for a node that does not answer.
+    pub fn impatient(client: &'a Client) -> Visitor<'a> {
+        Visitor { silent: Some(Default::default()), ..Visitor::new(client, Depth::Presence.into()) }
     }
 
     /// Visits the blocks of the records among `rows`. Returns how many there are, and what is wrong.
@@ -197,6 +207,10 @@ impl<'a> Visitor<'a> {
         }
         let map = self.client.map();
         let node = map.nodes.get(&at.node).ok_or(Damage::Silent(index))?;
+        if self.silent.as_ref().is_some_and(|it| it.lock().contains(&at.node)) {
+            return Err(Damage::Silent(index));
+        }
+        let asked = Instant::now();
         let peer = self.client.peers().node(at.node, &node.address);
         let call = ReadBlock { disk: at.disk, block, pages };
         let read = async {
@@ -216,7 +230,13 @@ impl<'a> Visitor<'a> {
                 Err(Damage::Missing(index))
             }
             Ok(Ok((Err(_), _))) => Err(Damage::Damaged(index)),
-            Ok(Err(_)) | Err(_) => Err(Damage::Silent(index)),
+            Ok(Err(_)) | Err(_) => {
+                if let Some(silent) = self.silent.as_ref().filter(|_| asked.elapsed() >= LONG_WAIT)
+                {
+                    silent.lock().insert(at.node);
+                }
+                Err(Damage::Silent(index))
+            }
         }
     }
 }

@@ -1,16 +1,14 @@
 //! Files that a region was once given, and may have lost since: with its disks, or by a purge in a history that was given up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use tidewater_client::{Client, Result};
 use tidewater_protocol::inspect::Row;
 use tidewater_protocol::losses::{Doubts, ListDoubts, ListLosses, Suspicion};
 use tidewater_protocol::registry::Heartbeat;
 use tidewater_protocol::{FileId, GroupId, Layout, Time, VolumeId};
 
-use crate::Depth;
 use crate::blocks::{Presence, SPANS_AT_ONCE, Visitor};
 use crate::sieve::Suspects;
 use crate::survey::read_rows;
@@ -24,8 +22,6 @@ pub struct Doubted<'a> {
     doubts: Doubts,
     suspect: BTreeMap<VolumeId, Suspicion>,
     visitor: Visitor<'a>,
-    /// Volumes whose nodes have been waited for once in vain.
-    silent: Mutex<BTreeSet<VolumeId>>,
 }
 
 impl<'a> Doubted<'a> {
@@ -39,8 +35,8 @@ impl<'a> Doubted<'a> {
         let losses =
             client.call_replica(GroupId::Registry, &ListLosses(client.region())).await?.value;
         doubts.files.extend(losses.spans.iter().map(|it| it.file));
-        let visitor = Visitor::new(client, Depth::Presence.into());
-        Ok(Doubted { client, doubts, suspect: losses.suspect, visitor, silent: Mutex::default() })
+        let visitor = Visitor::impatient(client);
+        Ok(Doubted { client, doubts, suspect: losses.suspect, visitor })
     }
 
     pub fn covers(&self, file: FileId, layout: &Layout) -> bool {
@@ -69,20 +65,10 @@ impl<'a> Doubted<'a> {
 
     async fn if_kept(&self, file: FileId, layout: Layout) -> Result<Option<FileId>> {
         for (number, &span) in layout.spans.iter().enumerate() {
-            let is_silent = self.silent.lock().contains(&span.volume);
-            let presence = match is_silent {
-                true => Presence::Unknown,
-                false => self.visitor.presence(file, number, span).await?,
-            };
-            match presence {
+            match self.visitor.presence(file, number, span).await? {
                 Presence::Readable => {}
-                Presence::Gone => return Ok(None),
-                Presence::Unknown => {
-                    self.silent.lock().insert(span.volume);
-                    if self.is_suspected(file, span.volume) {
-                        return Ok(None);
-                    }
-                }
+                Presence::Unknown if !self.is_suspected(file, span.volume) => {}
+                Presence::Unknown | Presence::Gone => return Ok(None),
             }
         }
         Ok(Some(file))
