@@ -230,7 +230,7 @@ impl Maintenance {
     fn claimed_shards(&self, set: usize, sets: usize) -> BTreeSet<ShardId> {
         let map = self.client.map();
         let nodes = map.nodes_in(self.region, NodeKind::Storage).map(|(id, _)| id);
-        let live: Vec<NodeId> = nodes.filter(|&node| !self.mirror.is_silent(node)).collect();
+        let live: Vec<NodeId> = nodes.filter(|&node| self.mirror.can_work(node)).collect();
         let is_mine = |shard: &ShardId| {
             live.iter().max_by_key(|&&node| claim(node, shard.0.into())) == Some(&self.node)
         };

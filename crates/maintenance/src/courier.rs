@@ -133,6 +133,9 @@ impl Maintenance {
         // A courier is tried even if the registry thinks it silent. Keepers hear that at different
         // times, and would choose different couriers.
         for node in couriers(&self.client.map(), self.region, span) {
+            if self.mirror.is_stranded(node) {
+                continue;
+            }
             loop {
                 match self.ask_anyway(node, CopySpan { span, origin }).await {
                     Err(TaskError::Disk(BlockServiceError::Pending)) => {}

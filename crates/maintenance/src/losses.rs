@@ -57,7 +57,7 @@ impl Maintenance {
     pub fn speaks_for_region(&self) -> bool {
         let map = self.client.map();
         let nodes = map.nodes_in(self.region, NodeKind::Storage).map(|(id, _)| id);
-        let live = nodes.filter(|&node| !self.mirror.is_silent(node));
+        let live = nodes.filter(|&node| self.mirror.can_work(node));
         live.max_by_key(|&node| claim(node, 0)) == Some(self.node)
     }
 

@@ -40,11 +40,14 @@ pub struct VolumeCache {
 struct State {
     volumes: VolumeTable,
     silent: BTreeSet<NodeId>,
+    /// Those of them that are in this region, and that the primary still hears.
+    stranded: BTreeSet<NodeId>,
 }
 
 impl VolumeCache {
     pub fn new(node: NodeId) -> VolumeCache {
-        let state = RwLock::new(State { volumes: VolumeTable::new(node), silent: BTreeSet::new() });
+        let (silent, stranded) = Default::default();
+        let state = RwLock::new(State { volumes: VolumeTable::new(node), silent, stranded });
         VolumeCache { node, state, caught_up: watch::Sender::new(false) }
     }
 
@@ -93,7 +96,20 @@ impl VolumeCache {
     }
 
     pub fn is_silent(&self, node: NodeId) -> bool {
-        self.state.read().silent.contains(&node)
+        let state = self.state.read();
+        state.silent.contains(&node) && !state.stranded.contains(&node)
+    }
+
+    /// Whether `node` runs, but has lost this region's metadata nodes. The primary replaces none of its disks, so they
+    /// must be used. But it can be given no work of its own.
+    pub fn is_stranded(&self, node: NodeId) -> bool {
+        let state = self.state.read();
+        state.silent.contains(&node) && state.stranded.contains(&node)
+    }
+
+    /// Whether `node` can take its share of the region's work.
+    pub fn can_work(&self, node: NodeId) -> bool {
+        !self.state.read().silent.contains(&node)
     }
 
     /// Takes in a reply, and says whether it was the last.
@@ -125,18 +141,22 @@ impl Maintenance {
                 doubted.extend(missed);
             }
         }
-        let heard = self.heard_by_any_replica(doubted).await;
+        let heard = self.heard_by_any_replica(self.region, doubted).await;
         silent.retain(|node| !heard.contains(node));
     }
 
-    /// Those of `nodes` that some replica of the registry in this region does not call silent.
-    async fn heard_by_any_replica(&self, mut nodes: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    /// Those of `nodes` that some replica of the registry in `region` does not call silent.
+    async fn heard_by_any_replica(
+        &self,
+        region: RegionId,
+        mut nodes: BTreeSet<NodeId>,
+    ) -> BTreeSet<NodeId> {
         if nodes.is_empty() {
             return nodes;
         }
         let map = self.client.map();
         let call = VolumeChanges { after: u64::MAX, takes_edits: false };
-        let replicas = map.replicas(GroupId::Registry, self.region).iter();
+        let replicas = map.replicas(GroupId::Registry, region).iter();
         let peers = replicas.filter_map(|&node| self.peer(node).ok());
         let opinions = join_all(peers.map(|peer| peer.call_within(POLL_PERIOD, &call))).await;
         nodes.retain(|node| opinions.iter().flatten().any(|it| !it.silent.contains(node)));
@@ -150,7 +170,12 @@ impl Maintenance {
             let is_here =
                 |node: &NodeId| map.nodes.get(node).is_some_and(|it| it.region == self.region);
             let silent: BTreeSet<_> = silent.iter().copied().filter(is_here).collect();
-            let heard = self.heard_by_any_replica(&silent & &last.silent).await;
+            let doubted = &silent & &last.silent;
+            let heard = self.heard_by_any_replica(self.region, doubted.clone()).await;
+            let unheard =
+                if map.primary == self.region { BTreeSet::new() } else { &doubted - &heard };
+            let stranded = self.heard_by_any_replica(map.primary, unheard).await;
+            self.mirror.state.write().stranded = stranded;
             *last = Appeal { made: Instant::now(), silent, heard };
         }
         silent.retain(|node| *node == self.node || !last.heard.contains(node));
