@@ -165,13 +165,18 @@ impl Client {
         };
         let saves: Vec<_> = saves.into_iter().map(foresee).collect::<PyResult<_>>()?;
         let check = |(path, mode, begun, opened): (OsString, String, _, _)| async move {
-            // If that fails, so does the check.
-            _ = implied::remake_parents(client, path.as_bytes(), begun).await;
+            let remade = implied::remake_parents(client, path.as_bytes(), begun).await;
             let checked = match &*mode {
                 "ab" => client.check_append(path.as_bytes(), opened).await,
                 mode => client.check_save(path.as_bytes(), mode == "wb").await,
             };
-            checked.map_err(about(&path))
+            match checked {
+                // Its directory has been pruned again, and the save will see to that.
+                Err(error) if error.is(tidewater_client::FsError::NotFound) && remade.is_ok() => {
+                    Ok(())
+                }
+                checked => checked.map_err(about(&path)),
+            }
         };
         wait(py, stream::iter(saves).map(check).buffered(PARALLEL_OPENS).try_collect())?
     }

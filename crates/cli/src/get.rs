@@ -196,7 +196,9 @@ impl Download {
                     files.push((file, path, local));
                 }
                 Listed::Directory(dir) => {
-                    make_dir(&local, modes[&dir]).with_context(|| local.display().to_string())?
+                    // The client must go on naming its instant meanwhile.
+                    let (shown, mode) = (local.display().to_string(), modes[&dir]);
+                    local_io(move || make_dir(&local, mode)).await.context(shown)?
                 }
             }
         }

@@ -92,9 +92,16 @@ impl Client {
         if !quotas.are_in_use() || self.map().level == Level::FIRST {
             return Ok(());
         }
-        let look = |(path, bytes)| self.unsaved_amount(path, bytes);
+        let look = |(path, bytes)| async move {
+            match self.unsaved_amount(path, bytes).await {
+                // Its directory may have been pruned.
+                Err(Error::FsError(..)) => Ok(None),
+                found => found.map(Some),
+            }
+        };
         let looking = stream::iter(saves).map(look).buffered(PARALLEL_LOOKUPS);
         let saves: Vec<_> = looking.try_collect().await.map_err(Error::before_write)?;
+        let saves = Vec::from_iter(saves.into_iter().flatten());
         let mut sums = BTreeMap::<_, Amount>::new();
         for (it, ..) in &saves {
             let sum = sums.entry((it.dir, it.onto)).or_default();

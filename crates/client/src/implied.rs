@@ -127,7 +127,9 @@ async fn pruned_since(client: &Client, at: (DirId, &[u8]), time: Time) -> Result
     let Some(last) = ended.last().filter(|it| it.time > time - MAX_LAG) else { return Ok(None) };
     let first = match client.at(time).lstat(at).await {
         Ok(then) => ended.iter().find(|it| then.id == Id::Directory(it.value)),
-        Err(Error::FsError(..)) => Some(last),
+        Err(Error::FsError(FsError::NotFound, _)) => Some(last),
+        // What was there is not known, and may have been private.
+        Err(Error::FsError(..)) => None,
         Err(error) => return Err(error),
     };
     let Some(first) = first else { return Ok(None) };

@@ -37,11 +37,16 @@ call!(HoldHistory => ());
 pub struct Holds(Mutex<BTreeMap<NodeId, (Time, Instant)>>);
 
 impl Holds {
-    /// The oldest instant that is held.
-    pub fn oldest(&self) -> Option<Time> {
+    /// The oldest instant that is held, and the oldest of those that have been reported lately. The last report of a region
+    /// that is away stands.
+    pub fn oldest(&self, node: &Node) -> [Option<Time>; 2] {
+        let (map, absent) = (node.map(), node.absent_regions());
+        let is_absent =
+            |id: &NodeId| map.nodes.get(id).is_some_and(|it| absent.contains_key(&it.region));
         let mut reports = self.0.lock();
-        reports.retain(|_, (_, heard)| heard.elapsed() < REPORT_LIFE);
-        reports.values().map(|&(instant, _)| instant).min()
+        reports.retain(|id, (_, heard)| heard.elapsed() < REPORT_LIFE || is_absent(id));
+        [Duration::MAX, REPORT_LIFE]
+            .map(|age| reports.values().filter(|it| it.1.elapsed() < age).map(|it| it.0).min())
     }
 }
 

@@ -22,6 +22,7 @@
 //! 8. `transition` to another primary region, and the `epoch_gate` that keeps epochs apart.
 //! 9. The format `levels`, which let servers of two releases work together.
 
+mod absences;
 mod ancestry;
 mod busiest;
 mod census;

@@ -81,8 +81,8 @@ async fn collect(node: &Node, shard: ShardId, marks: Marks) -> Result<(), RpcErr
     if passed < overdue && node.newest_time().await.is_err() {
         overdue = passed;
     }
-    let held = node.holds.oldest().unwrap_or(Time::MAX);
-    let (unread, unread_nearby) = (held.min(passed), held.min(marks.lowest_present));
+    let [held, held_nearby] = node.holds.oldest(node).map(|it| it.unwrap_or(Time::MAX));
+    let (unread, unread_nearby) = (held.min(passed), held_nearby.min(marks.lowest_present));
     let mut from = None;
     loop {
         let mut batch = node.read(shard, |_, state, _| usage::remains(state, from))?;

@@ -364,6 +364,8 @@ fn outdate_digests(old: &File, new: &NewFile, file: &mut File) -> Result<(), FsE
     if digests(file).is_none()
         || digests(file) != digests(old)
         || is_same_again
+        // `tar` sets them before it writes. Those of an empty object name its length, and so count for no other.
+        || old.size() == 0
         || old.version() == file.version()
     {
         return Ok(());
