@@ -6,6 +6,9 @@
 
 **Cause.** A mount sees a process list a directory and unlink some names. An interrupted `rm -r` and a job that drops its old files make the very same calls.
 
-**Given up.** One of the two is owed its files back and the other is not, so no rule over those calls is right for both. Only the program's name tells them apart, and M14 rules that out. `restore --at` gives either exactly.
+**Mended for a run that is killed,** as by Ctrl-C, which is what the audit does: see [3404](3404-restore-left-out-a-killed-run-on-a-mount.md).
 
-**Test.** `restore-leaves-out-an-earlier-run-on-a-mount.py`. The audit names this bug, and still exits with 1.
+**Given up** for a run that ends by itself, as after an error. Its calls and its end are then those of a job that drops old files and meets an error. One of the two is owed its files back and the other is not, so no rule is right for both. Only the program's name tells them apart, and M14 rules that out.
+The same is left where the mount cannot learn or report the kill: before Linux 6.15, in an outage, or if the mount dies too. `restore --at` gives either tree exactly.
+
+**Test.** `restore-leaves-out-an-earlier-run-on-a-mount.py`.

@@ -34,6 +34,7 @@ enum Term {
     Wanted(Arc<dyn Fn() -> bool + Send + Sync>),
     DirXattrs(Xattrs),
     DirChange(Change),
+    Interrupted(Since<1, Time>),
     FreeRoom,
 }
 
@@ -120,6 +121,13 @@ impl Client {
         client.make_dir(path, mode).await.map(drop)
     }
 
+    /// Says that a process was killed while it removed what it had listed of `dir` at the time `listed`. Should `dir` be
+    /// removed later, its restore brings that back too.
+    pub async fn note_interrupted_removal(&self, dir: DirId, listed: Time) -> Result<Time> {
+        let listed = Since::new(self.map().level, listed).map_err(Error::Refused)?;
+        self.provided([Premise(Term::Interrupted(listed))]).change(dir, Change::default()).await
+    }
+
     /// A view whose new directories get that owner, group and mode at once, if the cluster heeds all premises.
     pub(crate) fn with_dir_change(&self, change: Change) -> Client {
         self.provided(self.terms().cloned().chain([Term::DirChange(change)]).map(Premise))
@@ -173,6 +181,7 @@ impl Walk<'_> {
                 Term::OwnPause(id) => terms.pause = Some(id),
                 Term::DirXattrs(xattrs) => terms.dir_xattrs = xattrs,
                 Term::DirChange(it) => terms.dir_change = Since::new(client.map().level, it).ok(),
+                Term::Interrupted(after) => terms.interrupted_after = Some(after),
                 Term::Wanted(_) | Term::FreeRoom => {}
             }
         }

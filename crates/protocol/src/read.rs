@@ -260,6 +260,9 @@ pub struct Emptied {
     /// The limits of the quota that ended with it.
     #[serde(default, with = "Added::<5613>")]
     pub quota: Option<Since<1, Amount>>,
+    /// Between these times, processes that were emptying it ran until they were killed.
+    #[serde(default, with = "Added::<6808>")]
+    pub interrupted: Option<Since<1, (Time, Time)>>,
 }
 
 impl RemovedPage {

@@ -20,6 +20,9 @@ pub struct Terms {
     /// A `chown` and `chmod` of that directory. Its times are ignored.
     #[serde(default, with = "crate::codec::Required::<6806>")]
     pub dir_change: Option<Since<1, Change>>,
+    /// In place of a change of the directory: a process that had listed it at this time was killed while it emptied it.
+    #[serde(default, with = "crate::codec::Required::<6807>")]
+    pub interrupted_after: Option<Since<1, Time>>,
 }
 
 /// Something about one directory. It takes no lock of its own, so it may be only about a name or a directory that the

@@ -252,4 +252,6 @@ pub enum Effect {
     /// The same step has restored that version under this name in its directory. The bytes that the version which it has
     /// replaced is not counted for go to the oldest versions between the two.
     PassDiscount(Removed, Since<1, Name>),
+    /// A run that has been emptying the directory since that time was [interrupted](crate::read::Emptied::interrupted).
+    Interrupt(DirId, Since<1, Time>),
 }

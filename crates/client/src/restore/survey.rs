@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::read::{Emptied, FileStat, Listed, RemovedPage};
 use tidewater_protocol::write::{Bulk, Removed};
 use tidewater_protocol::{
@@ -58,9 +59,11 @@ impl Survey {
     /// Whether its removal took an entry that was removed at `until`, given that it has all later ones that it took.
     fn includes(&self, emptied: Emptied, until: Time, bulk: Option<Bulk>) -> bool {
         let is_just_before = until > self.began - LONGEST_PAUSE;
+        let was_then = |run: Since<1, (Time, Time)>| run.0 < until && until <= run.1;
         match (bulk, emptied.after) {
             // Any earlier `rm -r` was interrupted, since the directory was still there.
             (Some(Bulk::Surely), _) => true,
+            (Some(Bulk::Maybe), _) if emptied.interrupted.is_some_and(was_then) => true,
             (_, Some(after)) if until > after => true,
             (Some(Bulk::Maybe), _) | (None, None) => is_just_before,
             (None, Some(_)) => false,

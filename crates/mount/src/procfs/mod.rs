@@ -5,6 +5,7 @@
 //! that has made a request, and its ancestors, are ever looked at.
 
 mod descriptor;
+mod ending;
 mod exec;
 mod kept;
 mod lineage;
@@ -16,6 +17,7 @@ mod writing_call;
 
 use std::path::Path;
 
+pub use ending::Ending;
 pub use exec::unless_in_exec;
 use futures::future::BoxFuture;
 pub use lineage::{Forebear, Tick, Whereabouts, lineage, tick};
@@ -69,6 +71,11 @@ pub trait Processes: Send + Sync {
     /// The thread's supplementary groups. Nothing if it is hidden or gone, and an error if it cannot be looked at now.
     fn groups(&self, id: Pid) -> std::io::Result<Option<Vec<u32>>> {
         Ok(self.thread(id).map(|it| it.groups))
+    }
+
+    /// A way to learn how the process ends.
+    fn ending(&self, _process: Pid) -> Option<Ending> {
+        None
     }
 
     /// False if the thread is seen to have no bind mount of an entry of this mount that has that name.

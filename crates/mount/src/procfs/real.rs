@@ -58,6 +58,10 @@ impl Drop for Waiting {
 }
 
 impl Processes for Procfs {
+    fn ending(&self, process: Pid) -> Option<super::Ending> {
+        super::Ending::of(process)
+    }
+
     fn thread(&self, id: Pid) -> Option<Thread> {
         let Some(known) = self.waiting.lock().get(&id).cloned() else { return self.read(id) };
         if known.get().is_none() {

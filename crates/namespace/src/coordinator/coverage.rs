@@ -36,6 +36,7 @@ pub fn is_locked(
         Effect::ChangeDir(dir, ..)
         | Effect::DirXattrs(dir, _)
         | Effect::SetQuota(dir, _)
+        | Effect::Interrupt(dir, _)
         | Effect::RemoveDir(dir, _) => holds(Lock::Directory(*dir)),
         Effect::MakeDir(dir, ..) | Effect::SetParent(dir, _) | Effect::Label(dir, _) => {
             *dir == txn.new_dir || holds(Lock::PathsThrough(*dir))

@@ -334,6 +334,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             | Effect::DirXattrs(..)
             | Effect::FirstXattrs(..)
             | Effect::Reclaim(_)
+            | Effect::Interrupt(..)
             | Effect::PassDiscount(..)
             | Effect::HandOn(..)
             | Effect::HandOnDir(..)

@@ -115,6 +115,7 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::SetParent(dir, _)
         | Effect::Label(dir, _)
         | Effect::SetQuota(dir, _)
+        | Effect::Interrupt(dir, _)
         | Effect::HandOnDir(dir, ..)
         | Effect::ChangeDir(dir, ..)
         | Effect::RemoveDir(dir, _) => Some(shards.of(*dir)),

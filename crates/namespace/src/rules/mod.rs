@@ -304,6 +304,9 @@ impl OpContext<'_> {
     }
 
     fn change_dir(&self, dir: DirId, change: &Change) -> OpPlan {
+        if let Some(after) = self.terms.and_then(|it| it.interrupted_after) {
+            return self.require(dir, Access::WRITE).map(|()| vec![Effect::Interrupt(dir, after)]);
+        }
         let old = self.access(dir)?;
         let new = changed_access(old, self.user, change, true)?;
         let break_paths = alters_search(old, new).then_some(Effect::BreakPaths(dir));

@@ -169,6 +169,20 @@ pub fn note_emptied(state: &mut dyn State, dir: DirId, after: Time) -> Result<()
     Ok(())
 }
 
+/// An earlier interrupted run counts too, unless all that it took has been pruned.
+pub fn note_interrupted(
+    state: &mut dyn State,
+    dir: DirId,
+    after: Since<1, Time>,
+    now: Time,
+) -> Result<(), KvError> {
+    let (old, begins) = (emptied(state, dir)?, begins(state)?);
+    let earlier = old.interrupted.filter(|it| it.1 > begins).map_or(now, |it| it.0);
+    let interrupted = Some(after.map(|after| (after.min(earlier), now)));
+    EMPTIED.put(state, &dir, &Emptied { interrupted, ..old });
+    Ok(())
+}
+
 /// Keeps the `limits` of a directory that has been removed. The first format level cannot.
 pub fn note_quota(state: &mut dyn State, dir: DirId, limits: Amount) -> Result<(), KvError> {
     if let Ok(limits) = Since::new(crate::level::of(state)?, limits) {

@@ -333,6 +333,7 @@ impl Shard {
             Effect::PassDiscount(restored, name) => {
                 usage::pass_discount(state, time, restored, name.into_inner())
             }
+            Effect::Interrupt(dir, after) => history::note_interrupted(state, dir, after, time),
             Effect::HandOn(version, heir) => heirs::add(state, time, version, heir),
             Effect::HandOnDir(dir, heir, descent) => {
                 heirs::add_for_dir(state, time, dir, heir, descent.map(|it| *it))
