@@ -11,5 +11,5 @@ The other shards went on. Once the wait had outlasted the retention, their files
 
 **Cost.** While any one group of the primary is down, no removed file of any shard ages. Each node of the primary has all groups confirmed every 2 s, which takes one message to each peer of a set.
 
-**Test.** `nor_does_the_time_for_which_the_coordinator_waits_for_an_operator`. The loss was first shown on real processes. That script is not kept, since on a busy machine the registry sometimes logged after the images and waited too.
+**Test.** `nor_does_the_time_for_which_the_coordinator_waits_for_an_operator`. The loss was first shown on real processes, in one run. In nine later runs, with the fix and without, the registry waited too, so that script could not tell. It is not kept, and the fix has been seen to work only in the simulator.
 Shards with a short retention log their uptime every two seconds, which has the same effect. So the test begins with a day's retention, and shortens it during the wait.
