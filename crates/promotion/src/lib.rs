@@ -42,6 +42,7 @@ mod cut;
 mod depose;
 mod paxos;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -136,13 +137,18 @@ impl Operator {
     /// Ends the epoch without the lost regions, and returns once the new primary has leaders. The region that has come
     /// furthest becomes the primary first, and hands on to the one that was named.
     pub async fn promote(&mut self, promotion: &Promotion) -> Result<(), Refusal> {
+        let ending = Cell::new(None);
         let attempt = async |it: &mut Operator| {
             if let Some(nodes) = it.fenced_for_lost_region(promotion).await? {
+                ending.set(Some(it.map.epoch));
                 let (survivors, keep) = (it.survivors(promotion), async |_: &_, _: &_| Ok(None));
                 return it
                     .end_epoch(&nodes, &survivors, &promotion.lost, keep)
                     .await
                     .map(|()| true);
+            } else if ending.get() == Some(it.map.epoch) {
+                // The nodes are restarting, and none has yet told of the epoch that the move has begun.
+                return Err(Refusal::NoQuorum(it.map.region_name(it.map.primary).into()));
             }
             let Some((standings, _)) = it.prepare(promotion).await? else { return Ok(false) };
             let choose = async |it: &Operator, fenced: &_| it.choose_cut(promotion, fenced).await;
