@@ -6,7 +6,7 @@
 
 **Cause.** The open read the name in its own region, where it was still free. A free name counts as a file with the mode that the umask leaves, so the save took the real file for a more open one that had slipped in.
 
-**Fix.** If what the region shows is not open to all, the open catches up with the primary and reads again. If it cannot, as in a cut, a free name limits only the mode of a new file.
+**Fix.** If what the region shows is not open to all, the open catches up with the primary and reads again. If it cannot, as in a cut, what the region shows stands: see [3526](3526-a-file-opened-in-a-cut-entered-a-strangers.md).
 
 **Cost.** Outside the primary, one more round trip for each open of a closed file, or of a new one under such a umask.
 

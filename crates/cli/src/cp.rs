@@ -129,7 +129,10 @@ impl Copying<'_> {
                 .make_dir_and_parents(to, mode_for(*top_mode), 0o777 & !mask)
                 .await
                 .map(drop)?,
-            _ => make_or_find_dir(self.client, to, mode_for(*top_mode)).await?,
+            _ => {
+                crate::put::require_no_planted_link(self.client, to.parent().unwrap_or(to)).await?;
+                make_or_find_dir(self.client, to, mode_for(*top_mode)).await?
+            }
         }
         let level = |entry: &TreeEntry| entry.path.split(|&byte| byte == b'/').count();
         let client_for = |entry| self.client.without_links_in_last(depth + level(entry));

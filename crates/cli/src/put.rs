@@ -89,6 +89,10 @@ impl Put {
         let (mut dirs, files): (Vec<_>, Vec<_>) =
             items.into_iter().partition(|item| item.metadata.is_dir());
         dirs.sort_by_key(|dir| dir.depth);
+        if dirs.first().is_some_and(|dir| dir.depth > 0) {
+            let checked = require_no_planted_link(&upload.client, target).await;
+            checked.with_context(|| target.display().to_string())?;
+        }
         if self.replace && dirs.first().is_some_and(|dir| dir.depth > 0) {
             let made = upload.client.make_dir_all(target, 0o777 & !umask() | 0o700).await;
             made.with_context(|| target.display().to_string())?;
@@ -209,6 +213,14 @@ impl Upload {
         }
         upload(from, size, &mut writer, &self.bar).await?;
         Ok(writer.close().await.map(drop)?)
+    }
+}
+
+/// Refuses a stranger's link as the directory that a tree is to go into. Any other failure is left to the writes.
+pub async fn require_no_planted_link(client: &Client, dir: &Path) -> tidewater_client::Result<()> {
+    match client.stat_to_change(dir).await {
+        Err(error) if error.is(FsError::AccessDenied) => Err(error),
+        _ => Ok(()),
     }
 }
 

@@ -210,6 +210,7 @@ impl<'a> History<'a> {
     }
 
     /// The file that is there, and `at_most` so many of those that last left the name after `time`, by a move too.
+    /// As many more are those files as they were before their appends.
     pub async fn recent_files(&self, time: Time, at_most: usize) -> Result<Vec<Timed<Found>>> {
         let present = self.present().await?.map(|value| Timed { time: self.client.seen(), value });
         let (walk, mut ends) = (Walk::new(self.client, &self.path, Purpose::Read), Vec::new());
@@ -231,7 +232,23 @@ impl<'a> History<'a> {
         };
         let past: Vec<_> =
             stream::iter(ends).map(look).buffered(PARALLEL_LOOKUPS).try_collect().await?;
-        Ok(present.into_iter().chain(past.into_iter().flatten()).collect())
+        let mut all = Vec::from_iter(present.into_iter().chain(past.into_iter().flatten()));
+        // An append makes no version of its own, so each is undone by a read of the moment before.
+        let (mut next, at_most) = (0, all.len() + at_most);
+        while let Some(found) = all.get(next).filter(|_| all.len() < at_most) {
+            next += 1;
+            if let Found { entry: Entry::File(file), since, .. } = &found.value
+                && file.tail.is_some()
+                && *since > time
+            {
+                let (id, before) = (file.id, self.client.at(since.previous()));
+                let earlier = unless_no(before.lookup(self.whole_path()).await)?;
+                all.extend(
+                    earlier.filter(|it| matches!(&it.value.entry, Entry::File(it) if it.id == id)),
+                );
+            }
+        }
+        Ok(all)
     }
 
     /// The directories that were removed from the name, oldest first, each with its last moment.

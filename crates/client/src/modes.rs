@@ -64,15 +64,16 @@ impl Client {
         path: impl AsPath,
     ) -> Result<Option<Access>> {
         let is_public = |mode| mode & ALL_READ == ALL_READ;
-        let (mut shown, mut is_current) = (self.shown_at(&path).await?, true);
+        let mut shown = self.shown_at(&path).await?;
         // A region that lags must not have the save close, or take over, a file that is open by now.
         if !is_public(shown.map_or(!umask(), |it| it.1.mode)) && !self.is_in_primary() {
-            is_current = self.catch_up().await.is_ok();
+            // In a cut, what the region shows stands.
+            _ = self.catch_up().await;
             shown = self.shown_at(&path).await?;
         }
         let (inode, access) = match shown {
             Some(shown) => shown,
-            None if is_public(!umask()) || !is_current => return Ok(None),
+            None if is_public(!umask()) => return Ok(None),
             None => {
                 let (uid, gid) = (self.user().uid, self.group_of_new(&path).await?);
                 (None, Access { mode: writer.mode(), uid, gid })

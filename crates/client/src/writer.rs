@@ -375,7 +375,7 @@ impl Writer {
     }
 
     /// The same for the attributes that the bytes had in the version which they are copied from.
-    pub(crate) fn set_own_xattrs(&mut self, xattrs: Xattrs) {
+    pub fn set_own_xattrs(&mut self, xattrs: Xattrs) {
         self.set_xattrs(xattrs).has_own_xattrs = true;
     }
 

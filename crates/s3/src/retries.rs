@@ -27,6 +27,11 @@ pub async fn earlier_object(session: &Session, address: &Address) -> S3Result<Op
         return Ok(None);
     }
     session.catch_up().await?;
+    Ok(recent_objects(session, address).await?.into_iter().find(|it| it.is_saved_by(session)))
+}
+
+/// What the key holds, and has lately held.
+pub async fn recent_objects(session: &Session, address: &Address) -> S3Result<Vec<Object>> {
     let client = &session.client;
     let searching = async {
         let history = History::of(client, address.path()).await?;
@@ -36,6 +41,5 @@ pub async fn earlier_object(session: &Session, address: &Address) -> S3Result<Op
         Err(Error::FsError(..)) => Vec::new(),
         files => files.in_s3()?,
     };
-    let mut objects = files.into_iter().filter_map(|it| Object::of_file(client, it));
-    Ok(objects.find(|it| it.is_saved_by(session)))
+    Ok(files.into_iter().filter_map(|it| Object::of_file(client, it)).collect())
 }

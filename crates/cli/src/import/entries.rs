@@ -513,7 +513,7 @@ impl Importer {
         match &source.node {
             Some(node) => writer.set_contents(node.clone()),
             None => {
-                writer.set_xattrs(source.attributes.xattrs.clone());
+                writer.set_own_xattrs(source.attributes.xattrs.clone());
                 let bytes = SourceBytes::new(source.clone());
                 match upload(bytes, size, &mut writer, self.report.bar()).await {
                     Err(error) if error.downcast_ref().is_some_and(SourceBytes::has_changed) => {

@@ -36,8 +36,11 @@ pub async fn complete(
         }
         // A repeat that finds the upload ended finds what it made.
         Err(error) => {
-            let there = Object::find(&session.client, &address).await?;
-            digests_of(there.filter(|it| it.upload.as_ref() == Some(id)).ok_or(error)?)
+            let there = match session.is_retry {
+                true => crate::retries::recent_objects(session, &address).await?,
+                false => Vec::from_iter(Object::find(&session.client, &address).await?),
+            };
+            digests_of(there.into_iter().find(|it| it.upload.as_ref() == Some(id)).ok_or(error)?)
         }
     };
     let sums = Checksum::fields(checksum.as_ref());
