@@ -55,6 +55,7 @@ pub struct Writer {
     change: Change,
     xattrs: Option<Xattrs>,
     has_own_xattrs: bool,
+    only_s3_xattrs: Option<Since<1, ()>>,
     opened: Option<Opened>,
     continues_overwrite: bool,
     lock: Option<Box<Lease>>,
@@ -137,6 +138,7 @@ impl Client {
             change: Change::default(),
             xattrs: None,
             has_own_xattrs: false,
+            only_s3_xattrs: None,
             opened: None,
             continues_overwrite: onto == Onto::Nothing,
             lock: None,
@@ -167,6 +169,7 @@ impl Client {
             change: file.change,
             xattrs: file.xattrs,
             has_own_xattrs: file.has_own_xattrs.is_some(),
+            only_s3_xattrs: file.only_s3_xattrs,
             opened: file.opened,
             continues_overwrite: file.continues_overwrite,
             lock,
@@ -366,6 +369,11 @@ impl Writer {
     /// Where its save moves the file, if it does.
     pub fn moves_to(&self) -> Option<(DirId, Name)> {
         self.moves.as_ref().map(|it| (it.to.dir.id, it.to.name.clone()))
+    }
+
+    /// Has the file keep its extended attributes other than the gateway's. Before format level 1 that does nothing.
+    pub fn keep_other_xattrs(&mut self) {
+        self.only_s3_xattrs = Since::new(self.client.map().level, ()).ok();
     }
 
     /// Sets all the extended attributes, in the same step as the save.
@@ -757,6 +765,7 @@ impl Writer {
                 has_own_xattrs: Since::new(self.client.map().level, ())
                     .ok()
                     .filter(|_| self.has_own_xattrs),
+                only_s3_xattrs: self.only_s3_xattrs,
                 opened,
                 continues_overwrite,
                 remembers_branch: onto.appends(),

@@ -464,6 +464,9 @@ pub struct NewFile {
     /// Set if those `xattrs` were read together with these very bytes, so that the S3 digests among them are not outdated.
     #[serde(default, with = "crate::codec::Added::<6801>")]
     pub has_own_xattrs: Option<Since<1, ()>>,
+    /// Set if only the [gateway's](crate::is_s3_xattr) among `xattrs` are meant. The file keeps the others that it has.
+    #[serde(default, with = "crate::codec::Added::<7005>")]
+    pub only_s3_xattrs: Option<Since<1, ()>>,
     /// The file that its writer meant it for, if the save may find another under the name.
     pub opened: Option<Opened>,
     /// Whether it goes on with a version by which the same writer overwrote the file.
@@ -603,6 +606,7 @@ impl NewFile {
             opened,
             continues_overwrite,
             has_own_xattrs: None,
+            only_s3_xattrs: None,
             remembers_branch: false,
             contents,
             sources: Vec::new(),

@@ -125,6 +125,8 @@ pub struct Outline {
     /// Attributes that are set along with the next save.
     pub pending: Change,
     pub has_pending_xattrs: bool,
+    /// Whether all those that wait are the gateway's.
+    pub has_only_s3_xattrs: bool,
     /// Acts for the user who opened it. Every save is made with that user's rights, and no other's.
     pub client: Client,
     /// The file that its bytes were written for. A save checks any other that it finds against this.
@@ -192,6 +194,7 @@ impl Outline {
             is_exclusive: false,
             pending: Change::default(),
             has_pending_xattrs: false,
+            has_only_s3_xattrs: false,
             client: caller.client().clone(),
             opened: opened(&stat),
             access_as_of: Some(stat.as_of),
@@ -593,6 +596,9 @@ impl Outline {
         writer.set_continues_overwrite(self.is_overwrite && !matches!(onto, Onto::Append(_)));
         if self.has_pending_xattrs {
             writer.set_xattrs(self.xattrs.clone());
+            if self.has_only_s3_xattrs {
+                writer.keep_other_xattrs();
+            }
         }
         change.mtime.is_some()
     }

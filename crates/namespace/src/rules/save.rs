@@ -15,7 +15,7 @@ use tidewater_protocol::write::{AccessChanges, Change, NewContents, NewFile, Ont
 use tidewater_protocol::{
     Access, Branch, Contents, DIGESTS_XATTR, Entry, Extent, File, FileId, FsError, Inode,
     InodeNumber, Kind, MAX_EARLIER_BRANCHES, MAX_REPEATED_SPANS, Place, Special, Stored, Tail,
-    Time, Times, XattrChange, Xattrs,
+    Time, Times, XattrChange, Xattrs, is_s3_xattr,
 };
 
 use super::{OpContext, OpPlan, put, times_at};
@@ -67,7 +67,10 @@ impl OpContext<'_> {
             file.cut_short.take_if(|_| file.is_overwrite && !onto.appends());
         }
         if let Some(xattrs) = &new.xattrs {
-            file.xattrs = xattrs.clone();
+            file.xattrs = match new.only_s3_xattrs {
+                Some(_) => with_s3_xattrs_of(xattrs, &file.xattrs)?,
+                None => xattrs.clone(),
+            };
         }
         if let Some(old) = old.filter(|_| self.level > Level::FIRST) {
             outdate_digests(old, new, &mut file)?;
@@ -353,6 +356,17 @@ impl OpContext<'_> {
             NewContents::Special(special) => Contents::Special(special),
         })
     }
+}
+
+/// The gateway's attributes among the `new`, with all others of the `old`.
+fn with_s3_xattrs_of(new: &Xattrs, old: &Xattrs) -> Result<Xattrs, FsError> {
+    let mut merged = Xattrs::default();
+    for (from, is_s3) in [(old, false), (new, true)] {
+        for name in from.names().filter(|it| is_s3_xattr(it) == is_s3) {
+            merged.apply_to_file(&XattrChange { value: from.get(&name), name, expect: None })?;
+        }
+    }
+    Ok(merged)
 }
 
 /// Empties the digests that `file` has taken over from the `old` version, whose bytes they describe.
