@@ -15,24 +15,27 @@ const GAP: Duration = Duration::from_millis(400);
 #[derive(Default)]
 pub struct Run {
     began: Option<Instant>,
-    /// Nothing while it has the lease.
     given_back: Option<Instant>,
+    /// When the last run that was too long ended. Calls that cannot wait begin the next, and do not prolong the gap.
+    gap_began: Option<Instant>,
 }
 
 impl Run {
     pub fn note_taken(&mut self) {
-        if self.given_back.take().is_none_or(|it| it.elapsed() >= GAP) {
+        if self.began.is_none() || self.given_back.is_none_or(|it| it.elapsed() >= GAP) {
             self.began = Some(Instant::now());
         }
     }
 
     pub fn note_given_back(&mut self) {
         self.given_back = Some(Instant::now());
+        if self.began.take_if(|it| it.elapsed() >= LONGEST_RUN).is_some() {
+            self.gap_began = self.given_back;
+        }
     }
 
     /// Whether a call that can wait should not ask for the lease yet.
     pub fn is_in_gap(&self) -> bool {
-        let Some((began, ended)) = self.began.zip(self.given_back) else { return false };
-        ended - began >= LONGEST_RUN && ended.elapsed() < GAP
+        self.gap_began.is_some_and(|it| it.elapsed() < GAP)
     }
 }
