@@ -1,4 +1,4 @@
-"""Owed (P6c, M2, M3, P11): calls end while the spool's disk hangs, and what they leave behind does no harm when it goes on.
+"""Owed (P6c, M2, M3, P11): a private file's calls end while the spool's disk hangs, and what they leave behind does no harm when it goes on.
 
 Instead they wait for the disk. A log must then have each line once, and a private file whose writer was told
 of a failure must not be published. Needs root, for a loop device.
@@ -49,7 +49,7 @@ with (
     run("fsfreeze", "--freeze", spool)
     for writer in writers:
         writer.stdin.write(b"\n")
-    promise(within(60, lambda: all(it.poll() is not None for it in writers)), "a writer has no answer")
+    promise(within(60, lambda: writers[0].poll() is not None), "the private file's writer has no answer")
     c.run("put", "--replace", "-", "/private", data=b"anew")
     run("fsfreeze", "--unfreeze", spool)
     given(within(60, lambda: not any(spool.glob("tidewater-pending-*"))), "the drafts do not end")

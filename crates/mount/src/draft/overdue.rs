@@ -1,9 +1,8 @@
-//! Answering a write, an `fsync` or a close whose draft waits for a spool that hangs.
+//! Answering a write, an `fsync` or a close of a private file that waits for a spool that hangs.
 //!
-//! A call to the disk cannot be taken back, and a draft that went on without it could save its lines twice. So only the caller
-//! stops waiting, with `ETIMEDOUT`, and the work goes on when the disk does. A log then saves its lines, once. A private file
-//! is never saved again, since its writer may have given up or written the file anew, and becomes an unfinished version.
-//! The writer of any other stream waits: it would not hear of the error, and the next command could publish its start.
+//! A call to the disk cannot be taken back. So only the caller stops waiting, with `ETIMEDOUT`, and the work goes on when the disk
+//! does. The file is never saved again, since its writer may have given up or written it anew, and becomes an unfinished version.
+//! A stream's writer waits: the error would end its job, and the next command could publish the start of its output.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
@@ -31,8 +30,8 @@ impl Draft {
         let (began, timeout) = (Instant::now(), self.desk.client.timeout());
         loop {
             sleep(PROBE_EVERY).await;
-            let is_output = !self.is_log() && self.writers.lock().rules.has_stream();
-            if !is_output && self.probe_spool() >= timeout && began.elapsed() >= timeout {
+            let is_private = !self.is_log() && !self.writers.lock().rules.has_stream();
+            if is_private && self.probe_spool() >= timeout && began.elapsed() >= timeout {
                 self.is_overdue.store(true, SeqCst);
                 return;
             }
@@ -52,7 +51,7 @@ impl Draft {
     }
 
     pub(super) fn is_given_up(&self) -> bool {
-        self.is_overdue.load(SeqCst) && !self.is_log()
+        self.is_overdue.load(SeqCst)
     }
 
     pub(super) fn require_not_given_up(&self, work: &mut Work) -> Result<()> {
