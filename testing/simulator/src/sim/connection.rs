@@ -139,7 +139,9 @@ impl FrameSender for Sending {
             self.process.step().await;
             let (from, world) = (&self.process.machine, self.to.world());
             frames.iter().for_each(|frame| world.trace().frame(from, &self.to, frame));
-            for reply in frames.iter().filter(|frame| frame.kind == FrameKind::Reply) {
+            // A metadata node stamps its replies with a number, which is no block.
+            let has_block = |frame: &&Frame| frame.payload.len() != size_of::<u64>();
+            for reply in frames.iter().filter(|it| it.kind == FrameKind::Reply).filter(has_block) {
                 world.network().carry(from.region(), self.to.region(), reply.payload.len());
             }
             let bytes = frames.iter().map(Frame::size_bytes).sum();

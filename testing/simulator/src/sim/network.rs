@@ -24,7 +24,7 @@ pub const ABOVE_IT_ALL: RegionId = RegionId(u8::MAX);
 /// What lies between the machines.
 #[derive(Default)]
 pub struct Network {
-    /// The bytes that have been sent beside replies, from one region to another.
+    /// The bytes of blocks that have been sent beside replies, from one region to another.
     carried: Mutex<BTreeMap<(RegionId, RegionId), u64>>,
     troubles: Mutex<BTreeMap<TroubleId, (Route, Trouble)>>,
     /// Until when each machine's narrow link is taken, by the machine's index.
