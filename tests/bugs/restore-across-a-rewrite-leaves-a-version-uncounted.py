@@ -21,6 +21,7 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4) as c:
     rewrite() if os.environ.get("CONTROL") == "1" else c.run("restore", "--at", first, "/q/db")
     counted = lambda key: c.json("quota", "list")[0][key]
     before = counted("history_bytes")
+    given(before > SIZE, "the history leaves nothing to purge")
     # This write takes the room of all versions but the last earlier one, whatever those count for.
     c.run("quota", "set", "/q", "--bytes", counted("bytes")), c.run("put", "-", "/q/other", data=bytes(before - SIZE))
     given(within(30, lambda: counted("history_bytes") <= SIZE), "nothing was purged")

@@ -6,7 +6,7 @@
 //! `outline` is what is known of it and `body` its bytes, of which `spool` and `held` keep those that are local, `sums` checks them, and `backing` finds the others.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
 //! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `cut_short` and `prefixes` keep a part of one from being published.
-//! `mapping` takes the pages of its shared mappings, and `over_quota` moves a log with the lines that wait for room. `fate` is what errors do to it, `overdue` what a hung spool does, and `foresight` fails the writes that could not be saved beside the `demands` of other drafts. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved, by `insurance` also those of a killed mount.
+//! `mapping` takes the pages of its shared mappings, and `over_quota` moves a log with the lines that wait for room. `fate` is what errors do to it, and `foresight` fails the writes that could not be saved beside the `demands` of other drafts. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved, by `insurance` also those of a killed mount.
 
 mod attributes;
 mod backing;
@@ -27,7 +27,6 @@ mod names;
 mod occupancy;
 mod outline;
 mod over_quota;
-mod overdue;
 mod pending;
 mod prefixes;
 mod reading;
@@ -60,7 +59,6 @@ pub use locking::lives_elsewhere;
 use long_write::LongWrites;
 pub use names::{Frozen, Taken};
 pub use outline::{Origin, Outline};
-pub use overdue::OVERDUE;
 use parking_lot::Mutex;
 use reading::Readers;
 use resize::Undo;
@@ -101,8 +99,6 @@ pub struct Draft {
     pub tellings: tokio::sync::watch::Sender<()>,
     /// Whether a periodic save is under way.
     is_ticking: AtomicBool,
-    /// Whether a caller has been answered while it waited for the spool's disk.
-    is_overdue: AtomicBool,
     /// Held by [`Draft::tend_upload`].
     tending: tokio::sync::Mutex<()>,
     /// Held while it frees its memory for another draft.
@@ -238,7 +234,6 @@ impl Draft {
             showing: Default::default(),
             tellings: Default::default(),
             is_ticking: AtomicBool::new(false),
-            is_overdue: AtomicBool::new(false),
             tending: Default::default(),
             freeing: Default::default(),
         });
@@ -304,8 +299,7 @@ impl Draft {
             // A truncation must know which version it comes after.
             self.settle_first(&mut work).await?;
         }
-        let is_sound = work.require_sound().and_then(|()| self.require_not_given_up(&mut work));
-        is_sound.map_err(|_| Error::WALK_AGAIN)?;
+        work.require_sound().map_err(|_| Error::WALK_AGAIN)?;
         // A store into a mapping cannot be refused, so the open is.
         self.require_unlinked().await?;
         if flags & libc::O_TRUNC != 0 {

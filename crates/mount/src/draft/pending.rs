@@ -10,12 +10,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_client::{
-    Change, DirId, Error as ClientError, Name, Opened, Timed, User, Version, Writer, Xattrs,
-};
+use tidewater_client::{Change, DirId, Name, Opened, Timed, User, Version, Writer, Xattrs};
 use tidewater_protocol::codec::{Added, Required};
 use tidewater_protocol::write::Mutate;
-use tidewater_protocol::{Access, ClusterId, RpcError};
+use tidewater_protocol::{Access, ClusterId};
 
 use super::backing::Lacking;
 use super::outline::Unsaved;
@@ -180,9 +178,7 @@ impl Draft {
         writer: &mut Writer,
         attempt: &Attempt,
     ) -> tidewater_client::Result<Timed<Version>> {
-        if self.is_given_up() {
-            return Err(ClientError::Refused(RpcError::Busy));
-        } else if work.body.spool.note_outlives().is_none() {
+        if work.body.spool.note_outlives().is_none() {
             return writer.save().await;
         }
         let work = &tokio::sync::Mutex::new(work);
@@ -191,7 +187,7 @@ impl Draft {
             let changes = self.outline.lock().being_saved.expect("a save has taken its changes");
             let in_doubt = Some((request, changes, attempt.from..attempt.size));
             let note = Note { in_doubt, ..self.note(work, attempt.place.clone()) };
-            self.replace_note(work, Some(note)).await.is_ok() && !self.is_given_up()
+            self.replace_note(work, Some(note)).await.is_ok()
         };
         Box::pin(writer.save_recorded(record)).await
     }

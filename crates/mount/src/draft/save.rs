@@ -256,7 +256,6 @@ impl Draft {
         Box::pin(self.follow_route(work)).await?;
         let mut carrying = Carrying::default();
         loop {
-            self.require_not_given_up(work)?;
             let Some((onto, from)) = self.outline.lock().plan() else { return Ok(()) };
             self.confirm_name(work).await?;
             let Some(place) = self.place() else { return Ok(()) };
@@ -294,7 +293,6 @@ impl Draft {
             };
             drop(pause);
             self.note_not_saved();
-            self.require_not_given_up(work)?;
             if error.is(FsError::Outdated) && self.find_home(onto, sending.writer.id()).await? {
                 continue;
             }

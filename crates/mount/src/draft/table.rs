@@ -13,7 +13,6 @@ use tokio::runtime::Handle as Runtime;
 
 use super::demands::Demands;
 use super::occupancy::Occupancies;
-use super::overdue::Probe;
 use super::prefixes::Prefixes;
 use super::spool::KEEP_FOR;
 use super::upload::Turns;
@@ -60,7 +59,6 @@ pub struct Desk {
     pub stats: Arc<Counters>,
     pub(super) runtime: Runtime,
     pub(super) turns: Turns,
-    pub(super) probe: Probe,
     pub(super) forecast: Forecast,
     pub(super) demands: Arc<Mutex<Demands>>,
 }
@@ -118,7 +116,6 @@ impl Desk {
             stats,
             runtime: Runtime::current(),
             turns: Turns::new(),
-            probe: Probe::default(),
             demands: Arc::default(),
         }
     }
