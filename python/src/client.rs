@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tidewater_client::{
-    Client as Connected, ClusterFile, Date, Error, Id, Result, Snapshots, implied,
+    Client as Connected, ClusterFile, Date, Error, FsError, Id, Result, Snapshots, implied,
 };
 
 use crate::errors::{about, value_or_error};
@@ -22,6 +22,9 @@ use crate::writer::{Original, Writer};
 use crate::{past, tree};
 
 const PARALLEL_OPENS: usize = 256;
+
+/// How often a check looks for a directory that may come and go. A guess.
+const MAX_LOOKS: usize = 16;
 
 /// The way to one region of a cluster. Each process connects at its first call, as a new client.
 #[pyclass(frozen, module = "tidewater._native")]
@@ -165,17 +168,21 @@ impl Client {
         };
         let saves: Vec<_> = saves.into_iter().map(foresee).collect::<PyResult<_>>()?;
         let check = |(path, mode, begun, opened): (OsString, String, _, _)| async move {
-            let remade = implied::remake_parents(client, path.as_bytes(), begun).await;
-            let checked = match &*mode {
-                "ab" => client.check_append(path.as_bytes(), opened).await,
-                mode => client.check_save(path.as_bytes(), mode == "wb").await,
-            };
-            match checked {
-                // Its directory has been pruned again, and the save will see to that.
-                Err(error) if error.is(tidewater_client::FsError::NotFound) && remade.is_ok() => {
-                    Ok(())
+            let mut looks = 0;
+            loop {
+                looks += 1;
+                let remade = implied::remake_parents(client, path.as_bytes(), begun).await;
+                let checked = match &*mode {
+                    "ab" => client.check_append(path.as_bytes(), opened).await,
+                    mode => client.check_save(path.as_bytes(), mode == "wb").await,
+                };
+                match (checked.as_ref().is_err_and(|it| it.is(FsError::NotFound)), remade) {
+                    // Its directory has been pruned again, and the save will see to that.
+                    (true, Ok(true)) => return Ok(()),
+                    // It may have been pruned between the two looks.
+                    (true, Ok(false)) if looks < MAX_LOOKS => {}
+                    _ => return checked.map_err(about(&path)),
                 }
-                checked => checked.map_err(about(&path)),
             }
         };
         wait(py, stream::iter(saves).map(check).buffered(PARALLEL_OPENS).try_collect())?

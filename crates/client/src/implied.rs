@@ -106,8 +106,8 @@ pub(crate) async fn mark_anew(client: &Client, dir: DirId) -> Result<()> {
 }
 
 /// Makes the missing directories above `path` again, for a file that was `begun` at that time. It says [`FsError::NotFound`] unless
-/// all of them may have been pruned since.
-pub async fn remake_parents(client: &Client, path: impl AsPath, begun: Time) -> Result<()> {
+/// all of them may have been pruned since, and otherwise whether any was missing.
+pub async fn remake_parents(client: &Client, path: impl AsPath, begun: Time) -> Result<bool> {
     let (path, mut missing) = (Path::new(path)?, Vec::new());
     for component in path.components(0..path.last().start) {
         let at = (path.base, path.prefix(component.end - 1));
@@ -115,10 +115,10 @@ pub async fn remake_parents(client: &Client, path: impl AsPath, begun: Time) -> 
             missing.push((at, pruned_since(client, at, begun).await?.ok_or(FsError::NotFound)?));
         }
     }
-    for (at, old) in missing {
+    for &(at, old) in &missing {
         unless_overtaken(remake(client, at, old).await)?;
     }
-    Ok(())
+    Ok(!missing.is_empty())
 }
 
 /// The permissions of the directory that was last removed `at` a path, if it and the one that was there at `time` were only implied.
