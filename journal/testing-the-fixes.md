@@ -25,8 +25,17 @@ Each tester was a model that had written none of the code. It read a mechanism, 
 | readers of drafts, and the lease | 3220 to 3226 | four | Nothing, in about 10,400 calls |
 | the third fixes to the core | 3240 to 3243 | one | None was run |
 | the third fixes to the mount and to rights | 3260 to 3263 | two | None was run |
+| the core at 7429db73: wrong clocks, sick disks and cuts in three regions | 3300 to 3306 | not compared | Nothing, in about 159,000 calls. It put five alarms down to 1935 in its harness, having inspected one |
+| clients at 7429db73: the programs that users run | 3330 to 3347 | five | Nothing, in 6,302 calls under faults, 201 rounds of rsync, tar and make, and 1,336 imports |
+| the operator's tools at 7429db73: each stage of an upgrade | 3360 to 3365 | three | Every file was in the tree or an export, after about 240 restarts and 21 promotions. It checked no order of calls |
+| the lease of an unended stream, and bind mounts | 3500 to 3505 | four | Nothing, in 262 jobs under 11 faults |
+| the fourth fixes to quotas, S3, import and Python | 3520 to 3526 | three | Nothing, in about 2,500 calls |
+| the fourth fixes to the core and to `admin` | 3540, 3541 | one | Nothing, in about 1,500 calls beside nodes of 0.2.0 |
+| the fourth fixes to the mount's writes and locks | 3560, 3562, 3563 | three | None was run |
+| the last fixes to cuts, S3 and Python | 3580, 3581 | two | None was run |
 
 **Twenty-four of the first 31 finds in the fixes were new faults, and 26 of the next 57.** Each of those fixes had passed its own script and the tests near it.
+Two later fixes were undone for what testers found in them: those of [3161](bugs/3161-a-mv-elsewhere-publishes-a-cut-off-stream.md) and [3108](bugs/3108-a-spooled-file-hangs-with-its-spool.md).
 
 The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full quota in its load. One later run, at a load average of 200, failed: an old `ln` under a quota ended as unknown, "the node has not caught up". The likely cause is 3140, which gives the same error in the simulator.
 
@@ -46,26 +55,42 @@ The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full q
 | A node that is added after a move takes itself for deposed | We first thought, by reading, only until it hears a newer map. That was wrong: 3062 |
 | `ConfirmSite` after a promotion | By reading, it loses nothing |
 | A gateway that is killed after it stops counting an upload's parts | By reading, the quota is exceeded by at most those parts |
+| Retention runs on while only one group waits for `vouch` | True, a loss, and mended: 3460 |
+| A `chmod` of a linked file is dated before an earlier move | True on the state machines, and mended: 3461 |
+| A storage node that is cut from one replica set keeps its shards | True, and mended: 3462 |
+| An append gets `ESTALE` while another mount renames over the file | True, but only at its close, which is the documented error |
+| `tail -F` misses a line after another mount has emptied the log | Not seen again in 515 emptyings |
+| A put of a busy key gets 500, "the node does not lead that group" | With starved voters, that is the last failure of a write that is still in doubt at its deadline |
+| A purge in seed 5 of `the_counts_stay_right_while_nodes_fail` left a version | A bug, and mended: 3400 |
+| A writer in `racing_replacements_never_mix` got `ESTALE` once | Probably 3420, which is mended. The run left no trace |
 
 ## Leads that nobody has tried
 
-- A `chmod` of a linked file may be dated before a move that was answered earlier. `is_among_intents` ignores a linked file's other names.
 - Seed 3 of `reaping_races_moves…` once left a shard without a leader, on a build from before the fixes of 2403 to 2412.
-- Retention runs on while only the coordinator, or some shard, waits for `vouch`. By reading that is so: `do_other_sets_serve` asks one shard of each set.
-- A storage node that is cut from one of its region's replica sets failed `sync --contents`, once. It may go on claiming those shards.
-- `tail -F` once missed a line after another mount had emptied the log. An append can get `ESTALE` while another mount renames over the file.
 - With `region_grace` at 5 s, listings said "retry" in two long cuts, which is near 2311.
-- No tester has run 2565, 2591, 2700, 2701, 2704, 2707, 2303, 2905, 2853, or half of 2760 to 2772.
-- Nor 2805, 2831 to 2833, 2841, 2907, 2306, 3001, 3003 to 3009, 3030 to 3039, 3060, 3064, 3101, 3121, 3125, 3126, 3140, 3146, 3162, 3200 to 3202, 3220 to 3225, 3242, 3243, 3260, 3281 or 3282.
+- A drain and copying stuck once for over 2.5 minutes, in a cluster of both releases with promotions during drains. About 20 more tries did not repeat it. In those runs `check` sometimes exited with 1, and passed at each end.
+- Other code than the quota's collector may trust a birth that is dated ahead (3301): `restore --at`, `lost-files`, and audits after a restart. That collector may also erase what a walk needs just after a cut.
+- `Pass::keep` leaves out long joins for snapshots. After one restore, `check` named appended bytes that belong to no entry.
+- `cat` of a log with a lost append stops one readable append early. Such a log cannot be restored after the retention if it was moved by `ln` and `rm`.
+- With a full quota on `/`, root cannot revoke an S3 key whose file was moved away. By reading, `fs.copy(recursive=True)` skips files that move meanwhile.
+- Since the fix of 3346, other bytes of the same length in a file that `cp --attributes-only -a` made of an object are served with its metadata. A tester saw that once, and wrote no script.
+- A failed `fs.transaction` saves some partitions of a DuckDB `COPY`, and pyarrow's `delete_matching` is not undone.
+
+## Fixes that no tester has run against
+
+- Only read: 2704, 2766, 2831 to 2833, 2841, 3004, 3007 to 3009, 3140, 3146, 3242, 3243, 3281, 3300, 3301, 3334, 3401, 3420, 3461 and 3481.
+- Only their own scripts were rerun: 2565, 2701, 2707, 2760, 2761, 2767, 2771, 2772, 3121, 3125, 3220 to 3225, 3260, 3282, 3302, 3363, 3365, 3421, 3463 and 3540.
+- Not looked at: 3303, 3400, 3560 and 3580.
 
 ## Failures on a starved machine that nobody has explained
 
-- `test_all_puts_of_a_busy_key_succeed` got one 500, "the node does not lead that group".
 - `test_forked_workers_publish_and_read_while_nodes_are_killed` had a save end as unknown, "the node cannot be reached". It ran at a low priority, at a load average of 200.
+- `quota-is-exceeded-below-a-directory-that-was-just-moved-in.py` failed five of seven runs of a debug build, at a load average of up to 530, and then held in eight of eight. A move waits only 10 s to be counted, which may be why.
 
 ## Open bugs whose tests show less than their rows
 
-- 2123 and 2214 each have several parts, and a test for only one or two.
+- 2214 has several parts, and a test for only one or two.
+- 2123's script failed with `CONTROL=1` too, once on each of two binaries, before the fix of 3303.
 - 2850's test shows that one hash tries a guess against all files. It makes no 2^33 of them.
 
 ## Changed tests that are less strict than they were
@@ -76,5 +101,7 @@ The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full q
 | The simulator's driver | It takes "busy" for a refusal once a fault has delayed an answer. Seeds that move or remove directories call the one-step restore, not the command's |
 | `it_is_kept_if_nobody_vouches…` | Its storage nodes lose power too, since they would now notice its rollback |
 | `a_reader_beside_a_writer_waits…` | It opens the name again where it called `stat`, as 3106 requires |
-
-The changes to `test_a_copy_stores_no_bytes_and_outlives_its_original`, `so_can_a_link_of_a_file_that_is_younger_than_the_backup`, and the scripts of 3064, 3224 and 3225 have had no second reader.
+| `seeds::catches_*` | They search 5,000 seeds, where they searched 100 to 2,000, since any change of a client's calls shifts the schedules. So the seeds that CI sweeps need not catch each planted bug. The catching seed must now pass without the bug |
+| The script of 3224 | It aims at 100 copies, but gives a verdict with 10 |
+| `it_waits_for_a_runnable_thread…` | It has one more stage, but no longer checks that a caller does not wait for itself |
+| The simulator's count of blocks' bytes | It leaves out payloads of exactly 8 bytes. Those are metadata nodes' clock stamps, which the fix of 3460 sends all the time. This change has had no second reader |

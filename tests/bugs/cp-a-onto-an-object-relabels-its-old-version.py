@@ -11,13 +11,11 @@ import gzip
 import os
 import subprocess
 
-import boto3
-from botocore.config import Config
 from rig import BINARY, Cluster, given, promise
+from s3_rig import connect
 
 CONTROL = os.environ.get("CONTROL") == "1"
 os.umask(0o022)
-os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 
 @contextlib.contextmanager
@@ -31,12 +29,6 @@ def gateway(c, region="east"):
         yield endpoint
     finally:
         serving.kill()
-
-
-def connect(endpoint: str, key: dict, tries: int = 1):
-    keys = {"aws_access_key_id": key["access_key"], "aws_secret_access_key": key["secret_key"]}
-    config = Config(retries={"total_max_attempts": tries, "mode": "standard"}, max_pool_connections=100)
-    return boto3.client("s3", "us-east-1", endpoint_url=endpoint, config=config, **keys)
 
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 4) as c, gateway(c) as endpoint:

@@ -6,39 +6,16 @@ through, and the rest end in 503 though the cluster is idle.
 With CONTROL=1 the source rests.
 """
 
-import contextlib
 import os
-import subprocess
 import threading
 import time
 
-import boto3
-from botocore.config import Config
 from botocore.exceptions import ClientError
-from rig import BINARY, Cluster, given, promise
+from rig import Cluster, promise
+from s3_rig import connect, gateway
 
 CONTROL = os.environ.get("CONTROL") == "1"
 os.umask(0o022)
-os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
-
-
-@contextlib.contextmanager
-def gateway(c, region="east", *flags):
-    """The endpoint of a new gateway."""
-    command = [BINARY, "s3", "serve", "--listen", "127.0.0.1:0", *flags]
-    serving = subprocess.Popen(command, env=c.env(region), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
-    try:
-        endpoint = serving.stdout.readline().strip()
-        given(endpoint.startswith("http://127.0.0.1:"), "the gateway did not start")
-        yield endpoint
-    finally:
-        serving.kill()
-
-
-def connect(endpoint: str, key: dict, tries: int = 1):
-    keys = {"aws_access_key_id": key["access_key"], "aws_secret_access_key": key["secret_key"]}
-    config = Config(retries={"total_max_attempts": tries, "mode": "standard"}, max_pool_connections=100)
-    return boto3.client("s3", "us-east-1", endpoint_url=endpoint, config=config, **keys)
 
 
 with (

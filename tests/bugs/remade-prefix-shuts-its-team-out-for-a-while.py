@@ -6,40 +6,18 @@ Instead, it makes the directory with mode 700, and gives it its group and mode i
 With CONTROL=1 the writer is not killed, and the put comes after its save.
 """
 
-import contextlib
 import os
 import subprocess
 import sys
 import time
 
-import boto3
 import fsspec
-from botocore.config import Config
 from botocore.exceptions import ClientError
-from rig import BINARY, Cluster, given, promise
+from rig import Cluster, given, promise
+from s3_rig import connect, gateway
 
 CONTROL = os.environ.get("CONTROL") == "1"
 os.umask(0o022)
-os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
-
-
-@contextlib.contextmanager
-def gateway(c, region="east", *flags):
-    """The endpoint of a new gateway."""
-    command = [BINARY, "s3", "serve", "--listen", "127.0.0.1:0", *flags]
-    serving = subprocess.Popen(command, env=c.env(region), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
-    try:
-        endpoint = serving.stdout.readline().strip()
-        given(endpoint.startswith("http://127.0.0.1:"), "the gateway did not start")
-        yield endpoint
-    finally:
-        serving.kill()
-
-
-def connect(endpoint: str, key: dict, tries: int = 1):
-    keys = {"aws_access_key_id": key["access_key"], "aws_secret_access_key": key["secret_key"]}
-    config = Config(retries={"total_max_attempts": tries, "mode": "standard"}, max_pool_connections=100)
-    return boto3.client("s3", "us-east-1", endpoint_url=endpoint, config=config, **keys)
 
 
 WRITER = """

@@ -9,19 +9,14 @@ With CONTROL=1 no answer is lost.
 
 import contextlib
 import os
-import select
-import socket
 import subprocess
-import threading
 
-import boto3
-from botocore.config import Config
 from botocore.exceptions import ClientError
 from rig import BINARY, Cluster, given, promise
+from s3_rig import balancer, connect
 
 CONTROL = os.environ.get("CONTROL") == "1"
 os.umask(0o022)
-os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 
 @contextlib.contextmanager
@@ -35,34 +30,6 @@ def gateway(c, region="east"):
         yield endpoint
     finally:
         serving.kill()
-
-
-def connect(endpoint: str, key: dict, tries: int = 1):
-    keys = {"aws_access_key_id": key["access_key"], "aws_secret_access_key": key["secret_key"]}
-    config = Config(retries={"total_max_attempts": tries, "mode": "standard"}, max_pool_connections=100)
-    return boto3.client("s3", "us-east-1", endpoint_url=endpoint, config=config, **keys)
-
-
-def balancer(endpoint: str, losses: list) -> str:
-    """A way to `endpoint`. While `losses` has a function, it calls that in place of passing a success on, and hangs up."""
-    listener = socket.create_server(("127.0.0.1", 0))
-
-    def pump(near: socket.socket) -> None:
-        with contextlib.suppress(OSError), near, socket.create_connection(endpoint[7:].split(":")) as far:
-            while True:
-                for source in select.select([near, far], [], [])[0]:
-                    if not (data := source.recv(1 << 16)):
-                        return
-                    if source is far and losses and data.startswith(b"HTTP/1.1 2"):
-                        return losses.pop()()
-                    (far if source is near else near).sendall(data)
-
-    def serve() -> None:
-        while True:
-            threading.Thread(target=pump, args=[listener.accept()[0]], daemon=True).start()
-
-    threading.Thread(target=serve, daemon=True).start()
-    return f"http://127.0.0.1:{listener.getsockname()[1]}"
 
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 4) as c, gateway(c) as endpoint:
