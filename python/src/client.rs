@@ -188,19 +188,19 @@ impl Client {
         wait(py, stream::iter(saves).map(check).buffered(PARALLEL_OPENS).try_collect())?
     }
 
-    /// Fails unless the bytes of these finished writers fit in the quotas of their paths together.
+    /// Fails unless these saves fit in their quotas one after another. Each has the mode of its file, and its finished writer.
     fn check_room(
         &self,
         py: Python<'_>,
-        saves: Vec<(OsString, Vec<PyRef<'_, Writer>>)>,
+        saves: Vec<(OsString, String, PyRef<'_, Writer>)>,
     ) -> PyResult<()> {
-        let Some((first, _)) = saves.first() else { return Ok(()) };
-        let mut sums = Vec::new();
-        for (path, writers) in &saves {
-            let sizes = writers.iter().map(|it| Ok(it.prospect(py)?.bytes));
-            sums.push((path.as_bytes().to_vec(), sizes.sum::<PyResult<u64>>()?));
+        let Some((first, ..)) = saves.first() else { return Ok(()) };
+        let mut planned = Vec::new();
+        for (path, mode, writer) in &saves {
+            let (path, bytes) = (path.as_bytes().to_vec(), writer.prospect(py)?.bytes);
+            planned.push(tidewater_client::PlannedSave { path, bytes, appends: mode == "ab" });
         }
-        call(py, first, self.writing(py, first)?.check_room(sums))
+        call(py, first, self.writing(py, first)?.check_room(planned))
     }
 
     fn make_dir(&self, py: Python<'_>, path: OsString, mode: u16) -> PyResult<()> {

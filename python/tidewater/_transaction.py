@@ -89,7 +89,7 @@ class OwnTransaction(Transaction):
     def _prepare(self) -> None:
         """Meets every failure that can be foreseen before the first file is saved."""
         saves: dict[str, dict[str, Writer]] = {}
-        lasting: dict[str, list[Writer]] = {}
+        in_order: list[tuple[str, str, Writer]] = []
         for file in self.files:
             if writer := file.prepare():
                 earlier = saves.setdefault(file.path, {})
@@ -98,12 +98,9 @@ class OwnTransaction(Transaction):
                 # Once the transaction has saved the whole file, the one that is there now has no say.
                 if set(earlier) <= {"ab"}:
                     earlier.setdefault(file.mode, writer)
-                # What it replaces of its own may give way.
-                if file.mode != "ab":
-                    lasting.pop(file.path, None)
-                lasting.setdefault(file.path, []).append(writer)
+                in_order.append((file.path, file.mode, writer))
         self.fs._client.check_saves([(path, *save) for path in saves for save in saves[path].items()])
-        self.fs._client.check_room(list(lasting.items()))
+        self.fs._client.check_room(in_order)
 
 
 class Started:

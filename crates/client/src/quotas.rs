@@ -175,7 +175,13 @@ impl<'a> Quotas<'a> {
         Ok(left != Amount::UNLIMITED)
     }
 
-    fn question(self, dir: DirId, name: Option<Name>, wanted: Amount, may_purge: bool) -> GetRoom {
+    pub(crate) fn question(
+        self,
+        dir: DirId,
+        name: Option<Name>,
+        wanted: Amount,
+        may_purge: bool,
+    ) -> GetRoom {
         let purges_for = may_purge.then(|| self.0.user().clone());
         let asked = self.0.now().max(self.0.seen());
         GetRoom { wanted, purges_for, asked, name, ..GetRoom::of(dir) }
@@ -245,19 +251,7 @@ impl<'a> Quotas<'a> {
         self.fits(GetRoom { beside, ..self.question(dir, Some(name), wanted, true) }).await
     }
 
-    /// The same for files that are all saved, [one after another](GetRoom::is_in_turn).
-    pub(crate) async fn would_fit_in_turn(
-        self,
-        dir: DirId,
-        name: Name,
-        wanted: Amount,
-        beside: Vec<UnsavedAmount>,
-    ) -> Result<bool> {
-        let call = self.question(dir, Some(name), wanted, true);
-        self.fits(GetRoom { beside, is_in_turn: true, ..call }).await
-    }
-
-    async fn fits(self, call: GetRoom) -> Result<bool> {
+    pub(crate) async fn fits(self, call: GetRoom) -> Result<bool> {
         let shard = self.0.shared.routing.shards.of(call.dir);
         Ok(call.wanted.fits_in(self.0.call_replica(shard.into(), &call).await?.left))
     }
