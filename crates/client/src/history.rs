@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::read::{Found, ListRemoved, Listed};
 use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::write::Removed;
@@ -16,9 +15,6 @@ use crate::{AsPath, Client, Error, Id, Onto, Reader, Result};
 
 /// [`History::of`] looks into so many of the directories that have had one path, the newest. A guess.
 const MAX_FORMER_DIRS: usize = 64;
-
-/// How many versions are read at once. A guess.
-const PARALLEL_LOOKUPS: usize = 16;
 
 /// For each name on the path to a directory, the one that was removed there, with the last time at which it was listed.
 pub(crate) type Way = Vec<Option<Timed<DirId>>>;
@@ -209,48 +205,6 @@ impl<'a> History<'a> {
         Ok(all)
     }
 
-    /// The file that is there, and `at_most` so many of those that last left the name after `time`, by a move too.
-    /// As many more are those files as they were before their appends.
-    pub async fn recent_files(&self, time: Time, at_most: usize) -> Result<Vec<Timed<Found>>> {
-        let present = self.present().await?.map(|value| Timed { time: self.client.seen(), value });
-        let (walk, mut ends) = (Walk::new(self.client, &self.path, Purpose::Read), Vec::new());
-        for &dir in &self.dirs {
-            let call = ListRemoved {
-                scope: walk.scope(Resolved::handle(dir)),
-                only: Some(self.name.clone()),
-                after: Some((self.name.clone(), time)),
-                with_purged: false,
-                with_moved: true,
-            };
-            let page = unless_no(walk.all_pages(call).await)?;
-            ends.extend(page.into_iter().flat_map(|it| it.value.entries).map(|it| (it.0, dir)));
-        }
-        ends.sort_by_key(|it| Reverse(it.0));
-        ends.truncate(at_most);
-        let look = |(until, dir): (Time, DirId)| async move {
-            unless_no(self.client.at(until.previous()).lookup((dir, &self.name)).await)
-        };
-        let past: Vec<_> =
-            stream::iter(ends).map(look).buffered(PARALLEL_LOOKUPS).try_collect().await?;
-        let mut all = Vec::from_iter(present.into_iter().chain(past.into_iter().flatten()));
-        // An append makes no version of its own, so each is undone by a read of the moment before.
-        let (mut next, at_most) = (0, all.len() + at_most);
-        while let Some(found) = all.get(next).filter(|_| all.len() < at_most) {
-            next += 1;
-            if let Found { entry: Entry::File(file), since, .. } = &found.value
-                && file.tail.is_some()
-                && *since > time
-            {
-                let (id, before) = (file.id, self.client.at(since.previous()));
-                let earlier = unless_no(before.lookup(self.whole_path()).await)?;
-                all.extend(
-                    earlier.filter(|it| matches!(&it.value.entry, Entry::File(it) if it.id == id)),
-                );
-            }
-        }
-        Ok(all)
-    }
-
     /// The directories that were removed from the name, oldest first, each with its last moment.
     pub(crate) async fn directories(&self) -> Result<Vec<Timed<DirId>>> {
         let mut ended = Vec::new();
@@ -287,6 +241,29 @@ impl<'a> History<'a> {
             _ => Onto::Replace,
         };
         self.client.copy_version(newest, self.whole_path(), onto).await
+    }
+}
+
+impl Client {
+    /// What has been removed or replaced at a `name` of `dir` after `time`, and when, even if it has been purged since.
+    /// `with_moved` adds what was moved away. Nothing if the user may not list `dir`.
+    pub async fn departures(
+        &self,
+        (dir, name): (DirId, &Name),
+        time: Time,
+        with_moved: bool,
+    ) -> Result<Vec<(Time, Listed)>> {
+        let path = Path::new((dir, name))?;
+        let walk = Walk::new(self, &path, Purpose::Read);
+        let call = ListRemoved {
+            scope: walk.scope(Resolved::handle(dir)),
+            only: Some(name.clone()),
+            after: Some((name.clone(), time)),
+            with_purged: true,
+            with_moved,
+        };
+        let page = unless_no(walk.all_pages(call).await)?;
+        Ok(page.into_iter().flat_map(|it| it.value.entries).map(|it| (it.0, it.3)).collect())
     }
 }
 

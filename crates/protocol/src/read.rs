@@ -233,7 +233,7 @@ pub struct ListRemoved {
     /// Whether the versions that were purged to make room are wanted too.
     #[serde(default, with = "Added::<5505>")]
     pub with_purged: bool,
-    /// Whether the files that were moved away are.
+    /// Whether the files and directories that were moved away are.
     #[serde(default, with = "Added::<6501>")]
     pub with_moved: bool,
 }

@@ -37,6 +37,7 @@ mod panics;
 mod pauses;
 mod put;
 mod race;
+mod recent;
 mod retries;
 mod saving;
 mod screen;

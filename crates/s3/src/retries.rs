@@ -1,19 +1,14 @@
-//! Knowing an SDK's retry of a put or copy whose earlier try has succeeded. An object keeps the id of the call that saved it.
-
-use std::time::Duration;
+//! Knowing an SDK's retry of a call whose earlier try has succeeded. An object keeps the id of the call that saved it.
+//! A retry that cannot tell changes nothing, and says that the outcome is unknown.
 
 use hyper::header::HeaderValue;
-use s3s::S3Result;
-use tidewater_client::{Error, History};
+use s3s::{S3Error, S3Result, s3_error};
 
 use crate::address::Address;
 use crate::error::InS3;
 use crate::object::Object;
+use crate::recent::Recent;
 use crate::session::Session;
-
-/// How far back a key's versions are searched. Guesses: an SDK waits a minute for each answer, and each version is a read.
-const SEARCHED_TIME: Duration = Duration::from_mins(10);
-const SEARCHED_VERSIONS: usize = 256;
 
 /// The header is like `attempt=2; max=3`.
 pub fn is_later_attempt(header: &HeaderValue) -> bool {
@@ -27,19 +22,36 @@ pub async fn earlier_object(session: &Session, address: &Address) -> S3Result<Op
         return Ok(None);
     }
     session.catch_up().await?;
-    Ok(recent_objects(session, address).await?.into_iter().find(|it| it.is_saved_by(session)))
+    recent_object(session, address, |it| it.is_saved_by(session)).await
 }
 
-/// What the key holds, and has lately held.
-pub async fn recent_objects(session: &Session, address: &Address) -> S3Result<Vec<Object>> {
+/// The wanted object, if the key holds it or has lately held it.
+pub async fn recent_object(
+    session: &Session,
+    address: &Address,
+    is_wanted: impl Fn(&Object) -> bool,
+) -> S3Result<Option<Object>> {
     let client = &session.client;
-    let searching = async {
-        let history = History::of(client, address.path()).await?;
-        history.recent_files(client.seen() - SEARCHED_TIME, SEARCHED_VERSIONS).await
-    };
-    let files = match searching.await {
-        Err(Error::FsError(..)) => Vec::new(),
-        files => files.in_s3()?,
-    };
-    Ok(files.into_iter().filter_map(|it| Object::of_file(client, it)).collect())
+    let mut recent = Recent::of(client, address).await.in_s3()?;
+    let files = recent.files().await.in_s3()?;
+    match files.into_iter().filter_map(|it| Object::of_file(client, it)).find(is_wanted) {
+        None if recent.has_gaps => Err(unknown()),
+        found => Ok(found),
+    }
+}
+
+/// For a delete that has seen an object at `address`. A removal does not say who made it, so any recent one may be an earlier try's.
+pub async fn check_nothing_removed(session: &Session, address: &Address) -> S3Result<()> {
+    if !session.is_retry {
+        return Ok(());
+    }
+    let recent = Recent::of(&session.client, address).await.in_s3()?;
+    match recent.may_have_lost(address.is_directory()).await.in_s3()? {
+        true => Err(unknown()),
+        false => Ok(()),
+    }
+}
+
+fn unknown() -> S3Error {
+    s3_error!(InternalError, "An earlier try may have taken effect, so this one changed nothing.")
 }

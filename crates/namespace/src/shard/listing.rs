@@ -18,7 +18,7 @@
 
 use tidewater_kv::KvError;
 use tidewater_protocol::read::{List, ListRemoved, Listed, Page, RemovedPage, Scope};
-use tidewater_protocol::{Access, FsError, Name, Time};
+use tidewater_protocol::{Access, Entry, FsError, Name, Time};
 
 use super::history::{Ending, TimeCursor};
 use super::queries::{Query, View};
@@ -248,9 +248,14 @@ impl Query for ListRemoved {
                 page.more = true;
                 break;
             }
+            let is_moved = match past.ending {
+                Ending::MovedTo(..) => true,
+                Ending::LivesOn => matches!(past.found.entry, Entry::Directory(_)),
+                _ => false,
+            };
             let is_wanted = past.ending.was_restorable_at(view.time)
                 || (self.with_purged && past.ending == Ending::Purged)
-                || (self.with_moved && matches!(past.ending, Ending::MovedTo(..)));
+                || (self.with_moved && is_moved);
             if until <= view.time && is_wanted {
                 page.entries.push((until, name, past.bulk, Listed::from(&past.found)));
             } else if count == STEP_ROWS {

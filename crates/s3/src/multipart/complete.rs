@@ -36,11 +36,12 @@ pub async fn complete(
         }
         // A repeat that finds the upload ended finds what it made.
         Err(error) => {
-            let there = match session.is_retry {
-                true => crate::retries::recent_objects(session, &address).await?,
-                false => Vec::from_iter(Object::find(&session.client, &address).await?),
+            let is_own = |it: &Object| it.upload.as_ref() == Some(id);
+            let made = match session.is_retry {
+                true => crate::retries::recent_object(session, &address, is_own).await?,
+                false => Object::find(&session.client, &address).await?.filter(is_own),
             };
-            digests_of(there.into_iter().find(|it| it.upload.as_ref() == Some(id)).ok_or(error)?)
+            digests_of(made.ok_or(error)?)
         }
     };
     let sums = Checksum::fields(checksum.as_ref());
