@@ -45,7 +45,7 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
     expect("queue/job", False, "a delete after a move of the file")
     put(s3, "queue/job"), c.run("mv", "/data/queue", "/data/taken"), put(late, "queue/job")
     expect("queue/job", True, "a put after a move of the directory")
-    put(late, "folder/"), delete(late, "folder/")
+    put(late, "folder/", b""), delete(late, "folder/")
     expect("folder/", False, "a delete of a directory")
 
     losses.append(lambda: (c.run("mv", "/data/a", "/data/c"), c.run("mv", "/data/c/b", "/data/d")))
