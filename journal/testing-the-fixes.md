@@ -73,18 +73,18 @@ The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full q
 - `Pass::keep` leaves out long joins for snapshots. After one restore, `check` named appended bytes that belong to no entry.
 - `cat` of a log with a lost append stops one readable append early. Such a log cannot be restored after the retention if it was moved by `ln` and `rm`.
 - With a full quota on `/`, root cannot revoke an S3 key whose file was moved away. By reading, `fs.copy(recursive=True)` skips files that move meanwhile.
-- Since the fix of 3346, other bytes of the same length in a file that `cp --attributes-only -a` made of an object are served with its metadata. A tester saw that once, and wrote no script.
 - A failed `fs.transaction` saves some partitions of a DuckDB `COPY`, and pyarrow's `delete_matching` is not undone.
 
 ## Fixes that no tester has run against
 
 - Only read: 2704, 2766, 2831 to 2833, 2841, 3004, 3007 to 3009, 3140, 3146, 3242, 3243, 3281, 3300, 3301, 3334, 3401, 3420, 3461 and 3481.
 - Only their own scripts were rerun: 2565, 2701, 2707, 2760, 2761, 2767, 2771, 2772, 3121, 3125, 3220 to 3225, 3260, 3282, 3302, 3363, 3365, 3421, 3463 and 3540.
-- Not looked at: 3303, 3400, 3560 and 3580.
+- Not looked at: 3303, 3400, 3521 to 3523, 3560, 3580, 3600 and 3612.
 
 ## Failures on a starved machine that nobody has explained
 
 - `test_forked_workers_publish_and_read_while_nodes_are_killed` had a save end as unknown, "the node cannot be reached". It ran at a low priority, at a load average of 200.
+- With the machine's memory full, at a load average of 650, one test of `net` and 13 of Python failed. Most said "overloaded" or ran out of time. One, `test_a_transaction_foresees…[moved-west]`, raised nothing, which by reading was 3580.
 - `quota-is-exceeded-below-a-directory-that-was-just-moved-in.py` failed five of seven runs of a debug build, at a load average of up to 530, and then held in eight of eight. A move waits only 10 s to be counted, which may be why.
 
 ## Open bugs whose tests show less than their rows

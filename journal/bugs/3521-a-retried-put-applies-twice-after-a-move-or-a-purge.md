@@ -12,6 +12,6 @@ A purged version still has its row in the history, but its attributes cannot be 
 
 **Cost.** A retry whose first try never arrived gets 500 too, if a version of its key from the last ten minutes was purged, or the key or a directory above it was replaced over 1,024 times. A new call then works. First tries are unchanged, and so are the formats.
 
-**What it leaves.** The retry is still a new put where the first try's object cannot be seen: after ten minutes or a shorter retention, in a directory that the user may not list, or while the shard runs an older release, which lists no moved or purged entries.
+**What it leaves** is [3601](3601-a-retry-applies-again-if-its-first-try-is-unseen.md). The retry is still a new put where the first try's object cannot be seen: after ten minutes or a shorter retention, in a directory that the user may not list, or while the shard runs an older release, which lists no moved or purged entries.
 
 **Test.** `retried-s3-put-applies-twice-after-a-move-or-a-purge.py`, which first showed [3406](3406-a-retried-put-undid-an-append.md). See also [3600](3600-a-retry-that-never-arrived-must-work.md).

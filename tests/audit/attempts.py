@@ -43,6 +43,8 @@ def outcomes(state: State, attempt: Attempt) -> Iterator[Outcome]:
             yield 200, sorted({"".join(name.partition("/")[:2]) for name in keys}), state
         case "delete":
             yield 204, None, {name: held for name, held in state.items() if name != key}
+        case "put" | "create" | "copy" if f"call {call}" in state:
+            yield 200, None, state
         case "copy" if argument not in state:
             yield 404, None, state
         case "put" | "create" | "copy" if saver == call:
@@ -50,7 +52,9 @@ def outcomes(state: State, attempt: Attempt) -> Iterator[Outcome]:
         case "create" if data is not None:
             yield 412, None, state
         case "put" | "create" | "copy":
-            yield 200, None, state | {key: (state[argument][0] if op == "copy" else argument, call)}
+            # A retry knows what an unanswered attempt has saved, even once that is gone. A directory has no such mark.
+            mark = {f"call {call}": "saved"} if attempt.status is None and not key.endswith("/") else {}
+            yield 200, None, state | mark | {key: (state[argument][0] if op == "copy" else argument, call)}
         case "complete" if argument not in state:
             yield 200, None, state | {key: (argument, argument), argument: "completed"}
         case "complete":
