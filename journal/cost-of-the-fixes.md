@@ -75,3 +75,29 @@ At 200,000 all was served and no call failed, but **the new build kept the bound
 In the flood it serves 28% less. **The second fix of 2306 did not end the refusals**: there were more than before it.
 
 From afar, each median was within 2 ms of the table above, except for one run of the untraced mount, whose save took 328 ms and whose rewrite took 335.
+
+## And at 9a4582df
+
+That has the fixes up to 3580. The largest new cost is that of 3143: outside the primary, each read of the latest state waits for a round trip among the region's replicas. No answer was wrong.
+
+| Build | At 200,000: bounds missed | `stat`: median, slowest 1%, ms | µs a call: metadata, storage, load | At 500,000: served | Refused | Unknown | Told to retry | Never sent | Host's delay, s |
+|---|---|---|---|---|---|---|---|---|---|
+| f470ff93 | **25** | 3.3, 25.3 | 50.7, 13.9, 43.8 | 385,514 | 101,023 | 49,536 | 194,172 | 383,691 | 76 |
+| | 0 | 2.4, 7.0 | 46.1, 13.0, 36.3 | 394,476 | 101,718 | 45,501 | 222,416 | 314,892 | 31 |
+| | 0 | 2.2, 4.8 | 44.4, 12.4, 35.3 | 399,451 | 71,817 | 52,821 | 138,369 | 324,963 | 4 |
+| 9a4582df | **12** | 4.9, 15.3 | 56.0, 13.7, 43.3 | 255,536 | 750 | 29,258 | 1,422,217 | 4,252,464 | 21 |
+| | **16** | 4.5, 15.9 | 55.9, 13.3, 41.2 | 298,038 | 182 | 29,005 | 1,048,163 | 3,489,195 | 6 |
+| | **10** | 3.7, 11.3 | 55.7, 12.8, 37.8 | 289,259 | 738 | 38,489 | 1,180,599 | 3,000,455 | 2 |
+
+At 200,000 all was served and no call failed. But **the bounds are missed on a quiet host too**, `stat` takes about twice as long, and a call costs the metadata nodes 21% more. In the flood it serves 27% less, and about seven times as many calls fail. We did not look for the rate at which the bounds hold again.
+
+From afar, the range of the three runs' medians, in ms:
+
+| Mount | Build | Save a new file | Rewrite | Remove | `stat` | Open and read |
+|---|---|---|---|---|---|---|
+| plain | f470ff93 | 111-113 | 216 | 106-107 | 0.5 | 1.4-1.5 |
+| | 9a4582df | 217-218 | 217-219 | 107-108 | 1.0-1.1 | 2.1-2.3 |
+| untraced | f470ff93 | 112-113 | 215-217 | 107-108 | 0.9-1.1 | 1.7-2.1 |
+| | 9a4582df | 323-326 | 327-329 | 215 | 108-109 | 110 |
+| `--cache 1s` | f470ff93 | 108-112 | 215-216 | 107 | 0.1 | 0.9-1.1 |
+| | 9a4582df | 218-219 | 218 | 108 | 0.3-0.4 | 1.9-2.3 |

@@ -82,3 +82,16 @@ Each ran beside compilers or other tests, at a load average of 60 to 300 on 32 c
 | 650004 | 13ad9f7c | 123,845; 24 | 2851 once |
 | 650000 | 13ad9f7c | 116,020; 19 | 2851 once |
 | 650001 | 09d71d88 with the fixes of 3005 to 3009, and the Python package of 13ad9f7c | 137,817; 20 | 2851 three times. And an abort and a completion of one upload both succeeded: 3280 |
+| 660000 | 7429db73 | 104,103; 19 | 2851 twice |
+| 660001 | 7429db73 | 121,375; 18 | 2851 once |
+| 660002 to 660006 | f8b8efcf | | No verdict. We ran all five at once, their data filled the machine's memory, and we killed them |
+| 660008 | f8b8efcf | 86,549; 20 | Nothing |
+| 660007 | f8b8efcf | 99,475; 18 | Three alarms, which follow |
+
+**The alarms of 660007.**
+
+- Retried S3 calls fitted no order. The judge did not know that a retried put writes nothing once its first try has saved (3341). It does now, and the same 31 attempts fit. The author of the fix of 3521 changed the judge, and another read the change.
+- The cut-off west said `ENOENT` for a snapshot, though it had seen a move that came after the snapshot's instant. A snapshot is begun in one step and published in a later one, and the cut fell while `create` ran. The judge takes both for one step. By reading, that breaks no promise, but the judge is unchanged, and we did not stage the case.
+- One mount of six did not go back to datagrams within its time. The load average was over 100, and a `du` of ours had walked the run's mounts until about then. We did not prove that to be the cause, nor rule out the round trip that 3143 adds.
+
+No audit has run on the final code, which adds the fixes of 3521 to 3523 and 3580, and undoes the attempt at 3108.
