@@ -16,6 +16,8 @@ A tester of the fix then broke it in four ways within twenty minutes.
 | 3501 | A mount ended while the job ran. The next mount saved what was in the spool, which ended the lease, and the start was published as before |
 | [3502](3502-a-move-of-a-silent-output-stalled-a-healthy-mount.md) | A move that waited for a silent mount held the kernel's locks for 27 s, and stalled unrelated calls on a healthy mount |
 | [3503](3503-a-whole-output-could-never-be-moved.md) | A whole output was closed in a cut, and its mount was unmounted. The lease never ended, so the file could never be moved |
+| 3504 | A mover's wait for the lease ended with `EROFS`, not `EAGAIN`. By reading it went with the lease, and was not rerun |
+| 3505 | After `> app.log`, a restart of the mount and `>> app.log`, rotation got `EPERM`. By reading it went with the lease, and was not rerun |
 
 The commit "Try to close the holes in the lease of an unended stream" answers all four, and was never run. We dropped it with the rest, because of a cost that no such repair removes.
 
