@@ -4,7 +4,7 @@ The journal and the documents of that commit admitted about a hundred limits. Ea
 
 ## Bugs
 
-Each number has a page in [bugs/](bugs) once it has been fixed or tried. [open.txt](../tests/bugs/open.txt) says which are still open.
+Each number has a page in [bugs/](bugs) once it has been fixed or tried. [open.txt](../tests/regressions/open.txt) says which are still open.
 
 | | What was admitted, and its bug |
 |---|---|

@@ -63,6 +63,6 @@ A read-only HDF5 open took 2 in a loop, and takes 1. It makes one `flock`, which
 
 | Script | Change |
 |---|---|
-| `directory-with-an-unsaved-file-stays-only-that-long.py` | It waits for the directory's lease before it tries the removal, by an open that still waits for that. `a_create_by_a_stale_path_goes_where_that_leads_or_fails_late` has the other order. |
-| `unseen-call-changes-nothing-by-a-stale-path.py` | It failed once under load, before this work: `mkdir d/e` gave `ENOENT` after `mv d published; mkdir d`. The west had heard of the first command only. That is an answer from its past, which the script means to allow, but it knew only the past before both. With 0.3 s between the two commands the old binary gave that answer, and with 0.1 s it did not. The script now allows each past moment. |
+| `329-directory-with-an-unsaved-file-stays-only-that-long.py` | It waits for the directory's lease before it tries the removal, by an open that still waits for that. `a_create_by_a_stale_path_goes_where_that_leads_or_fails_late` has the other order. |
+| `1012-unseen-call-changes-nothing-by-a-stale-path.py` | It failed once under load, before this work: `mkdir d/e` gave `ENOENT` after `mv d published; mkdir d`. The west had heard of the first command only. That is an answer from its past, which the script means to allow, but it knew only the past before both. With 0.3 s between the two commands the old binary gave that answer, and with 0.1 s it did not. The script now allows each past moment. |
 | `a_create_by_a_stale_path_goes_where_that_leads_or_fails_late` | This new test made the same mistake, and failed once with `ENOENT` from the open. With a forced gap of 0 to 2 s, a mount that sees its calls always saved the file. One with `--no-prefetch` said `ENOENT` from 0.4 s on, and changed nothing. Only there is the open now repeated. |

@@ -51,11 +51,11 @@ The prototype corrupted SQLite (`synchronous=OFF`, a second connection closed, t
 |---|---|
 | The table in `close/tests.rs` | a table of the new rules, with no made-up `/proc` |
 | The model's rules 1 to 3 | the new ones, on the same seeds, and 16 more seeds that open only to write |
-| Ten scripts in which a killed `io_uring` writer saves nothing (703, 1036, 1060, 1092, 1182) | `io-uring-file-is-saved-however-it-ends.py`: 18 cases, plain, beside a reader and with the mount stopped, as root and not |
-| The scripts of 334, 336, 790, 981 (two) and `sigpipe-saves-half-a-file.py` | `what-a-kill-leaves.py` |
+| Ten scripts in which a killed `io_uring` writer saves nothing (703, 1036, 1060, 1092, 1182) | `703-io-uring-file-is-saved-however-it-ends.py`: 18 cases, plain, beside a reader and with the mount stopped, as root and not |
+| The scripts of 334, 336, 790, 981 (two) and `sigpipe-saves-half-a-file.py` | `336-what-a-kill-leaves.py` |
 | 603's filters, 815 (two), 1130 | the same cases, with what the new rules leave |
 | 791 and 1040, which looked after a kill | they look before the first write |
 | 920, 971, 982, 988's copy, and one test each in `faults.rs` and `logs.rs`: a told appender's lines never arrive | it is told `ETIMEDOUT`, and they arrive once and in order |
 | In `close.rs` and `lifetime.rs`, a killed redirection leaves the last version | it leaves its output, and a private file the last version |
 | Two tests of `exec` that looked after a kill | one that looks while the program runs, and after the kill |
-| The corpus's Python that `dup2`s its own file onto its output, keeps the original and is killed | it closes the original. The other way is in `what-a-kill-leaves.py`, and leaves an unfinished version |
+| The corpus's Python that `dup2`s its own file onto its output, keeps the original and is killed | it closes the original. The other way is in `336-what-a-kill-leaves.py`, and leaves an unfinished version |

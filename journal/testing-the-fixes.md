@@ -85,8 +85,8 @@ The rehearsal of the upgrade from the real 0.2.0 found 2592 once it had a full q
 
 - `test_forked_workers_publish_and_read_while_nodes_are_killed` had a save end as unknown, "the node cannot be reached". It ran at a low priority, at a load average of 200.
 - With the machine's memory full, at a load average of 650, one test of `net` and 13 of Python failed. Most said "overloaded" or ran out of time. One, `test_a_transaction_foresees…[moved-west]`, raised nothing, which by reading was 3580.
-- At a load average of over 200, `close-succeeds-onto-disks-that-were-given-up.py` and `store-stops-for-good-after-a-slow-compaction.py` each once could not tell, since a wait ran out.
-- `quota-is-exceeded-below-a-directory-that-was-just-moved-in.py` failed five of seven runs of a debug build, at a load average of up to 530, and then held in eight of eight. A move waits only 10 s to be counted, which may be why.
+- At a load average of over 200, `125-close-succeeds-onto-disks-that-were-given-up.py` and `524-store-stops-for-good-after-a-slow-compaction.py` each once could not tell, since a wait ran out.
+- `1822-quota-is-exceeded-below-a-directory-that-was-just-moved-in.py` failed five of seven runs of a debug build, at a load average of up to 530, and then held in eight of eight. A move waits only 10 s to be counted, which may be why.
 
 ## Open bugs whose tests show less than their rows
 

@@ -19,7 +19,7 @@ Only the model's change was also run. New tests were not judged.
 | Test | Change |
 |---|---|
 | `old_disk_while_the_other_holders_are_away` | The old timing still runs with all its checks. There the planted bug may now show in any way, and a new, longer cut requires the old symptom |
-| `sqlite-threads-lose-commits.py` | Only its control on a local disk went, which could never fail the product |
+| `310-sqlite-threads-lose-commits.py` | Only its control on a local disk went, which could never fail the product |
 | `drive.rs`, `snapshot_restores.rs` | Each forgives less |
 | `a_mount_of_the_live_tree_says_that_it_does_not_serve_snapshots` | Replaced by a test that it does, which still refuses writes |
 | `a_burst_is_served_and_a_standing_queue_is_shed…` | Went with its mechanism. The new queue has its own tests, and a simulated flood |

@@ -6,6 +6,6 @@
 
 **Fix.** It is the last only if the lookups that led to it spell out the call's path, from the mount point on or from a directory below it, and none found a link. At any other the region catches up.
 
-**Test.** `create-through-a-link-is-answered-from-the-past.py`.
+**Test.** `1011-create-through-a-link-is-answered-from-the-past.py`.
 
 **Cost.** One more round trip for a create whose path has a link or `..`, goes through a bind mount, or is relative and starts at or above the mount's top: 0.27 s for such a `mkdir`, not 0.14 s, with a round trip of 100 ms.

@@ -20,6 +20,6 @@ Untraced `ls -l` of 100 files, from a region 100 ms away, three runs each on a b
 | with the fix (release build) | 24.55, 24.63, 24.65 |
 | without it (debug build) | 0.16, 0.18, 0.13 |
 
-**Tests.** `unseen-call-changes-nothing-by-a-stale-path.py` replaces `unseen-write-is-answered-from-the-past.py` and `unseen-mkdir-is-answered-from-the-past.py`. It has all their calls, and eight by a path whose directory has been published meanwhile.
+**Tests.** `1012-unseen-call-changes-nothing-by-a-stale-path.py` replaces `unseen-write-is-answered-from-the-past.py` and `unseen-mkdir-is-answered-from-the-past.py`. It has all their calls, and eight by a path whose directory has been published meanwhile.
 It compares the whole tree as well as the answer: either both are those of a local disk, or the answer is the past's and nothing has changed. It also requires that a read takes less than one round trip.
 The unit test `a_call_is_taken_for_a_read_only_if_it_is_known_to_be_one` became `a_call_is_taken_for_a_write_only_if_it_is_known_to_be_one`.

@@ -11,6 +11,6 @@ The save is still the user's, and can only become the successor of that version.
 
 **Tried.** Without that condition it leaks: a user whose `O_RDWR` create loses to another's reads the winner's file from the spool.
 
-**Test.** `write-only-file-cannot-be-updated-in-place.py`. `write-only-file-leaks-nothing-to-its-writer.py` tries six ways to the bytes, and fails if the condition is taken out.
+**Test.** `1013-write-only-file-cannot-be-updated-in-place.py`. `1013-write-only-file-leaks-nothing-to-its-writer.py` tries six ways to the bytes, and fails if the condition is taken out.
 
 **Cost.** One more lookup for such an update.

@@ -9,7 +9,7 @@ had the only copies. The close succeeded, and the file was unreadable or had no 
 If a listed disk lacks one, the span is read from wherever it still is, and stored anew. If it cannot be read within the timeout, the save is refused. A mount
 then sends the file again from its spool. Strays of files without a record are handed back, and count as owed until they are.
 
-**Test.** Both scripts, `mount-sends-again-what-its-disks-lost.py`, and the four tests of open files in `lab/tests/keeper/given_up_disks.rs`.
+**Test.** Both scripts, `102-mount-sends-again-what-its-disks-lost.py`, and the four tests of open files in `lab/tests/keeper/given_up_disks.rs`.
 
 **Cost.** One small call for each block at the close of a file of several spans. A close is refused while more disks of a span are away than it has parity, where
 it used to succeed. Writers may now call `ConfirmBlock`. A stray of a young file that was purged is handed back too, and stays until the sweep.

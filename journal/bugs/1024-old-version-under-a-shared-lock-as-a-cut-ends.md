@@ -7,6 +7,6 @@ But "there is no writer" ([853](853-read-only-lock-beside-a-writer.md)) was take
 
 **Fix.** It starts over then too.
 
-**Test.** `read-only-credential-locks-an-old-version-as-a-cut-ends.py`, which holds the grant up until the cut is over.
+**Test.** `1024-read-only-credential-locks-an-old-version-as-a-cut-ends.py`, which holds the grant up until the cut is over.
 
 **Cost.** A round trip, for a lock that is asked for as a cut ends.

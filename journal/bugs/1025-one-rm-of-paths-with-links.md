@@ -7,6 +7,6 @@
 
 **Fix.** The command catches up first, and goes by ids alone. `Client::directories_to` gives all the directories above a path from one walk.
 
-**Test.** `restore-after-one-rm-of-paths-with-links.py`.
+**Test.** `1025-restore-after-one-rm-of-paths-with-links.py`.
 
 **Cost.** Outside the primary, one more round trip for an `rm -r` of paths in several directories.

@@ -9,7 +9,7 @@ A `chmod` of the draft that names a set-id bit after that write is meant for tho
 
 **Ruled out** by reading, for want of a new field. A lookup before the write can lag. The writer may have no right to save. A `chown` to the same owner within the save clears the bits, but it either undoes another mount's `chown` or gives way to it.
 
-**Test.** `set-id-bit-from-another-mount-outlasts-a-write.py`, `another_users_write_clears_set_id_bits_that_roots_draft_has_not_seen`.
+**Test.** `1028-set-id-bit-from-another-mount-outlasts-a-write.py`, `another_users_write_clears_set_id_bits_that_roots_draft_has_not_seen`.
 
 **Cost.** One byte in a mount's save, on the wire and in the log, and in the note of a pending log, whose format is now 2.
 Root's draft now behaves as any other user's. A bit that is set between the write and the save, by a process that sees the old bytes, is cleared too. A truncation that leaves the size as it is saves nothing, and so clears nothing.

@@ -11,5 +11,5 @@
 **Cost.** A retirement reads all the bytes of the regions that stay.
 
 **Two holes, since mended.** Two regions that were retired at once were each let go because the other had a copy. A region that is being retired no longer counts
-(`two-regions-retire-on-each-others-copies.py`). And a retirement went on after `--cancel` from another terminal had let the region take writes that no check had seen.
-It now ends with a refusal (`cancelled-retirement-goes-on.py`).
+(`103-two-regions-retire-on-each-others-copies.py`). And a retirement went on after `--cancel` from another terminal had let the region take writes that no check had seen.
+It now ends with a refusal (`103-cancelled-retirement-goes-on.py`).

@@ -7,7 +7,7 @@
 **Fix.** The mount reads the new snapshot from its start, and compares each page that it has read before by a hash of its names and inode numbers.
 If all agree, the whole listing is that of the new snapshot. Otherwise `readdir` gives `ESTALE`, and `rewinddir` begins anew. The reader's unsaved files that have since been saved or removed are dropped from it.
 
-**Tests.** `slow-listing-shows-a-moved-file-twice.py`, and `slow-listing-goes-on-if-what-it-read-is-unchanged.py` for what must still work.
+**Tests.** `1031-slow-listing-shows-a-moved-file-twice.py`, and `1031-slow-listing-goes-on-if-what-it-read-is-unchanged.py` for what must still work.
 
 **Cost.** A listing of more than 1,000 entries that outlasts the retention period fails if a name in the pages that it has begun has changed, even by its own reader, such as a loop that removes each entry.
 It also fails if reading those pages again takes a whole retention period. Since [1065](1065-slow-reader-that-removes-fails.md) both happen only where the mount could not read ahead.

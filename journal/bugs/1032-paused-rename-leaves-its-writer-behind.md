@@ -10,7 +10,7 @@ So did a removal, or a rename over an open file. A writer that had truncated tha
 **Fix.** A failed lookup now leaves the draft's name *in doubt* until its next save. A draft of the source goes to the new name, and one of a removed or replaced name stays.
 Neither can be saved onto another file. The cluster checks the version or inode that a save follows, and a truncating save, which follows none, first looks whether the name holds its own file. If not, it gives `ESTALE`.
 
-**Tests.** `paused-rename-leaves-its-writer-behind.py`, `paused-removal-is-undone-by-a-truncating-writer.py`.
+**Tests.** `1032-paused-rename-leaves-its-writer-behind.py`, `1032-paused-removal-is-undone-by-a-truncating-writer.py`.
 
 **Cost.** After such a removal the writer's next save gives `ESTALE` and keeps its bytes in the spool, where it would otherwise return 0 and drop them. Another mount may have moved the file just before, and then 0 would hide a loss.
 To be exact, the answer to a rename or removal would have to name the inodes, which changes the wire format.

@@ -8,6 +8,6 @@ Seeing first that the process was not in `exec` left a race.
 **Fix.** A look at a process that is not itself waiting for the answer runs on another thread, and is given up if it is slow and the process is then in `exec`.
 The look at a stalled reader holds no lock, so it only checks for `exec` first.
 
-**Test.** `exec-beside-a-look-hangs-the-file.py`. Without the fix it fails only on such a kernel.
+**Test.** `1038-exec-beside-a-look-hangs-the-file.py`. Without the fix it fails only on such a kernel.
 
 **Cost.** The start of a thread for each such look. A save makes a few.

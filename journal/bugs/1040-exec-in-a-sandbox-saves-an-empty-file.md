@@ -6,6 +6,6 @@
 
 **Fix.** The mount also looks in its own `mountinfo`. A descriptor that has the file's inode number counts unless it is seen to be of another device.
 
-**Test.** `exec-in-a-sandbox-saves-an-empty-file.py`. Without the fix it fails only on a kernel such as Linux 6.18.44.
+**Test.** `1040-exec-in-a-sandbox-saves-an-empty-file.py`. Without the fix it fails only on a kernel such as Linux 6.18.44.
 
 **Cost.** If that descriptor is another file's after all, the truncation is saved at the release, just after the `exec`.

@@ -6,6 +6,6 @@
 
 **Fix.** That read is given up if the process is in `exec`, as in 1038.
 
-**Test.** `exec-by-a-second-thread-hangs-the-file.py`.
+**Test.** `1041-exec-by-a-second-thread-hangs-the-file.py`.
 
 **Cost.** The start of a thread for a look at an ending first thread that has siblings.

@@ -7,6 +7,6 @@
 
 **Fix.** That look is given up if the holder is in `exec`. So is the look at its descriptors after a failed save, which we found by reading and have no test for.
 
-**Test.** `exec-beside-a-childs-unlock-hangs-the-log.py`. It is a race, and may pass without the fix.
+**Test.** `1042-exec-beside-a-childs-unlock-hangs-the-log.py`. It is a race, and may pass without the fix.
 
 **Cost.** The start of a thread for each close or `fsync` that saves a log.

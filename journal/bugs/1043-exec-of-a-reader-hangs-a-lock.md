@@ -6,6 +6,6 @@
 
 **Fix.** The grant does not wait for a process that is in `exec`, as in [1038](1038-exec-hangs-a-file.md). The descriptors that are left are changed afterwards.
 
-**Test.** `exec-of-a-reader-hangs-a-lock.py`.
+**Test.** `1043-exec-of-a-reader-hangs-a-lock.py`.
 
 **Cost.** One more thread for each reader in such a grant.

@@ -8,6 +8,6 @@
 
 The guard that has `fusectl` is a shell, and had the same bug: [1093](1093-stray-signal-to-the-shell-guard.md).
 
-**Test.** `stray-signal-makes-the-guard-fail-a-living-mount.py`.
+**Test.** `1044-stray-signal-makes-the-guard-fail-a-living-mount.py`.
 
 **Cost.** None.

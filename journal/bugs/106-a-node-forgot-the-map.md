@@ -9,7 +9,7 @@ A node stores each map that it hears, and after a restart also asks the nodes of
 
 The stored map is only an address book. A map gives way only to a higher version, so after the registry was restored from a backup, a node that *acted* on its stored map would never take the real one.
 
-**Test.** `restarted-set-prunes-by-the-founding-retention.py`, `set-never-finds-the-map-after-the-first-set-was-replaced.py`, and `many_sets.rs` in the simulator.
+**Test.** `106-restarted-set-prunes-by-the-founding-retention.py`, `106-set-never-finds-the-map-after-the-first-set-was-replaced.py`, and `many_sets.rs` in the simulator.
 
 **Cost.** No set prunes while the registry has no majority. One new call, and one new key in the store.
 

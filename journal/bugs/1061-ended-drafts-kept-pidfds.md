@@ -8,6 +8,6 @@ The mechanism of this fix has gone. [Private files and streams](../private-files
 
 **Fix.** The end of a draft closes its pidfds. Since [1090](1090-closed-direct-descriptor-was-given-up.md) they go with the open files.
 
-**Test.** `io-uring-writers-use-up-the-mounts-descriptors.py`.
+**Test.** `1061-io-uring-writers-use-up-the-mounts-descriptors.py`.
 
 **Cost.** None.

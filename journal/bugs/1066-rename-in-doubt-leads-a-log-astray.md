@@ -7,6 +7,6 @@ The log's next save gave `ESTALE`, where its lines should have followed their fi
 
 **Fix.** Until its next save the draft remembers the names that it has left in doubt, and looks for its file from those too.
 
-**Test.** `rename-in-an-outage-leads-a-rotated-log-astray.py`.
+**Test.** `1066-rename-in-an-outage-leads-a-rotated-log-astray.py`.
 
 **Cost.** None. Since [1112](1112-note-without-the-rename.md) those names are in a log's note in the spool too.

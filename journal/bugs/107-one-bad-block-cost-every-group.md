@@ -11,7 +11,7 @@
 A group that is not has no checkpoint and no key, which is what an emptied store gave every group. Recovery already judges each group by itself: one whose log
 does not reach back to its state loses its proof, and knows of its loss. The new store gets its name only when it is whole and synced.
 
-**Test.** `one-bad-bit-on-each-voter-takes-the-tree-away.py`, `a_bad_block_in_the_store_costs_only_the_group_that_it_belongs_to`, and a power cut before every sync of a salvage.
+**Test.** `107-one-bad-bit-on-each-voter-takes-the-tree-away.py`, `a_bad_block_in_the_store_costs_only_the_group_that_it_belongs_to`, and a power cut before every sync of a salvage.
 
 **Cost.** The node is down while it copies, and needs room for the copy. Without that room it stays down, and loses nothing.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A start that finds no journal makes an empty one. The tables alone are an older store, which the numbered writes still check for holes. That keeps more than setting it aside would.
 
-**Test.** `store-that-lost-its-journal-gives-wrong-listings.py`, and `writes_after_the_loss_of_the_journal_win_over_those_in_the_tables`.
+**Test.** `108-store-that-lost-its-journal-gives-wrong-listings.py`, and `writes_after_the_loss_of_the_journal_win_over_those_in_the_tables`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # 109: a voter that returned after `vouch` answered from the tree that was given up
 
-**Showed.** `voter-that-returns-after-vouch-answers-from-the-lost-tree.py`: reads in the primary denied a saved file.
+**Showed.** `109-voter-that-returns-after-vouch-answers-from-the-lost-tree.py`: reads in the primary denied a saved file.
 
 **Cause.** Raft never expects a committed entry to be lost, so indexes stood for entries in three places. A reader compared indexes. The `raft` crate acknowledges its
 commit index to any append that starts before it, unread. And the leader counted that acknowledgement once its own log was as long.

@@ -3,7 +3,7 @@
 The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
 
 **Showed.** A program wrote, waited for the write, closed, got 0 and was killed. With `IORING_SETUP_DEFER_TASKRUN`, 8 of 300 such files were given up. On any ring nearly all were,
-if a request was still under way at the close: `io-uring-close-is-lost-to-a-request-that-outlives-it.py`. It came with the fix of [703](703-killed-io-uring-writer.md).
+if a request was still under way at the close: `1090-io-uring-close-is-lost-to-a-request-that-outlives-it.py`. It came with the fix of [703](703-killed-io-uring-writer.md).
 
 **Cause.** That fix took a `RELEASE` from one of the kernel's threads as proof that nobody had closed the file. But a close only empties a slot of the ring's table. The file goes with the last request that refers to it,
 and after a death the kernel's threads free those. So who sends the release proves nothing, whether the kernel names that thread or fanotify does.

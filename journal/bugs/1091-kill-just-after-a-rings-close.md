@@ -2,7 +2,7 @@
 
 **Fixed**: a direct descriptor is now saved whenever it ends. Its script is unchanged. See [private files and streams](../private-files-and-streams.md). The rest of this page is about the old rule.
 
-**Shows.** `io-uring-file-is-lost-to-a-kill-just-after-its-rings-close.py`. The writer leaves a direct descriptor in the table, and closes the ring. The name keeps its last version, and the spool keeps the bytes for an hour.
+**Shows.** `1091-io-uring-file-is-lost-to-a-kill-just-after-its-rings-close.py`. The writer leaves a direct descriptor in the table, and closes the ring. The name keeps its last version, and the spool keeps the bytes for an hour.
 
 **Had a close succeeded?** That of the ring had, and none of the file. The kernel only begins to end a ring at that close, and closes its files later. So by rule 2 this is a writer that was killed with its file open, and P1 holds.
 Its author may still expect the file, since a writer that lives a little longer gets it.

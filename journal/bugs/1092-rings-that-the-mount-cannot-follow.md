@@ -1,6 +1,6 @@
 # 1092: a killed writer's file is saved if the mount cannot follow its direct descriptor (open)
 
-**Settled by a change of rule**: the mount follows no ring, and a direct descriptor is saved whenever it ends. `io-uring-file-is-saved-however-it-ends.py` checks that. See [private files and streams](../private-files-and-streams.md). The rest of this page is about the old rule.
+**Settled by a change of rule**: the mount follows no ring, and a direct descriptor is saved whenever it ends. `703-io-uring-file-is-saved-however-it-ends.py` checks that. See [private files and streams](../private-files-and-streams.md). The rest of this page is about the old rule.
 
 **Shows.** What [1036](1036-io-uring-deaths-that-were-misjudged.md) has left. The mount gives a file up only if it has seen it in the table of the dead process's `io_uring`. It saves in these cases:
 

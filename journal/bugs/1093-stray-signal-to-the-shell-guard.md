@@ -6,6 +6,6 @@
 
 **Fix.** At the signal it looks in `/proc` whether the thread that started it is gone, and otherwise waits on. If it may not look, it aborts as before.
 
-**Test.** `stray-signal-makes-the-guard-abort-a-living-mount.py`. The script of [892](892-killed-mount-left-callers-hanging.md) shows that it still aborts.
+**Test.** `1093-stray-signal-makes-the-guard-abort-a-living-mount.py`. The script of [892](892-killed-mount-left-callers-hanging.md) shows that it still aborts.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # 110: a snapshot overwrote a diverged region
 
-**Showed.** `diverged-region-is-overwritten-by-a-snapshot.py`: once the primary's log was cut, west lost the last copy of a file.
+**Showed.** `110-diverged-region-is-overwritten-by-a-snapshot.py`: once the primary's log was cut, west lost the last copy of a file.
 
 **Cause.** A learner did not know that it had diverged, and took any snapshot that went beyond its commit index.
 

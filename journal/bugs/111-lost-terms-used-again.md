@@ -1,6 +1,6 @@
 # 111: a region forked unnoticed after the primary was restored and rebooted
 
-**Showed.** `region-forks-unnoticed-after-the-primary-is-restored.py`: west kept another tree, while `status` and `sync` said that all was well.
+**Showed.** `111-region-forks-unnoticed-after-the-primary-is-restored.py`: west kept another tree, while `status` and `sync` said that all was well.
 
 **Cause.** Voters that are rolled back and rebooted know of no loss, so they skipped no terms. New entries got the terms and indexes of lost ones.
 
@@ -11,7 +11,7 @@ more than any heard if that is higher, plus a random number below 2²⁰.
 one of them. The wall clock puts a leap beyond any that the lost history had. If it has been set back, only the random part keeps the terms apart, and they meet by a chance of about one in 2²⁰ for each election.
 The lost history may then have the later terms, but [is not elected](109-diverged-voter.md).
 
-**Test.** The script now ends early, since west is a [witness](880-witnesses-of-a-replica-set.md) and the primary waits. In `region-forks-unnoticed-after-it-was-away.py` it goes on. And `a_learner_notices_that_the_voters_were_rolled_back_and_rebooted`, also with clocks set back.
+**Test.** The script now ends early, since west is a [witness](880-witnesses-of-a-replica-set.md) and the primary waits. In `111-region-forks-unnoticed-after-it-was-away.py` it goes on. And `a_learner_notices_that_the_voters_were_rolled_back_and_rebooted`, also with clocks set back.
 
 **Cost.** After most voters have rebooted together, a term takes 8 bytes where it took one, in every entry. Such a start can take one more election.
 

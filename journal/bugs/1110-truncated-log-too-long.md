@@ -10,7 +10,7 @@ A call that extends a log also saves it, or two machines' zeros would add up. If
 
 **Ruled out.** To cut the newest version, as a local disk does. The caller may have the length from `fstat`, which need not show the other's lines, and would then erase confirmed lines unawares.
 
-**Test.** `truncated-log-ends-up-longer-than-asked.py`. The mount's model now requires the error and the save.
+**Test.** `1110-truncated-log-ends-up-longer-than-asked.py`. The mount's model now requires the error and the save.
 
 **Cost.** A lookup for each truncation of a log, and a save for each that extends one. Outside the primary those and a truncation that changes nothing take a round trip, and are refused in an outage.
 After `ESTALE` a log that only writes gets it again, until it has saved a line or is opened anew. `fallocate` is as it was: it promises only a least length.

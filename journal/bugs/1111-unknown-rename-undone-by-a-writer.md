@@ -8,7 +8,7 @@ overwrote the moved file, so `other` was under neither name (E4, P1). After such
 **Fix.** The doubt begins before the request is sent, and only an answer ends it. It covers the caller's new file at the target too, which may then be saved only while that name is free.
 A truncating save in doubt looks under both names of the rename, and goes to the one that holds its file.
 
-**Test.** `rename-of-unknown-outcome-is-undone-by-a-writer.py`.
+**Test.** `1111-rename-of-unknown-outcome-is-undone-by-a-writer.py`.
 
 **Cost.** As in 1032: if neither name holds its file, the writer gets `ESTALE` and its bytes stay in the spool, even where the call was never applied and another machine replaced the file.
 The look could be answered from before the rename: see [1211](1211-look-from-before-a-rename.md).

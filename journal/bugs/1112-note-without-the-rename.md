@@ -7,6 +7,6 @@ and the renamed file kept the bytes that had been truncated.
 
 **Fix.** The note has the doubt and its names, from before the request is sent ([1111](1111-unknown-rename-undone-by-a-writer.md)). It is written again once the outcome is known.
 
-**Test.** `log-is-saved-under-its-old-name-after-a-crash.py`.
+**Test.** `1112-log-is-saved-under-its-old-name-after-a-crash.py`.
 
 **Cost.** The note's format is now 3, and no other is read ([1113](1113-unreadable-note-passed-over.md)). A rename or removal of a log with unsaved lines writes its note twice more.

@@ -8,6 +8,6 @@
 
 **Ruled out.** To save a log of format 1 or 2. Those were written for clusters of metadata format 11 or 12, which this release cannot reach and does not convert. The release that wrote the note can still save it.
 
-**Test.** `pending-log-of-another-release-is-passed-over.py`.
+**Test.** `1113-pending-log-of-another-release-is-passed-over.py`.
 
 **Cost.** None.

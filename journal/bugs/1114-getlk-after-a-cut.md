@@ -6,6 +6,6 @@
 
 **Fix.** It does so for the holder of any reader's shared lock.
 
-**Test.** `sqlite-query-fails-if-a-cut-follows-its-lock.py`, and `sqlite-itself-fails-if-a-cut-follows-its-lock.py`, which holds real SQLite up at that point.
+**Test.** `1114-sqlite-query-fails-if-a-cut-follows-its-lock.py`, and `1114-sqlite-itself-fails-if-a-cut-follows-its-lock.py`, which holds real SQLite up at that point.
 
 **Cost.** That of 796, for these holders too. Any other caller still gets an error.

@@ -1,6 +1,6 @@
 # 112: the old machine of a moved voter lost saved files
 
-**Showed.** `old-machine-of-a-moved-voter-loses-saved-files.py`: a voter came back on its first machine, counted as proven, and elected a leader that lacked a saved file.
+**Showed.** `112-old-machine-of-a-moved-voter-loses-saved-files.py`: a voter came back on its first machine, counted as proven, and elected a leader that lacked a saved file.
 
 **Cause.** The high-water mark belongs to a machine, and still fitted the old disk there.
 

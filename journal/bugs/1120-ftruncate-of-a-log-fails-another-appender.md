@@ -7,7 +7,7 @@ The second process, which only appends, gets `ESTALE`, and its lines are only in
 
 **Fix.** As in [1110](1110-truncated-log-too-long.md), the call saves the log: first its unsaved lines, and then the truncation. If that is overtaken it is taken back, the call gives `ESTALE`, and the log goes on.
 
-**Test.** `ftruncate-of-a-log-fails-another-appender.py`, and two truncations at once in `truncated-log-ends-up-longer-than-asked.py`.
+**Test.** `1120-ftruncate-of-a-log-fails-another-appender.py`, and two truncations at once in `1110-truncated-log-ends-up-longer-than-asked.py`.
 
 **Cost.** One or two saves in the call. A program that empties and refills a file through an `O_APPEND` descriptor now always shows it empty in between, as on a local disk.
 For a call whose own save fails, see [1210](1210-failed-truncation-ends-a-log.md).

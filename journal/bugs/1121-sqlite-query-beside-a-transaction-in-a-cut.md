@@ -18,7 +18,7 @@ A question about any other bytes is answered as before.
 | if the region knows of a lease | all 100, beside the stopped writer |
 | if that lease is also newer than the version | all 100, while another program had locked the whole of a crashed database |
 
-**Test.** `sqlite-query-fails-beside-a-transaction-in-a-cut.py`. `sqlite-shows-uncommitted-rows-in-a-cut.py` has the cases of the table, and a writer whose own commit fails in the cut.
+**Test.** `1121-sqlite-query-fails-beside-a-transaction-in-a-cut.py`. `1121-sqlite-shows-uncommitted-rows-in-a-cut.py` has the cases of the table, and a writer whose own commit fails in the cut.
 
 **Cost.** One more call in wire format 7; nothing stored changes. In an outage each such `F_GETLK` makes two reads in its region, and may report a writer that has finished since.
 

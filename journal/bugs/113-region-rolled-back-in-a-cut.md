@@ -1,6 +1,6 @@
 # 113: a region that rebooted from old disks in a cut showed an older tree
 
-**Showed.** `region-rebooted-from-old-disks-in-a-cut-shows-an-older-tree.py`: west denied a file that had been saved there.
+**Showed.** `113-region-rebooted-from-old-disks-in-a-cut-shows-an-older-tree.py`: west denied a file that had been saved there.
 
 **Cause.** After two seconds without the primary, the disks of a whole set were trusted, since nothing else knew the tide mark.
 

@@ -17,4 +17,4 @@ with whatever the child has written so far. A child that exits saves the rest as
 
 **What was done.** The pages that promised more now name these launchers.
 
-**Test.** `launchers-close-empties-a-killed-programs-output.py`, which is expected to fail.
+**Test.** `1130-launchers-close-empties-a-killed-programs-output.py`, which is expected to fail.

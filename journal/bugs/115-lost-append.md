@@ -6,7 +6,7 @@
 
 **Fix.** Each extent has the time of its append. `restore --at` finds the length from that, and copies that much.
 
-**Test.** `lost-append-takes-the-earlier-bytes.py`, `replacements::a_lost_append_can_be_undone` (now with a retention of 3 s) and `so_can_one_that_followed_good_appends_whatever_became_of_the_file`.
+**Test.** `115-lost-append-takes-the-earlier-bytes.py`, `replacements::a_lost_append_can_be_undone` (now with a retention of 3 s) and `so_can_one_that_followed_good_appends_whatever_became_of_the_file`.
 
 **Cost.** Store: a time in each extent. Protocol: `GetTailAt`.
 

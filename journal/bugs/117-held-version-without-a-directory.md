@@ -6,7 +6,7 @@
 
 **Fix.** A removed directory is kept while it has held versions, and its name in its parent is held until then. A lookup at a pruned time gives a version that is still there. `restore --at` makes the missing directories again, also within the retention period.
 
-**Test.** `held-version-cannot-be-restored-without-its-directory.py`, `replacements::a_held_version_can_be_restored_after_its_directories_were_removed`.
+**Test.** `117-held-version-cannot-be-restored-without-its-directory.py`, `replacements::a_held_version_can_be_restored_after_its_directories_were_removed`.
 
 **Cost.** With several regions, the name of every removed directory outlives its retention by a round of pruning for each level below it. Store: a count for each directory with held versions. Protocol: `AreKept`.
 

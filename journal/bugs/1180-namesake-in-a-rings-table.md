@@ -2,7 +2,7 @@
 
 The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
 
-**Showed.** `io-uring-close-is-lost-to-a-namesake-in-the-table.py`. A writer closed a direct descriptor with a request under way, and was killed. The file was lost if the writer had
+**Showed.** `1180-io-uring-close-is-lost-to-a-namesake-in-the-table.py`. A writer closed a direct descriptor with a request under way, and was killed. The file was lost if the writer had
 registered a plain descriptor of the same path in that slot. One that it had only created or emptied was lost if the table held a file of another file system whose path ended alike.
 
 **Cause.** The fix of [1090](1090-closed-direct-descriptor-was-given-up.md) knows a file by its slot and the end of its path, and read the table anew only at opens through the ring.

@@ -2,7 +2,7 @@
 
 The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
 
-**Showed.** `io-uring-rings-use-up-the-mounts-descriptors.py`: eight processes with one open file each took all of a mount's 512.
+**Showed.** `1181-io-uring-rings-use-up-the-mounts-descriptors.py`: eight processes with one open file each took all of a mount's 512.
 
 **Cause.** The fix of [1090](1090-closed-direct-descriptor-was-given-up.md) bounded the copies of each process's rings, and not their sum, nor the threads that follow them.
 

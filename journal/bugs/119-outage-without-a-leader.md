@@ -6,7 +6,7 @@
 
 **Fix.** History ages by [uptime](118-set-pruned-early.md), which only leaders count. And the clock stops after 10 s without a leader, so that open files and stored replies do not age either.
 
-**Test.** `outage-that-waits-for-an-operator-uses-up-the-retention.py`, `clocks::an_outage_without_a_leader_does_not_count_either`.
+**Test.** `119-outage-that-waits-for-an-operator-uses-up-the-retention.py`, `clocks::an_outage_without_a_leader_does_not_count_either`.
 
 **Cost.** The deadlines of writes stand still in such an outage too, as in any other.
 

@@ -10,7 +10,7 @@ The reader then gave the lost bytes followed by the newest ones. On a mount the 
 
 A descriptor that appends as well as reads is not covered. Its reads are not cached, and go on to the new log at every offset, as if the file had been written over.
 
-**Tests.** `a_reader_of_lost_appends_does_not_read_on_two_branches_later` in `keeper/branches.rs`, and `tests/bugs/reader-of-lost-appends-spoils-the-page-cache.py`.
+**Tests.** `a_reader_of_lost_appends_does_not_read_on_two_branches_later` in `keeper/branches.rs`, and `tests/regressions/regions/1192-reader-of-lost-appends-spoils-the-page-cache.py`.
 That script and `a_busy_log_is_whole_and_followed_through_reboots_and_failovers` show that a reader which has lost nothing still follows.
 
 **Considered.** To ask by the time at which the reader found its version, which needs no new field. But an inode's time may be that at which it lost its name.

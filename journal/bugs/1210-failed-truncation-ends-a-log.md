@@ -9,7 +9,7 @@ A second process, which shares the log and only appends, got `ESTALE`, and its l
 A save that is then overtaken gives it up, as `ETIMEDOUT` allows, and appends what was written after it.
 In a full cluster the call goes on to save the truncation without the unsaved lines, and has those at hand until it knows the outcome.
 
-**Test.** `failed-truncation-ends-a-log-later.py`.
+**Test.** `1210-failed-truncation-ends-a-log-later.py`.
 
 **Cost.** In a full cluster a truncation that needs room gives `ENOSPC` itself, where the close did. The note's format 3, which no release has written, has one more field.
 

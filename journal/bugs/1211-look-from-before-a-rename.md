@@ -6,7 +6,7 @@
 
 **Fix.** The look follows a write that changes nothing. Like any write, that fences the client's abandoned requests, and later lookups are no older than it.
 
-**Test.** `writer-in-a-lagging-region-undoes-a-rename.py`.
+**Test.** `1211-writer-in-a-lagging-region-undoes-a-rename.py`.
 
 **Cost.** A round trip for a truncating save whose name is in doubt. In a cut it is refused before its bytes are stored.
 

@@ -7,6 +7,6 @@ A mount that came more than ten minutes later gave the log up, and the second pr
 
 **Fix.** A truncation that may be given up counts as an append there. Its next save is overtaken, and appends what was written after it.
 
-**Test.** `truncation-in-doubt-outlives-its-mount.py --forget`, which takes eleven minutes, since nothing can advance a real cluster's time. CI runs it without the wait, which passes without this fix.
+**Test.** `1212-truncation-in-doubt-outlives-its-mount.py --forget`, which takes eleven minutes, since nothing can advance a real cluster's time. CI runs it without the wait, which passes without this fix.
 
 **Cost.** As for any forgotten append: lines that were saved and then overwritten are saved again.

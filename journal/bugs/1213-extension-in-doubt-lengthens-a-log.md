@@ -12,4 +12,4 @@ and a save that is overtaken appends only what lies beyond that. The note in the
 
 **Cost.** One more save when a log with unsaved lines is lengthened.
 
-**Test.** `extension-in-doubt-lengthens-a-log.py`, which now also appends a line after the zeros. The mount's model requires the earlier save.
+**Test.** `1213-extension-in-doubt-lengthens-a-log.py`, which now also appends a line after the zeros. The mount's model requires the earlier save.

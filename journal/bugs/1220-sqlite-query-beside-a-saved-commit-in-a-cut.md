@@ -10,4 +10,4 @@ as with `locking_mode = exclusive`, or whose database has had a `chmod` since it
 
 **Failed attempts.** Reporting the writer was built, and showed the rows of that transaction: see the table of 1121.
 
-**Test.** `sqlite-query-is-refused-after-a-crash-in-a-cut.py`, which requires what does happen.
+**Test.** `1934-sqlite-query-is-refused-after-a-crash-in-a-cut.py`, which requires what does happen.

@@ -7,6 +7,6 @@ of the transaction (P6), both beside a stopped writer and after a killed one's w
 
 **Fix.** Before it grants SQLite's shared lock without the primary, the mount looks for `NAME-journal` itself, and refuses if that has a header or the version changes meanwhile. It need not look beside a writer that has saved nothing ([1121](1121-sqlite-query-beside-a-transaction-in-a-cut.md)).
 
-**Test.** `sqlite-shows-uncommitted-rows-as-a-cut-heals.py`, and `sqlite-query-fails-beside-a-saved-commit-in-a-cut.py`.
+**Test.** `1221-sqlite-shows-uncommitted-rows-as-a-cut-heals.py`, and `1221-sqlite-query-fails-beside-a-saved-commit-in-a-cut.py`.
 
 **Cost.** In an outage each such lock makes up to five more calls in its region, and reads a byte of the journal. The queries that it refuses gave other errors before ([1220](1220-sqlite-query-beside-a-saved-commit-in-a-cut.md)).

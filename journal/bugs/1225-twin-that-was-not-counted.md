@@ -2,7 +2,7 @@
 
 The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
 
-**Showed.** `io-uring-close-is-lost-to-a-twin-that-was-not-counted.py`. As in [1180](1180-namesake-in-a-rings-table.md), a writer closed a direct descriptor with a request under way,
+**Showed.** `1225-io-uring-close-is-lost-to-a-twin-that-was-not-counted.py`. As in [1180](1180-namesake-in-a-rings-table.md), a writer closed a direct descriptor with a request under way,
 put another open of that path (a twin) in the slot, and was killed. The file was lost if the twin was inherited, filled a second slot too, or was of a draft or a directory that had been removed.
 
 **Cause.** The fix of 1180 compared the number of slots with that of the process's own opens. A table may hold any process's open, any number of times, and shows a removed file by its last path.

@@ -11,7 +11,7 @@ Any other damage must be seen twice. A note from a running node no longer decide
 Nothing that is set aside is ever deleted. We thought of deleting it once the node has caught up. But after a `vouch` on another node, a node catches up with
 a history that lacks what it set aside, and cannot tell. So each gets a name of its own, `status` names them, and an operator removes them. A missing `lock` is made again.
 
-**Test.** `flaky-storage-makes-the-voters-erase-their-stores.py`, `syncs_that_fail_at_random_cost_a_data_directory_nothing` among the power cuts, and `store/tests/damage.rs`.
+**Test.** `123-flaky-storage-makes-the-voters-erase-their-stores.py`, `syncs_that_fail_at_random_cost_a_data_directory_nothing` among the power cuts, and `store/tests/damage.rs`.
 There, `a_directory_that_stays_unreadable_on_a_disk_that_works_is_set_aside` demanded this bug: it expected a directory whose files could all be read to be set aside.
 Its successor makes the same three checks with a file that really cannot be read, and two more.
 

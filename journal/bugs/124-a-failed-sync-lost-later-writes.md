@@ -7,7 +7,7 @@
 **Fix.** A start *writes them again*, and then syncs: the store's journals, its manifests and `version`, and the log's newest segment. Older segments were written again by the start
 that left them. The bytes that are written are those that recovery goes by. It is done in place, so it needs no room. The cached pages are dropped first, so that the file system maps them afresh.
 
-**Test.** `one-failed-sync-loses-later-files-at-the-next-reboot.py`. The power-cut tests now model the same: later syncs pass over what a failed one should have written, until it is written again.
+**Test.** `124-one-failed-sync-loses-later-files-at-the-next-reboot.py`. The power-cut tests now model the same: later syncs pass over what a failed one should have written, until it is written again.
 No real kernel was made to fail a sync.
 
 **Cost.** A start writes up to 8 MiB of log, and the journals, which are kept below about 128 MiB.

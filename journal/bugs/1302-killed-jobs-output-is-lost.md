@@ -6,4 +6,4 @@
 
 **Fix.** A redirection is a stream, saved at its writer's death and every two seconds. See [private files and streams](../private-files-and-streams.md).
 
-**Test.** `killed-jobs-output-is-lost.py`, `a_killed_program_leaves_what_it_has_printed`, and `jobs_that_fail` in the corpus.
+**Test.** `1302-killed-jobs-output-is-lost.py`, `a_killed_program_leaves_what_it_has_printed`, and `jobs_that_fail` in the corpus.

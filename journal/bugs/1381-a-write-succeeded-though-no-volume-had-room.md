@@ -19,4 +19,4 @@ That is probably what seed 570007 met: all six such runs of 48 had over 1 MiB of
 By reading, a client keeps its sample of volumes for 30 s, with the room that each had before that client's own last save. It then tries a volume that no longer fits, and the blocks that it stores in vain use up the rest. A shorter life for a sample that has little room may mend it. Nothing was built.
 The script is unchanged, and is expected to fail now and then. So CI no longer enforces the mended part.
 
-**Test.** `write-succeeds-though-no-volume-has-room.py` tries six lengths. It used to accept one refusal in 60 s.
+**Test.** `1381-write-succeeds-though-no-volume-has-room.py` tries six lengths. It used to accept one refusal in 60 s.

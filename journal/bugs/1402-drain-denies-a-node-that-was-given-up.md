@@ -7,4 +7,4 @@
 **Fix.** It looks the name up in the map. If the node has no disks and answers, the command waits for it to report them. If it does not answer, there is nothing to move.
 A disk that comes back during the drain is drained too, where the command used to fail.
 
-**Test.** `drain-denies-a-node-that-was-given-up.py`.
+**Test.** `1402-drain-denies-a-node-that-was-given-up.py`.

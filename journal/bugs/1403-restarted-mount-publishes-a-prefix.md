@@ -12,4 +12,4 @@ that was already running, or that was restarted after its own save had failed, k
 
 **Left.** A mount on another machine does not know. Marks are not synced: a power cut ends the job that would rename, too.
 
-**Tests.** `restarted-mount-publishes-what-another-has-yet-to-complete.py`, and `no_mount_of_a_spool_renames_the_prefix_of_a_stream_that_has_failed_for_good`.
+**Tests.** `1403-restarted-mount-publishes-what-another-has-yet-to-complete.py`, and `no_mount_of_a_spool_renames_the_prefix_of_a_stream_that_has_failed_for_good`.

@@ -27,4 +27,4 @@ The draft now remembers the file that its open has met, and a truncating redirec
 
 **What is left.** A program that is told of its open's error only at the close has gone on until then, and may have removed the name that it could not open. An opener that closes no copy, as `exec 3> f` and `Popen(stdout=open(f, "w"))`, still meets the conflict. No confirmed byte is lost by it.
 
-**Test.** `truncation-from-afar-keeps-a-line-that-it-has-not-seen.py`.
+**Test.** `1404-truncation-from-afar-keeps-a-line-that-it-has-not-seen.py`.

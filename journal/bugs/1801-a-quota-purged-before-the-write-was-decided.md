@@ -27,4 +27,4 @@ A restore in place needs no bytes, so it could take back a lent version between 
 `quota list` can show more than the limit between a commit and its purge. If both the ledger's node and the write's node die in that moment, the quota stays exceeded by that write until its user writes or purges again.
 While the primary's metadata nodes run two releases, a write that needs history may be refused or told to retry.
 
-**Test.** `failed-job-in-a-quota-purges-its-last-good-version.py`, and `keeper/purging.rs` in the simulator, whose `a_version_is_either_restored_or_gives_way` has the race.
+**Test.** `1801-failed-job-in-a-quota-purges-its-last-good-version.py`, and `keeper/purging.rs` in the simulator, whose `a_version_is_either_restored_or_gives_way` has the race.

@@ -15,4 +15,4 @@ The row needs format level 1. Before `finalize` the leader purges only what it c
 
 **Cost.** While a region is away, purged blocks stay on the disks, uncounted, for up to `region_grace`. A node that the primary cannot reach for over 9 s, while its clients and its region still can, is taken to have no open files.
 
-**Test.** `quota-purges-a-file-that-a-cut-off-region-has-open.py`. In `keeper/purging.rs`: `a_reader_in_a_region_that_is_away_keeps_its_file`, at both levels, and the two tests after it.
+**Test.** `1802-quota-purges-a-file-that-a-cut-off-region-has-open.py`. In `keeper/purging.rs`: `a_reader_in_a_region_that_is_away_keeps_its_file`, at both levels, and the two tests after it.

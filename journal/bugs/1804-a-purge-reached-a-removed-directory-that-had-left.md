@@ -12,4 +12,4 @@
 
 **Cost.** Such history counts against its old quota until a plan or a `quota purge` meets it, and against none after that.
 
-**Test.** `purge-in-a-removed-directory-that-has-left.py`; `a_removed_directory_leaves_a_quota_with_its_parent` and `a_write_that_is_refused_or_abandoned_purges_nothing` in `keeper/purging.rs`.
+**Test.** `1804-purge-in-a-removed-directory-that-has-left.py`; `a_removed_directory_leaves_a_quota_with_its_parent` and `a_write_that_is_refused_or_abandoned_purges_nothing` in `keeper/purging.rs`.

@@ -13,4 +13,4 @@ Whatever does not come back is named, and the command exits with 1. That include
 
 **Cost.** One more lookup a file. A file that moved to another subdirectory is copied, and needs room. A script that restores a directory from which something was moved out now sees exit code 1.
 
-**Test.** `exact_restores::after_random_changes_a_directory_comes_back_as_it_was_at_each_instant`, `restore-at-of-a-directory-gives-later-files.py`.
+**Test.** `exact_restores::after_random_changes_a_directory_comes_back_as_it_was_at_each_instant`, `1805-restore-at-of-a-directory-gives-later-files.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** As in [1805](1805-restore-at-of-a-directory-gave-later-files.md).
 
-**Test.** `exact_restores::all_that_was_purged_or_moved_out_is_named_and_nothing_takes_its_place`, `restore-at-of-a-directory-hides-what-was-purged.py`.
+**Test.** `exact_restores::all_that_was_purged_or_moved_out_is_named_and_nothing_takes_its_place`, `1806-restore-at-of-a-directory-hides-what-was-purged.py`.

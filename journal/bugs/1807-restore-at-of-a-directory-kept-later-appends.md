@@ -12,4 +12,4 @@
 
 **Cost.** A file whose attributes changed after the time is copied.
 
-**Test.** `exact_restores::after_random_changes_a_directory_comes_back_as_it_was_at_each_instant`, `exact_restores::later_attributes_do_not_come_back_unless_they_close`, `restore-at-of-a-directory-keeps-later-appends.py`.
+**Test.** `exact_restores::after_random_changes_a_directory_comes_back_as_it_was_at_each_instant`, `exact_restores::later_attributes_do_not_come_back_unless_they_close`, `1807-restore-at-of-a-directory-keeps-later-appends.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One more read. A client of 0.2.0 behaves as before.
 
-**Test.** `exact_restores::an_older_version_does_not_stand_in_for_a_purged_one`, `restore-after-a-purge-brings-back-an-older-version.py`.
+**Test.** `exact_restores::an_older_version_does_not_stand_in_for_a_purged_one`, `1808-restore-after-a-purge-brings-back-an-older-version.py`.

@@ -14,4 +14,4 @@ A cluster that 0.2.0 had restored stayed in that state. So once the upgrade is f
 
 **Cost.** Such a file is never purged, like any other that has had two owners. Nothing is purged during the added pass.
 
-**Test.** `removing-a-copy-erases-an-original-that-a-backup-brought-back.py`; `an_original_that_comes_back_outlasts_the_copy_that_kept_its_bytes` and `and_so_does_one_that_came_back_before_an_upgrade` in `keeper/branches.rs`.
+**Test.** `1810-removing-a-copy-erases-an-original-that-a-backup-brought-back.py`; `an_original_that_comes_back_outlasts_the_copy_that_kept_its_bytes` and `and_so_does_one_that_came_back_before_an_upgrade` in `keeper/branches.rs`.

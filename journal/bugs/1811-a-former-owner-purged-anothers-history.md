@@ -12,4 +12,4 @@
 
 **Cost.** The index of history still goes by the old uid. So the new owner's purge does not find those versions either: they stay for the retention period, or until root's `--all-users`.
 
-**Test.** `former-owner-purges-the-history-of-anothers-file.py`; `a_former_owner_purges_nothing_of_a_file` and `two_users_can_replace_one_file_in_turn_for_ever` in `keeper/purging.rs`.
+**Test.** `1811-former-owner-purges-the-history-of-anothers-file.py`; `a_former_owner_purges_nothing_of_a_file` and `two_users_can_replace_one_file_in_turn_for_ever` in `keeper/purging.rs`.

@@ -12,4 +12,4 @@
 
 **Cost.** One more call to each home in a plan. A file of up to 1 KiB has no hold, since the snapshot has its own copy, and can still be purged.
 
-**Test.** `quota-purges-a-version-that-a-snapshot-keeps.py`; `what_a_snapshot_keeps_stays_restorable` in `keeper/purging.rs`.
+**Test.** `1812-quota-purges-a-version-that-a-snapshot-keeps.py`; `what_a_snapshot_keeps_stays_restorable` in `keeper/purging.rs`.

@@ -18,4 +18,4 @@
 
 **Left.** A rollback of the last second went unnoticed, which was [2831](2831-images-of-the-last-second-go-unnoticed.md). One that no witness in reach remembers still does: [3124](3124-a-rollback-that-no-witness-in-reach-remembers.md).
 
-**Test.** `storage_nodes_tell_of_a_rollback_by_two_seconds` and `under_trust_one_image_and_a_voter_that_was_away…` in `simulated/reboots.rs`; `voters-restored-from-images-serve-the-old-tree.py` and `one-image-loses-a-file-under-trust-marks.py`.
+**Test.** `storage_nodes_tell_of_a_rollback_by_two_seconds` and `under_trust_one_image_and_a_voter_that_was_away…` in `simulated/reboots.rs`; `1813-voters-restored-from-images-serve-the-old-tree.py` and `1813-one-image-loses-a-file-under-trust-marks.py`.

@@ -12,6 +12,6 @@
 
 **Cost.** None while mends succeed.
 
-**Test.** `disk-that-loses-its-packs-directory-is-never-mended.py`.
+**Test.** `1814-disk-that-loses-its-packs-directory-is-never-mended.py`.
 
 **A fault of the first fix.** It reported every failed mend, also of a block that had not been copied yet, or whose geometry was made up. So any user's report could have spans counted as lost, which `reports_of_blocks_that_are_sound_or_uncopied…` caught. Only real spans of files that the region has are reported now.

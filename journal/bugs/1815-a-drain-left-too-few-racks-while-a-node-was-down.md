@@ -12,4 +12,4 @@
 
 **Cost.** More drains are refused while a node is down.
 
-**Test.** `drain-leaves-too-few-racks-while-a-node-is-down.py`, and a test in `registry/tests/racks.rs`.
+**Test.** `1815-drain-leaves-too-few-racks-while-a-node-is-down.py`, and a test in `registry/tests/racks.rs`.

@@ -12,4 +12,4 @@
 
 **Cost.** If empty mount points were accepted in two racks within three days, and all are then replaced by the real disks at once, such a site can lose more disks than it has parity.
 
-**Test.** `rack-with-new-disks-is-not-spread-over-for-three-days.py`, and a test in `registry/tests/racks.rs`.
+**Test.** `1816-rack-with-new-disks-is-not-spread-over-for-three-days.py`, and a test in `registry/tests/racks.rs`.

@@ -12,4 +12,4 @@
 
 **Cost.** After a `vouch`, the pass asks one disk for each record, where it asked one for each file.
 
-**Test.** `purged-file-that-shares-its-start-stays-listed-after-a-restore.py`; `a_purged_file_is_not_listed_though_a_copy_has_kept_its_start` in `keeper/branches.rs`.
+**Test.** `1817-purged-file-that-shares-its-start-stays-listed-after-a-restore.py`; `a_purged_file_is_not_listed_though_a_copy_has_kept_its_start` in `keeper/branches.rs`.

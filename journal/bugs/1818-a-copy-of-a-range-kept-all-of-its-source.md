@@ -12,4 +12,4 @@
 
 **Cost.** A copy of less than half of a record reads and writes its bytes. An older or modified client can still keep a large record by a short file.
 
-**Test.** `s3-copy-of-a-range-keeps-all-of-its-removed-source.py`.
+**Test.** `1818-s3-copy-of-a-range-keeps-all-of-its-removed-source.py`.

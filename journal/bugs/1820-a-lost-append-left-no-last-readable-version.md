@@ -12,4 +12,4 @@
 
 **Cost.** About 100 calls for each such file. Beyond the retention period, `get --at` still refuses that time.
 
-**Test.** `lost-append-has-no-last-readable-version-after-the-retention.py`.
+**Test.** `1820-lost-append-has-no-last-readable-version-after-the-retention.py`.

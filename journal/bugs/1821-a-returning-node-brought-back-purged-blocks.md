@@ -12,6 +12,6 @@
 
 **Cost.** One row of metadata for 30 days, for each file that is purged within a day of its birth. With the default retention only early purges are.
 
-**Test.** `node-that-returns-brings-back-the-blocks-of-purged-files.py`.
+**Test.** `1821-node-that-returns-brings-back-the-blocks-of-purged-files.py`.
 
 **It came back.** The script held for the author of the fix, and then failed in three of four runs on the merged code, with 7 to 15 MiB. By reading, the empty disk is given places again as soon as it returns. Where one is its old place, its blocks there are no strays any more, and only the sweep looks at them, which spared young files. So the sweep and the scrub now ask for the fences of young files too. That costs one more call for each 128 of them.

@@ -16,4 +16,4 @@
 
 **The page cache breaks no promise.** A table that is cached is read from there, by the scrub as by every other reader, so no answer is wrong. Rot beneath it is found by the first scrub after its pages have left the cache.
 
-**Tests.** `rot-in-an-idle-metadata-store-is-never-found.py`; `a_check_finds_a_quota_that_has_lost_its_sum`.
+**Tests.** `1823-rot-in-an-idle-metadata-store-is-never-found.py`; `a_check_finds_a_quota_that_has_lost_its_sum`.

@@ -14,4 +14,4 @@
 
 **Left.** A machine on which every clock stands still is [3143](3143-a-node-whose-clocks-all-stood-still.md).
 
-**Tests.** `a_pause_that_only_the_wall_clock_shows_ends_a_lease_and_voids_the_echoes_under_way`; `node-whose-clock-stood-still-serves-an-old-read.py`.
+**Tests.** `a_pause_that_only_the_wall_clock_shows_ends_a_lease_and_voids_the_echoes_under_way`; `1824-node-whose-clock-stood-still-serves-an-old-read.py`.

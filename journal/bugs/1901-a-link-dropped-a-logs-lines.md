@@ -15,4 +15,4 @@ The flags that said whether a draft can be saved are now one type in `draft/fate
 
 **Cost.** A log that waits asks the primary every two seconds.
 
-**Tests.** `fsync-confirms-lines-that-a-link-has-dropped.py`, and `each_writer_hears_of_the_lines_that_a_link_has_cost_it`.
+**Tests.** `1901-fsync-confirms-lines-that-a-link-has-dropped.py`, and `each_writer_hears_of_the_lines_that_a_link_has_cost_it`.

@@ -11,4 +11,4 @@ A rename between two names of one file is likewise judged by a lookup at its own
 
 **Cost.** One more lookup in the region for a rename of a file that is open to write.
 
-**Test.** `fsync-confirms-bytes-that-a-lagging-unlink-has-dropped.py`.
+**Test.** `1902-fsync-confirms-bytes-that-a-lagging-unlink-has-dropped.py`.

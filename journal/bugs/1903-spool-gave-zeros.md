@@ -13,4 +13,4 @@ A damaged spare copy is passed over for the cluster's. Other damage gives `EIO`.
 
 **Cost.** A CRC of each spooled byte as it is written and as it is read, a read of up to 256 KiB at the first write into a piece, and memory for each piece. Not timed.
 
-**Tests.** `failed-write-to-the-spool-is-saved-as-zeros.py`, and two in `sums.rs`.
+**Tests.** `1903-failed-write-to-the-spool-is-saved-as-zeros.py`, and two in `sums.rs`.

@@ -11,4 +11,4 @@ On the way I found that a refused write had already moved its writer's position,
 
 **Cost.** None. A failed write into the middle of a log still ends it, since it may have changed a part.
 
-**Test.** `full-spool-drops-a-logs-waiting-lines.py`.
+**Test.** `1904-full-spool-drops-a-logs-waiting-lines.py`.

@@ -13,4 +13,4 @@ A fault through one open also claims the file for the others whose openers have 
 
 **Cost.** An unlock also drops the cached pages of a file that its process has open with `O_RDWR` and maps only to read. A fault in an unclaimed draft reads its other openers' maps.
 
-**Test.** `unlock-and-rename-miss-a-mapping-whose-pages-a-worker-fetched.py`.
+**Test.** `1905-unlock-and-rename-miss-a-mapping-whose-pages-a-worker-fetched.py`.

@@ -13,4 +13,4 @@ The chore alone would have left two seconds in which a quota could purge the fil
 
 **What is left.** The unsaved spans of a removed file are not uploaded again, so those of which the spool has no copy go after `abandon_after`. Reading them gives `EIO`.
 
-**Test.** `open-file-removed-just-after-its-fsync-is-purged.py`.
+**Test.** `1906-open-file-removed-just-after-its-fsync-is-purged.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A stream's rewrite follows too. It still names the version that it comes after, so it undoes nobody's change. The model of the mount now demands this, where it expected `ESTALE`. No other design was tried, and this one costs nothing.
 
-**Test.** `moved-stream-loses-all-after-it-rewrites-its-header.py`.
+**Test.** `1907-moved-stream-loses-all-after-it-rewrites-its-header.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `file-whose-write-a-link-refused-is-saved-in-part.py`.
+**Test.** `1908-file-whose-write-a-link-refused-is-saved-in-part.py`.

@@ -15,4 +15,4 @@ A truncation in the root, which has no path to check, now fails if the primary d
 
 **Cost.** Open, write and close of a free name take two round trips instead of one, as `afar.rs` counts. Linux locks the directory through a create, so the creates of one directory on one mount take turns, at one round trip each.
 
-**Tests.** `truncating-open-from-afar-loses-to-an-earlier-line.py`, and `afar.rs`, which no longer allows `ESTALE` or a late error.
+**Tests.** `1909-truncating-open-from-afar-loses-to-an-earlier-line.py`, and `afar.rs`, which no longer allows `ESTALE` or a late error.

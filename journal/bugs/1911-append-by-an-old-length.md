@@ -12,4 +12,4 @@
 
 **Cost, and what is left.** One request from the mount to itself, for such a grant only. It needs the right to look into the locker's `/proc/PID/fd`.
 
-**Test.** `append-under-a-lock-goes-by-an-old-length.py`.
+**Test.** `1911-append-under-a-lock-goes-by-an-old-length.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** That user's unrelated writers wait for that save too, however long it is.
 
-**Test.** `calls-after-a-mapping-has-ended-overtake-its-save.py`.
+**Test.** `1912-calls-after-a-mapping-has-ended-overtake-its-save.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Their reads of such a file bypass the page cache.
 
-**Test.** `child-that-maps-to-read-never-sees-its-parents-pages.py`.
+**Test.** `1913-child-that-maps-to-read-never-sees-its-parents-pages.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Pages are always taken. The save checks the path, and only a definite no ends the draft. A link is likewise left to the save. No other design was tried, and this one costs nothing.
 
-**Test.** `mapping-opened-in-a-cut-is-never-saved.py`.
+**Test.** `1914-mapping-opened-in-a-cut-is-never-saved.py`.

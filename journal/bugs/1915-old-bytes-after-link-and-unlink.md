@@ -12,4 +12,4 @@
 
 **Cost.** Such a descriptor must be opened again, even if the file has not changed.
 
-**Test.** `lock-shows-old-bytes-after-a-move-by-link-and-unlink.py`.
+**Test.** `1915-lock-shows-old-bytes-after-a-move-by-link-and-unlink.py`.

@@ -12,4 +12,4 @@
 
 **Cost, and what is left.** A file that was locked as the cut began cannot be read under a lock until it heals. A lock that the primary grants after the cut is not excluded, but the region shows none of its holder's changes before it heals.
 
-**Test.** `shared-lock-is-granted-beside-an-exclusive-one-in-a-cut.py`.
+**Test.** `1916-shared-lock-is-granted-beside-an-exclusive-one-in-a-cut.py`.

@@ -15,4 +15,4 @@ A replica that has just been loaded, or has made more changes than that since th
 
 **What became of that.** The newer count is [3111](3111-link-count-runs-ahead-in-an-outage.md). The older one breaks no promise: a region may lag, and the count is never older than anything that the same mount has seen (P7a).
 
-**Test.** `link-count-runs-ahead-of-the-region.py`.
+**Test.** `1917-link-count-runs-ahead-of-the-region.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A few more programs get a grant from such a `mkdir`.
 
-**Test.** `old-sqlite-with-dot-file-locks-loses-commits.py`.
+**Test.** `1918-old-sqlite-with-dot-file-locks-loses-commits.py`.

@@ -12,4 +12,4 @@
 
 **Cost, and what is left.** Where quotas are in use, one more local request for each directory every ten seconds. Files on several mounts, and mappings, still hear only at their save.
 
-**Test.** `edquot-comes-only-at-the-close.py`.
+**Test.** `1919-edquot-comes-only-at-the-close.py`.

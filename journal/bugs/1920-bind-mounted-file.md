@@ -16,4 +16,4 @@ No lookup keeps strangers from that draft, so the open itself checks who may sha
 **Cost.** One request for an open to read, and two more for one to write, with a round trip from afar. An open that is refused first waits 250 ms for a close that may be on its way.
 While an old version is open there, a caller whose path the mount cannot see is taken to come through the bind mount.
 
-**Tests.** `a_bind_mount_of_a_file_never_opens_an_old_version`, `bind-mounted-file-is-stuck-at-one-version.py` and `bind-mounted-file-is-written-as-any-other.py`.
+**Tests.** `a_bind_mount_of_a_file_never_opens_an_old_version`, `1920-bind-mounted-file-is-stuck-at-one-version.py` and `1920-bind-mounted-file-is-written-as-any-other.py`.

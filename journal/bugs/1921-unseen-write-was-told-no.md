@@ -16,4 +16,4 @@ The only notification that takes the lock, `FUSE_NOTIFY_INVAL_ENTRY`, takes it e
 
 **What is left.** In a cut, and where `--cache` has the answer, an unseen call is still answered as a read.
 
-**Tests.** `rm-f-on-an-untraced-mount-leaves-the-file.py`. `unseen-call-changes-nothing-by-a-stale-path.py` and `a_create_by_a_stale_path_goes_where_that_leads_or_fails_at_its_open` now allow only a local disk's outcome.
+**Tests.** `1921-rm-f-on-an-untraced-mount-leaves-the-file.py`. `1012-unseen-call-changes-nothing-by-a-stale-path.py` and `a_create_by_a_stale_path_goes_where_that_leads_or_fails_at_its_open` now allow only a local disk's outcome.

@@ -16,4 +16,4 @@
 
 **Why that breaks no promise.** D2 excepts what semantics.md lists, and that says that a save dates the file. Other mounts never saw the earlier date, so for them nothing moves.
 
-**Tests.** `ctime-moves-at-the-close.py`, and `a_close_keeps_the_times_that_fstat_has_shown_of_a_new_file`.
+**Tests.** `1922-ctime-moves-at-the-close.py`, and `a_close_keeps_the_times_that_fstat_has_shown_of_a_new_file`.

@@ -10,4 +10,4 @@
 
 **Cost.** A shutdown can take up to `--timeout` longer.
 
-**Test.** `sigterm-drops-a-mappings-changed-pages.py`.
+**Test.** `1924-sigterm-drops-a-mappings-changed-pages.py`.

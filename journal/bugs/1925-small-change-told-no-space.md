@@ -10,4 +10,4 @@
 
 **Cost.** Those spans may turn out not to fit at the save.
 
-**Test.** `small-change-to-a-large-file-is-told-no-space.py`.
+**Test.** `1925-small-change-to-a-large-file-is-told-no-space.py`.

@@ -10,4 +10,4 @@
 
 **Cost, and what is left.** A read of `/proc` for each such append. A caller that cannot be traced can still be torn.
 
-**Test.** `writev-of-many-buffers-is-torn-in-a-log.py`.
+**Test.** `1926-writev-of-many-buffers-is-torn-in-a-log.py`.

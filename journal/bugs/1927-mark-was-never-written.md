@@ -10,4 +10,4 @@
 
 **What is left.** A mount that is killed first leaves no mark, and a mount with another spool never sees one. A mark in the cluster would mend both, but needs a new stored field, and a write at the very time that writes fail. Not built.
 
-**Test.** `mv-publishes-a-prefix-after-the-spool-had-no-inode.py`.
+**Test.** `1927-mv-publishes-a-prefix-after-the-spool-had-no-inode.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** The bytes after the loss are not kept.
 
-**Test.** `unfinished-version-has-zeros-for-expired-bytes.py`.
+**Test.** `1928-unfinished-version-has-zeros-for-expired-bytes.py`.

@@ -11,4 +11,4 @@ Just dropping the old note first would lose the lines in a crash, with no trunca
 
 **Cost, and what is left.** One more note is written. A kill between the two steps that take back a refused truncation leaves the lines without a note.
 
-**Test.** `crash-in-ftruncate-appends-the-cut-lines.py`.
+**Test.** `1929-crash-in-ftruncate-appends-the-cut-lines.py`.

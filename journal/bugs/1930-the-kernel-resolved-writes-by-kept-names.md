@@ -15,4 +15,4 @@ A caller that the mount may not trace can still be refused by a cached answer.
 **Why that breaks no promise.** It takes `--cache`, which is off by default. Under it R7 promises that a write goes where its path leads in the primary or fails, and the reason for this failure was true within the cache's time (R6, E3).
 Such a caller's write cannot be told from its reads, so the only other way is to give it no cache.
 
-**Tests.** `cache-refuses-a-write-with-a-stale-enotdir.py` and `cache-lets-a-write-follow-dot-dot-to-an-old-parent.py`.
+**Tests.** `1930-cache-refuses-a-write-with-a-stale-enotdir.py` and `1930-cache-lets-a-write-follow-dot-dot-to-an-old-parent.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a lookup renews the record, as any other that lends nothing does. Emptying the cache at each unlink of a linked name was not needed. It costs nothing.
 
-**Test.** `cached-stat-of-a-former-hard-link-gives-estale.py`.
+**Test.** `1931-cached-stat-of-a-former-hard-link-gives-estale.py`.

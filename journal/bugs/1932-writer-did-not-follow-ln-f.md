@@ -10,4 +10,4 @@
 
 **Cost.** A rename of a linked name goes through the mount's drafts.
 
-**Test.** `writer-does-not-follow-ln-f-and-rm.py`.
+**Test.** `1932-writer-does-not-follow-ln-f-and-rm.py`.

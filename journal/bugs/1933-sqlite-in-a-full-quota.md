@@ -12,4 +12,4 @@
 
 **Cost.** Such a write reads its range, and does not move the mtime.
 
-**Test.** `sqlite-cannot-be-read-in-a-full-quota.py`.
+**Test.** `1933-sqlite-cannot-be-read-in-a-full-quota.py`.

@@ -23,4 +23,4 @@ An open could be given the older version too, or be refused. But the mount only 
 
 ## Tests
 
-`sqlite-query-is-refused-after-a-crash-in-a-cut.py` and `sqlite-in-wal-mode-cannot-be-read-in-a-cut.py` are expected to fail. `sqlite-second-connection-shows-uncommitted-rows-after-a-cut.py` fails only with the attempt.
+`1934-sqlite-query-is-refused-after-a-crash-in-a-cut.py` and `1934-sqlite-in-wal-mode-cannot-be-read-in-a-cut.py` are expected to fail. `1221-sqlite-second-connection-shows-uncommitted-rows-after-a-cut.py` fails only with the attempt.

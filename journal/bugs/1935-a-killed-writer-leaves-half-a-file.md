@@ -10,4 +10,4 @@
 
 **The `io_uring`.** A close and a death both send only a release. A pidfd was tried for that in [703](703-killed-io-uring-writer.md), and lost files whose close had returned 0 ([1090](1090-closed-direct-descriptor-was-given-up.md)). 2921 measured the same race for mappings: a kill straight after the call won 25 times of 25. Reading the ring's table was built too, and [given up](1092-rings-that-the-mount-cannot-follow.md).
 
-**Test.** `killed-writer-leaves-half-a-private-file.py`, an expected failure.
+**Test.** `1935-killed-writer-leaves-half-a-private-file.py`, an expected failure.

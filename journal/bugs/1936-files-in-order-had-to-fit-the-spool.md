@@ -12,4 +12,4 @@
 
 **Cost.** The blocks of a removed file take room until they are swept, and no quota counts them. That is within W1's stated bounds: quotas have never counted blocks that were uploaded and not saved, and the same user could always take that room with a file that is never closed. Drained files get shorter spans.
 
-**Test.** `header-after-a-long-append-overflows-the-spool.py`, `temporary-file-written-in-order-must-fit-the-spool.py` and `files-written-in-order-must-fit-the-spool-if-many-are-open.py`.
+**Test.** `1936-header-after-a-long-append-overflows-the-spool.py`, `1936-temporary-file-written-in-order-must-fit-the-spool.py` and `1936-files-written-in-order-must-fit-the-spool-if-many-are-open.py`.

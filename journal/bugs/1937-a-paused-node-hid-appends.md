@@ -10,4 +10,4 @@
 
 **Cost.** Twice as many waiting calls.
 
-**Test.** `sendfile-misses-appends-while-one-node-is-paused.py`.
+**Test.** `1937-sendfile-misses-appends-while-one-node-is-paused.py`.

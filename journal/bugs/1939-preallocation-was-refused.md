@@ -12,4 +12,4 @@
 
 **Cost.** Neither form reserves room, and the manual now says so.
 
-**Test.** `rsync-preallocate-is-told-not-supported.py`.
+**Test.** `1939-rsync-preallocate-is-told-not-supported.py`.

@@ -7,4 +7,4 @@
 **Attempt.** I narrowed the kernel's window and ran the script once for each size. At Linux's default of 128 KiB the mount still fetched 4.08 times what was read, and at 32 KiB 2.08 times.
 So even that misses the bound. Its cost was not measured, but 128 KiB already [costs a stream a fifth](../read-ahead.md), and the bound exists to save time. I did not keep it.
 
-**Test.** `short-runs-of-reads-fetch-four-times-their-bytes.py`, which is expected to fail.
+**Test.** `1940-short-runs-of-reads-fetch-four-times-their-bytes.py`, which is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** A link writes a row for each append, up to that number. Appends beyond the first 16,384 are still stored again.
 
-**Test.** `link-of-a-log-stores-all-its-bytes-again.py`, and `a_few_extents_too_many_cost_only_a_few`.
+**Test.** `1941-link-of-a-log-stores-all-its-bytes-again.py`, and `a_few_extents_too_many_cost_only_a_few`.

@@ -11,6 +11,6 @@
 **`ESTALE` from `open` under racing rewrites** was the third part of this number. It comes from [an early page](../file-versions-on-a-mount.md), and was never run again. f470ff93 already lets such an open succeed, and leaves the conflict to its later calls.
 I got none in about 32,000 opens with ten sets of flags: as root and as a user, from the primary, from afar and with `--cache`, while another mount rewrote, replaced, moved and removed the file. `an_open_succeeds_whatever_another_mount_does_to_the_file_meanwhile` demands that.
 
-**Test.** `fstat-beside-a-new-open-gives-estale.py`, which is expected to fail.
+**Test.** `1942-fstat-beside-a-new-open-gives-estale.py`, which is expected to fail.
 
 One full run of the tests did give a writer of `racing_replacements_never_mix` `ESTALE`. The likely cause is [3420](3420-a-new-mounts-first-release-was-overtaken.md), which is mended.

@@ -15,6 +15,6 @@
 
 **Cost.** Storing needs format level 1 and a client of this release. A client that ends while no node of its region can hear it, or while it is stopped after such a restart, keeps its files and its instant until `region_grace`, as one without power does. The open of a long file takes one more round trip.
 
-**Left.** As 2841, with `reader-stopped-at-once-loses-a-short-file.py`: a file under 1 MiB whose client is stopped within half a second of the open, or any whose node also dies within a second. A region that is away beyond `region_grace` still loses what only the primary had. An open file then gives `EIO`, since `read` can say neither "retry" nor wait for bytes that are gone, so the fault runner goes on excusing just that.
+**Left.** As 2841, with `2841-reader-stopped-at-once-loses-a-short-file.py`: a file under 1 MiB whose client is stopped within half a second of the open, or any whose node also dies within a second. A region that is away beyond `region_grace` still loses what only the primary had. An open file then gives `EIO`, since `read` can say neither "retry" nor wait for bytes that are gone, so the fault runner goes on excusing just that.
 
-**Tests.** `a_stopped_client_whose_node_restarts_keeps_a_removed_file` and the two after it; `stopped-reader-loses-its-file.py`.
+**Tests.** `a_stopped_client_whose_node_restarts_keeps_a_removed_file` and the two after it; `1943-stopped-reader-loses-its-file.py`.

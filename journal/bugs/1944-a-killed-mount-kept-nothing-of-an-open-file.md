@@ -14,4 +14,4 @@
 
 **Why that breaks no promise.** None of those bytes was confirmed, and their writer's next call gives `ENOTCONN`. E6 is about a killed writer, and a save that is refused or loses a race. For a killed mount the manual of f470ff93 promised no unfinished version at all.
 
-**Test.** `killed-mount-keeps-nothing-of-an-open-file.py`.
+**Test.** `1944-killed-mount-keeps-nothing-of-an-open-file.py`.

@@ -4,6 +4,6 @@
 
 | Call | Why, and what was tried | Test |
 |---|---|---|
-| A lock on a directory | [339](339-directory-lock-granted-twice.md) shows that no fix is possible | `directory-lock-granted-twice.py` |
-| `syncfs` | [701](701-syncfs.md) has the attempts | `syncfs-saves-nothing.py` |
-| `sendfile` at the end of a file, in an outage | It goes by the kernel's length. Only a false, greater length would make it ask, and mappings would then show zeros there | `sendfile-ends-early-in-an-outage.py` |
+| A lock on a directory | [339](339-directory-lock-granted-twice.md) shows that no fix is possible | `1945-directory-lock-granted-twice.py` |
+| `syncfs` | [701](701-syncfs.md) has the attempts | `1945-syncfs-saves-nothing.py` |
+| `sendfile` at the end of a file, in an outage | It goes by the kernel's length. Only a false, greater length would make it ask, and mappings would then show zeros there | `1945-sendfile-ends-early-in-an-outage.py` |

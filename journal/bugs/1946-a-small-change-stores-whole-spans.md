@@ -26,4 +26,4 @@ So for A's last close M5 demands an error and M8 demands success, and every way 
 
 We keep the last row because it alone loses nothing: B's confirmed file stays, A is told, and A's bytes become an unfinished version. In the fourth, A's timer and not its close would undo B's save.
 
-**Tests.** `small-change-stores-whole-spans.py` and `stream-that-has-saved-a-part-loses-to-an-earlier-close.py`, which are expected to fail.
+**Tests.** `1946-small-change-stores-whole-spans.py` and `1946-stream-that-has-saved-a-part-loses-to-an-earlier-close.py`, which are expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** A client that sends an `x-amz-` header of its own gets 501. Names that begin with `x-` but not `x-amz-` stay free in a query.
 
-**Test.** `s3-unknown-operation-overwrites-or-deletes-the-object.py`, and `crates/cli/tests/e2e/s3/test_vocabulary.py`, which calls every unsupported operation in botocore's model.
+**Test.** `2001-s3-unknown-operation-overwrites-or-deletes-the-object.py`, and `crates/cli/tests/e2e/s3/test_vocabulary.py`, which calls every unsupported operation in botocore's model.

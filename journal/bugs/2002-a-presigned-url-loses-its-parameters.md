@@ -12,4 +12,4 @@
 
 **Cost.** A URL cannot use CRC32 to demand an empty body.
 
-**Test.** `s3-presigned-url-loses-its-amz-parameters.py`, and `crates/cli/tests/e2e/s3/test_vocabulary.py`.
+**Test.** `2002-s3-presigned-url-loses-its-amz-parameters.py`, and `crates/cli/tests/e2e/s3/test_vocabulary.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A file that is edited or copied without S3 also loses its `Content-Type`.
 
-**Test.** `s3-metadata-outlives-its-object.py`.
+**Test.** `2003-s3-metadata-outlives-its-object.py`.

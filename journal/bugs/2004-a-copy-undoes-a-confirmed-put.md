@@ -12,4 +12,4 @@
 
 **Cost.** A copy between shards is always a transaction. A copy onto itself [pauses](2662-a-completion-onto-a-busy-key-starves.md) a key that never rests. Any other copy dropped the premise on its source after two seconds of lost races, which was [a bug](3001-a-copy-of-a-busy-source-undoes-a-put.md).
 
-**Test.** `s3-copy-undoes-a-confirmed-put.py`, `crates/cli/tests/e2e/s3/test_races.py`.
+**Test.** `2004-s3-copy-undoes-a-confirmed-put.py`, `crates/cli/tests/e2e/s3/test_races.py`.

@@ -14,4 +14,4 @@
 
 **Cost.** A lookup for each write, and a second descriptor for each connection. Racing writes of one key take turns. The check of a free name and the pause need `finalize`.
 
-**Test.** `s3-retried-put-lands-again-after-a-pause.py`, `s3-put-answered-500-undoes-a-later-put.py`, `crates/cli/tests/e2e/s3/test_races.py` and `crates/cli/tests/e2e/s3/premises.rs`.
+**Test.** `2005-s3-retried-put-lands-again-after-a-pause.py`, `2005-s3-put-answered-500-undoes-a-later-put.py`, `crates/cli/tests/e2e/s3/test_races.py` and `crates/cli/tests/e2e/s3/premises.rs`.

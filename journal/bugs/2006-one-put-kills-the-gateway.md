@@ -12,4 +12,4 @@
 
 **Cost.** The release binary has unwinding code. We did not measure its size or speed.
 
-**Test.** `s3-one-put-with-odd-metadata-kills-the-gateway.py`, and `a_panic_ends_the_process_unless_it_is_in_a_request_to_the_gateway`.
+**Test.** `2006-s3-one-put-with-odd-metadata-kills-the-gateway.py`, and `a_panic_ends_the_process_unless_it_is_in_a_request_to_the_gateway`.

@@ -12,4 +12,4 @@
 
 **Cost.** It needs `finalize`, since every replica must check the conditions alike. Until then the race remains.
 
-**Test.** `s3-confirmed-directory-object-is-pruned.py`, and `crates/cli/tests/e2e/s3/premises.rs`.
+**Test.** `2007-s3-confirmed-directory-object-is-pruned.py`, and `crates/cli/tests/e2e/s3/premises.rs`.

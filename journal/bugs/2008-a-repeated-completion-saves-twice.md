@@ -12,4 +12,4 @@
 
 **Cost.** A few more reads. A completion onto a key that never rests got 503, until [2662](2662-a-completion-onto-a-busy-key-starves.md) was mended. If a gateway dies between the save and the end of the upload, and the object is then renamed or purged, a repeat saves it again.
 
-**Test.** `s3-repeated-completion-saves-twice.py`.
+**Test.** `2008-s3-repeated-completion-saves-twice.py`.

@@ -8,7 +8,7 @@
 and a client that still waits sends a new request. That covers another process, such as a command that is run again. Within one client, a write first fences those that were given up or dropped
 and are not yet past that time: it cancels them, or, if their group does not answer within a second, has itself logged after that time (`client/src/abandoned.rs`). Closed connections are also reset, so the kernel drops what is unsent.
 
-**Test.** `timed-out-save-overwrites-a-later-one.py`, `late_requests` in the simulator, and `a_request_that_comes_too_late_never_runs`.
+**Test.** `201-timed-out-save-overwrites-a-later-one.py`, `late_requests` in the simulator, and `a_request_that_comes_too_late_never_runs`.
 
 **Cost.** The wire and log formats of `Mutate`. One more round trip for a write that outlasts two seconds, and up to three seconds for the first write after one was given up.
 

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `s3-listing-after-its-prefix-never-ends.py`.
+**Test.** `2010-s3-listing-after-its-prefix-never-ends.py`.

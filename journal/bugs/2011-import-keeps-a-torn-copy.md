@@ -12,4 +12,4 @@
 
 **Cost.** Young files are read twice. A writer that changes bytes without moving the times, as through a mapping, is noticed only if it does so while a young file is read. `--verify` finds the rest.
 
-**Test.** `import-keeps-a-torn-copy-for-good.py`, and `nor_has_one_whose_bytes_change_after_its_times_have_moved`.
+**Test.** `2011-import-keeps-a-torn-copy-for-good.py`, and `nor_has_one_whose_bytes_change_after_its_times_have_moved`.

@@ -12,4 +12,4 @@
 
 **Cost.** One lookup for each pattern. While a file is named `*`, that path means only it.
 
-**Test.** `python-name-with-brackets-removes-another-file.py`, and `python/tests/test_names.py`.
+**Test.** `2012-python-name-with-brackets-removes-another-file.py`, and `python/tests/test_names.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One catch-up after a move, for each client of the old primary that has ever skipped one. If that region is cut off just then, its reads can say "retry" until the timeout of the call that skipped has passed.
 
-**Test.** `a_catch_up_counts_though_its_client_has_not_heard_that_the_primary_has_moved`, and `tests/bugs/idle-client-skips-its-catch-up-after-the-primary-has-moved.py`.
+**Test.** `a_catch_up_counts_though_its_client_has_not_heard_that_the_primary_has_moved`, and `tests/regressions/regions/2013-idle-client-skips-its-catch-up-after-the-primary-has-moved.py`.

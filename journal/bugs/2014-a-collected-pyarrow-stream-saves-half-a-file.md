@@ -12,4 +12,4 @@
 
 **Cost.** A native backtrace at each close once pyarrow is imported. It depends on glibc, and on the name of one symbol of Arrow's, which the test would miss.
 
-**Test.** `collected-pyarrow-stream-saves-half-a-file.py`, and `test_a_stream_of_pyarrow_is_saved_by_its_block_and_not_when_it_is_collected`, which used to assert the bug.
+**Test.** `2014-collected-pyarrow-stream-saves-half-a-file.py`, and `test_a_stream_of_pyarrow_is_saved_by_its_block_and_not_when_it_is_collected`, which used to assert the bug.

@@ -12,4 +12,4 @@
 
 **Cost.** `blockcache` saves no reads. `cache_dir` does, and goes by version.
 
-**Test.** `blockcache-mixes-two-versions.py`, and `test_blockcache_does_not_mix_versions`.
+**Test.** `2015-blockcache-mixes-two-versions.py`, and `test_blockcache_does_not_mix_versions`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `s3-batch-delete-misreads-keys-in-xml.py`, and `a_key_is_read_however_it_is_spelled`.
+**Test.** `2016-s3-batch-delete-misreads-keys-in-xml.py`, and `a_key_is_read_however_it_is_spelled`.

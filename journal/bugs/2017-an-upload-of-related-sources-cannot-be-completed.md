@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `s3-upload-of-related-sources-cannot-be-completed.py`.
+**Test.** `2017-s3-upload-of-related-sources-cannot-be-completed.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A restore that finds nothing makes a few more reads. A user who does not own the file gets a copy, as with `--at`.
 
-**Test.** `s3-deleted-object-cannot-be-restored.py`, `keeper/random_past.rs`.
+**Test.** `2018-s3-deleted-object-cannot-be-restored.py`, `keeper/random_past.rs`.

@@ -12,4 +12,4 @@
 
 **Cost.** One more read for each pruning.
 
-**Test.** `s3-delete-removes-a-quota.py`.
+**Test.** `2019-s3-delete-removes-a-quota.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A listing takes one more request for each common prefix, and two for each implied directory down to its first key. It looks 32 levels deep, and at one page of each. Until `finalize` the mark is a second step.
 
-**Test.** `s3-refused-put-leaves-an-object.py`, and `crates/cli/tests/e2e/s3/test_races.py`.
+**Test.** `2020-s3-refused-put-leaves-an-object.py`, and `crates/cli/tests/e2e/s3/test_races.py`.

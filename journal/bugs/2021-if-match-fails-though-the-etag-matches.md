@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `s3-if-match-fails-though-the-etag-matches.py`.
+**Test.** `2021-s3-if-match-fails-though-the-etag-matches.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a directory is in no recursive listing, and still keeps its bucket from being deleted.
 
-**Test.** `s3-lists-a-key-that-is-not-there.py`.
+**Test.** `2022-s3-lists-a-key-that-is-not-there.py`.

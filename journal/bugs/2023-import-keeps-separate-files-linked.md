@@ -12,4 +12,4 @@
 
 **Cost.** About 50 bytes for each linked file, up to 8 million. Further ones are copied again. So is a file that somebody has linked in the cluster alone.
 
-**Test.** `import-again-keeps-separate-files-linked.py`.
+**Test.** `2023-import-again-keeps-separate-files-linked.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `import-into-a-read-only-directory-splits-hard-links.py`.
+**Test.** `2024-import-into-a-read-only-directory-splits-hard-links.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One page of a listing for each such directory. A part may remove a name that another is about to rename, which then copies the file.
 
-**Test.** `killed-import-leaves-a-stray-name-for-good.py`.
+**Test.** `2025-killed-import-leaves-a-stray-name-for-good.py`.

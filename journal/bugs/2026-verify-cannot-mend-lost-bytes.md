@@ -12,4 +12,4 @@
 
 **Cost.** In an outage a run may copy a file that was sound. Each lost copy takes a timeout to find.
 
-**Test.** `import-verify-cannot-mend-a-copy-whose-bytes-are-lost.py` and `import-passes-over-a-copy-whose-bytes-are-lost.py`.
+**Test.** `2026-import-verify-cannot-mend-a-copy-whose-bytes-are-lost.py` and `2026-import-passes-over-a-copy-whose-bytes-are-lost.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `import-over-its-quota-opens-unfilled-directories.py`.
+**Test.** `2027-import-over-its-quota-opens-unfilled-directories.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** The bytes are read back and written twice in that case.
 
-**Test.** `python-append-fails-after-a-rewrite.py`, and `test_an_append_follows_a_file_that_was_moved_onto_its_name`.
+**Test.** `2028-python-append-fails-after-a-rewrite.py`, and `test_an_append_follows_a_file_that_was_moved_onto_its_name`.

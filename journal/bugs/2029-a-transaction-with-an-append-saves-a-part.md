@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `python-transaction-with-an-append-saves-a-part.py`.
+**Test.** `2029-python-transaction-with-an-append-saves-a-part.py`.

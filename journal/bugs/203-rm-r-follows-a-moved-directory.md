@@ -7,6 +7,6 @@
 **Fix.** Each listing and removal carries the whole path from the caller's, links included, and the deciding shard checks it. If it is stale, the removal starts over at the top.
 Once it has removed something from one directory, it leaves alone another that takes the top's name.
 
-**Test.** `rm-r-empties-a-directory-that-was-moved-away.py`.
+**Test.** `203-rm-r-empties-a-directory-that-was-moved-away.py`.
 
 **Cost.** A move or `chmod` within the tree makes `rm -r` list what is left again. Below 2,048 levels only the upper directories and the last are checked.

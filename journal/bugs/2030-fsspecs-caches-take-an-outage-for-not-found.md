@@ -12,4 +12,4 @@
 
 **Cost.** A profiler of that thread stops at such an error.
 
-**Test.** `fsspec-caches-take-an-outage-for-not-found.py`.
+**Test.** `2030-fsspec-caches-take-an-outage-for-not-found.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None. The kernel allows it only to root and the file's owner.
 
-**Test.** `resumed-import-loses-times-of-access.py`.
+**Test.** `2031-resumed-import-loses-times-of-access.py`.

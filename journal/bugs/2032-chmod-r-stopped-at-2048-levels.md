@@ -12,4 +12,4 @@
 
 **Cost.** None of its own.
 
-**Test.** `chmod-r-cannot-reach-what-a-mount-has-made.py`.
+**Test.** `2032-chmod-r-cannot-reach-what-a-mount-has-made.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** It looks the name up at that time, as `cat --at` does. If that very version is there it does nothing. If the version was removed it is reclaimed, and otherwise its bytes are copied. Only for a time before the retention period does it take the oldest version still kept, unless the file that is there is older.
 
-**Test.** `restore-at-brings-back-another-version.py`.
+**Test.** `205-restore-at-brings-back-another-version.py`.
 
 **Cost.** A round trip to the primary. A name that was free at that time is now "not found".

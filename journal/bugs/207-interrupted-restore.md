@@ -6,7 +6,7 @@
 
 **Fix.** Until its last step the directory has mode 1700, and a second run goes on filling such a one. If it has been removed, its files are joined with those of the directory that it was restoring. Each run lists what was removed as of the removal, so all find the same. The exit code is that of 215.
 
-**Test.** `interrupted-restore-strands-the-rest.py`, `library::an_unfinished_restore_is_finished_even_after_it_was_removed`.
+**Test.** `207-interrupted-restore-strands-the-rest.py`, `library::an_unfinished_restore_is_finished_even_after_it_was_removed`.
 
 **Cost.** The names of the whole tree are held in memory.
 

@@ -6,7 +6,7 @@
 
 **Fix.** `paths::destinations` works out all of them first, and refuses the command if two are equal.
 
-**Test.** `mv-of-two-files-with-one-name-loses-one.py`.
+**Test.** `208-mv-of-two-files-with-one-name-loses-one.py`.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A `close` saves or raises. The program's own `sys.exit(0)` and its own `finally` save. A close that cleans up after an error raises that error again. A block that ends with no error, but not by the program's choice (a closed generator, an exit from a signal's handler), raises `ECANCELED`: saving there could replace a good file by half of one. Each codec is wrapped, for our files only, so that it closes its file, and the last flush of `ZipFileSystem.close` counts as a close.
 
-**Test.** `python-close-succeeds-and-saves-nothing.py`, and `python/tests/test_writing.py`.
+**Test.** `209-python-close-succeeds-and-saves-nothing.py`, and `python/tests/test_writing.py`.
 
 **Cost.** An `__exit__` that closes a file after an error is cut short there, as by any close that fails. A close by a finalizer has nobody to tell, and still only warns.
 

@@ -6,6 +6,6 @@
 
 **Fix.** `_transaction.py`: a transaction is found by a context variable, and takes files only in its own process and while it lasts. One within another drops only its own files. A file that is still open when its transaction fails raises from `close`.
 
-**Test.** `python-saves-nothing-after-a-failed-transaction.py`, `test_a_transaction_takes_only_its_own_files`.
+**Test.** `210-python-saves-nothing-after-a-failed-transaction.py`, `test_a_transaction_takes_only_its_own_files`.
 
 **Cost.** Files that a library writes from threads of its own are saved at their close, not at the transaction's end.

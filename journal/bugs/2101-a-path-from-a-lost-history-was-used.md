@@ -17,4 +17,4 @@ The same change mends [2102](2102-a-lost-lock-went-on-guarding-writes.md), [2103
 
 **Cost.** Each `Mutate` now has a trailer, so it is encoded and decoded in two passes, and a reply over a connection has eight more bytes once its node has leapt. At first a leap of zero was sent too, and two tests of `narrow_links.rs` counted those bytes as blocks. Nothing was timed. After a leap, which includes a reboot of most voters, each client's first call is made twice. Clients of 0.2.0 name no leap, and are served as before.
 
-**Test.** `a_path_from_a_lost_history_serves_no_read_and_no_write` keeps a client alive across a rejoin and across a restore, before and after the clock has passed the lost time. `tests/bugs/path-from-a-lost-history-is-used-after-a-rejoin.py`.
+**Test.** `a_path_from_a_lost_history_serves_no_read_and_no_write` keeps a client alive across a rejoin and across a restore, before and after the clock has passed the lost time. `tests/regressions/regions/2101-path-from-a-lost-history-is-used-after-a-rejoin.py`.

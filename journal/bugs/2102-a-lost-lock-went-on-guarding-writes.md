@@ -12,4 +12,4 @@
 
 **Cost.** One more renewal for each lock after a leap.
 
-**Test.** `a_lock_from_a_lost_history_guards_no_write`, and `tests/bugs/holder-of-a-lost-regions-lock-writes-on-after-a-rejoin.py`.
+**Test.** `a_lock_from_a_lost_history_guards_no_write`, and `tests/regressions/regions/2102-holder-of-a-lost-regions-lock-writes-on-after-a-rejoin.py`.

@@ -14,4 +14,4 @@
 
 **Left.** A version whose fork was unknown was still compared by id and length. That was [2832](2832-a-version-without-its-fork-passes-for-another.md), and is mended.
 
-**Test.** `a_version_from_a_lost_history_is_not_taken_for_another_of_its_length`, and `tests/bugs/version-from-a-lost-history-passes-for-the-survivors.py`.
+**Test.** `a_version_from_a_lost_history_is_not_taken_for_another_of_its_length`, and `tests/regressions/regions/2103-version-from-a-lost-history-passes-for-the-survivors.py`.

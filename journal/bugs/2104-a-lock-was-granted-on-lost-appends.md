@@ -10,4 +10,4 @@
 
 **Cost.** One more lookup, only where `grow` does not follow.
 
-**Test.** `tests/bugs/lock-is-granted-on-appends-of-a-lost-history.py`, with a shorter, an equal and a longer append by the survivors.
+**Test.** `tests/regressions/regions/2104-lock-is-granted-on-appends-of-a-lost-history.py`, with a shorter, an equal and a longer append by the survivors.

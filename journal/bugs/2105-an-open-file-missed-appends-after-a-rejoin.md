@@ -12,4 +12,4 @@
 
 **Cost.** One pass over the inodes at each rewind, as before.
 
-**Test.** `tests/bugs/open-file-misses-appends-after-a-rejoin.py`. `open-files-outlive-a-restore.py` shows that this fix and 2104's hold after a restore from a backup too.
+**Test.** `tests/regressions/regions/2105-open-file-misses-appends-after-a-rejoin.py`. `2105-open-files-outlive-a-restore.py` shows that this fix and 2104's hold after a restore from a backup too.

@@ -12,4 +12,4 @@
 
 **Cost.** A dead node of a lost region can be removed only after the rejoin.
 
-**Test.** `tests/bugs/drain-and-remove-let-go-of-a-lost-regions-only-copies.py`.
+**Test.** `tests/regressions/regions/2106-drain-and-remove-let-go-of-a-lost-regions-only-copies.py`.

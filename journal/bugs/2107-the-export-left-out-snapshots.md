@@ -12,4 +12,4 @@
 
 **Cost.** `rejoin` now needs the lost region's tree to be readable, or its disks to be empty, or `--lose-files`. It reads every entry and every row even without `--export`, and copies each new snapshot whole.
 
-**Test.** `tests/bugs/export-leaves-out-a-snapshots-files.py` and `rejoin-gives-up-what-it-has-not-named.py`.
+**Test.** `tests/regressions/regions/2107-export-leaves-out-a-snapshots-files.py` and `2107-rejoin-gives-up-what-it-has-not-named.py`.

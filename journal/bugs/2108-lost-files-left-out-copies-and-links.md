@@ -10,4 +10,4 @@
 
 **Cost.** `check` repeats a problem for each name. If anything is wrong, it reads the extents of each appended or copied file in a snapshot.
 
-**Test.** `tests/bugs/lost-files-leaves-out-copies-and-links.py` and `lost-files-leaves-out-names-that-are-not-utf8.py`.
+**Test.** `tests/regressions/regions/2108-lost-files-leaves-out-copies-and-links.py` and `2109-lost-files-leaves-out-names-that-are-not-utf8.py`.

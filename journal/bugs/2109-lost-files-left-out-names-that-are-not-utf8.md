@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/lost-files-leaves-out-names-that-are-not-utf8.py`.
+**Test.** `tests/regressions/regions/2109-lost-files-leaves-out-names-that-are-not-utf8.py`.

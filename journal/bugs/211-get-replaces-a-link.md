@@ -6,7 +6,7 @@
 
 **Fix.** Links are followed one by one. One in `/proc` names a descriptor, which is written in place, through our own output if it is that. A link that leads nowhere gets its target made. A regular file is synced before `get` succeeds.
 
-**Test.** `get-replaces-a-link-to-its-output.py`, `transfers::a_link_is_replaced_by_put_and_written_through_by_get`.
+**Test.** `211-get-replaces-a-link-to-its-output.py`, `transfers::a_link_is_replaced_by_put_and_written_through_by_get`.
 
 **Cost.** One local `fsync` for each file.
 

@@ -12,4 +12,4 @@
 
 **Cost.** While files are lost, each `sync --contents` asks the disks about each of them, and says "retry" if no storage node of its region answers.
 
-**Test.** `a_file_that_was_called_lost_is_waited_for_as_soon_as_its_region_has_rejoined`, and `tests/bugs/sync-contents-after-a-rejoin-skips-the-files-that-are-back.py`.
+**Test.** `a_file_that_was_called_lost_is_waited_for_as_soon_as_its_region_has_rejoined`, and `tests/regressions/regions/2110-sync-contents-after-a-rejoin-skips-the-files-that-are-back.py`.

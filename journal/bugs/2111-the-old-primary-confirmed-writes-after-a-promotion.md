@@ -23,4 +23,4 @@ Reading f33f15d5 again found two more faults. While a third region was lost, the
 
 **Left.** Two regions, and a primary that is given up together with a region that renews it: [2830](2830-no-lease-with-two-regions.md).
 
-**Test.** `primary_changes/lease.rs` in the simulator, and `tests/bugs/old-primary-confirms-writes-after-a-promotion.py`.
+**Test.** `primary_changes/lease.rs` in the simulator, and `tests/regressions/regions/2111-old-primary-confirms-writes-after-a-promotion.py`.

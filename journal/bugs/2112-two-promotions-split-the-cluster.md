@@ -12,4 +12,4 @@
 
 **Cost.** While they are cut off both still confirm writes. No rule can prevent that and still let a last region be promoted: see [2830](2830-no-lease-with-two-regions.md). At first the lower also confirmed writes for a moment after each restart. A process now asks once before it takes any, which holds its writes for up to 3 s while a lost region is out of reach.
 
-**Test.** `tests/bugs/two-promotions-split-the-cluster.py`, and `the_lower_of_two_primaries_takes_no_write_after_a_restart`.
+**Test.** `tests/regressions/regions/2112-two-promotions-split-the-cluster.py`, and `the_lower_of_two_primaries_takes_no_write_after_a_restart`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more pass over the rows, if any file is lost.
 
-**Test.** `tests/bugs/lost-files-misses-the-last-version-after-a-move.py`, and for a renamed file `lost-files-leaves-out-names-that-are-not-utf8.py`.
+**Test.** `tests/regressions/regions/2113-lost-files-misses-the-last-version-after-a-move.py`, and for a renamed file `2109-lost-files-leaves-out-names-that-are-not-utf8.py`.

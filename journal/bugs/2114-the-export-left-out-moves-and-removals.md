@@ -10,4 +10,4 @@
 
 **Cost.** One more listing for each directory. A moved directory is copied whole.
 
-**Test.** `tests/bugs/export-leaves-out-a-moved-directory.py` and `export-leaves-out-removals.py`.
+**Test.** `tests/regressions/regions/2114-export-leaves-out-a-moved-directory.py` and `2114-export-leaves-out-removals.py`.

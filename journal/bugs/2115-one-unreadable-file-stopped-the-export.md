@@ -10,4 +10,4 @@
 
 **Cost.** Each unreadable file takes the timeout, several at once.
 
-**Test.** `tests/bugs/one-unreadable-file-stops-the-whole-export.py`.
+**Test.** `tests/regressions/regions/2115-one-unreadable-file-stops-the-whole-export.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** That retirement has to be begun again.
 
-**Test.** `a_region_that_was_being_retired_can_take_over`, `tests/bugs/region-whose-retirement-was-interrupted-cannot-be-promoted.py` and `promote-is-refused-while-a-third-region-is-being-retired.py`.
+**Test.** `a_region_that_was_being_retired_can_take_over`, `tests/regressions/regions/2116-region-whose-retirement-was-interrupted-cannot-be-promoted.py` and `2116-promote-is-refused-while-a-third-region-is-being-retired.py`.

@@ -12,8 +12,8 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/interrupted-admin-add-cannot-be-run-again.py`. `interrupted-admin-commands-cannot-be-run-again.py` kills fourteen commands later and later, by time and not by step, and runs each once more after its end. It leaves out `bootstrap`, `vouch` and `revoke`.
+**Test.** `tests/regressions/commands/2117-interrupted-admin-add-cannot-be-run-again.py`. `2117-interrupted-admin-commands-cannot-be-run-again.py` kills fourteen commands later and later, by time and not by step, and runs each once more after its end. It leaves out `bootstrap`, `vouch` and `revoke`.
 
-Killing by the clock can miss a step. So `tests/bugs/stepwise.py` reads a command's log, and kills it at its first call that changes the cluster or its first file, then at its second, and so on. `commands-for-nodes-are-killed-at-each-step.py` and `commands-for-regions-are-killed-at-each-step.py` do that to every command but `finalize`, which the simulator's `finalizing_is_run_again_wherever…` covers.
+Killing by the clock can miss a step. So `tests/regressions/stepwise.py` reads a command's log, and kills it at its first call that changes the cluster or its first file, then at its second, and so on. `2117-commands-for-nodes-are-killed-at-each-step.py` and `2117-commands-for-regions-are-killed-at-each-step.py` do that to every command but `finalize`, which the simulator's `finalizing_is_run_again_wherever…` covers.
 
 At first the kill raced the command, which could run on while its log was being read, and only two changes of the map in a row counted. Now each write to the log's pipe sends the command `SIGSTOP`, and every `SetMap` counts. That gives up to nine steps for a command. Every rerun succeeded.

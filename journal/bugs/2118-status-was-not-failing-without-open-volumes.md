@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/status-is-not-failing-while-too-few-disks-take-files.py`.
+**Test.** `tests/regressions/storage/2118-status-is-not-failing-while-too-few-disks-take-files.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Against a region that is really down, the command now takes its timeout to fail.
 
-**Test.** `tests/bugs/change-of-primary-run-again-fails-while-nodes-restart.py`.
+**Test.** `tests/regressions/regions/2119-change-of-primary-run-again-fails-while-nodes-restart.py`.

@@ -6,12 +6,12 @@
 
 **Fix.** Below its target `put` accepts only a real directory. `rm` tries each path as a file first, and neither it nor its patterns enter links.
 
-**Test.** `put-r-writes-through-a-link-outside-its-target.py`, `python-rm-of-a-link-empties-its-target.py`, `test_find_goes_through_links_and_rm_does_not`.
+**Test.** `212-put-r-writes-through-a-link-outside-its-target.py`, `212-python-rm-of-a-link-empties-its-target.py`, `test_find_goes_through_links_and_rm_does_not`.
 
 **Cost.** None.
 
 **Holes.** `put -r --replace` followed a link that took a directory's place while it ran, and one that had a source's own name in the target. It now follows none below the path that
-it was given (`Client::without_links_in_last`): `put-r-follows-a-link-that-comes-later.py`. Python's `put` and `copy` went through links below their target too, and now refuse one that is there when they come
+it was given (`Client::without_links_in_last`): `212-put-r-follows-a-link-that-comes-later.py`. Python's `put` and `copy` went through links below their target too, and now refuse one that is there when they come
 to it: `test_a_copy_follows_no_link_below_its_target`. They, and `rm` with a `maxdepth` or a pattern, now write through the same
 view, and so follow none that comes later either: `test_a_link_that_takes_a_directorys_place_during_a_call_is_not_followed`.
 That compared each path with every path that the caller had named, which took 10 s for a list of 5,000 and grew with the square. It now looks up a path's ancestors:

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/admin-keeps-no-files-once-the-key-is-in-a-safe-place.py`.
+**Test.** `tests/regressions/commands/2120-admin-keeps-no-files-once-the-key-is-in-a-safe-place.py`.

@@ -12,4 +12,4 @@ No other threshold would do. If the walk needs the removed bytes, a writer needs
 
 **How to avoid it.** Walk a snapshot.
 
-**Test.** `tests/bugs/walk-loses-its-instant-when-disks-are-nearly-full.py` is expected to fail.
+**Test.** `tests/regressions/storage/2123-walk-loses-its-instant-when-disks-are-nearly-full.py` is expected to fail.

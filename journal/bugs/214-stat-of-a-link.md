@@ -6,6 +6,6 @@
 
 **Fix.** One lookup of the present gives both.
 
-**Test.** `stat-of-a-link-reads-the-past.py`.
+**Test.** `214-stat-of-a-link-reads-the-past.py`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Fix.** `client/steps.rs` counts the writes that may have been applied. After the first, a refusal becomes an unknown outcome (74). Every command that changes the tree runs so, as do the library's `make_dir_all`, `remove_all` and `restore`, and Python's calls for many paths. After an error the writes under way are left to end, so that a command which did nothing still exits with 69.
 
-**Test.** `exit-69-after-changes-were-applied.py`, `test_a_call_that_has_changed_something_never_says_that_it_has_not`.
+**Test.** `215-exit-69-after-changes-were-applied.py`, `test_a_call_that_has_changed_something_never_says_that_it_has_not`.
 
 **Cost.** A refused command can take one timeout longer.
 

@@ -6,7 +6,7 @@
 
 **Fix.** `python/src/tree.rs` enters links in the same snapshot, except those that lead to a directory on their own path.
 
-**Test.** `python-data-set-leaves-out-a-linked-directory.py`, `test_find_goes_through_links_and_rm_does_not`.
+**Test.** `217-python-data-set-leaves-out-a-linked-directory.py`, `test_find_goes_through_links_and_rm_does_not`.
 
 **Cost.** One more request for each `find`.
 

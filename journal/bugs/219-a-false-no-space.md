@@ -1,6 +1,6 @@
 # 219: one full disk failed a write with "no space left"
 
-**Showed.** `false-no-space-when-one-disk-fills.py`, in a region of five storage nodes.
+**Showed.** `219-false-no-space-when-one-disk-fills.py`, in a region of five storage nodes.
 
 **Cause.** A writer that had met a full disk took the region for full if either list of open volumes was empty. So small a region never has coded volumes.
 

@@ -20,4 +20,4 @@ A first version locked only the name that is restored, and took the leader's wor
 
 **Cost.** A restore takes two more reads at the leader, and a plain one of a file two more by the client. It goes through the coordinator if such a file is on another shard. It no longer undoes a mistaken `chmod`. Before `finalize`, a client of 0.2.0 is told "permission denied" where a right would come back.
 
-**Test.** `heirs::a_restore_gives_back_no_permission_at_either_format_level`, `heirs::another_user_restores_nothing_that_is_or_was_closed_to_them`, `restore-undoes-a-chmod-and-a-chown.py`.
+**Test.** `heirs::a_restore_gives_back_no_permission_at_either_format_level`, `heirs::another_user_restores_nothing_that_is_or_was_closed_to_them`, `2201-restore-undoes-a-chmod-and-a-chown.py`.

@@ -26,4 +26,4 @@ Only the owner's or root's copy becomes an heir. Otherwise anybody who can read 
 **Cost.** All but the first row need `finalize`, and apply to restores after it. A copy whose original is on another shard goes through the coordinator.
 While a directory is being restored it is private, so others cannot read the past of the files that are back in it. A read of the old name does not wait for the intent of a restore into another shard, so it can miss that heir until the intent has settled.
 
-**Test.** `heirs::closing_what_a_version_belongs_to_closes_the_version`, which also checks that each case is open before the `chmod`; `heirs::neither_anothers_copy_nor_a_new_file_closes_the_past`; `chmod-after-a-restore-leaves-the-past-open.py`.
+**Test.** `heirs::closing_what_a_version_belongs_to_closes_the_version`, which also checks that each case is open before the `chmod`; `heirs::neither_anothers_copy_nor_a_new_file_closes_the_past`; `2202-chmod-after-a-restore-leaves-the-past-open.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** It needs `finalize`, and applies to names that end after it. A user who cannot reach the one name that was recorded loses the past, even if a third name is open to them.
 
-**Test.** The cases with `ln` in `heirs.rs`, and `chmod-of-a-link-leaves-a-removed-name-open.py`.
+**Test.** The cases with `ln` in `heirs.rs`, and `2203-chmod-of-a-link-leaves-a-removed-name-open.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One more listing of the tree if a file went away meanwhile, and a lookup a file for a symbolic mode. A directory that is moved out of the tree during the command is still changed, as with coreutils.
 
-**Test.** `permissions::a_tree_is_changed_whole_while_its_entries_are_renamed`, `chmod-r-passes-over-what-is-renamed.py`.
+**Test.** `permissions::a_tree_is_changed_whole_while_its_entries_are_renamed`, `2204-chmod-r-passes-over-what-is-renamed.py`.

@@ -11,4 +11,4 @@ A caller that the mount cannot see at all must also pass as a member of the file
 
 **Cost, and what is left.** A user's lookup that the cache answers now reads `/proc` too. A server of 0.2.0 refuses a user in over 1,024 groups. For the lookups of a caller outside the mount's pid namespace, see [3162](3162-an-unseen-caller-entered-a-closed-directory.md). For its writes, see [3403](3403-an-unseen-caller-wrote-where-its-group-may-not.md).
 
-**Tests.** `mount-ignores-groups-beyond-1024.py`, now also with 65,536 groups, and `mount-without-descriptors-forgets-a-callers-groups.py`.
+**Tests.** `2205-mount-ignores-groups-beyond-1024.py`, now also with 65,536 groups, and `2205-mount-without-descriptors-forgets-a-callers-groups.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A client of 0.2.0 ignores the list. A file that never gets the line stays open to that one key: nothing that a process can learn before its first connection comes from the cluster.
 
-**Test.** `tests/bugs/revoked-nodes-key-poses-as-the-cluster.py`, and `a_new_client_believes_no_storage_node_and_no_revoked_metadata_node`, whose first assertion shows that its impostor works.
+**Test.** `tests/regressions/permissions/2206-revoked-nodes-key-poses-as-the-cluster.py`, and `a_new_client_believes_no_storage_node_and_no_revoked_metadata_node`, whose first assertion shows that its impostor works.

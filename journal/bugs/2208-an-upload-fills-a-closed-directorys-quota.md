@@ -12,4 +12,4 @@
 
 **Cost.** A few lookups for each part, and outside the primary a round trip. Parts that were accepted before the `chmod` count until their upload ends.
 
-**Test.** `s3-upload-fills-the-quota-of-a-closed-directory.py`.
+**Test.** `2208-s3-upload-fills-the-quota-of-a-closed-directory.py`.

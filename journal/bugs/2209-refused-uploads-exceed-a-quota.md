@@ -12,4 +12,4 @@
 
 **Cost.** In a full quota the beginning of an upload is refused, and not only its first part.
 
-**Test.** `s3-refused-uploads-take-a-quota-beyond-its-limit.py`.
+**Test.** `2209-s3-refused-uploads-take-a-quota-beyond-its-limit.py`.

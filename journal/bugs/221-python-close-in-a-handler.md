@@ -6,7 +6,7 @@
 
 **Fix.** A call that enters a file again raises `RuntimeError`, as Python's own files do. Other threads wait their turn, so a second `close` cannot return before the first has saved.
 
-**Test.** `python-close-in-a-signal-handler-hangs.py`.
+**Test.** `221-python-close-in-a-signal-handler-hangs.py`.
 
 **Cost.** A lock for each `write`.
 

@@ -12,4 +12,4 @@
 
 **Cost.** A key whose file was removed by mistake must be made anew. A request with a key of 0.2.0 takes one more lookup. A revocation by 0.2.0 leaves no such file, so nothing tells that key's copy from its original.
 
-**Test.** `s3-revoked-key-comes-back-by-restore.py`, and `a_revoked_key_stays_so_when_its_bytes_are_saved_again`.
+**Test.** `2210-s3-revoked-key-comes-back-by-restore.py`, and `a_revoked_key_stays_so_when_its_bytes_are_saved_again`.

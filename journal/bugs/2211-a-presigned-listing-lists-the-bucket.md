@@ -12,4 +12,4 @@
 
 **Cost.** Programs must presign listings with version 4. boto3's version 2 URL for a bucket was already refused unless its holder added a slash.
 
-**Test.** `s3-presigned-listing-of-a-prefix-lists-the-bucket.py`, and `crates/cli/tests/e2e/s3/test_vocabulary.py`.
+**Test.** `2211-s3-presigned-listing-of-a-prefix-lists-the-bucket.py`, and `crates/cli/tests/e2e/s3/test_vocabulary.py`.

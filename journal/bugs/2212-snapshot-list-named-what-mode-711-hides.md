@@ -12,4 +12,4 @@
 
 **Cost.** It applies to snapshots that are made after `finalize`.
 
-**Test.** `a_source_is_hidden_from_those_who_neither_can_list_their_way_to_it_nor_work_there`, `snapshot-list-names-what-a-directory-of-mode-711-hides.py`.
+**Test.** `a_source_is_hidden_from_those_who_neither_can_list_their_way_to_it_nor_work_there`, `2212-snapshot-list-names-what-a-directory-of-mode-711-hides.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** On such a mount each path and each `opendir` makes one request to the mount's process. Anybody whom the top's own mode admits can `cd` to it, and sees nothing there.
 
-**Test.** `folded_permissions_give_everybody_just_what_the_whole_path_did`, `a_mounted_snapshot_lets_in_just_those_who_passed_every_directory_above_its_source`, `mounted-snapshot-shuts-out-its-own-owner.py`.
+**Test.** `folded_permissions_give_everybody_just_what_the_whole_path_did`, `a_mounted_snapshot_lets_in_just_those_who_passed_every_directory_above_its_source`, `2213-mounted-snapshot-shuts-out-its-own-owner.py`.

@@ -29,4 +29,4 @@ The source shows why no fourth try can do better: the two ways are branches of o
 | No TLS on the HTTP ports | No. They show nothing of any file (X1) |
 | A client whose cluster file lacks a node's revocation | No. X7 is about what nodes serve |
 
-**Tests.** `readable-fifo-is-opened-again-to-write.py` and `inotify-shows-names-in-an-unreadable-directory.py`, which are expected to fail.
+**Tests.** `2214-readable-fifo-is-opened-again-to-write.py` and `2214-inotify-shows-names-in-an-unreadable-directory.py`, which are expected to fail.

@@ -6,6 +6,6 @@
 
 **Fix.** If the kernel would refuse the rename by itself, the mount looks at both names again. If either has changed it says that there is no target, so the kernel sends the rename and the cluster decides.
 
-**Test.** `losing-rename-blames-its-target.py`.
+**Test.** `222-losing-rename-blames-its-target.py`.
 
 **Cost.** Two more lookups for a rename that fails so. It needs the right to trace the caller, which root's mount has.

@@ -12,4 +12,4 @@
 
 **Cost.** A download waits, and after a minute gets 503, where it used to be served from unbounded memory.
 
-**Test.** `slow-downloads-fill-the-gateways-memory.py`, and the test in `crates/s3/src/memory.rs`.
+**Test.** `2301-slow-downloads-fill-the-gateways-memory.py`, and the test in `crates/s3/src/memory.rs`.

@@ -15,4 +15,4 @@
 
 **Cost.** A limit of 1,024 admits 344 clients at a time, and one of 20,000 admits 16,928. With 1,024 the log is at most 1 GiB.
 
-**Tests.** `more-clients-than-descriptors-kill-the-voters.py`.
+**Tests.** `2302-more-clients-than-descriptors-kill-the-voters.py`.

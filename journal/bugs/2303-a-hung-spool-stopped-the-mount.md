@@ -14,4 +14,4 @@
 
 **What is left.** That wait breaks P6c, and is [3108](3108-a-spooled-file-hangs-with-its-spool.md).
 
-**Test.** `hung-spool-stops-the-whole-mount.py`.
+**Test.** `2303-hung-spool-stops-the-whole-mount.py`.

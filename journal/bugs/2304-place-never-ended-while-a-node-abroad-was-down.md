@@ -12,4 +12,4 @@
 
 **Cost.** While a placement changes, a voter that is cut from its learners may lead for longer.
 
-**Tests.** `a_leader_that_is_to_leave_hands_over_to_voters_who_miss_a_learner_of_another_group`; `place-never-ends-while-a-node-abroad-is-down.py`.
+**Tests.** `a_leader_that_is_to_leave_hands_over_to_voters_who_miss_a_learner_of_another_group`; `2304-place-never-ends-while-a-node-abroad-is-down.py`.

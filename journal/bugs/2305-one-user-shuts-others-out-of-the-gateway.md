@@ -12,4 +12,4 @@
 
 **Cost.** One user has 32 long transfers at a time in one gateway, where there were 64. Six users who all take their most still make a seventh's long transfer wait.
 
-**Test.** `one-users-slow-uploads-shut-others-out-of-the-gateway.py`, and the test in `crates/s3/src/memory.rs`.
+**Test.** `2305-one-users-slow-uploads-shut-others-out-of-the-gateway.py`, and the test in `crates/s3/src/memory.rs`.

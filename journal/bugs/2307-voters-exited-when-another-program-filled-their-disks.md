@@ -26,4 +26,4 @@ A start now writes 8 MiB before it serves, and an idle log takes 16 MiB where it
 
 **Limits.** Seals and elections use up the last 2 MiB in time. After that no leader can be elected, and reads need the present leader or all voters. A user's quota on the disk is invisible to `statvfs`, so there only the spare helps.
 
-**Tests.** `reads-stop-if-the-disks-fill-just-after-a-start.py`; `logs_that_are_out_of_room_are_given_no_entry_that_would_stop_reads`; `a_segment_that_a_process_left_early_does_not_pass_for_a_spare`; `voters-exit-when-another-program-fills-their-disks.py`; `a_node_with_a_full_disk_says_so_and_returns_with_the_room_having_lost_nothing`, which used to require the exit.
+**Tests.** `2307-reads-stop-if-the-disks-fill-just-after-a-start.py`; `logs_that_are_out_of_room_are_given_no_entry_that_would_stop_reads`; `a_segment_that_a_process_left_early_does_not_pass_for_a_spare`; `2307-voters-exit-when-another-program-fills-their-disks.py`; `a_node_with_a_full_disk_says_so_and_returns_with_the_room_having_lost_nothing`, which used to require the exit.

@@ -12,4 +12,4 @@
 
 **Cost.** After a slow ping, a death is noticed later until the next one. `status` still gives a node 1.5 s to answer.
 
-**Tests.** `sync-contents-never-succeeds-over-a-slow-link.py`; `region-over-two-seconds-away-never-connects.py`.
+**Tests.** `2308-sync-contents-never-succeeds-over-a-slow-link.py`; `2308-region-over-two-seconds-away-never-connects.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A file is read twice a second during an outage.
 
-**Tests.** `mount-is-stranded-once-its-nodes-are-replaced.py`.
+**Tests.** `2309-mount-is-stranded-once-its-nodes-are-replaced.py`.

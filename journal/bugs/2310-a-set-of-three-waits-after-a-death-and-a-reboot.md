@@ -6,4 +6,4 @@
 
 **Why it stays open.** [521](521-a-death-and-a-reboot.md) gives two runs that the survivors cannot tell apart. In one, the rebooted voter has come back from an image, and it and the dead one alone had confirmed a write. Serving in the other run means losing that write in this one. Suspending the dead voter beforehand was built, and lost data. Five voters end the wait, and so does `--trust-marks` where machines are never restored whole. Nothing new was tried.
 
-**Tests.** `set-of-three-waits-after-a-death-and-a-reboot.py` is expected to fail.
+**Tests.** `2310-set-of-three-waits-after-a-death-and-a-reboot.py` is expected to fail.

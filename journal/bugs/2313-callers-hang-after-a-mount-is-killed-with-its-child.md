@@ -18,4 +18,4 @@ The kernel ends a connection only when its last descriptor has gone, so some pro
 
 The drain that waited for ever is now [3144](3144-a-drain-waited-for-ever-once-its-room-was-taken.md).
 
-**Test.** `mount-that-is-killed-with-its-child-leaves-callers-hanging.py`, which is expected to fail.
+**Test.** `2313-mount-that-is-killed-with-its-child-leaves-callers-hanging.py`, which is expected to fail.

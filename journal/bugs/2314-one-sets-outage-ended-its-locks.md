@@ -16,4 +16,4 @@
 
 **Left.** Stored replies, and files that are being written, still age by cluster time: [3145](3145-one-sets-outage-ages-its-stored-replies.md).
 
-**Tests.** `outage-of-one-set-ages-its-locks.py`.
+**Tests.** `2314-outage-of-one-set-ages-its-locks.py`.

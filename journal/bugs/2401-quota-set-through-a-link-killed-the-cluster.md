@@ -19,4 +19,4 @@ The assertion came after the decision was committed, and every replica repeated 
 
 **Cost.** None that we know of. A node of 0.2.0 that leads the coordinator still aborts, so set no quota until the metadata nodes are upgraded.
 
-**Tests.** `a_quota_that_the_coordinator_sets_locks_its_directory_until_it_is_settled`; `a_cluster_that_died_of_a_decision_without_a_lock_starts_and_carries_it_out`, on a cluster that f470ff93 left dead; `quota-set-through-a-symlink-kills-the-cluster-for-good.py`.
+**Tests.** `a_quota_that_the_coordinator_sets_locks_its_directory_until_it_is_settled`; `a_cluster_that_died_of_a_decision_without_a_lock_starts_and_carries_it_out`, on a cluster that f470ff93 left dead; `2401-quota-set-through-a-symlink-kills-the-cluster-for-good.py`.

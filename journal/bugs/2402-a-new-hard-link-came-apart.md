@@ -17,4 +17,4 @@
 
 **Cost.** A transaction on a linked file may wait one round trip for the settle of the one before.
 
-**Tests.** `a_use_of_a_new_name_waits_for_the_settle_that_begins_its_list`, `a_change_of_attributes_mends_a_list_that_missed_a_removal`; `new-hard-link-comes-apart-when-a-leader-dies.py`.
+**Tests.** `a_use_of_a_new_name_waits_for_the_settle_that_begins_its_list`, `a_change_of_attributes_mends_a_list_that_missed_a_removal`; `2402-new-hard-link-comes-apart-when-a-leader-dies.py`.

@@ -15,4 +15,4 @@
 
 **Cost.** None that we know of.
 
-**Tests.** `a_paused_voter_that_has_run_elsewhere_stops_counting_and_remembers_that`, `it_counts_again_without_a_restart_once_it_has_caught_up`; `paused-machine-of-a-moved-voter-loses-saved-files.py`.
+**Tests.** `a_paused_voter_that_has_run_elsewhere_stops_counting_and_remembers_that`, `it_counts_again_without_a_restart_once_it_has_caught_up`; `2403-paused-machine-of-a-moved-voter-loses-saved-files.py`.

@@ -20,4 +20,4 @@
 
 **Left.** If a node was started on a wrong disk, the voter that heard it restarts, and the node then gets an old image, that voter can only say that the disk may be old. The node is then unproven, and its survey heeds the witnesses. So this loses a write only where [those know nothing either](1813-voters-from-images-served-the-old-tree.md).
 
-**Tests.** `a_majority_that_is_told_of_its_old_disks_waits_in_whatever_order_it_starts`, `a_loss_that_the_operator_has_accepted_does_not_stop_the_set_when_a_third_voter_tells_of_it`; `majority-that-is-told-of-its-old-disks-serves-anyway.py`.
+**Tests.** `a_majority_that_is_told_of_its_old_disks_waits_in_whatever_order_it_starts`, `a_loss_that_the_operator_has_accepted_does_not_stop_the_set_when_a_third_voter_tells_of_it`; `2404-majority-that-is-told-of-its-old-disks-serves-anyway.py`.

@@ -15,4 +15,4 @@
 That was a mistake, and is undone. The extra packets fed an overload: `four_thousand_quieter_ones_get_over_a_leaders_death` served 53% in the end where 90% are due, and two of three other seeds collapsed too. Without them it serves 100%, but one of those three seeds still collapses, so the margin is thin.
 One extra repeat, only while round trips are quick, passed too, but collapsed twice under a fifth more load where the old rule does once. The test of the read port passes with today's random numbers. Six losses in a row would fail it again, as they would have at f470ff93.
 
-**Tests.** `it_confirms_no_read_though_no_envelope_reaches_it`; `thawed-voter-that-is-not-called-confirms-stale-reads.py`.
+**Tests.** `it_confirms_no_read_though_no_envelope_reaches_it`; `2405-thawed-voter-that-is-not-called-confirms-stale-reads.py`.

@@ -23,4 +23,4 @@
 
 Voters of 0.2.0 count as before, until they are upgraded.
 
-**Tests.** The two named `no_read_misses_an_old_entry…`; `an_old_entry_that_a_read_has_missed_is_never_committed`; `timed-out-write-lands-after-the-next-write.py`.
+**Tests.** The two named `no_read_misses_an_old_entry…`; `an_old_entry_that_a_read_has_missed_is_never_committed`; `2406-timed-out-write-lands-after-the-next-write.py`.

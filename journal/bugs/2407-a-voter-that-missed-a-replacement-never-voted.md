@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `a_voter_that_has_missed_a_replacement_votes_with_the_newcomer`; `voter-that-missed-a-replacement-never-votes.py`.
+**Tests.** `a_voter_that_has_missed_a_replacement_votes_with_the_newcomer`; `2407-voter-that-missed-a-replacement-never-votes.py`.

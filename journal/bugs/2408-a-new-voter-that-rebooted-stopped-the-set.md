@@ -12,4 +12,4 @@
 
 **Left, as 2834.** While a *running* voter is replaced there are four for a moment. If the old and the new one share a rack and that fails just then, the set waits for the rack. Only joint consensus would end that. Nothing is lost, and `the_replacement_of_a_running_voter_outlasts_the_loss_of_the_rack_that_has_both` is expected to fail.
 
-**Tests.** `tests/voter_changes.rs` in `consensus` kills, pauses and reboots each node after each entry that any node logs or applies, in four kinds of change. `new-voter-that-reboots-in-a-replace-stops-the-set.py`.
+**Tests.** `tests/voter_changes.rs` in `consensus` kills, pauses and reboots each node after each entry that any node logs or applies, in four kinds of change. `2408-new-voter-that-reboots-in-a-replace-stops-the-set.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Each vote is measured. Transactions with long votes take several round trips, and hold their locks meanwhile.
 
-**Tests.** `the_votes_of_a_batch_are_bounded_however_short_its_prepares_are`; `chmod-r-of-linked-files-locks-a-shard-for-good.py`. No test reaches the limit of a wave.
+**Tests.** `the_votes_of_a_batch_are_bounded_however_short_its_prepares_are`; `2409-chmod-r-of-linked-files-locks-a-shard-for-good.py`. No test reaches the limit of a wave.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `a_voter_that_stops_again_and_again_between_its_first_write_and_its_marks_still_counts`; `voter-killed-as-it-starts-counts-as-rebooted.py`.
+**Tests.** `a_voter_that_stops_again_and_again_between_its_first_write_and_its_marks_still_counts`; `2410-voter-killed-as-it-starts-counts-as-rebooted.py`.

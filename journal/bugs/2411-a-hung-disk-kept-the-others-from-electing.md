@@ -12,4 +12,4 @@
 
 **Cost.** A voter with a slow disk stands a sync later after a new term.
 
-**Tests.** `a_voter_whose_log_hangs_does_not_keep_the_others_from_electing`; `voter-with-a-hung-disk-keeps-the-others-from-electing.py`.
+**Tests.** `a_voter_whose_log_hangs_does_not_keep_the_others_from_electing`; `2411-voter-with-a-hung-disk-keeps-the-others-from-electing.py`.

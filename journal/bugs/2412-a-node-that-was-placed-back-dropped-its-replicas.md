@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `a_node_that_is_placed_back_while_it_drops_its_replica_gets_it_again`; `node-that-is-placed-back-drops-its-replicas.py`.
+**Tests.** `a_node_that_is_placed_back_while_it_drops_its_replica_gets_it_again`; `2412-node-that-is-placed-back-drops-its-replicas.py`.

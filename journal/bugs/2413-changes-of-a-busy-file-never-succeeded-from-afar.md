@@ -14,4 +14,4 @@
 
 **Cost.** Appends wait for a few round trips while such a link is made. They fail afterwards anyway, since the file is linked.
 
-**Tests.** `busy_files.rs` among the simulated clusters; `link-of-a-growing-log-never-succeeds-from-afar.py`.
+**Tests.** `busy_files.rs` among the simulated clusters; `2413-link-of-a-growing-log-never-succeeds-from-afar.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A replacement that is larger than its old version, or than half of the region's free room, still waits until files are removed or disks are added. That breaks no promise. The old version is kept because H3 demands it. A larger replacement would leave the region fuller than it is, and one that does not fit beside the old version could come only after the region's one copy of the file had been erased. So the region really has no room, and says so.
 
-**Test.** `full-region-never-frees-its-replaced-versions.py`.
+**Test.** `2414-full-region-never-frees-its-replaced-versions.py`.

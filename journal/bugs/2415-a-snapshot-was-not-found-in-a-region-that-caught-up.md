@@ -14,4 +14,4 @@
 
 **Cost.** In that state `snapshot list` says "retry" even if it would have been right.
 
-**Test.** `snapshot-is-not-found-in-a-region-that-catches-up.py`.
+**Test.** `2415-snapshot-is-not-found-in-a-region-that-catches-up.py`.

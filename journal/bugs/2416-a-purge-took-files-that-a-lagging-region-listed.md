@@ -12,4 +12,4 @@
 
 **Cost.** `get -r` of such a directory cannot succeed until the region has caught up.
 
-**Test.** `quota-purge-takes-files-that-a-lagging-region-still-lists.py`.
+**Test.** `2416-quota-purge-takes-files-that-a-lagging-region-still-lists.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One call for each region and lost span. A metadata node of 0.2.0 refuses that call from a storage node, so during an upgrade a loss can be reported late.
 
-**Test.** `files-whose-disks-moved-in-a-cut-are-called-lost.py`.
+**Test.** `2417-files-whose-disks-moved-in-a-cut-are-called-lost.py`.

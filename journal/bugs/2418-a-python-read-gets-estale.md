@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `python-read-gets-estale-as-a-long-cut-heals.py`.
+**Test.** `2418-python-read-gets-estale-as-a-long-cut-heals.py`.

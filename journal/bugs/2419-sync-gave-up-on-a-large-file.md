@@ -12,4 +12,4 @@
 
 **Cost.** One call to each storage node for each timeout. A sync that fails may take up to 1.5 s longer, or until an attempt that is under way has failed.
 
-**Tests.** `sync-contents-gives-up-on-a-large-file-that-is-being-copied.py`; `later_files_are_no_progress`.
+**Tests.** `2419-sync-contents-gives-up-on-a-large-file-that-is-being-copied.py`; `later_files_are_no_progress`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `restored_loops::walks_end_with_an_error`; `path-through-a-lost-directory-kills-the-mount.py`.
+**Tests.** `restored_loops::walks_end_with_an_error`; `2420-path-through-a-lost-directory-kills-the-mount.py`.

@@ -14,4 +14,4 @@
 
 **Cost.** Each waiting directory holds the ids of those above it.
 
-**Tests.** `restored_loops::walks_end_with_an_error`; `snapshot-of-a-restored-loop-never-ends.py`, `chmod-r-of-a-restored-loop-never-ends.py`, and `export-of-a-restored-loop-ends.py`, which needed no fix.
+**Tests.** `restored_loops::walks_end_with_an_error`; `2421-snapshot-of-a-restored-loop-never-ends.py`, `2421-chmod-r-of-a-restored-loop-never-ends.py`, and `2421-export-of-a-restored-loop-ends.py`, which needed no fix.

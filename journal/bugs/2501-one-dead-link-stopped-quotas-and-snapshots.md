@@ -12,4 +12,4 @@
 
 **Cost.** One more hop while the link is down, and one refused call while a leader is dead and not yet replaced.
 
-**Tests.** `quotas_and_snapshots_work_while_any_two_voters_have_lost_each_other`; `one-dead-link-between-voters-stops-quotas-and-snapshots.py`.
+**Tests.** `quotas_and_snapshots_work_while_any_two_voters_have_lost_each_other`; `2501-one-dead-link-between-voters-stops-quotas-and-snapshots.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** While a shard has a backlog, the purge of a tail reads its extents once more. A quota's own purge had the same mistake: [3141](3141-a-purge-gave-up-a-version-whose-replacement-lived-on.md).
 
-**Test.** `old-version-is-erased-once-its-replacement-moves-by-link.py`.
+**Test.** `2502-old-version-is-erased-once-its-replacement-moves-by-link.py`.

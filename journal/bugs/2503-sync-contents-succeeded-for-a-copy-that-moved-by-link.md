@@ -12,4 +12,4 @@
 
 **Cost.** One more call for each file that shares bytes. While the wait lasts, nothing that is removed meanwhile is pruned, as during any long walk.
 
-**Test.** `sync-contents-succeeds-for-a-copy-that-moved-by-link.py`.
+**Test.** `2503-sync-contents-succeeds-for-a-copy-that-moved-by-link.py`.

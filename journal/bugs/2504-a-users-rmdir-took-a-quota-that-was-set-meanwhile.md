@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Tests.** `no_quota_is_set_on_a_directory_whose_removal_has_been_voted_on`; `users-rmdir-takes-a-quota-that-was-set-meanwhile.py`.
+**Tests.** `no_quota_is_set_on_a_directory_whose_removal_has_been_voted_on`; `2504-users-rmdir-takes-a-quota-that-was-set-meanwhile.py`.

@@ -14,4 +14,4 @@
 
 **Cost.** One call within the region for each named date. A date within an outage cannot be read until that ends.
 
-**Tests.** `a_read_of_a_date_in_the_outage_does_not_stop_its_clients_other_reads`; `read-of-the-past-in-an-outage-stops-a-clients-reads.py`.
+**Tests.** `a_read_of_a_date_in_the_outage_does_not_stop_its_clients_other_reads`; `2505-read-of-the-past-in-an-outage-stops-a-clients-reads.py`.

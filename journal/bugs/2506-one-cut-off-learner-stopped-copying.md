@@ -12,4 +12,4 @@
 
 **Cost.** One more greeting a second from each storage node, and one to each node of a set while any of them lags. Metadata nodes of 0.2.0 never say that they lag.
 
-**Tests.** `keeper/laggards.rs`; `one-cut-off-learner-stops-copying.py`.
+**Tests.** `keeper/laggards.rs`; `2506-one-cut-off-learner-stops-copying.py`.

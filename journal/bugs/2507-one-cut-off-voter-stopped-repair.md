@@ -8,4 +8,4 @@
 
 **Fix.** That of 2506.
 
-**Tests.** `one-cut-off-voter-stops-repair.py`.
+**Tests.** `2507-one-cut-off-voter-stops-repair.py`.

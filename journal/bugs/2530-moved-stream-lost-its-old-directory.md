@@ -12,4 +12,4 @@
 
 **Cost.** One more request before such a save fails.
 
-**Test.** `moved-stream-loses-all-once-its-old-directory-is-removed.py`.
+**Test.** `2530-moved-stream-loses-all-once-its-old-directory-is-removed.py`.

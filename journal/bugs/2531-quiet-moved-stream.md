@@ -12,4 +12,4 @@
 
 **Cost.** One local request a minute for each file that is open to write, and more if the retention is under 16 minutes.
 
-**Test.** `moved-stream-that-is-quiet-for-the-retention-loses-all.py`.
+**Test.** `2531-moved-stream-that-is-quiet-for-the-retention-loses-all.py`.

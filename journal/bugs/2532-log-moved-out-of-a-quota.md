@@ -10,4 +10,4 @@
 
 **Cost.** One more request for each refused write of a stream.
 
-**Test.** `log-moved-out-of-a-quota-is-refused-by-it-and-purges-there.py`.
+**Test.** `2532-log-moved-out-of-a-quota-is-refused-by-it-and-purges-there.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `s3-slow-download-is-cut-short.py`.
+**Test.** `2533-s3-slow-download-is-cut-short.py`.

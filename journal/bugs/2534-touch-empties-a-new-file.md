@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `python-touch-without-truncate-empties-a-new-file.py`.
+**Test.** `2534-python-touch-without-truncate-empties-a-new-file.py`.

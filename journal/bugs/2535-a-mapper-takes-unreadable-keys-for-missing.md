@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `python-mapper-takes-unreadable-chunks-for-missing.py`.
+**Test.** `2535-python-mapper-takes-unreadable-chunks-for-missing.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A tool that resumes by date downloads the whole object again.
 
-**Test.** `s3-resumed-download-joins-two-versions.py`.
+**Test.** `2536-s3-resumed-download-joins-two-versions.py`.

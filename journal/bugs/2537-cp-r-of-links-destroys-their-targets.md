@@ -12,4 +12,4 @@
 
 **Cost.** Up to two lookups for each link.
 
-**Test.** `cp-r-of-links-destroys-the-files-that-they-lead-to.py`.
+**Test.** `2537-cp-r-of-links-destroys-the-files-that-they-lead-to.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One lookup for each file that may replace another. A link that the writer's region does not show at the open is not seen.
 
-**Test.** `python-write-to-a-link-makes-a-public-file-beside-its-target.py`.
+**Test.** `2538-python-write-to-a-link-makes-a-public-file-beside-its-target.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None, but it waits for `finalize`.
 
-**Test.** `truncating-writer-loses-to-a-file-that-was-linked-in.py`.
+**Test.** `2539-truncating-writer-loses-to-a-file-that-was-linked-in.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** `restore` of the directory no longer undoes a `clear`. Each entry can be restored.
 
-**Test.** `python-mapper-clear-opens-a-private-directory.py`.
+**Test.** `2540-python-mapper-clear-opens-a-private-directory.py`.

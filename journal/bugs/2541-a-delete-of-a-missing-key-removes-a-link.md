@@ -12,4 +12,4 @@
 
 **Cost.** A bucket with links in it can be emptied only without S3.
 
-**Test.** `s3-delete-of-a-missing-key-removes-a-link.py`.
+**Test.** `2541-s3-delete-of-a-missing-key-removes-a-link.py`.

@@ -10,4 +10,4 @@
 
 **What is left.** Such a mapping has no claim, so a stranger can map the file too, and the later save gives `ESTALE`. A claim for every shared mapping of an `O_RDWR` open would shut out SQLite's readers.
 
-**Test.** `rename-misses-a-mapping-that-mprotect-made-writable.py`.
+**Test.** `2542-rename-misses-a-mapping-that-mprotect-made-writable.py`.

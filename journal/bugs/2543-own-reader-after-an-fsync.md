@@ -10,4 +10,4 @@
 
 **Cost.** Those reads bypass the page cache.
 
-**Test.** `writers-own-reader-after-an-fsync-keeps-old-bytes.py`.
+**Test.** `2543-writers-own-reader-after-an-fsync-keeps-old-bytes.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `python-write-with-at-replaces-the-present-file.py`.
+**Test.** `2544-python-write-with-at-replaces-the-present-file.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** It goes by the names of pyarrow's function and two of its parameters. Two threads that write one directory at once through one file system object, in different transactions or only one in any, get `EBUSY`.
 
-**Test.** `failed-transaction-saves-pyarrows-data-set.py`, and `test_a_data_set_belongs_to_the_transaction_of_its_caller_and_to_no_other`.
+**Test.** `2545-failed-transaction-saves-pyarrows-data-set.py`, and `test_a_data_set_belongs_to_the_transaction_of_its_caller_and_to_no_other`.

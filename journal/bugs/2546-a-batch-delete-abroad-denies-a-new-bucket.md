@@ -12,4 +12,4 @@
 
 **Cost.** A round trip to the primary for each batch.
 
-**Test.** `s3-batch-delete-abroad-denies-a-new-bucket.py`.
+**Test.** `2546-s3-batch-delete-abroad-denies-a-new-bucket.py`.

@@ -12,4 +12,4 @@
 
 **Cost, and what is left.** `fstat` names no descriptor, so it shows such a reader the new length. Its mappings and `sendfile` fail for pages that are not cached.
 
-**Test.** `reader-beside-an-appender-mixes-two-versions.py`.
+**Test.** `2547-reader-beside-an-appender-mixes-two-versions.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** After such an append, changes through the opens that write at offsets give `ESTALE`, until a lock or a truncation. Ending the whole draft would have ended its log too. It costs nothing.
 
-**Test.** `an-append-lets-an-outdated-update-undo-anothers-save.py`.
+**Test.** `2548-an-append-lets-an-outdated-update-undo-anothers-save.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `truncating-writer-loses-to-restore-at.py`.
+**Test.** `2549-truncating-writer-loses-to-restore-at.py`.

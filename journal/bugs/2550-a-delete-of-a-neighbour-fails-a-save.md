@@ -12,4 +12,4 @@
 
 **Cost.** A save into a directory that has gone takes a few more reads to fail. The directories then belong to the writer.
 
-**Test.** `s3-delete-of-a-neighbour-fails-a-python-save.py`, and `a_save_makes_pruned_directories_again_and_no_others`.
+**Test.** `2550-s3-delete-of-a-neighbour-fails-a-python-save.py`, and `a_save_makes_pruned_directories_again_and_no_others`.

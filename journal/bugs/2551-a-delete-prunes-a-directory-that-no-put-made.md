@@ -12,4 +12,4 @@
 
 **Cost.** A gateway of 0.2.0 lists such a key only while the directory is empty.
 
-**Test.** `s3-delete-prunes-a-directory-that-no-put-made.py`.
+**Test.** `2551-s3-delete-prunes-a-directory-that-no-put-made.py`.

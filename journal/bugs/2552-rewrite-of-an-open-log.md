@@ -8,4 +8,4 @@
 
 **Fix.** While a truncation is unsaved and no stream has written since, strangers do not join the draft, and `ftruncate` does not save it. Clearing the flags instead would have had the appender's own later lines meet conflicts. It costs nothing.
 
-**Test.** `killed-rewriter-of-an-open-log-leaves-half-a-file.py`.
+**Test.** `2552-killed-rewriter-of-an-open-log-leaves-half-a-file.py`.

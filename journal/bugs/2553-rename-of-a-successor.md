@@ -8,4 +8,4 @@
 
 **Fix.** It does so only for the file that it moved. An older version of that file first notes where its trail begins. No other design was tried, and this one costs nothing.
 
-**Test.** `rename-of-its-successor-makes-a-reader-miss-appends.py`.
+**Test.** `2553-rename-of-its-successor-makes-a-reader-miss-appends.py`.

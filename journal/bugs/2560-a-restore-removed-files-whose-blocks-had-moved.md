@@ -17,4 +17,4 @@
 
 **Cost.** For each volume with an erased file, the pass lists that volume on every disk. While any disk is silent, or in a volume that has moved, a purged file can stay listed; `check --contents` names it.
 
-**Test.** `restore-from-a-backup-removes-files-whose-blocks-have-moved.py`. It keeps the map, so the case of unknown nodes was not run.
+**Test.** `2560-restore-from-a-backup-removes-files-whose-blocks-have-moved.py`. It keeps the map, so the case of unknown nodes was not run.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/bugs/move-primary-erases-a-diverged-regions-tree.py`.
+**Test.** `tests/regressions/regions/2561-move-primary-erases-a-diverged-regions-tree.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_move_whose_target_has_lost_its_majority_under_the_fence_is_called_off`, and `tests/bugs/move-cannot-be-called-off-while-one-node-of-its-target-lives.py`.
+**Test.** `a_move_whose_target_has_lost_its_majority_under_the_fence_is_called_off`, and `tests/regressions/regions/2562-move-cannot-be-called-off-while-one-node-of-its-target-lives.py`.

@@ -20,4 +20,4 @@ A writer can store a block under any number. So none is believed beyond what a c
 
 **A lead.** A registry from before all its disks were drained and removed loses no file: the new disks hand everything back. In one seed a volume stayed degraded, though. By reading, a repair that found a later epoch on its disk while its mirror was behind went on without reporting it. It now waits and tries again, and that seed passes.
 
-**Test.** `keeper/restored_registry.rs`, and `tests/bugs/restored-registry-strands-another-sets-files-and-status-says-ok.py`.
+**Test.** `keeper/restored_registry.rs`, and `tests/regressions/consensus/2563-restored-registry-strands-another-sets-files-and-status-says-ok.py`.

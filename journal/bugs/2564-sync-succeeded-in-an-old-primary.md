@@ -12,4 +12,4 @@
 
 **Cost.** One more call to each neighbour, beside those that a catch-up makes anyway. A client that takes east for the primary still skips its own catch-ups, but none of its writes or locks is confirmed. It only reads an old tree, as in any region that is cut off.
 
-**Test.** `tests/bugs/sync-succeeds-in-an-old-primary-that-is-cut-off-in-a-move.py`, and `a_lone_primary_goes_on_at_the_operators_word_until_another_region_is_back` for the lease.
+**Test.** `tests/regressions/regions/2564-sync-succeeds-in-an-old-primary-that-is-cut-off-in-a-move.py`, and `a_lone_primary_goes_on_at_the_operators_word_until_another_region_is_back` for the lease.

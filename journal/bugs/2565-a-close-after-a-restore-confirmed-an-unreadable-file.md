@@ -12,4 +12,4 @@
 
 **Cost.** One more amendment for each new site, once the registry has ever leapt. Two leaps draw the same number once in 32,768 times, which matters only where 2563's fix has failed too.
 
-**Test.** `a_file_that_was_open_in_a_forgotten_volume_can_be_read_as_soon_as_it_is_saved` keeps the disks from answering, so that this fix alone must do. `tests/bugs/close-after-a-restore-confirms-a-file-that-cannot-be-read.py`.
+**Test.** `a_file_that_was_open_in_a_forgotten_volume_can_be_read_as_soon_as_it_is_saved` keeps the disks from answering, so that this fix alone must do. `tests/regressions/storage/2565-close-after-a-restore-confirms-a-file-that-cannot-be-read.py`.

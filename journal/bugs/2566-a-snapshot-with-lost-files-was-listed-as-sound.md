@@ -12,4 +12,4 @@
 
 **Cost.** One or two reads for each such file, only in a snapshot that a shard has lost its part of. It needs no `finalize`.
 
-**Test.** `one_with_a_copy_that_its_home_has_lost_is_whole_and_one_with_a_lost_append_is_damaged`, and `tests/bugs/snapshot-that-lost-files-in-a-restore-is-not-listed-as-damaged.py`.
+**Test.** `one_with_a_copy_that_its_home_has_lost_is_whole_and_one_with_a_lost_append_is_damaged`, and `tests/regressions/storage/2566-snapshot-that-lost-files-in-a-restore-is-not-listed-as-damaged.py`.

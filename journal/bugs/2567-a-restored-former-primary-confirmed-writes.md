@@ -12,4 +12,4 @@
 
 **Cost.** With two regions, a set that restarts whole while the other region and most storage nodes are away refuses writes until one of those is back, or `admin go-alone` is run. That breaks O4, and is [3120](3120-a-primary-of-two-regions-waits-for-a-witness.md). A storage node stores the mark every 5 s, so if half of them have not run for that long since the move, they still cannot tell. Nor can a region without storage nodes. That belongs to what is left of [1813](1813-voters-from-images-served-the-old-tree.md).
 
-**Test.** `a_power_cut_of_all_voters_needs_no_witness` had a set of two regions take a write in just this state, which no node can tell from the bug's. That is now the expected failure of 3120. `a_former_primary_that_is_restored_from_before_the_move_confirms_no_write`, with `a_primary_of_two_regions_that_reboots_in_a_cut_goes_on` for the cost. `tests/bugs/old-primary-restored-from-before-a-move-confirms-writes.py`.
+**Test.** `a_power_cut_of_all_voters_needs_no_witness` had a set of two regions take a write in just this state, which no node can tell from the bug's. That is now the expected failure of 3120. `a_former_primary_that_is_restored_from_before_the_move_confirms_no_write`, with `a_primary_of_two_regions_that_reboots_in_a_cut_goes_on` for the cost. `tests/regressions/regions/2567-old-primary-restored-from-before-a-move-confirms-writes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** That of [1943](1943-a-stopped-reader-lost-its-open-file.md).
 
-**Tests.** `move-primary-drops-a-stopped-readers-open-file.py`.
+**Tests.** `2568-move-primary-drops-a-stopped-readers-open-file.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `import-fills-a-private-directory-that-is-still-its-old-owners.py`.
+**Test.** `2569-import-fills-a-private-directory-that-is-still-its-old-owners.py`.

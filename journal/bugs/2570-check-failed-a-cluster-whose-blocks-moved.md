@@ -12,4 +12,4 @@
 
 **Cost.** Up to four calls a second for each page of volumes that has damage.
 
-**Tests.** `check-fails-a-sound-cluster-whose-blocks-move-meanwhile.py`.
+**Tests.** `2570-check-fails-a-sound-cluster-whose-blocks-move-meanwhile.py`.

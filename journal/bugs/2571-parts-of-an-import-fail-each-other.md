@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `parts-of-an-import-fail-each-other-over-a-removed-attribute.py`.
+**Test.** `2571-parts-of-an-import-fail-each-other-over-a-removed-attribute.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** In an outage the second stranger gets `EBUSY` or `SIGBUS`, as it does at any other time. Strangers on two mounts still meet only at their saves.
 
-**Test.** `two-strangers-on-one-mount-map-a-file-in-a-cut.py`.
+**Test.** `2593-two-strangers-on-one-mount-map-a-file-in-a-cut.py`.

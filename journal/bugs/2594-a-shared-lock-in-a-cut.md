@@ -6,4 +6,4 @@ A region that is cut off sees the same whether or not the primary has granted an
 
 The reader still gets one whole saved version, and its next exclusive `fcntl` lock fails if the file has changed.
 
-**Test.** `shared-lock-in-a-cut-meets-a-later-exclusive-one.py`, which is expected to fail.
+**Test.** `2594-shared-lock-in-a-cut-meets-a-later-exclusive-one.py`, which is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** A field in the entry, so it needs `finalize`. The refusal is `EPERM`, which old clients know. A machine that is cut off cannot set the mark, so other machines can still move the start of a stream whose rest waits. That is [3161](3161-a-mv-elsewhere-publishes-a-cut-off-stream.md).
 
-**Test.** `mv-on-another-machine-publishes-a-failed-stream.py`.
+**Test.** `2595-mv-on-another-machine-publishes-a-failed-stream.py`.

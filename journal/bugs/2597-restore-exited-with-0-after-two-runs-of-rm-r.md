@@ -12,4 +12,4 @@
 
 **Cost.** The exit code is 1 too if those files were removed on purpose, as by `find -delete`. `rm d/*` lists nothing itself, so its interrupted run still passes for single removals, which are named on standard output.
 
-**Test.** `restore-takes-two-runs-of-rm-r-for-two-removals.py`, `exact_restores::what_an_earlier_run_on_a_mount_may_have_taken_is_named_as_a_difference`. `restore-guesses-what-a-removal-took.py` now demands 1 where it demanded 0.
+**Test.** `2597-restore-takes-two-runs-of-rm-r-for-two-removals.py`, `exact_restores::what_an_earlier_run_on_a_mount_may_have_taken_is_named_as_a_difference`. `923-restore-guesses-what-a-removal-took.py` now demands 1 where it demanded 0.

@@ -19,4 +19,4 @@ A grant checks after its lookup that the lease is within its term, or renews it,
 
 **Since then.** That second look is gone: [3109](3109-a-grant-on-a-moved-file-looked-twice.md).
 
-**Tests.** `sqlite-whose-lock-lapsed-is-told-malformed.py`, and `reader-whose-lock-lapsed-sees-two-versions.py`, which now also pauses while the answer is on its way.
+**Tests.** `2598-sqlite-whose-lock-lapsed-is-told-malformed.py`, and `2598-reader-whose-lock-lapsed-sees-two-versions.py`, which now also pauses while the answer is on its way.

@@ -10,4 +10,4 @@
 
 **Cost.** One more note for each such piece between two saves. After a kill that piece is not checked.
 
-**Test.** `waiting-stream-that-updates-its-header-is-lost-with-its-mount.py`.
+**Test.** `2600-waiting-stream-that-updates-its-header-is-lost-with-its-mount.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a rename has to be repeated.
 
-**Test.** `rename-of-a-linked-log-publishes-it-without-its-end.py`.
+**Test.** `2601-rename-of-a-linked-log-publishes-it-without-its-end.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One second for a call, while a changed mapping of its user waits for a page.
 
-**Test.** `mappings-that-wait-for-a-page-stall-every-write-of-the-mount.py`.
+**Test.** `2602-mappings-that-wait-for-a-page-stall-every-write-of-the-mount.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** An old SQLite is not recognised if its database is encrypted.
 
-**Test.** `mkdir-of-a-lock-directory-moves-a-reader-or-times-out.py`.
+**Test.** `2603-mkdir-of-a-lock-directory-moves-a-reader-or-times-out.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A lookup for each such write, and outside the primary a round trip.
 
-**Test.** `write-in-a-full-quota-is-confirmed-and-dropped.py`.
+**Test.** `2604-write-in-a-full-quota-is-confirmed-and-dropped.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A git that stalls for a second between its write and its close can again take its file for changed.
 
-**Test.** `incremental-backup-misses-a-file-whose-writer-called-fstat.py`.
+**Test.** `2605-incremental-backup-misses-a-file-whose-writer-called-fstat.py`.

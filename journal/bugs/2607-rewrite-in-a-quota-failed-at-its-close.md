@@ -10,4 +10,4 @@
 
 **Cost.** Where quotas are in use, one more local request for each file that is written.
 
-**Test.** `rewrite-in-a-quota-exits-with-0-and-is-not-saved.py`.
+**Test.** `2607-rewrite-in-a-quota-exits-with-0-and-is-not-saved.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Several users' files that fit only one by one hear of that at their close.
 
-**Test.** `anothers-open-file-gets-a-write-that-fits-refused.py`.
+**Test.** `2608-anothers-open-file-gets-a-write-that-fits-refused.py`.

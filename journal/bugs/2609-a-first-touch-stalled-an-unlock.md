@@ -11,4 +11,4 @@ While a grant is prepared the table holds it as `granting`, so a claim neither c
 
 **Cost.** None that I know of.
 
-**Test.** `flock-beside-a-workers-first-touch-stalls-for-the-timeout.py`.
+**Test.** `2609-flock-beside-a-workers-first-touch-stalls-for-the-timeout.py`.

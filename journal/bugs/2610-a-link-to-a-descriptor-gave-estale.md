@@ -10,4 +10,4 @@
 
 **Cost.** One read of `mountinfo` for such an open of a file that is open already. A link to the descriptor of a rewritten file still gives `ESTALE` where a file of that name is bound too.
 
-**Test.** `link-to-a-descriptor-gives-estale-after-a-rewrite.py`.
+**Test.** `2610-link-to-a-descriptor-gives-estale-after-a-rewrite.py`.

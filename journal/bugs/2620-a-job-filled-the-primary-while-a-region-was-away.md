@@ -12,4 +12,4 @@
 
 **Cost.** A region that goes on receiving while the primary hears nothing from it can open such a file, and lose it to a purge.
 
-**Test.** `job-within-its-quota-fills-the-cluster-in-a-cut.py`.
+**Test.** `2620-job-within-its-quota-fills-the-cluster-in-a-cut.py`.

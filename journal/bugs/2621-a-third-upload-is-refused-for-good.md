@@ -12,4 +12,4 @@
 
 **Cost.** That of 2630.
 
-**Test.** `s3-third-upload-of-a-key-is-refused-for-good.py`.
+**Test.** `2621-s3-third-upload-of-a-key-is-refused-for-good.py`.

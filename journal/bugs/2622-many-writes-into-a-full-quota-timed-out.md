@@ -12,4 +12,4 @@
 
 **Cost.** Writes of different files cannot share a loan that has replaced versions in it, unless its first write makes a new file.
 
-**Test.** `put-r-after-rm-r-in-a-full-quota-times-out.py`; `writes_take_the_oldest_versions_and_no_more_than_they_need` in `keeper/purging.rs` keeps it exact.
+**Test.** `2622-put-r-after-rm-r-in-a-full-quota-times-out.py`; `writes_take_the_oldest_versions_and_no_more_than_they_need` in `keeper/purging.rs` keeps it exact.

@@ -12,4 +12,4 @@
 
 **Cost.** One more lookup for each save by root that sets an owner under a quota.
 
-**Test.** `s3-upload-gets-no-room-back-from-a-quota-on-the-root.py`.
+**Test.** `2624-s3-upload-gets-no-room-back-from-a-quota-on-the-root.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** The time is that of the body's end by the gateway's reckoning, and not of the save. A link still loses the metadata of an object from 0.2.0, of one that was put onto another user's file, or after a `touch`.
 
-**Test.** `s3-object-moved-by-link-loses-its-metadata.py`.
+**Test.** `2625-s3-object-moved-by-link-loses-its-metadata.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Those downloads have one read under way, and not three.
 
-**Test.** `s3-users-33rd-open-download-never-begins.py`.
+**Test.** `2626-s3-users-33rd-open-download-never-begins.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `import-never-copies-a-small-busy-log.py`.
+**Test.** `2627-import-never-copies-a-small-busy-log.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None. In a true pattern, such as `/d[1]/*`, brackets are still a wildcard.
 
-**Test.** `python-put-of-a-name-with-brackets-uploads-another-file.py`.
+**Test.** `2628-python-put-of-a-name-with-brackets-uploads-another-file.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Borrowed parts take disk that `quota list` does not show, for each user up to the free room and their own history. Parts that are saved in the same moment do not see each other. Each borrowed part lists its user's uploads. A gateway of 0.2.0 purges as before.
 
-**Test.** `s3-upload-that-cannot-fit-purges-all-removed-files.py`, and `crates/cli/tests/e2e/s3/test_quotas.py`.
+**Test.** `2630-s3-upload-that-cannot-fit-purges-all-removed-files.py`, and `crates/cli/tests/e2e/s3/test_quotas.py`.

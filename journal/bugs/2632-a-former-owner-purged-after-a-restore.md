@@ -12,4 +12,4 @@
 
 **Cost.** A purge makes two or more reads for each directory with removed files. After a `chown` of only the directory, files that were removed from it before stay for the retention period, or until `--all-users`.
 
-**Test.** `purging::a_version_is_handed_over_with_whatever_it_belongs_to`, `purging::the_last_earlier_version_stays_when_its_file_goes_on_in_an_heir`, `former-owner-purges-the-history-of-a-restored-directory.py`.
+**Test.** `purging::a_version_is_handed_over_with_whatever_it_belongs_to`, `purging::the_last_earlier_version_stays_when_its_file_goes_on_in_an_heir`, `2632-former-owner-purges-the-history-of-a-restored-directory.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One more field in a node's standing. A node without a `mark_dir` cannot tell an unmounted disk from a new one.
 
-**Test.** `tests/bugs/rejoin-refuses-a-region-with-empty-disks.py`, and `rejoin-takes-unmounted-disks-for-empty.py`.
+**Test.** `tests/regressions/regions/2640-rejoin-refuses-a-region-with-empty-disks.py`, and `2640-rejoin-takes-unmounted-disks-for-empty.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Other readers still lose the past of such a file. To take a file's past from its owner, root must use `mv` or `chown`, and not `ln` and `rm`.
 
-**Test.** `heirs::a_link_out_of_reach_takes_nothing_from_its_owner_and_a_move_does`, `link-in-a-closed-directory-keeps-the-owner-from-restoring.py`.
+**Test.** `heirs::a_link_out_of_reach_takes_nothing_from_its_owner_and_a_move_does`, `2660-link-in-a-closed-directory-keeps-the-owner-from-restoring.py`.

@@ -12,4 +12,4 @@
 
 **Cost, and what is left.** A name that is replaced in each of eight passes is reported, with exit code 1. A file that is made after the command began is not changed.
 
-**Test.** `chmod-r-passes-over-a-file-that-is-replaced.py`.
+**Test.** `2661-chmod-r-passes-over-a-file-that-is-replaced.py`.

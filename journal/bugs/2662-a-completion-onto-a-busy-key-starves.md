@@ -12,4 +12,4 @@
 
 **Cost.** The key's other writers wait for a round trip, or for 10 s if the gateway dies just then.
 
-**Test.** `s3-upload-onto-a-busy-key-is-never-completed.py`, and `crates/cli/tests/e2e/s3/premises.rs`.
+**Test.** `2662-s3-upload-onto-a-busy-key-is-never-completed.py`, and `crates/cli/tests/e2e/s3/premises.rs`.

@@ -18,4 +18,4 @@ An indirect heir takes the place of its end's permissions, since it was made wit
 
 **Cost.** It needs `finalize`. A restore goes through the coordinator if a removed end is on another shard. A file that still has the version's name decides alone, since looking for its heirs would read a log's whole history at each lookup.
 
-**Test.** `heirs::later_versions_belong_to_what_was_restored_from_an_earlier_one`, `heirs::the_restore_of_one_version_opens_no_way_to_another`, `chmod-after-restore-at-leaves-later-versions-open.py`.
+**Test.** `heirs::later_versions_belong_to_what_was_restored_from_an_earlier_one`, `heirs::the_restore_of_one_version_opens_no_way_to_another`, `2663-chmod-after-restore-at-leaves-later-versions-open.py`.

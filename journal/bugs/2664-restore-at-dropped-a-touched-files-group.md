@@ -12,4 +12,4 @@
 
 **Cost.** A run that is interrupted between those steps can leave the later time or attributes. The next run names the file only if its length is wrong.
 
-**Test.** `heirs::a_file_that_has_changed_since_comes_back_with_a_group_that_its_owner_is_not_in`, `restore-at-of-a-directory-drops-a-touched-files-group.py`.
+**Test.** `heirs::a_file_that_has_changed_since_comes_back_with_a_group_that_its_owner_is_not_in`, `2664-restore-at-of-a-directory-drops-a-touched-files-group.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** It needs `finalize`, as heirs do. Any `chmod` of the copy makes its group stand. A copy that is changed and then changed back to exactly what it got counts as unchanged.
 
-**Test.** `heirs::root_restores_a_group_that_the_owner_could_not_unless_she_has_closed_the_copy`, `owners-restore-makes-roots-restore-lose-the-group.py`.
+**Test.** `heirs::root_restores_a_group_that_the_owner_could_not_unless_she_has_closed_the_copy`, `2665-owners-restore-makes-roots-restore-lose-the-group.py`.

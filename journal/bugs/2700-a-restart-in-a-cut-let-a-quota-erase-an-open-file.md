@@ -12,4 +12,4 @@
 
 **Cost.** Files that were born between the cut and the restart keep their blocks until the region returns, or for `region_grace`.
 
-**Test.** `restart-in-a-cut-lets-a-quota-erase-a-file-that-is-open-abroad.py`, and `a_reader_in_a_region_that_is_away_keeps_its_file_while_the_primary_restarts`.
+**Test.** `2700-restart-in-a-cut-lets-a-quota-erase-a-file-that-is-open-abroad.py`, and `a_reader_in_a_region_that_is_away_keeps_its_file_while_the_primary_restarts`.

@@ -12,4 +12,4 @@
 
 **Cost.** Purged blocks stay 9 s longer after a replacement. A client that is stopped throughout cannot turn to another node.
 
-**Test.** `quota-erases-open-files-after-admin-replace.py`.
+**Test.** `2701-quota-erases-open-files-after-admin-replace.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** While a node is down, each question takes up to four more calls.
 
-**Test.** `one-dead-link-lets-a-quota-erase-open-files.py`, and `readers_keep_their_files_while_two_voters_have_lost_their_link`.
+**Test.** `2702-one-dead-link-lets-a-quota-erase-open-files.py`, and `readers_keep_their_files_while_two_voters_have_lost_their_link`.

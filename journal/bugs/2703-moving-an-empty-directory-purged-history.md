@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `move-of-an-empty-directory-purges-history.py`.
+**Test.** `2703-move-of-an-empty-directory-purges-history.py`.

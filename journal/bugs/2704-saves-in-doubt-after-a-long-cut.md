@@ -14,4 +14,4 @@
 
 **A second fix.** Another writer can create the file, this save go into it, and the file leave the name again, all within the request's few seconds. The search did not meet that file, so the save was repeated. It now lists the versions that left the name in those seconds, by a move too, and searches back from each. That takes leave to list the directory: without it such a save ends as unknown. A server of 0.2.0 does not list the moves.
 
-**Test.** `saves-in-doubt-are-doubled-or-dropped-after-a-long-cut.py`, and `a_save_whose_answer_is_forgotten_is_found_in_the_file` and `a_forgotten_save_is_found_in_anothers_file…` in the simulator.
+**Test.** `2704-saves-in-doubt-are-doubled-or-dropped-after-a-long-cut.py`, and `a_save_whose_answer_is_forgotten_is_found_in_the_file` and `a_forgotten_save_is_found_in_anothers_file…` in the simulator.

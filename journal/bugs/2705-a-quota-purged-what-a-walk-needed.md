@@ -12,4 +12,4 @@
 
 **Cost.** It needs `finalize`, since there are no remains before.
 
-**Test.** `quota-purges-what-a-running-walk-needs.py`, and `a_walk_reads_what_has_been_purged_since_it_began_and_nobody_else_does`.
+**Test.** `2705-quota-purges-what-a-running-walk-needs.py`, and `a_walk_reads_what_has_been_purged_since_it_began_and_nobody_else_does`.

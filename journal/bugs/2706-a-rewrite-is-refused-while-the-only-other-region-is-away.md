@@ -13,4 +13,4 @@ That risks no data. If the region loses its disks during the cut, it loses the o
 
 **Cost.** None. A version whose replacement was written during the cut still cannot give way, as W4 demands. Nor can any if the registry's node has restarted during the cut, since it has then heard nothing of those disks. The write then truly does not fit: quotas.md lets a version go only once its replacement is known to be in a second region.
 
-**Test.** `rewrite-in-a-full-quota-gets-edquot-while-a-region-is-away.py`, `purging::versions_give_way_while_the_region_that_has_their_replacements_is_away` and `but_not_if_its_disks_had_failed_before_it_went_away`.
+**Test.** `2706-rewrite-in-a-full-quota-gets-edquot-while-a-region-is-away.py`, `purging::versions_give_way_while_the_region_that_has_their_replacements_is_away` and `but_not_if_its_disks_had_failed_before_it_went_away`.

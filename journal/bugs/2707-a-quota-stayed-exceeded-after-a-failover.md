@@ -12,4 +12,4 @@
 
 **Cost.** Two notices to each voter for a loan. If all voters die at once, the quota stays exceeded by that one write until its user's next: [3142](3142-a-quota-stays-exceeded-if-all-voters-die.md).
 
-**Test.** `quota-stays-exceeded-if-its-leader-dies-before-the-purge.py`.
+**Test.** `2707-quota-stays-exceeded-if-its-leader-dies-before-the-purge.py`.

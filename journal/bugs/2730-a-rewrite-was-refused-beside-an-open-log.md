@@ -12,4 +12,4 @@
 
 **Cost.** In a tight quota, a second question, for which the node reads the quotas of each listed directory. While any metadata node is of 0.2.0, each file is judged alone.
 
-**Test.** `rewrite-in-a-quota-is-refused-beside-an-open-log.py`, and `room-that-one-file-was-promised-is-promised-to-another.py` for both options that lost.
+**Test.** `2730-rewrite-in-a-quota-is-refused-beside-an-open-log.py`, and `2623-room-that-one-file-was-promised-is-promised-to-another.py` for both options that lost.

@@ -11,4 +11,4 @@ The others are left behind as after an append ([2547](2547-reader-beside-an-appe
 
 **Cost.** A reader that is left behind gets an error from `sendfile`, and `SIGBUS` from a mapping.
 
-**Test.** `siblings-shared-lock-makes-a-reader-mix-two-versions.py`.
+**Test.** `2731-siblings-shared-lock-makes-a-reader-mix-two-versions.py`.

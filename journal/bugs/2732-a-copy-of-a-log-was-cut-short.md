@@ -11,4 +11,4 @@
 **Cost, and what is left.** One notification for such a `stat`. The kernel must be given the length for a `SEEK_END`, so one of those still cut the copy short, which was 2820.
 Since [2923](2923-a-reader-left-behind-mixes-two-versions.md) a log's reader has an inode of its own, and this fix serves only the readers of [3100](3100-reader-beside-an-updater.md).
 
-**Test.** `copy-of-a-parents-log-is-cut-short.py`.
+**Test.** `2732-copy-of-a-parents-log-is-cut-short.py`.

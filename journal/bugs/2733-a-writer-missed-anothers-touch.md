@@ -6,4 +6,4 @@
 
 **Fix.** Each lookup of its version gives a clean draft the times and the `ctime`, and any draft the extended attributes, unless its own wait for the save. No other design was tried, and it costs nothing.
 
-**Test.** `writers-children-never-see-anothers-touch.py`.
+**Test.** `2733-writers-children-never-see-anothers-touch.py`.

@@ -8,4 +8,4 @@
 
 **The option that lost.** Noting both versions at the link needs one more lookup. The unlink looks up what it has taken anyway.
 
-**Test.** `move-by-link-lets-an-outdated-writer-undo-a-save.py`.
+**Test.** `2734-move-by-link-lets-an-outdated-writer-undo-a-save.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** The mapping hears of it only from `msync` or `close`, and its pages are not kept as an unfinished version.
 
-**Test.** `append-lets-an-outdated-mapping-undo-a-save.py`.
+**Test.** `2735-append-lets-an-outdated-mapping-undo-a-save.py`.

@@ -10,4 +10,4 @@
 
 **Since then.** That rule took along too many, which is mended as [3102](3102-a-lock-moved-a-relative-that-had-not-read.md). A mapping's claim had the same fault: [3101](3101-a-childs-first-touch-moved-its-parent.md).
 
-**Test.** `childs-shared-lock-lets-an-outdated-update-undo-a-save.py`.
+**Test.** `2736-childs-shared-lock-lets-an-outdated-update-undo-a-save.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more round trip for a link that was overtaken.
 
-**Test.** `ln-of-a-busy-log-stalls-its-writers-for-ten-seconds.py`.
+**Test.** `2737-ln-of-a-busy-log-stalls-its-writers-for-ten-seconds.py`.

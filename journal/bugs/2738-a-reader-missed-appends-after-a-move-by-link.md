@@ -12,4 +12,4 @@
 
 **Since then.** Users' mounts follow too: [3103](3103-a-users-reader-missed-appends-after-a-move-by-link.md).
 
-**Test.** `reader-misses-appends-after-a-move-by-link.py`.
+**Test.** `2738-reader-misses-appends-after-a-move-by-link.py`.

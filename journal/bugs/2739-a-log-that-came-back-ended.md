@@ -10,4 +10,4 @@
 
 **Cost.** A save can go on for as long as moves keep overtaking it.
 
-**Test.** `log-that-is-moved-away-and-back-ends-for-good.py`.
+**Test.** `2739-log-that-is-moved-away-and-back-ends-for-good.py`.

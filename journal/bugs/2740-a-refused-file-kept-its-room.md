@@ -10,4 +10,4 @@
 
 **Cost.** Others may take the room before such a file tries again.
 
-**Test.** `log-loses-lines-to-a-file-that-the-quota-has-refused.py`.
+**Test.** `2740-log-loses-lines-to-a-file-that-the-quota-has-refused.py`.

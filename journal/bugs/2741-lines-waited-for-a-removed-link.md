@@ -10,4 +10,4 @@
 
 **Cost.** One more local read at each try.
 
-**Test.** `lines-that-wait-for-a-removed-link-bar-renames-for-good.py`.
+**Test.** `2741-lines-that-wait-for-a-removed-link-bar-renames-for-good.py`.

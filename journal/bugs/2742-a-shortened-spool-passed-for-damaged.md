@@ -12,4 +12,4 @@
 
 **Cost.** A synced note for each such truncation.
 
-**Test.** `waiting-stream-that-is-shortened-is-lost-with-its-mount.py`.
+**Test.** `2742-waiting-stream-that-is-shortened-is-lost-with-its-mount.py`.

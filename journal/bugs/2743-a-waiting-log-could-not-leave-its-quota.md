@@ -14,4 +14,4 @@
 
 **What became of those two.** The refusal breaks no promise. A writer's rename is also a save (M1), that save does not fit, and M24 demands that the `mv` then fails. The moment does break M24, and is [3110](3110-a-log-that-leaves-a-full-quota-lacks-lines.md).
 
-**Test.** `log-that-waits-for-quota-cannot-be-emptied-or-moved-out.py`.
+**Test.** `2743-log-that-waits-for-quota-cannot-be-emptied-or-moved-out.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** That of 2730.
 
-**Test.** `directory-that-has-left-a-quota-is-still-refused-by-it.py`.
+**Test.** `2744-directory-that-has-left-a-quota-is-still-refused-by-it.py`.

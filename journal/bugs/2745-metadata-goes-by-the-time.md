@@ -12,4 +12,4 @@
 
 **Cost.** It needs `finalize`. A link of an object from before then still goes by the time. A writer that keeps length and time and also sets an attribute in the same save passes for `cp -a`.
 
-**Test.** `s3-metadata-goes-by-the-time-and-not-the-bytes.py`.
+**Test.** `2745-s3-metadata-goes-by-the-time-and-not-the-bytes.py`.

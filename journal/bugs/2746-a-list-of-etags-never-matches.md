@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `s3-list-of-etags-never-matches.py`, and `crates/cli/tests/e2e/s3/test_edges.py`.
+**Test.** `2746-s3-list-of-etags-never-matches.py`, and `crates/cli/tests/e2e/s3/test_edges.py`.

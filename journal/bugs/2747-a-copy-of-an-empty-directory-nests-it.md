@@ -12,4 +12,4 @@
 
 **Cost.** One more listing of a directory whose name looks like a pattern.
 
-**Test.** `python-copy-of-an-empty-directory-with-brackets-nests-it.py`.
+**Test.** `2747-python-copy-of-an-empty-directory-with-brackets-nests-it.py`.

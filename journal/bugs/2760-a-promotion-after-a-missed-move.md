@@ -12,4 +12,4 @@
 
 **Cost.** Such a rejoin pauses writes as a move does, once for each move that was missed.
 
-**Test.** `a_region_that_has_missed_moves_is_promoted_and_the_others_rejoin`, and `tests/bugs/promotion-that-missed-a-move-leaves-two-primaries.py`.
+**Test.** `a_region_that_has_missed_moves_is_promoted_and_the_others_rejoin`, and `tests/regressions/regions/2760-promotion-that-missed-a-move-leaves-two-primaries.py`.

@@ -14,4 +14,4 @@
 
 **Cost.** A `move-primary` during either command also makes it fail, and it must be run again.
 
-**Tests.** `failed-retirement-rejoins-a-lost-region-unseen.py`.
+**Tests.** `2761-failed-retirement-rejoins-a-lost-region-unseen.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One more call in each turn.
 
-**Tests.** `drain-across-a-promotion-lets-go-of-the-only-copies.py`.
+**Tests.** `2762-drain-across-a-promotion-lets-go-of-the-only-copies.py`.

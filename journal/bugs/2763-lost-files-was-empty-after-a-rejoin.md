@@ -12,4 +12,4 @@
 
 **Cost.** While some file has only doubted copies, a second pass over that region's rows, and a read of one page of each of the file's blocks.
 
-**Tests.** `lost-files-is-empty-after-a-rejoin-with-empty-disks.py`.
+**Tests.** `2763-lost-files-is-empty-after-a-rejoin-with-empty-disks.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One lookup for each lost version.
 
-**Tests.** `lost-files-misses-the-last-version-after-64-saves.py`.
+**Tests.** `2764-lost-files-misses-the-last-version-after-64-saves.py`.

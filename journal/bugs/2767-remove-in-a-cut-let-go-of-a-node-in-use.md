@@ -12,4 +12,4 @@
 
 **Cost.** One more entry in the registry's log for each step. These commands need the primary even when there is nothing to do.
 
-**Tests.** `remove-in-a-cut-lets-go-of-a-node-in-use.py`.
+**Tests.** `2767-remove-in-a-cut-lets-go-of-a-node-in-use.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A rerun reads the local copies, where it wrote them again.
 
-**Tests.** `a-second-export-overwrites-the-first.py`. `rejoin-gives-up-what-it-has-not-named.py` exports twice into one directory.
+**Tests.** `2768-a-second-export-overwrites-the-first.py`. `2107-rejoin-gives-up-what-it-has-not-named.py` exports twice into one directory.

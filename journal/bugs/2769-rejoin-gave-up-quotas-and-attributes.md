@@ -12,4 +12,4 @@
 
 **Cost.** Two more reads for each changed directory. Quotas have no history, so one that the survivors have changed is listed too. A rerun repeats the manifest's lines.
 
-**Tests.** `rejoin-gives-up-quotas-and-attributes-unseen.py`; `export-forgets-directories-attributes-and-removed-quotas.py`.
+**Tests.** `2769-rejoin-gives-up-quotas-and-attributes-unseen.py`; `2769-export-forgets-directories-attributes-and-removed-quotas.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Two system calls for each name of each path. It needs `/proc`.
 
-**Tests.** `one-deep-path-blocks-the-export.py`.
+**Tests.** `2770-one-deep-path-blocks-the-export.py`.

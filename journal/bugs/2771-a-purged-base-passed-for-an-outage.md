@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `update-after-a-rejoin-is-told-read-only.py`.
+**Test.** `2771-update-after-a-rejoin-is-told-read-only.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** While a region is lost and a record exists, each metadata node tries that region's every 2 s until they have taken it.
 
-**Tests.** `survivors-never-hear-a-lost-regions-revocation.py`; `lost-region-never-hears-the-survivors-revocation.py`.
+**Tests.** `2772-survivors-never-hear-a-lost-regions-revocation.py`; `2772-lost-region-never-hears-the-survivors-revocation.py`.

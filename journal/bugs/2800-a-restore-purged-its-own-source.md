@@ -12,4 +12,4 @@
 
 **Cost.** A copy needs room beside its source, that of `restore --unfinished` too. A client of 0.2.0 names no source.
 
-**Test.** `restore-at-purges-its-own-source.py`, `restore-at-of-a-directory-purges-one-of-its-files.py`. The first two of `keeper/restores_in_quotas.rs`.
+**Test.** `2800-restore-at-purges-its-own-source.py`, `2800-restore-at-of-a-directory-purges-one-of-its-files.py`. The first two of `keeper/restores_in_quotas.rs`.

@@ -12,4 +12,4 @@
 
 **Cost.** It applies to directories that are removed after `finalize`. The quota begins when the directory is complete, and the old directory's history does not count against it.
 
-**Test.** `restored-directory-loses-its-quota.py`. `restores_in_quotas::a_directory_comes_back_with_its_quota`.
+**Test.** `2801-restored-directory-loses-its-quota.py`. `restores_in_quotas::a_directory_comes_back_with_its_quota`.

@@ -12,4 +12,4 @@
 
 **Cost.** The swap needs `finalize`. If the file was rewritten whole in between, the discount is on the wrong version: the sum stays right until the version in between is purged, and is then too low by up to one version. That was [3160](3160-a-restore-across-a-rewrite-leaves-a-version-uncounted.md).
 
-**Test.** `restore-after-an-update-in-place-is-refused-room.py`. `quotas::a_patch_is_charged_for_what_it_stores`, which used to assert the refusal; `restores_in_quotas::a_directory_that_comes_back_under_another_quota_gets_the_room_of_removed_files`.
+**Test.** `2802-restore-after-an-update-in-place-is-refused-room.py`. `quotas::a_patch_is_charged_for_what_it_stores`, which used to assert the refusal; `restores_in_quotas::a_directory_that_comes_back_under_another_quota_gets_the_room_of_removed_files`.

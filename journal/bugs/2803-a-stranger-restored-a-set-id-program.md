@@ -12,4 +12,4 @@
 
 **Cost.** It needs `finalize`.
 
-**Test.** `stranger-restores-a-set-id-program.py`. `heirs::a_set_id_bit_comes_back_only_by_its_owner_and_if_it_was_not_taken`.
+**Test.** `2803-stranger-restores-a-set-id-program.py`. `heirs::a_set_id_bit_comes_back_only_by_its_owner_and_if_it_was_not_taken`.

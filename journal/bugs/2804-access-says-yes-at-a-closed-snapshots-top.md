@@ -12,4 +12,4 @@
 
 **Cost.** Each path through such a top makes one more request to the mount's process. A user who is shut out cannot `stat` the top, as they could not its source.
 
-**Tests.** `access-says-yes-at-a-closed-snapshots-top.py`, and `a_mounted_snapshot_lets_in_just_those_who_passed_every_directory_above_its_source`.
+**Tests.** `2804-access-says-yes-at-a-closed-snapshots-top.py`, and `a_mounted_snapshot_lets_in_just_those_who_passed_every_directory_above_its_source`.

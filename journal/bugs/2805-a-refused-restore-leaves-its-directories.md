@@ -12,4 +12,4 @@
 
 **Cost.** A few more reads, in a cluster with quotas.
 
-**Test.** `refused-restore-leaves-its-directories.py`.
+**Test.** `2805-refused-restore-leaves-its-directories.py`.

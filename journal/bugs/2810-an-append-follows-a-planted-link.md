@@ -12,4 +12,4 @@
 
 **Cost.** One more read for each link.
 
-**Test.** `python-append-follows-a-planted-link.py`.
+**Test.** `2810-python-append-follows-a-planted-link.py`.

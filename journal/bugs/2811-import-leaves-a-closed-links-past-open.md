@@ -12,4 +12,4 @@
 
 **Cost.** One more read and write for such a file. [3039](3039-import-leaves-a-regrouped-links-past-open.md) takes up the cases that this left.
 
-**Test.** `import-leaves-the-past-of-a-closed-link-open.py`.
+**Test.** `2811-import-leaves-the-past-of-a-closed-link-open.py`.

@@ -8,4 +8,4 @@
 
 **Fix and cost.** Those of [2923](2923-a-reader-left-behind-mixes-two-versions.md): the reader has an inode, and so a length, of its own.
 
-**Test.** `copy-of-a-log-is-cut-short-by-its-writers-seek.py`.
+**Test.** `2820-copy-of-a-log-is-cut-short-by-its-writers-seek.py`.

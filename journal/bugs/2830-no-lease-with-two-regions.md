@@ -8,4 +8,4 @@
 
 **How to avoid it.** Run three regions, or switch the old primary off. `rejoin --export` copies out what it confirmed.
 
-**Test.** `tests/bugs/old-primary-of-two-regions-confirms-writes-after-a-promotion.py` is expected to fail.
+**Test.** `tests/regressions/regions/2830-old-primary-of-two-regions-confirms-writes-after-a-promotion.py` is expected to fail.

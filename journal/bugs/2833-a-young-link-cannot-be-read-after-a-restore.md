@@ -14,4 +14,4 @@
 
 **Left, as [3480](3480-a-link-of-many-pieces-after-a-restore.md).** What is too long for an entry.
 
-**Test.** `so_can_a_link_of_a_file_that_is_younger_than_the_backup`, `a_young_original_that_was_moved_away_outlives_its_copy_after_a_restore`, and `young-copy-cannot-be-read-after-a-restore.py`.
+**Test.** `so_can_a_link_of_a_file_that_is_younger_than_the_backup`, `a_young_original_that_was_moved_away_outlives_its_copy_after_a_restore`, and `2833-young-copy-cannot-be-read-after-a-restore.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A node that is removed from another copy of the deployment's directory leaves its file in this one.
 
-**Test.** `tests/bugs/admin-add-after-a-restore-gives-out-a-running-nodes-id.py`.
+**Test.** `tests/regressions/commands/2835-admin-add-after-a-restore-gives-out-a-running-nodes-id.py`.

@@ -12,4 +12,4 @@
 
 **Left.** The node still waits if even opening a disk's top directory hangs.
 
-**Tests.** `one-hung-disk-keeps-its-node-from-starting.py`.
+**Tests.** `2840-one-hung-disk-keeps-its-node-from-starting.py`.

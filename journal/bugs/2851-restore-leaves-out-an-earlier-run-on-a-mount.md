@@ -11,4 +11,4 @@
 **Given up** for a run that ends by itself, as after an error. Its calls and its end are then those of a job that drops old files and meets an error. One of the two is owed its files back and the other is not, so no rule is right for both. Only the program's name tells them apart, and M14 rules that out.
 The same is left where the mount cannot learn or report the kill: before Linux 6.15, in an outage, or if the mount dies too. `restore --at` gives either tree exactly.
 
-**Test.** `restore-leaves-out-an-earlier-run-on-a-mount.py`.
+**Test.** `2851-restore-leaves-out-an-earlier-run-on-a-mount.py`.

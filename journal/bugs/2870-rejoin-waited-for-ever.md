@@ -12,4 +12,4 @@
 
 **Cost.** One more call in each turn.
 
-**Tests.** `rejoin-waits-for-ever-for-a-retired-region.py`.
+**Tests.** `2870-rejoin-waits-for-ever-for-a-retired-region.py`.

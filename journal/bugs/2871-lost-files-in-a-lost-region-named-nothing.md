@@ -12,4 +12,4 @@
 
 **Cost.** It may connect twice.
 
-**Tests.** `lost-files-in-a-lost-region-names-nothing.py`.
+**Tests.** `2871-lost-files-in-a-lost-region-names-nothing.py`.

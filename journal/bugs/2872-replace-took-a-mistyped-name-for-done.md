@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `replace-takes-a-mistyped-name-for-done.py`.
+**Tests.** `2872-replace-takes-a-mistyped-name-for-done.py`.

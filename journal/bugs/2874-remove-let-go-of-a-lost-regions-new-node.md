@@ -12,4 +12,4 @@
 
 **Cost.** A `remove` that was killed before it deleted the file, in a region that is then lost, waits for the rejoin or the retirement.
 
-**Tests.** `remove-lets-go-of-a-node-that-a-lost-region-added.py`.
+**Tests.** `2874-remove-lets-go-of-a-node-that-a-lost-region-added.py`.

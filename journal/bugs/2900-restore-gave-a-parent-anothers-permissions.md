@@ -12,4 +12,4 @@
 
 **Cost.** Such restores need `--at`.
 
-**Test.** `restore-below-a-moved-directory-takes-anothers-permissions.py`.
+**Test.** `2900-restore-below-a-moved-directory-takes-anothers-permissions.py`.

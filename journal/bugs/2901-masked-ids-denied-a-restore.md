@@ -10,4 +10,4 @@
 
 **Cost.** For such a user, two versions of one length look alike once in a million times.
 
-**Test.** `restore-at-of-anothers-unreadable-file-is-denied.py`.
+**Test.** `2901-restore-at-of-anothers-unreadable-file-is-denied.py`.

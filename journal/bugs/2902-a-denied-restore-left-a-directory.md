@@ -12,4 +12,4 @@
 
 **Cost.** A later refusal, as for a quota, still leaves them. Make room and run it again, or move them aside.
 
-**Test.** `refused-restore-leaves-a-directory-in-the-way.py`.
+**Test.** `2902-refused-restore-leaves-a-directory-in-the-way.py`.

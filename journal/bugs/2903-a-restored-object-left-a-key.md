@@ -12,4 +12,4 @@
 
 **Cost.** One more read for each such directory.
 
-**Test.** `restored-object-leaves-a-key-that-nobody-put.py`.
+**Test.** `2903-restored-object-leaves-a-key-that-nobody-put.py`.

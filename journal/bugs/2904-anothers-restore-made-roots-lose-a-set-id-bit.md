@@ -12,4 +12,4 @@
 
 **Cost.** If the other user restores a version of the file that is still listed, there is no heir to mark, and the bit stays away as after that user's write.
 
-**Test.** `anothers-restore-makes-roots-lose-the-set-id-bit.py`.
+**Test.** `2904-anothers-restore-makes-roots-lose-the-set-id-bit.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A read for each time that the directory was made.
 
-**Test.** `deleted-object-is-not-found-after-64-more-deletes.py`.
+**Test.** `2906-deleted-object-is-not-found-after-64-more-deletes.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Each pruning takes one more read. If a writer dies with the locks, an empty directory can stay, which S3 does not list.
 
-**Test.** `far-put-starves-beside-a-neighbour-that-comes-and-goes.py`.
+**Test.** `2907-far-put-starves-beside-a-neighbour-that-comes-and-goes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The log keeps that kind, and so waits as the store does.
 
-**Tests.** `voter-that-restarts-on-a-full-disk-exits.py`.
+**Tests.** `2908-voter-that-restarts-on-a-full-disk-exits.py`.

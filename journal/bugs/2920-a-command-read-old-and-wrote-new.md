@@ -6,4 +6,4 @@
 
 **Fix.** All opens of one process go along, or all stay. Leaving all behind would refuse a command that worked before. It costs nothing.
 
-**Test.** `command-under-flock-reads-old-and-writes-new.py`.
+**Test.** `2920-command-under-flock-reads-old-and-writes-new.py`.

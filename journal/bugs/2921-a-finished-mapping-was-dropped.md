@@ -12,4 +12,4 @@
 
 **Cost.** The mapping's part of 1935 stays open.
 
-**Test.** `mapping-is-lost-if-its-writer-dies-after-munmap.py`.
+**Test.** `2921-mapping-is-lost-if-its-writer-dies-after-munmap.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A stream that a later mount takes up, and that fails at its first save there, sets no mark.
 
-**Test.** `refused-dd-bars-the-move-of-a-whole-file.py`.
+**Test.** `2922-refused-dd-bars-the-move-of-a-whole-file.py`.

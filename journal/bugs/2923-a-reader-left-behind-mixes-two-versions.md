@@ -22,4 +22,4 @@ If a file is open with `O_RDWR | O_APPEND` and is mapped only after a relative h
 
 **What a tester then found.** Two regressions, [3220](3220-a-copy-of-a-shared-log-got-a-stray-byte.md) and 3221, and three ways to get zeros from a length that was too great: 3222, 3224 and 3225.
 
-**Tests.** `reader-that-a-lock-left-behind-still-mixes-versions.py`, and `relatives-reader-follows-a-draft-and-then-keeps-its-version.py`, which tries four ways to read beside three kinds of writer.
+**Tests.** `2923-reader-that-a-lock-left-behind-still-mixes-versions.py`, and `2923-relatives-reader-follows-a-draft-and-then-keeps-its-version.py`, which tries four ways to read beside three kinds of writer.

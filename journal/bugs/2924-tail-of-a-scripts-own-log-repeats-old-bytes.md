@@ -8,4 +8,4 @@
 
 **Fix and cost.** Those of 2923. `tail` has an inode of its own, so `fstat` shows it the old length. After three idle looks it gets `ESTALE` and opens the name again, by the rule for [any reader of a rewritten file](3106-fstat-of-an-idle-reader-gave-estale.md).
 
-**Test.** `tail-of-a-scripts-own-log-repeats-old-bytes-after-a-rotation.py`.
+**Test.** `2924-tail-of-a-scripts-own-log-repeats-old-bytes-after-a-rotation.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A rebuilt region rejoins without `--export`.
 
-**Test.** `rejoin-takes-unmounted-disks-for-empty-after-a-restart.py`.
+**Test.** `2940-rejoin-takes-unmounted-disks-for-empty-after-a-restart.py`.

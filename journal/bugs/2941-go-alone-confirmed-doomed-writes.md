@@ -12,4 +12,4 @@
 
 **Cost.** One round of `status` more.
 
-**Test.** `go-alone-confirms-writes-after-an-interrupted-promotion.py`.
+**Test.** `2941-go-alone-confirms-writes-after-an-interrupted-promotion.py`.

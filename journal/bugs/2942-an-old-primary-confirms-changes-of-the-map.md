@@ -10,6 +10,6 @@
 
 **Cost.** A lone primary of three regions needs `go-alone` before it can replace a node, drain a disk or retire a region.
 
-**Test.** `a_primary_without_its_lease_changes_neither_the_map_nor_a_disk`, and `old-primary-confirms-settings-after-a-promotion.py`.
+**Test.** `a_primary_without_its_lease_changes_neither_the_map_nor_a_disk`, and `2942-old-primary-confirms-settings-after-a-promotion.py`.
 
 **A suspicion that was settled.** `ConfirmSite` asks for no lease, so an old primary can erase a stray block on the word of a site that the survivors never heard of. By reading, that loses nothing. The stray is erased only after its span has been seen whole on that site's disks. After a rejoin the block on the new disk is a stray in its turn, and is handed back, or is erased only once the span has been seen whole again.

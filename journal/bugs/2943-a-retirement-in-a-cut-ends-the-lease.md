@@ -12,4 +12,4 @@
 
 **Cost.** A primary that retires its only live grantor while the third region is down stops after 30 s, until that region is back or `go-alone` is run. `retire-region` says so.
 
-**Test.** `a_retired_region_counts_for_the_lease_until_another_has_heard_of_that`, `a_primary_that_retires_all_others_in_a_cut_needs_the_operators_word_once`, and `retirement-in-a-cut-ends-the-lease.py`.
+**Test.** `a_retired_region_counts_for_the_lease_until_another_has_heard_of_that`, `a_primary_that_retires_all_others_in_a_cut_needs_the_operators_word_once`, and `2943-retirement-in-a-cut-ends-the-lease.py`.

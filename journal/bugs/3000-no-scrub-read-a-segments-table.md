@@ -12,4 +12,4 @@
 
 **Cost.** The scrub reads 64 more bytes for each packed block.
 
-**Test.** `scrub-never-mends-rot-in-a-segments-table.py`.
+**Test.** `3000-scrub-never-mends-rot-in-a-segments-table.py`.

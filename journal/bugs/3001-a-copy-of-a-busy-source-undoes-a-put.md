@@ -12,4 +12,4 @@
 
 **Cost.** The source's writers wait for one try of the copy, and for 10 s at most. A user who could only read the source got 503 if it never rested, which was [3401](3401-a-readers-copy-of-a-busy-source-was-refused.md).
 
-**Test.** `s3-copy-of-a-busy-source-undoes-a-confirmed-put.py`.
+**Test.** `3001-s3-copy-of-a-busy-source-undoes-a-confirmed-put.py`.

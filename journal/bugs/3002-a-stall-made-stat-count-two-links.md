@@ -10,4 +10,4 @@
 
 **Cost.** A linked file's first `fstat` waits too, if its names have never been counted and their shard is out of reach.
 
-**Test.** `paused-leader-makes-stat-count-two-links.py`.
+**Test.** `3002-paused-leader-makes-stat-count-two-links.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `full-device-never-erases-its-purged-files.py`.
+**Test.** `3003-full-device-never-erases-its-purged-files.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** While a whole set is down, each call to it costs one more call within the region.
 
-**Test.** `coordinator-cut-from-another-set-stops-all-moves.py`.
+**Test.** `3004-coordinator-cut-from-another-set-stops-all-moves.py`.

@@ -13,4 +13,4 @@ Counting every call that timed out was not built. A hung disk on a live node tim
 
 **Cost.** A node that the registry hears and no peer reaches still has each of its spans offered to every courier.
 
-**Test.** `one-cut-between-two-storage-nodes-stops-copies.py`.
+**Test.** `3005-one-cut-between-two-storage-nodes-stops-copies.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** One call to each replica every 3 s while a node is silent. Copies wait up to 6 s at the start of such a cut.
 
-**Test.** `one-cut-between-a-learner-and-a-storage-node-stops-copies.py`.
+**Test.** `3006-one-cut-between-a-learner-and-a-storage-node-stops-copies.py`.

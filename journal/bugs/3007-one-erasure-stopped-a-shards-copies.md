@@ -12,4 +12,4 @@
 
 **Cost.** After a lag of over 3 s, room comes back up to 20 s later. Storage nodes of 0.2.0 still stop behind a full page of erasures.
 
-**Test.** `one-erasure-stops-a-shards-copies-while-the-mark-stands.py`.
+**Test.** `3007-one-erasure-stops-a-shards-copies-while-the-mark-stands.py`.

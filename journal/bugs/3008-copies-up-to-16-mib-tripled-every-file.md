@@ -12,4 +12,4 @@
 
 **Cost.** A writer does not know how long its file will be. So at such a setting a longer file's first spans, up to that size, are copies too.
 
-**Test.** `copies-up-to-16-mib-triples-every-file.py`.
+**Test.** `3008-copies-up-to-16-mib-triples-every-file.py`.

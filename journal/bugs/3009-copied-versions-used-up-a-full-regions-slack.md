@@ -12,4 +12,4 @@
 
 **Cost.** One more call for each held version while a region is over three quarters full. Repair can be left with half of its slack.
 
-**Test.** `copied-versions-use-up-a-full-regions-slack.py`.
+**Test.** `3009-copied-versions-use-up-a-full-regions-slack.py`.

@@ -1,6 +1,6 @@
 # 301: every close returned 0, and a truncation was not saved
 
-**Showed.** `truncation-unsaved-after-every-close.py`, and the model's seed 514, for which the model had been loosened.
+**Showed.** `301-truncation-unsaved-after-every-close.py`, and the model's seed 514, for which the model had been loosened.
 
 **Cause.** An opener's close waited for its last descriptor, and descriptors were recognised by `st_ino`. All drafts of a file share that.
 

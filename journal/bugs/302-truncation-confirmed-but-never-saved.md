@@ -1,6 +1,6 @@
 # 302: `fsync`, `close` or `truncate` returned 0, and the truncation was dropped
 
-**Showed.** `truncation-confirmed-but-never-saved.py`, in three ways.
+**Showed.** `302-truncation-confirmed-but-never-saved.py`, in three ways.
 
 **Cause.** `O_TRUNC` counted as nobody's change. A close waited for a descriptor from any other open. `truncate` by name changed a draft that was open, and saved nothing.
 

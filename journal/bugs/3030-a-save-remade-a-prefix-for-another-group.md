@@ -12,4 +12,4 @@
 
 **Cost.** Two more writes, if the group or owner differs. A writer that dies in between leaves an empty directory that is not pruned.
 
-**Test.** `save-remakes-a-pruned-prefix-for-another-group.py`.
+**Test.** `3030-save-remakes-a-pruned-prefix-for-another-group.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A few more reads. An explicit `rm -r` of an implied directory still cannot be told from a pruning, so a save that was under way makes it again, as an S3 put would.
 
-**Test.** `save-remakes-a-moved-private-directory-in-the-open.py`.
+**Test.** `3031-save-remakes-a-moved-private-directory-in-the-open.py`.

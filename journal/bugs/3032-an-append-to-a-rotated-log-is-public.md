@@ -12,4 +12,4 @@ An S3 put opens nothing. It takes effect at one instant, so a key that is free b
 
 **Cost.** An append takes one more lookup at its open. With a umask that shuts others out, the open of a free name also reads its directory.
 
-**Test.** `python-append-to-a-rotated-private-log-is-public.py`, and `bytes_for_a_closed_file_stay_out_of_an_open_one_that_takes_its_name`.
+**Test.** `3032-python-append-to-a-rotated-private-log-is-public.py`, and `bytes_for_a_closed_file_stay_out_of_an_open_one_that_takes_its_name`.

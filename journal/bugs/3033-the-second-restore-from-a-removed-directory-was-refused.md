@@ -12,4 +12,4 @@
 
 **Cost.** One more read for each such directory.
 
-**Test.** `second-restore-from-a-removed-directory-is-not-permitted.py`.
+**Test.** `3033-second-restore-from-a-removed-directory-is-not-permitted.py`.

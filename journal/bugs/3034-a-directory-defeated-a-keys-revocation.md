@@ -12,4 +12,4 @@
 
 **Cost.** The directory stays beside the keys, under a name that is no key's.
 
-**Test.** `directory-in-a-keys-place-defeats-its-revocation.py`.
+**Test.** `3034-directory-in-a-keys-place-defeats-its-revocation.py`.

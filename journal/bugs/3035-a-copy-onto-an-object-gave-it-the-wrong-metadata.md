@@ -12,4 +12,4 @@
 
 **Cost.** Three bytes for each attribute, and `copy2`'s part needs `finalize`. It left [3402](3402-a-copy-mislaid-metadata-that-its-digests-did-not-name.md) and [3331](3331-cp-a-relabelled-the-version-that-it-replaced.md), which are mended.
 
-**Test.** `copy-onto-an-object-gives-it-the-wrong-metadata.py`.
+**Test.** `3035-copy-onto-an-object-gives-it-the-wrong-metadata.py`.

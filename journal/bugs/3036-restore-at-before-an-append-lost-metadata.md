@@ -10,6 +10,6 @@
 
 **Cost.** Attributes that were set since are undone too. They stay with the version that is replaced.
 
-**Test.** `restore-at-before-an-append-loses-s3-metadata.py`.
+**Test.** `3036-restore-at-before-an-append-loses-s3-metadata.py`.
 
 **A fault of the first fix.** It read the attributes back by a call that needs the right to read the file, so an owner could not restore one of mode 200. `a_file_that_has_changed_since_comes_back_with_a_group_that_its_owner_is_not_in` caught that.

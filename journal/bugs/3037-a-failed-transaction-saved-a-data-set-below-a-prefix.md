@@ -10,4 +10,4 @@
 
 **Cost.** Other wrappers are still unknown to it.
 
-**Test.** `failed-transaction-saves-a-data-set-below-a-prefix.py`.
+**Test.** `3037-failed-transaction-saves-a-data-set-below-a-prefix.py`.

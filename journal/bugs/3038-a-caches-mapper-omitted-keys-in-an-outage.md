@@ -8,4 +8,4 @@
 
 **Fix.** The hook of 2030 raises the error again as that call returns too.
 
-**Test.** `mapper-of-a-cache-omits-keys-in-an-outage.py`.
+**Test.** `3038-mapper-of-a-cache-omits-keys-in-an-outage.py`.

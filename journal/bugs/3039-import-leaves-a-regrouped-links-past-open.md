@@ -12,4 +12,4 @@ A linked copy that lacks those signs is taken for another file, whose name the s
 
 **Cost.** Where one name of a linked file becomes a closed copy of the same length and time, its former links outside the imported tree are closed too, until they are imported again.
 
-**Test.** `import-leaves-the-past-of-a-regrouped-link-open.py`.
+**Test.** `3039-import-leaves-the-past-of-a-regrouped-link-open.py`.

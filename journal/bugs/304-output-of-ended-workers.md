@@ -2,7 +2,7 @@
 
 The mechanism of this fix has gone. [Private files and streams](../private-files-and-streams.md) has the rule that holds now, and what became of the tests.
 
-**Showed.** `output-of-ended-workers-is-dropped.py`.
+**Showed.** `304-output-of-ended-workers-is-dropped.py`.
 
 **Cause.** Any killed writer left the draft unfinished, and only a process with unsaved writes of its own could save that.
 

@@ -14,4 +14,4 @@ That changes what a logged save does, so it waits for `finalize`. Until then a c
 
 **Cost.** Before `finalize`, such a file is closed to the team too, a save that may replace takes up to three more reads, and mounts and clients of 0.2.0 behave as they did.
 
-**Test.** `colleagues-put-opens-a-teams-file-to-another-group.py`, and `a_teams_file_stays_with_the_team_or_is_closed`, which runs before and after `finalize`.
+**Test.** `3040-colleagues-put-opens-a-teams-file-to-another-group.py`, and `a_teams_file_stays_with_the_team_or_is_closed`, which runs before and after `finalize`.

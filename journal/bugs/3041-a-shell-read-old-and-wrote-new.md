@@ -10,4 +10,4 @@
 
 **Cost.** `flock 4` gives `EBADF` if strangers keep that reader's version open, as any lock of a reader does.
 
-**Test.** `flock-of-a-descriptor-reads-old-and-writes-new.py`.
+**Test.** `3041-flock-of-a-descriptor-reads-old-and-writes-new.py`.

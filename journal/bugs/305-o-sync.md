@@ -1,6 +1,6 @@
 # 305: a write through `O_SYNC` returned, and a kill lost it
 
-**Showed.** `o-sync-write-is-not-saved.py`, with `O_SYNC`, `O_DSYNC` and `RWF_DSYNC`.
+**Showed.** `305-o-sync-write-is-not-saved.py`, with `O_SYNC`, `O_DSYNC` and `RWF_DSYNC`.
 
 **Cause.** The kernel sends no `FSYNC` for a file that bypasses the page cache. It sets the flag in the `WRITE`, which the mount ignored.
 

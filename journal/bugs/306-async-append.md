@@ -1,6 +1,6 @@
 # 306: one large append through `io_uring` was saved with its pieces shuffled
 
-**Showed.** `async-append-is-shuffled.py`.
+**Showed.** `306-async-append-is-shuffled.py`.
 
 **Cause.** With `FUSE_ASYNC_DIO` the kernel sends all pieces of one asynchronous write at once. The mount appended them as its threads got them.
 

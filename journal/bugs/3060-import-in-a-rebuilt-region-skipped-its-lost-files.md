@@ -12,4 +12,4 @@
 
 **Left,** and since mended as [3482](3482-import-skipped-files-that-a-secondary-region-had-lost.md): a region can be lost with no change of the map.
 
-**Test.** `import-in-a-rebuilt-region-skips-its-lost-files.py`.
+**Test.** `3060-import-in-a-rebuilt-region-skips-its-lost-files.py`.

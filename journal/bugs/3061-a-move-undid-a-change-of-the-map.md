@@ -10,4 +10,4 @@
 
 **Cost.** A change of the map waits up to half a second longer after a move.
 
-**Test.** `a_new_primary_confirms_no_change_of_the_old_epochs_map`, and `move-primary-undoes-a-confirmed-change-of-the-map.py`.
+**Test.** `a_new_primary_confirms_no_change_of_the_old_epochs_map`, and `3061-move-primary-undoes-a-confirmed-change-of-the-map.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `one-emptied-voter-deposes-the-primary-for-good.py`.
+**Test.** `3062-one-emptied-voter-deposes-the-primary-for-good.py`.

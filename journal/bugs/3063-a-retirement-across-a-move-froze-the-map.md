@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_new_primary_confirms_no_change_of_the_old_epochs_map`, and `retirement-across-a-move-freezes-the-map-for-good.py`.
+**Test.** `a_new_primary_confirms_no_change_of_the_old_epochs_map`, and `3063-retirement-across-a-move-freezes-the-map-for-good.py`.

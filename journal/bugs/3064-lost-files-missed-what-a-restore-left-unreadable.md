@@ -10,4 +10,4 @@
 
 **Cost.** `lost-files` takes as long as `check --tree-only` more. `status` went on saying OK until [3480](3480-a-link-of-many-pieces-after-a-restore.md).
 
-**Test.** `lost-files-and-status-miss-copies-that-a-restore-broke.py`.
+**Test.** `3064-lost-files-and-status-miss-copies-that-a-restore-broke.py`.

@@ -1,6 +1,6 @@
 # 307: the call that noticed an append never got the new length
 
-**Showed.** `reader-never-sees-appends.py`: a slow reader saw none of five lines, and a mapping gave SIGBUS.
+**Showed.** `307-reader-never-sees-appends.py`: a slow reader saw none of five lines, and a mapping gave SIGBUS.
 
 **Cause.** The mount drops the cached last page while it answers `GETATTR`. That makes the kernel discard the answer.
 

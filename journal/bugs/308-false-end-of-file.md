@@ -1,6 +1,6 @@
 # 308: in an outage a read gave the end of the file, though more had been saved
 
-**Showed.** `false-end-of-file-after-an-append.py`.
+**Showed.** `308-false-end-of-file-after-an-append.py`.
 
 **Cause.** If the cluster did not tell an open file's length within a second, the mount answered with the old one, and trusted that anew.
 

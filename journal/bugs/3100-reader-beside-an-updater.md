@@ -14,4 +14,4 @@ The child's `read` still gives its old version. But its `fstat` gives the new le
 - Refusing the grant while such a reader is open, as for a saved version. A `cp` by a child would then make its parent's SQLite transactions fail.
 - Refusing only the holder's mappings and `sendfile` meanwhile. That keeps the new pages out of the cache, but the holder's `lseek` to the end and the child's `sendfile` still go by one length.
 
-**Test.** `reader-beside-an-updater-mixes-versions-after-a-lock.py`, which is expected to fail.
+**Test.** `3100-reader-beside-an-updater-mixes-versions-after-a-lock.py`, which is expected to fail.

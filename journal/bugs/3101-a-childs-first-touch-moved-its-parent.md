@@ -12,4 +12,4 @@
 
 **Cost.** That of 2736: a relative that has read the old version must lock or open the file again before it writes at an offset.
 
-**Test.** `first-touch-of-a-mapping-lets-an-update-undo-a-save.py`.
+**Test.** `3101-first-touch-of-a-mapping-lets-an-update-undo-a-save.py`.

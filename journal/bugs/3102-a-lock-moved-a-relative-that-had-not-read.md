@@ -11,4 +11,4 @@ If the mount cannot look into the holder, the old rule stands: nothing then tell
 
 **Cost.** A few reads of `/proc`, only when a grant meets both a rewrite and a relative's open. Such a relative now gets `ESTALE` for a write at an offset.
 
-**Test.** `relatives-lock-moves-a-descriptor-that-has-not-read.py`.
+**Test.** `3102-relatives-lock-moves-a-descriptor-that-has-not-read.py`.

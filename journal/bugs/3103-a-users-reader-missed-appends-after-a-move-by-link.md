@@ -10,4 +10,4 @@
 
 **Cost.** One more read of the shard when a user locates a linked file under a name that has gone. It needs `finalize`, as 2738 does: the older format has no place for the pointer.
 
-**Test.** `users-reader-misses-appends-after-a-move-by-link.py`.
+**Test.** `3103-users-reader-misses-appends-after-a-move-by-link.py`.

@@ -14,4 +14,4 @@
 
 **Cost.** The writer must ask root for such a version.
 
-**Test.** `refused-update-of-a-closed-file-leaves-no-unfinished-version.py`.
+**Test.** `3104-refused-update-of-a-closed-file-leaves-no-unfinished-version.py`.

@@ -11,4 +11,4 @@
 **Given up.** We lent the inode to a writer beside its readers (the commit "Try lending a bound inode to a writer beside its readers"), and this bug's script passed. But beside an appender the reader's `fstat` showed the unsaved length. After a truncating open its `read` and `sendfile` gave 4 of its version's 10 bytes, with no error.
 The kernel changes the inode's length by itself at such an open and at each write, and answers reads from its pages without asking. No reply of a mount can keep two uses of one inode apart, and no reply can lead a bind mount to another inode. So the error stays, as the lesser harm. A bind mount of the directory has no such limit.
 
-**Test.** `bind-mounted-file-takes-no-writer-beside-a-reader.py`, which is expected to fail.
+**Test.** `3105-bind-mounted-file-takes-no-writer-beside-a-reader.py`, which is expected to fail.

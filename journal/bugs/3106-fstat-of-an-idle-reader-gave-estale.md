@@ -12,4 +12,4 @@ This is the mended part of [1942](1942-fstat-of-a-rewritten-file.md).
 
 **Cost.** `tail -F` follows a rewrite some seconds later than in f470ff93. A follower that only compares `fstat` with `stat` stays on its version, as any reader does. The mount remembers its last 65,536 opens.
 
-**Tests.** `fstat-of-a-rewritten-file-gives-estale.py`, `fstat-beside-a-stat-of-the-name-gives-estale.py`, and `long-lived-reader-is-stale-for-ever.py` for `tail -F`.
+**Tests.** `3106-fstat-of-a-rewritten-file-gives-estale.py`, `3106-fstat-beside-a-stat-of-the-name-gives-estale.py`, and `328-long-lived-reader-is-stale-for-ever.py` for `tail -F`.

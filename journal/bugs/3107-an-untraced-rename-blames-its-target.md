@@ -12,4 +12,4 @@ A mount with `--no-prefetch` reads no paths, but does see which call it is. That
 But an `O_EXCL` open that finds its name taken also ends after a lookup. If that file was then removed, as a lock file is, the thread's next open to write failed with `ESTALE`: the kernel walks again only once, and such an open needs that walk itself.
 The two cases send the mount the same requests, so no rule can tell them apart. A wrong errno for a rename that fails either way is the lesser harm.
 
-**Test.** `untraced-rename-blames-its-target.py`, which is expected to fail. It is a race, and showed within a second.
+**Test.** `3107-untraced-rename-blames-its-target.py`, which is expected to fail. It is a race, and showed within a second.

@@ -11,4 +11,4 @@ A tester broke it twice within half an hour. The error ended a job, and the next
 
 **Given up.** A rename or a truncation that went on without its caller could take effect after that caller's next write, which breaks P11, so each would need its own way to be called off. A time limit on each call to the disk would turn a stall into an error of the disk, which costs a log the lines that wait. Neither was built.
 
-**Tests.** `write-to-a-spooled-file-hangs-with-the-spool.py` and `rename-of-a-spooled-file-hangs-with-the-spool.py` are expected to fail.
+**Tests.** `3108-write-to-a-spooled-file-hangs-with-the-spool.py` and `3108-rename-of-a-spooled-file-hangs-with-the-spool.py` are expected to fail.

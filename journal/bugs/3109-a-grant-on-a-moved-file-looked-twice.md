@@ -8,4 +8,4 @@
 
 **Fix.** A draft notes when it last changed its name, and takes whatever was found after that. It costs nothing, and saves a lookup.
 
-**Test.** `grant-on-a-moved-file-shows-two-versions.py`. It uses the 250 ms for which a grant waits for a stranger's reader, eight times over. A starved machine can miss that window, and the script then passes.
+**Test.** `3109-grant-on-a-moved-file-shows-two-versions.py`. It uses the 250 ms for which a grant waits for a stranger's reader, eight times over. A starved machine can miss that window, and the script then passes.

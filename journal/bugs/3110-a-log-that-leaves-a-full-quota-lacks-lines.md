@@ -12,4 +12,4 @@
 
 **Cost.** The request is new, so until `finalize` such a rename gives `EDQUOT`, as it did in 0.2.0. So does one for which the lines of two users wait, since a request has one user. And whoever renames a log that its writers have left needs the right to write it. In each case the rename fails whole, which is what M24 asks when the output cannot be saved. A stranger who rotates a log whose writers still run moves it as before, and their lines follow.
 
-**Test.** `log-moved-out-of-a-full-quota-lacks-lines-for-a-moment.py`.
+**Test.** `3110-log-moved-out-of-a-full-quota-lacks-lines-for-a-moment.py`.

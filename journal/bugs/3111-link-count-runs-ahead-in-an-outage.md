@@ -15,4 +15,4 @@ One case is left at that level: a replica that has restarted gives 1 for a file 
 
 **Cost.** Two small rows for each `link`, and for each removal or move of a linked name, until the retention ends.
 
-**Tests.** `link-count-runs-ahead-in-an-outage.py`; `a_count_of_the_past_is_right_until_it_is_pruned_and_then_unknown`.
+**Tests.** `3111-link-count-runs-ahead-in-an-outage.py`; `a_count_of_the_past_is_right_until_it_is_pruned_and_then_unknown`.

@@ -14,4 +14,4 @@ That caused [3260](3260-a-flock-moved-a-siblings-reader.md).
 
 **Cost.** A few reads of `/proc` for such a grant. An ancestor that reads only by `pread` or a mapping is at offset 0 too, and is moved if it lets `flock` inherit that descriptor.
 
-**Test.** `subshell-under-flock-reads-an-inherited-old-version.py`, which has such a loop too.
+**Test.** `3112-subshell-under-flock-reads-an-inherited-old-version.py`, which has such a loop too.

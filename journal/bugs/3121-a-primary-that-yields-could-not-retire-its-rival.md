@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `primary-that-yields-cannot-retire-its-rival.py`.
+**Test.** `3121-primary-that-yields-cannot-retire-its-rival.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One row. Deletions that were pruned before `finalize` have left no time, so for those only the rule of 2415 holds.
 
-**Test.** `snapshot-is-not-found-after-the-grace-was-raised.py`.
+**Test.** `3125-snapshot-is-not-found-after-the-grace-was-raised.py`.

@@ -9,9 +9,9 @@ those two, or an empty file. Otherwise a log or a bare truncation keeps the othe
 
 The fix of 760 opened a hole: the save replaced any *other* file that had taken the name, with the lines that had been appended to that. So a rotation
 between the open and the close lost them. Another file is now replaced only if it is all one overwriting writer's, like the same file.
-`truncation-wipes-out-appends-to-a-new-file.py` shows it.
+`314-truncation-wipes-out-appends-to-a-new-file.py` shows it.
 
-**Test.** `earlier-truncation-wipes-out-later-saves.py`, `a_truncation_undoes_only_what_it_saw_or_an_overwrite` in the simulator, and the mount's model, which
+**Test.** `314-earlier-truncation-wipes-out-later-saves.py`, `a_truncation_undoes_only_what_it_saw_or_an_overwrite` in the simulator, and the mount's model, which
 has the new rule.
 
 **Cost.** A flag in each entry and in each save, and `Onto::Truncate`. At first it misjudged the saves of other regions: see 760. Any writer now keeps others' appends: see 761, 810, 811 and 850.

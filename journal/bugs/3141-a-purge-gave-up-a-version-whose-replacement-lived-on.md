@@ -10,4 +10,4 @@
 
 **Cost.** Meanwhile that version does not give way to a write either.
 
-**Test.** `quota-purges-an-old-version-once-its-replacement-moves-by-link.py`.
+**Test.** `3141-quota-purges-an-old-version-once-its-replacement-moves-by-link.py`.

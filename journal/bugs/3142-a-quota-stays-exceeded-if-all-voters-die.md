@@ -12,4 +12,4 @@
 
 **Cost.** A write that takes the room of history waits for one more entry of the log. It needs `finalize`. Until then the voters are only told of each loan, as before.
 
-**Test.** `quota-stays-exceeded-if-all-voters-die-before-the-purge.py`.
+**Test.** `3142-quota-stays-exceeded-if-all-voters-die-before-the-purge.py`.

@@ -13,4 +13,4 @@ The leases stay. Nodes of 0.2.0 read by them, and a node without one turns a rea
 
 **Cost.** Each read of the latest state outside the primary takes one more round trip within its region, or two if a poll is under way. A read in the primary has always paid that. A tester measured lookups in the west on a busy machine, two runs each. One at a time, they fell from 24,000 and 31,000 a second to 2,100 and 3,200. With 512 at once, they fell from 163,000 and 201,000 to 114,000 and 92,000. Reads at a given time, and of layouts and bytes, pay nothing.
 
-**Test.** `node-whose-clocks-all-stood-still-serves-an-old-read.py`.
+**Test.** `3143-node-whose-clocks-all-stood-still-serves-an-old-read.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** A script that waited for the room to come must run the command again. Judging again marks the disks again, which at first could undo a `--cancel`. That was [3463](3463-a-waiting-drain-undid-a-cancel.md).
 
-**Test.** `drain-waits-for-ever-once-its-room-is-taken.py`.
+**Test.** `3144-drain-waits-for-ever-once-its-room-is-taken.py`.

@@ -11,6 +11,6 @@ are kept in the spool like an unsaved file. We kept the sharing, since it keeps 
 
 A first attempt took them out at any `close`. That lost a running job's lines, since dash closes a copy of its output for each redirection.
 
-**Test.** `refused-append-arrives-twice.py`, `what_becomes_of_a_line_in_a_cut_depends_on_whether_its_writer_was_told`, and a unit test.
+**Test.** `316-refused-append-arrives-twice.py`, `what_becomes_of_a_line_in_a_cut_depends_on_whether_its_writer_was_told`, and a unit test.
 
 **Cost.** None.

@@ -23,4 +23,4 @@ The commit "Try to close the holes in the lease of an unended stream" answers al
 
 **Given up.** The primary sees the same thing in two cases: a saved start, and then silence. In one the job has printed more, which is lost, and M24 demands that the `mv` fails. In the other the job has printed nothing more, or its machine has died, and its output must stay a file that can be moved, as what a killed job leaves on a local disk is. Whatever the primary answers is wrong in one of them. With 40,000 machines one dies every day, so the lease made outputs unmovable daily, to prevent a harm that needs a cut, a `mv` on another machine, and a caller who ignores the job's failure. And the file that such a `mv` replaces can be restored.
 
-**Test.** `mv-elsewhere-publishes-the-start-of-a-cut-off-stream.py` is expected to fail.
+**Test.** `3161-mv-elsewhere-publishes-the-start-of-a-cut-off-stream.py` is expected to fail.

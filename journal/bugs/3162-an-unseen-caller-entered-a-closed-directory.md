@@ -10,4 +10,4 @@
 
 **Cost.** A directory that shuts out its group is closed to all such callers but its owner and root.
 
-**Test.** `unseen-caller-lists-a-directory-that-shuts-out-its-group.py`.
+**Test.** `3162-unseen-caller-lists-a-directory-that-shuts-out-its-group.py`.

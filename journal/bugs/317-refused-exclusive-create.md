@@ -7,7 +7,7 @@ wanted it.
 
 **Fix.** A release is repeated through an outage. A claim is renewed each second, and is listed only after a renewal that came while the rival waited.
 
-**Test.** `refused-exclusive-create-leaves-an-empty-file.py`, and `the_claim_of_a_silent_holder_is_never_listed` in the simulator. The mount's model no longer
+**Test.** `317-refused-exclusive-create-leaves-an-empty-file.py`, and `the_claim_of_a_silent_holder_is_never_listed` in the simulator. The mount's model no longer
 lets a dropped claim be listed.
 
 **Cost.** `ListClaim` carries a time. A claim that lasts costs a write each second, where it was each five. A rival waits up to a second for a living holder,

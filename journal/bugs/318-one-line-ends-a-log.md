@@ -8,6 +8,6 @@
 the name, the mount asks the cluster where it went, and goes on there. A log that was removed, or was moved and then stayed silent for the retention period,
 still ends with `ESTALE`.
 
-**Test.** `one-appended-line-ends-a-jobs-log.py`, and the mount's model.
+**Test.** `318-one-appended-line-ends-a-jobs-log.py`, and the mount's model.
 
 **Cost.** One refused save for each move, and for each time that a stranger appends.

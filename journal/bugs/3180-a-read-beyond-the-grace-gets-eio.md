@@ -9,4 +9,4 @@
 **Given up**, since no answer keeps all the promises. On a mount "retry" is `EAGAIN`, which M10 forbids to a `read`: Python, Perl and numpy take it for the end of the file, and would report success. To wait on is to hang for good, and to keep the bytes is to let an absent region fill the others.
 A refusal at the open does nothing for a file that was opened before the cut. `ESTALE` would only rename the error, and programs have been told to open the name again after `EIO`.
 
-**Tests.** `read-that-waits-beyond-the-grace-gets-eio.py` is expected to fail. The fault runner now reports each such read under H4, and exits with 1. Its trial in CI expects that one promise to break, and no other.
+**Tests.** `3180-read-that-waits-beyond-the-grace-gets-eio.py` is expected to fail. The fault runner now reports each such read under H4, and exits with 1. Its trial in CI expects that one promise to break, and no other.

@@ -10,4 +10,4 @@
 
 **Cost.** Each transaction in such a cut reads the journal twice.
 
-**Tests.** `sqlite-cannot-be-read-beside-a-journal-in-a-cut.py` and `a_page_of_any_segment_and_the_length_count`.
+**Tests.** `3181-sqlite-cannot-be-read-beside-a-journal-in-a-cut.py` and `a_page_of_any_segment_and_the_length_count`.

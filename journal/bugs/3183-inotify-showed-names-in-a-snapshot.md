@@ -10,4 +10,4 @@
 
 **Cost.** Each path through such a directory makes one more request to the mount's process, and none to the cluster. A user who may neither list nor enter it cannot open it with `O_PATH`, as in the live tree. A directory of mode 711 can still be watched there too, which is 2214.
 
-**Test.** `inotify-shows-names-in-a-snapshots-closed-directory.py`.
+**Test.** `3183-inotify-shows-names-in-a-snapshots-closed-directory.py`.

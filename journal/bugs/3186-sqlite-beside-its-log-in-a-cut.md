@@ -13,4 +13,4 @@ After the cut that connection sees later commits, by the fix of [3187](3187-a-wa
 
 **Cost.** A writer that closes the database before the primary has heard of the reader removes the log. That connection's queries then fail, with "locking protocol", until it connects again. So do writes by a later connection of the same process, while the first is open, since SQLite has one index for each process.
 
-**Test.** `sqlite-beside-its-log-cannot-be-read-in-a-cut.py`.
+**Test.** `3186-sqlite-beside-its-log-cannot-be-read-in-a-cut.py`.

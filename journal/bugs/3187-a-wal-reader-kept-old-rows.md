@@ -10,4 +10,4 @@
 
 **Cost.** Each such transaction makes three more lookups.
 
-**Test.** `sqlite-on-a-read-only-mount-never-sees-past-a-checkpoint.py`.
+**Test.** `3187-sqlite-on-a-read-only-mount-never-sees-past-a-checkpoint.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** A rename or removal excludes the opens to write of its names, from their lookup until their draft is there (`fs/naming.rs`).
 
-**Test.** `rotation-on-one-mount-loses-lines.py`.
+**Test.** `319-rotation-on-one-mount-loses-lines.py`.
 
 **Cost.** An open to write waits for a rename of its name that is under way.

@@ -12,7 +12,7 @@ change, which drops all that is unused. Inodes are boxed, and count once more fo
 
 A mount that is not root's cannot remount. It keeps directories with missed names, and before Linux 6.18 it drops only the names of files, as it used to. No test runs that last path.
 
-**Test.** `mount-memory-grows-with-directories.py`, and `inodes-outrun-their-trimming.py`: 400 callers, missed names, 150,000 held inodes and a working directory.
+**Test.** `320-mount-memory-grows-with-directories.py`, and `320-inodes-outrun-their-trimming.py`: 400 callers, missed names, 150,000 held inodes and a working directory.
 The table peaked at 100,002 inodes, and at 139,939 with missed names. The million files peaked at 210,040 KiB, in one run.
 
 **Cost.** A remount also drops the cached pages of closed files.

@@ -10,4 +10,4 @@
 
 **Cost.** One more read for a write that ends in a link. To change a file behind a colleague's link in such a directory, name the file itself.
 
-**Test.** `roots-chmod-follows-a-strangers-link.py`.
+**Test.** `3200-roots-chmod-follows-a-strangers-link.py`.

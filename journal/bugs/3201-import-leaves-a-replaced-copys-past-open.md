@@ -10,4 +10,4 @@
 
 **Cost.** One more write for a file that has both changed and lost readers.
 
-**Test.** `import-leaves-the-past-of-a-replaced-copy-open.py`.
+**Test.** `3201-import-leaves-the-past-of-a-replaced-copy-open.py`.

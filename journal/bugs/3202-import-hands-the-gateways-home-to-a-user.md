@@ -12,4 +12,4 @@ The lead itself was that a user can move `/.s3` after an import has made her the
 
 **Cost.** Such a directory must be imported under another name.
 
-**Test.** `import-hands-the-gateways-home-to-a-user.py`.
+**Test.** `3202-import-hands-the-gateways-home-to-a-user.py`.

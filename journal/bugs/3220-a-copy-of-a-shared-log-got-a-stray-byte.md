@@ -12,4 +12,4 @@
 
 **Cost.** While a relative reads a log, each write waits for a scan of that reader's descriptors and a `statx`. I did not measure that. If the mount cannot see the opener's descriptor, a `sendfile` with no `fstat` before it gets the lines only once they are saved.
 
-**Test.** `copy-of-a-shared-log-gets-a-stray-byte.py`. It is a load, not a staged race, since the steps lie in the kernel. It failed within 5 s before.
+**Test.** `3220-copy-of-a-shared-log-gets-a-stray-byte.py`. It is a load, not a staged race, since the steps lie in the kernel. It failed within 5 s before.

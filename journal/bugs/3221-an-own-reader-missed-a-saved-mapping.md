@@ -8,4 +8,4 @@
 
 **Fix and cost.** A close, a release, an unlock and a rename do too, for one notification to each view.
 
-**Test.** `own-reader-misses-a-mapping-that-close-has-saved.py`.
+**Test.** `3221-own-reader-misses-a-mapping-that-close-has-saved.py`.

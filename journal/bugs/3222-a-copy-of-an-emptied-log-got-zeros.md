@@ -13,4 +13,4 @@
 **A lead that we could not reproduce.** A tester once saw `tail -F` miss a line after another mount had emptied its log. We emptied logs 515 times under 18 followers, in three ways, with appenders on both mounts and with and without a relative that held the log open. Every line arrived.
 By reading, lines are missed if the log is emptied a second time before `tail` has opened the name again, which takes it several of its polls. On a local disk one poll is enough.
 
-**Test.** `copy-of-an-own-log-that-is-emptied-gets-zeros.py`. It is a load, not a staged race, since the steps lie in the kernel. It failed within a second before, and held in eight runs of 20 s after.
+**Test.** `3222-copy-of-an-own-log-that-is-emptied-gets-zeros.py`. It is a load, not a staged race, since the steps lie in the kernel. It failed within a second before, and held in eight runs of 20 s after.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `emptied-voters-count-retired-regions-again.py`.
+**Test.** `3223-emptied-voters-count-retired-regions-again.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A `sendfile` at that moment can give `ESTALE`.
 
-**Test.** `copy-of-an-own-log-ends-in-zeros-after-a-rewrite.py`. It is a load, not a staged race, since the steps lie in the kernel. The tester's demanded 100 copies in 40 s in order to tell, and missed that in four of eight runs at a load of 170. It now goes on for up to 90 s until it has 100, and can tell with ten. A call that fails no longer ends the loop that made it.
+**Test.** `3224-copy-of-an-own-log-ends-in-zeros-after-a-rewrite.py`. It is a load, not a staged race, since the steps lie in the kernel. The tester's demanded 100 copies in 40 s in order to tell, and missed that in four of eight runs at a load of 170. It now goes on for up to 90 s until it has 100, and can tell with ten. A call that fails no longer ends the loop that made it.

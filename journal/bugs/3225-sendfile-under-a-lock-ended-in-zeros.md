@@ -8,5 +8,5 @@
 
 **Fix and cost.** The grant makes them all itself, before it has the kernel ask for the length. That takes one more notification for each view.
 
-**Test.** `sendfile-under-a-lock-ends-in-zeros.py`. It failed in one of the tester's two runs, so a pass proves little.
+**Test.** `3225-sendfile-under-a-lock-ends-in-zeros.py`. It failed in one of the tester's two runs, so a pass proves little.
 One run after the fix ended with `EBADF` from `flock`. By reading, two readers had opened after another's turn and so shared a saved version, for which the manual gives that error. All now open before the first turn.

@@ -7,6 +7,6 @@
 **Fix.** A read that reaches a log's unsaved lines saves them first. If that fails the reader gets them, and `ESTALE` later if they move. A draft with nothing
 unsaved follows appends for its readers, unless it has a writer that is not a log's. [836](836-reader-of-a-draft-misses-appends.md) is what that left.
 
-**Test.** `appender-reads-a-log-that-never-was.py` and `reader-beside-a-writer-never-follows-appends.py`.
+**Test.** `323-appender-reads-a-log-that-never-was.py` and `323-reader-beside-a-writer-never-follows-appends.py`.
 
 **Cost.** A program that appends and reads back by turns saves each time.

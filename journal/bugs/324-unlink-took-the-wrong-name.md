@@ -6,6 +6,6 @@
 
 **Fix.** A draft's name changes last of all. After an unlink or rename the mount reads what the name held just before the change's own time, and goes by that.
 
-**Test.** `unlink-in-a-lagging-region-orphans-a-writer.py` and `refused-unlink-drops-the-file.py`.
+**Test.** `324-unlink-in-a-lagging-region-orphans-a-writer.py` and `324-refused-unlink-drops-the-file.py`.
 
 **Cost.** One more lookup for each name that is removed or renamed while it is open to write on that mount.

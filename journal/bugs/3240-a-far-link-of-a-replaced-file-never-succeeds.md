@@ -12,4 +12,4 @@
 
 **Cost.** One look at the caller's arguments for each link. Where the mount cannot see those, and for `ln -L`, such a link still gives `ESTALE`. That is a true refusal: the file that the kernel asked for has lost its name, and nothing is changed.
 
-**Tests.** `mounts-link-of-a-replaced-file-never-succeeds-from-afar.py`, and `a_link_by_a_descriptor_never_takes_the_file_that_has_replaced_its_own` for what must not change.
+**Tests.** `3240-mounts-link-of-a-replaced-file-never-succeeds-from-afar.py`, and `a_link_by_a_descriptor_never_takes_the_file_that_has_replaced_its_own` for what must not change.

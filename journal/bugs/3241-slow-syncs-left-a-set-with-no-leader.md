@@ -14,4 +14,4 @@ An election that follows a failed one also gets the time of one of the node's ow
 
 **Cost.** If a leader's disk hangs while no other voter offers to lead, it steps down after 10 s where it took 3 s. Writes that take over 10 s on all voters still leave a set without a lasting leader, and `status` calls such disks hung.
 
-**Tests.** `slow-disks-leave-a-set-with-no-leader-and-no-reads.py`; `a_set_whose_disks_all_crawl_at_once_keeps_its_leader_and_can_elect_another`.
+**Tests.** `3241-slow-disks-leave-a-set-with-no-leader-and-no-reads.py`; `a_set_whose_disks_all_crawl_at_once_keeps_its_leader_and_can_elect_another`.

@@ -10,4 +10,4 @@
 
 **Cost.** None. The command still waits for as long as the other disks gain bytes, since it cannot tell the drain's from a writer's.
 
-**Test.** `drain-without-room-waits-for-ever-beside-a-dead-disk.py`.
+**Test.** `3242-drain-without-room-waits-for-ever-beside-a-dead-disk.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** On such disks a read of a busy shard still takes up to a commit's time.
 
-**Test.** `busy-set-loses-its-leader-as-its-disks-slow-down.py`.
+**Test.** `3243-busy-set-loses-its-leader-as-its-disks-slow-down.py`.

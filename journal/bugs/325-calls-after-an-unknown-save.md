@@ -6,6 +6,6 @@
 
 **Fix.** An unlink, a rename and a change of attributes first settle the save that is in doubt, and give `EROFS` if they cannot.
 
-**Test.** `unlink-after-unknown-save-removes-nothing.py` and `chmod-after-unknown-save-is-dropped.py`.
+**Test.** `325-unlink-after-unknown-save-removes-nothing.py` and `325-chmod-after-unknown-save-is-dropped.py`.
 
 **Cost.** Those calls are refused for as long as the doubt lasts.

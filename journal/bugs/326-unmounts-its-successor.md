@@ -1,6 +1,6 @@
 # 326: a mount that was told to end unmounted its successor
 
-**Showed.** `old-mount-unmounts-its-successor.py`.
+**Showed.** `326-old-mount-unmounts-its-successor.py`.
 
 **Cause.** Unmounting goes by path.
 

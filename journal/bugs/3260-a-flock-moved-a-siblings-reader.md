@@ -10,4 +10,4 @@
 
 **Cost.** A mount that cannot see descriptors still moves the shell's own readers, since leaving them would lose an update. That is [3423](3423-a-flock-moves-an-unseen-reader.md).
 
-**Test.** `flock-moves-a-reader-in-the-middle-of-a-file.py`.
+**Test.** `3260-flock-moves-a-reader-in-the-middle-of-a-file.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Each such process caches the log's pages for itself, and the second one's open walks its path twice.
 
-**Test.** `two-wal-readers-block-each-other-after-a-checkpoint.py`.
+**Test.** `3261-two-wal-readers-block-each-other-after-a-checkpoint.py`.

@@ -14,4 +14,4 @@
 
 **What is left** belongs to [3105](3105-a-bound-file-serves-one-use-at-a-time.md). While the file is open there, a rewrite can take half a second to show, as an append does for `fstat`. A mount that cannot see paths then cannot tell `stat` from `fstat`, and shows what is open.
 
-**Tests.** `stat-of-a-bound-file-shows-a-length-that-it-does-not-have.py` and `stat_of_a_bound_file_shows_what_its_name_would_and_changes_nothing_for_those_who_have_it_open`.
+**Tests.** `3262-stat-of-a-bound-file-shows-a-length-that-it-does-not-have.py` and `stat_of_a_bound_file_shows_what_its_name_would_and_changes_nothing_for_those_who_have_it_open`.

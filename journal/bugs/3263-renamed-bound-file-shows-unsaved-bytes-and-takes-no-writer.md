@@ -12,4 +12,4 @@
 
 **Cost.** On a mount that cannot see paths, an open of such a file through `/dev/fd` is treated as one through the bind mount, even after that has been unmounted.
 
-**Tests.** `renamed-bound-file-shows-unsaved-bytes-and-takes-no-writer.py`, and `stat_of_a_bound_file_shows_what_its_name_would_and_changes_nothing_for_those_who_have_it_open`, which renames twice.
+**Tests.** `3263-renamed-bound-file-shows-unsaved-bytes-and-takes-no-writer.py`, and `stat_of_a_bound_file_shows_what_its_name_would_and_changes_nothing_for_those_who_have_it_open`, which renames twice.

@@ -6,6 +6,6 @@
 
 **Fix.** `put --replace` and Python's mode `w` save with `Onto::Supersede`: the next version of the file that is there. It takes the same rights as before. Only where the user may not write that file is it replaced by another, as a rename over it would.
 
-**Test.** `lock-does-not-cover-put-replace.py`.
+**Test.** `327-lock-does-not-cover-put-replace.py`.
 
 **Cost.** Protocol and log: a new variant of `Onto`.

@@ -10,4 +10,4 @@
 
 **Failed attempt.** At first such a primary could change the map in any way, which was [3483](3483-a-survivor-without-a-witness-confirmed-settings.md).
 
-**Test.** `failed-retirement-rejoins-a-lost-region-unseen.py`.
+**Test.** `2761-failed-retirement-rejoins-a-lost-region-unseen.py`.

@@ -8,7 +8,7 @@
 (`mount/src/draft/occupancy.rs`). That one claim serves all of a user's new files in the directory. It is renewed each second while there are any, and given up within 200 ms of the last.
 Whoever would remove the directory waits: for the claim to end, or for two renewals, of which the second must have been sent after the wait began. Only then is it `ENOTEMPTY`.
 
-**Test.** `directory-of-a-running-job-is-removed-as-empty.py`, `directory-with-an-unsaved-file-stays-only-that-long.py`, and `a_directory_stays_while_its_occupant_shows_that_it_lives` in the simulator.
+**Test.** `329-directory-of-a-running-job-is-removed-as-empty.py`, `329-directory-with-an-unsaved-file-stays-only-that-long.py`, and `a_directory_stays_while_its_occupant_shows_that_it_lives` in the simulator.
 
 **A changed test.** `what_was_not_saved_is_logged_counted_and_kept` used this bug to make a save fail. Its mount now has `--locks local`, and its assertions are the same.
 

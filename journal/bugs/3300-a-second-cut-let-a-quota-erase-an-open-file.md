@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `second-cut-region-loses-an-open-file-to-a-quota.py`.
+**Test.** `3300-second-cut-region-loses-an-open-file-to-a-quota.py`.

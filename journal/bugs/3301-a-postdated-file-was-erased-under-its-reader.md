@@ -12,4 +12,4 @@
 
 **Cost.** A few bytes in the entry of such a file. The collector exists only after `finalize`, and so does the note.
 
-**Test.** `file-saved-after-an-outage-is-erased-while-open-in-a-cut.py`.
+**Test.** `3301-file-saved-after-an-outage-is-erased-while-open-in-a-cut.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** What the walk needs is kept through a cut, even if the walk ends meanwhile.
 
-**Test.** `short-cut-costs-a-walk-its-instant.py`.
+**Test.** `3302-short-cut-costs-a-walk-its-instant.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `get-r-names-no-instant-while-it-makes-directories.py`.
+**Test.** `3303-get-r-names-no-instant-while-it-makes-directories.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** What was removed in the last quarter of a retention period before a cut keeps its room until the cut ends. That does not grow during the cut.
 
-**Test.** `cut-longer-than-the-retention-costs-an-open-file.py`.
+**Test.** `3304-cut-longer-than-the-retention-costs-an-open-file.py`.

@@ -9,4 +9,4 @@
 **Open, and nothing was built.** The registry would have to learn that most of a node's peers miss it, and then treat it as silent. Storage nodes do not probe each other today, so that takes a new failure detector and a new field in their heartbeats.
 A false verdict of such a detector under load would rebuild healthy disks, so it would need testing under load.
 
-**Test.** `storage-node-cut-from-its-peers-stops-copies.py` is expected to fail.
+**Test.** `3305-storage-node-cut-from-its-peers-stops-copies.py` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** While a node is silent, each of its peers makes one more call to each of the primary's replicas every 3 s. `status` still calls a stranded node's volumes short of a disk.
 
-**Test.** `storage-node-cut-from-its-regions-metadata-stops-copies.py`.
+**Test.** `3306-storage-node-cut-from-its-regions-metadata-stops-copies.py`.

@@ -1,6 +1,6 @@
 # 333: a close saved nothing, through `io_uring` or after a thread's id was used again
 
-**Showed.** `io-uring-direct-close-saves-nothing.py` and `reused-thread-id-close-saves-nothing.py`.
+**Showed.** `333-io-uring-direct-close-saves-nothing.py` and `333-reused-thread-id-close-saves-nothing.py`.
 
 **Cause.** A ring's direct descriptor is closed without a `FLUSH`, and a draft that was never flushed was taken for an open that had failed. And a thread that had written was remembered by its id alone.
 

@@ -10,4 +10,4 @@
 
 **Cost.** `mkdir -p` of a stranger's link in a sticky directory is refused, as it is on Linux.
 
-**Test.** `roots-import-follows-a-strangers-link.py`.
+**Test.** `3330-roots-import-follows-a-strangers-link.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Other machines see a `user.mime_type` that is set on such a file only together with the bytes that it describes.
 
-**Test.** `cp-a-onto-an-object-relabels-its-old-version.py`.
+**Test.** `3331-cp-a-onto-an-object-relabels-its-old-version.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** In a cluster with quotas, three more reads for each file of a transaction. The check of room needs `finalize`. It reserves nothing, so another writer can still take the room, as limits.md says.
 
-**Test.** `transaction-that-exceeds-a-quota-saves-a-part.py`.
+**Test.** `3332-transaction-that-exceeds-a-quota-saves-a-part.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A retry takes a search of its key's history.
 
-**Test.** `retried-s3-copy-is-refused-for-its-own-object.py`.
+**Test.** `3333-retried-s3-copy-is-refused-for-its-own-object.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None beyond that of 3333.
 
-**Test.** `retried-s3-put-is-refused-for-the-room-of-its-own-object.py`.
+**Test.** `3334-retried-s3-put-is-refused-for-the-room-of-its-own-object.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `second-restore-at-loses-s3-metadata.py`.
+**Test.** `3335-second-restore-at-loses-s3-metadata.py`.

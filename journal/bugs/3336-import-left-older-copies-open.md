@@ -10,4 +10,4 @@
 
 **Cost.** A copy keeps its inode number. One that is a hard link, or whose owner has changed, is still replaced, after it has been closed as far as the source is at that time. From then on it is a removed file, which security.md says is judged as it last was.
 
-**Test.** `import-leaves-older-copies-open.py`.
+**Test.** `3336-import-leaves-older-copies-open.py`.

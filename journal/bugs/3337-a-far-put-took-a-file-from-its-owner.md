@@ -10,4 +10,4 @@
 
 **Cost.** Outside the primary, one more round trip for each open of a closed file, or of a new one under such a umask.
 
-**Test.** `far-put-replace-closes-and-takes-a-fresh-file.py`.
+**Test.** `3337-far-put-replace-closes-and-takes-a-fresh-file.py`.

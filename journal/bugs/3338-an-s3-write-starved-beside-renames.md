@@ -10,4 +10,4 @@
 
 **Cost.** It needs `finalize`. Such a rename waits for a round trip, as a save does.
 
-**Test.** `far-s3-write-starves-beside-a-writer-that-renames.py`.
+**Test.** `3338-far-s3-write-starves-beside-a-writer-that-renames.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** The source's writers wait for up to 5 s, and then get as long without a pause of that gateway.
 
-**Test.** `far-copies-of-one-busy-source-take-turns-until-503.py`.
+**Test.** `3339-far-copies-of-one-busy-source-take-turns-until-503.py`.

@@ -1,6 +1,6 @@
 # 334: a writer that had closed a copy of its descriptor was killed, and left half a file
 
-**Settled by a change of rule**, and not cured: the close of a copy saves, and the file stays private. `what-a-kill-leaves.py` checks that. See [private files and streams](../private-files-and-streams.md). The rest of this page is about the old rule.
+**Settled by a change of rule**, and not cured: the close of a copy saves, and the file stays private. `336-what-a-kill-leaves.py` checks that. See [private files and streams](../private-files-and-streams.md). The rest of this page is about the old rule.
 
 **Open, and no fix is possible under P1.**
 

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `mapper-of-blockcache-omits-keys-whose-storage-is-down.py`.
+**Test.** `3340-mapper-of-blockcache-omits-keys-whose-storage-is-down.py`.

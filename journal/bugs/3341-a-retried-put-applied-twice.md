@@ -10,4 +10,4 @@
 
 **Cost.** Up to 256 reads for a retry on a busy key. Beyond that the retry counts as a new request, as every retry does in AWS's S3. s3.md says so.
 
-**Test.** `retried-s3-put-applies-twice.py`.
+**Test.** `3341-retried-s3-put-applies-twice.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** It needs `finalize`.
 
-**Test.** `remade-prefix-shuts-its-team-out-for-a-while.py`.
+**Test.** `3342-remade-prefix-shuts-its-team-out-for-a-while.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a worker maps the version that its parent has read, and not a newer one.
 
-**Test.** `workers-read-of-an-inherited-mapping-lets-an-update-undo-a-save.py`.
+**Test.** `3343-workers-read-of-an-inherited-mapping-lets-an-update-undo-a-save.py`.

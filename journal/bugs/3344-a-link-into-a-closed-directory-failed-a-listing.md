@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `one-link-into-a-closed-directory-fails-pythons-listing.py`.
+**Test.** `3344-one-link-into-a-closed-directory-fails-pythons-listing.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `far-transaction-fails-beside-a-neighbour-that-comes-and-goes.py`.
+**Test.** `3345-far-transaction-fails-beside-a-neighbour-that-comes-and-goes.py`.

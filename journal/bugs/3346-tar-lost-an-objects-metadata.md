@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tar-with-xattrs-loses-an-objects-metadata.py`.
+**Test.** `3346-tar-with-xattrs-loses-an-objects-metadata.py`.

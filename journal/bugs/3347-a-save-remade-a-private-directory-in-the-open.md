@@ -10,4 +10,4 @@
 
 **Cost.** A writer whose prefix is pruned gets "not found" if it has outlasted the retention period.
 
-**Test.** `save-remakes-a-locked-away-private-directory-in-the-open.py`.
+**Test.** `3347-save-remakes-a-locked-away-private-directory-in-the-open.py`.

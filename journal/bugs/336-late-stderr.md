@@ -1,6 +1,6 @@
 # 336: a file that became standard error after its last write was lost to a kill
 
-**Settled by a change of rule**: being standard error no longer decides what a kill leaves. Every redirection is saved, and a file that its writer opened and never closed a copy of is not. `what-a-kill-leaves.py` checks both. See [private files and streams](../private-files-and-streams.md). The rest of this page is about the old rule.
+**Settled by a change of rule**: being standard error no longer decides what a kill leaves. Every redirection is saved, and a file that its writer opened and never closed a copy of is not. `336-what-a-kill-leaves.py` checks both. See [private files and streams](../private-files-and-streams.md). The rest of this page is about the old rule.
 
 **Showed.** `late-stderr-is-lost-to-a-kill.py`.
 

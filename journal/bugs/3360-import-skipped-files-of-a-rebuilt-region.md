@@ -6,4 +6,4 @@
 
 **Cause and fix.** Those of [3482](3482-import-skipped-files-that-a-secondary-region-had-lost.md), which was found by reading at the same time.
 
-**Test.** `import-after-a-rebuilt-secondary-skips-its-lost-files.py`.
+**Test.** `3360-import-after-a-rebuilt-secondary-skips-its-lost-files.py`.

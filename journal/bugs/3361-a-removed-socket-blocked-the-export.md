@@ -8,4 +8,4 @@
 
 **Fix.** A special file gets its line in the manifest, and is not opened. That costs nothing.
 
-**Test.** `a-removed-socket-blocks-the-export.py`.
+**Test.** `3361-a-removed-socket-blocks-the-export.py`.

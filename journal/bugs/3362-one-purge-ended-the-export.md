@@ -10,4 +10,4 @@
 
 **Cost.** While a replica set of the lost region is down, the command waits out its timeout for each directory on that set that it reaches, and not just once.
 
-**Test.** `one-purge-in-a-quota-ends-the-export.py`.
+**Test.** `3362-one-purge-in-a-quota-ends-the-export.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A replaced version's row is about 20 bytes longer in the answers that `check` reads. Servers of 0.2.0 do not send the field.
 
-**Test.** `lost-files-misses-a-held-version-after-a-chmod.py`.
+**Test.** `3363-lost-files-misses-a-held-version-after-a-chmod.py`.

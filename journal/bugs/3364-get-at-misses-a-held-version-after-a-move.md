@@ -10,4 +10,4 @@
 
 **Why it is open.** To let `get --at` fall back to the present path would be a wrong answer if another directory had that path then. The real fix is to hold a moved directory's old name while any version below it is held. A shard knows that only of the directory's own entries, so it takes a new count up the tree, across shards. It has not been tried.
 
-**Test.** `lost-files-gives-a-time-that-fails-after-a-directory-has-moved.py` is expected to fail.
+**Test.** `3364-lost-files-gives-a-time-that-fails-after-a-directory-has-moved.py` is expected to fail.

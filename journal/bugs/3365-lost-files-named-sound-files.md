@@ -10,4 +10,4 @@
 
 **Cost.** Every doubted span is visited, also in a volume that has a dead node.
 
-**Test.** `lost-files-names-sound-files-while-a-node-is-down.py`.
+**Test.** `3365-lost-files-names-sound-files-while-a-node-is-down.py`.

@@ -7,6 +7,6 @@
 **Fix.** It is dated by its save, unless its time was set. A new file that was written within the last second keeps that date, since programs remember what
 `fstat` showed before the close.
 
-**Test.** `make-misses-a-source-that-was-saved-late.py`.
+**Test.** `337-make-misses-a-source-that-was-saved-late.py`.
 
 **Cost.** A file's time of modification can change at its close.

@@ -1,6 +1,6 @@
 # 340: an `io_uring` could not open a saved file to write
 
-**Showed.** `io-uring-cannot-open-a-file-to-write.py`: `ESTALE`.
+**Showed.** `340-io-uring-cannot-open-a-file-to-write.py`: `ESTALE`.
 
 **Cause.** `/proc` shows a ring's worker in whichever system call its creator was in, so its second walk was not taken for an open.
 

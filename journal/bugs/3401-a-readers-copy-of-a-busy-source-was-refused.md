@@ -12,4 +12,4 @@
 
 **Cost.** A reader can slow a busy key's writers to half their rate, for each gateway. A copy that must read its whole source for a checksum, and takes over 5 s for that, still needs the source to rest. Its 503 is true.
 
-**Test.** `readers-s3-copy-of-a-busy-source-is-refused.py`.
+**Test.** `3401-readers-s3-copy-of-a-busy-source-is-refused.py`.

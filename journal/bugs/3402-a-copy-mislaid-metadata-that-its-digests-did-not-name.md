@@ -10,4 +10,4 @@
 
 **Cost.** None. As for 3035, the part of `copy2` needs `finalize`, since replicas of 0.2.0 must apply a change of attributes alike.
 
-**Test.** `copy-onto-an-object-mislays-metadata-that-its-digests-do-not-name.py`, and `digests_that_are_read_for_a_copy_still_fit_beside_the_other_attributes`.
+**Test.** `3402-copy-onto-an-object-mislays-metadata-that-its-digests-do-not-name.py`, and `digests_that_are_read_for_a_copy_still_fit_beside_the_other_attributes`.

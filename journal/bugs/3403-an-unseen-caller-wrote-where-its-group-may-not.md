@@ -10,4 +10,4 @@
 
 **Cost.** One more read for each such write. A directory of mode 757 is closed to the writes of all such callers but its owner and root.
 
-**Test.** `unseen-caller-writes-where-its-group-may-not.py`.
+**Test.** `3403-unseen-caller-writes-where-its-group-may-not.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** It needs `finalize`, and Linux 6.15. If a job that drops old files is killed in the act, and the directory is removed within the retention period, `restore` brings those files back too. The tree is still that of the time which it prints.
 
-**Test.** `restore-leaves-out-a-killed-run-on-a-mount.py`.
+**Test.** `3404-restore-leaves-out-a-killed-run-on-a-mount.py`.

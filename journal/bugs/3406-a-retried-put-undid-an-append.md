@@ -10,4 +10,4 @@
 
 **Cost.** One more read for each of up to 256 appends.
 
-**Test.** `retried-s3-put-undoes-an-append.py`.
+**Test.** `3406-retried-s3-put-undoes-an-append.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** The reads of that search.
 
-**Test.** `retried-s3-completion-is-refused-once-its-object-is-taken.py`.
+**Test.** `3407-retried-s3-completion-is-refused-once-its-object-is-taken.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to one more `statx` for each such reader, when the log shrinks or gets an unsaved line.
 
-**Test.** `copy-of-an-emptied-log-by-a-handed-on-descriptor-gets-zeros.py`. It is a load, since the steps lie in the kernel. It failed in three runs of three before, and in none of three after.
+**Test.** `3421-copy-of-an-emptied-log-by-a-handed-on-descriptor-gets-zeros.py`. It is a load, since the steps lie in the kernel. It failed in three runs of three before, and in none of three after.

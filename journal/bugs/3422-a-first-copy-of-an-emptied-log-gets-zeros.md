@@ -13,4 +13,4 @@ By reading, the same can happen if the log is emptied while the open is still un
 - To refuse a short read while a notification is under way, as for [3224](3224-a-copy-of-an-own-log-ended-in-zeros.md). One can still begin before the kernel has taken the reply, and sound copies of a busy log would fail.
 - To have the mount look up a name of its own that leads to the inode. That could work, but it waits for its directory's lock, which a rename of the same log can hold while it waits for the truncation.
 
-**Test.** `first-copy-of-an-emptied-log-by-a-handed-on-descriptor-gets-zeros.py`, which is expected to fail. It is a race.
+**Test.** `3422-first-copy-of-an-emptied-log-by-a-handed-on-descriptor-gets-zeros.py`, which is expected to fail. It is a race.

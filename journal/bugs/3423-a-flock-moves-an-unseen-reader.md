@@ -9,4 +9,4 @@
 **Given up.** We left such readers on their version (the commit "Try leaving a shell's reader whose offset cannot be seen"). A shell that ran `exec 3<n 9>>n; flock 9; cat <&3` then read the count from before another's update, under its lock, and would have lost that update. That is worse, and far more common.
 To refuse the lock would fail the same scripts whenever two of them contend. To go by the reads that the mount has seen would leave behind a reader that has gone back to the start.
 
-**Test.** `flock-moves-an-unseen-reader-in-the-middle-of-a-file.py`, which is expected to fail. It first checks that the counter is read rightly.
+**Test.** `3423-flock-moves-an-unseen-reader-in-the-middle-of-a-file.py`, which is expected to fail. It first checks that the counter is read rightly.

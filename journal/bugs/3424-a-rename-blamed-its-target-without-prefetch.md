@@ -11,4 +11,4 @@ The mount does not hide the name, as it does when it knows the paths: the earlie
 
 **Cost.** One more lookup for such a rename whose target exists. If its source changes in both of the kernel's tries, the caller gets `ESTALE`, and nothing is changed.
 
-**Test.** `rename-blames-its-target-without-prefetch.py`. It is a race, which showed within seconds before.
+**Test.** `3424-rename-blames-its-target-without-prefetch.py`. It is a race, which showed within seconds before.

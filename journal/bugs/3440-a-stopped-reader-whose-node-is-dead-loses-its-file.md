@@ -8,4 +8,4 @@
 
 **Open, and nothing was built.** To name the files to a majority of nodes would mend it, at two more calls for each open, and with a change to how a restarted node learns that a list is outdated. To purge nothing while any node is down would let one dead machine fill the cluster.
 
-**Test.** `stopped-reader-whose-node-is-dead-loses-its-file.py`, which is expected to fail.
+**Test.** `3440-stopped-reader-whose-node-is-dead-loses-its-file.py`, which is expected to fail.

@@ -14,4 +14,4 @@
 
 **What is no bug.** Shared locks that overlap without a break keep a writer out, as they do on a local disk. And the slow test was not starved: its driver makes one call at a time, and waits for a lock only when its model says that nobody holds that. It does kill mounts that hold locks, and each such lock then takes its term of 30 s, which fits the time that was seen.
 
-**Test.** `lock-that-one-mount-passes-around-starves-the-others.py`.
+**Test.** `3442-lock-that-one-mount-passes-around-starves-the-others.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more listing of the disks for each judgement. A server of 0.2.0 gives no tickets, so against one the race remains.
 
-**Test.** `waiting-drain-undoes-a-cancel.py`.
+**Test.** `3463-waiting-drain-undoes-a-cancel.py`.

@@ -18,4 +18,4 @@ Some files still cannot be made again: a large file that was merely moved, and a
 
 **Cost.** A new table, effect and call, all of which wait for `finalize`. Such a file takes up to 1 MiB more on the shard that lists it, and its move takes one more round. `admin wait-healthy` waits for the pass after a `vouch`, which is long on a large tree, unless it is given `--without`. A removed file counts in `status` until it is purged. A broken file that a restore has also left with two names counts until either is purged, and not before `finalize`.
 
-**Test.** `keeper/long_joins.rs`, `a_link_of_a_young_file_of_many_appends_can_be_read_after_a_restore`, and `lost-files-and-status-miss-copies-that-a-restore-broke.py`.
+**Test.** `keeper/long_joins.rs`, `a_link_of_a_young_file_of_many_appends_can_be_read_after_a_restore`, and `3064-lost-files-and-status-miss-copies-that-a-restore-broke.py`.

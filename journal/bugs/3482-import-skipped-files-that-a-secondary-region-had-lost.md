@@ -12,4 +12,4 @@
 
 **What is not tried.** Damage that no node has noticed yet. That is what `--verify` is for.
 
-**Test.** `import-in-a-rebuilt-secondary-region-skips-its-lost-files.py`.
+**Test.** `3482-import-in-a-rebuilt-secondary-region-skips-its-lost-files.py`.

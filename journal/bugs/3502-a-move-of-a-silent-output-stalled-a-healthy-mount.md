@@ -10,4 +10,4 @@
 
 **Cost.** 3161 is open again.
 
-**Test.** `mv-of-a-cut-off-output-stalls-the-primarys-mount.py`.
+**Test.** `3502-mv-of-a-cut-off-output-stalls-the-primarys-mount.py`.

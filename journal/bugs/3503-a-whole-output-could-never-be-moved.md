@@ -10,4 +10,4 @@
 
 **Cost.** 3161 is open again.
 
-**Test.** `whole-output-that-was-closed-in-a-cut-can-never-be-moved.py`.
+**Test.** `3503-whole-output-that-was-closed-in-a-cut-can-never-be-moved.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** The field needs `finalize`. Until then only the digests wait for the save, as before 3331, so that fix waits for `finalize` too. A save with waiting digests then still sends the whole set. And a save fails if the two sets together are over 4 KiB.
 
-**Test.** `setting-a-mime-type-undoes-others-attributes.py`.
+**Test.** `3520-setting-a-mime-type-undoes-others-attributes.py`.

@@ -14,4 +14,4 @@ A purged version still has its row in the history, but its attributes cannot be 
 
 **What it leaves** is [3601](3601-a-retry-applies-again-if-its-first-try-is-unseen.md). The retry is still a new put where the first try's object cannot be seen: after ten minutes or a shorter retention, in a directory that the user may not list, or while the shard runs an older release, which lists no moved or purged entries.
 
-**Test.** `retried-s3-put-applies-twice-after-a-move-or-a-purge.py`, which first showed [3406](3406-a-retried-put-undid-an-append.md). See also [3600](3600-a-retry-that-never-arrived-must-work.md).
+**Test.** `3521-retried-s3-put-applies-twice-after-a-move-or-a-purge.py`, which first showed [3406](3406-a-retried-put-undid-an-append.md). See also [3600](3600-a-retry-that-never-arrived-must-work.md).

@@ -14,4 +14,4 @@ A record of each delete would give an exact answer. It was not built, since it n
 
 **What it leaves** is [3601](3601-a-retry-applies-again-if-its-first-try-is-unseen.md). The retry is still a second delete where the first try's removal cannot be seen: after ten minutes or a shorter retention, in a directory that the user may not list, if the object was brought back by `restore`, or if the key was `dir/` with objects below it, whose delete only clears a mark.
 
-**Test.** `retried-s3-delete-removes-a-second-object.py`, which first showed [3407](3407-a-retried-completion-got-404.md). See also [3600](3600-a-retry-that-never-arrived-must-work.md).
+**Test.** `3522-retried-s3-delete-removes-a-second-object.py`, which first showed [3407](3407-a-retried-completion-got-404.md). See also [3600](3600-a-retry-that-never-arrived-must-work.md).

@@ -12,4 +12,4 @@ The client cannot know which versions the ledger will choose. In doubt it still 
 
 **Cost.** A transaction that fits without history asks as often as before. One that needs history asks the ledger up to twice for each save, 256 times at most for one set of quotas, and once more for each append. Replacing 100 files in a full quota took 13 s, and 12 s before, on a busy machine.
 
-**Test.** `transaction-that-exceeds-a-quota-still-saves-a-part.py`. The script of [3612](3612-a-transaction-that-fitted-was-refused.md) has transactions that fit only just. We also made 400 random transactions, a third under nested quotas, each beside the same saves without a transaction. All had the same outcome, and none saved a part. Before the fix, 10 of the first 100 saved a part and one was wrongly refused.
+**Test.** `3523-transaction-that-exceeds-a-quota-still-saves-a-part.py`. The script of [3612](3612-a-transaction-that-fitted-was-refused.md) has transactions that fit only just. We also made 400 random transactions, a third under nested quotas, each beside the same saves without a transaction. All had the same outcome, and none saved a part. Before the fix, 10 of the first 100 saved a part and one was wrongly refused.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `second-import-loses-an-objects-metadata.py`.
+**Test.** `3524-second-import-loses-an-objects-metadata.py`.

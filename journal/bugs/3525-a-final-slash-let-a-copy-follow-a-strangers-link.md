@@ -10,4 +10,4 @@
 
 **Cost.** One more read.
 
-**Test.** `copy-with-a-final-slash-follows-a-strangers-link.py`.
+**Test.** `3525-copy-with-a-final-slash-follows-a-strangers-link.py`.

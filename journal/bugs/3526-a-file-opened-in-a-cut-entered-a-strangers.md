@@ -10,4 +10,4 @@
 
 **Cost.** A file that was opened in a cut, under such a umask, is saved as closed as its open expected. That is so also if another user had saved an open file of that name in the primary during the cut, which the save then replaces.
 
-**Test.** `private-file-opened-in-a-cut-is-saved-into-a-strangers.py`.
+**Test.** `3526-private-file-opened-in-a-cut-is-saved-into-a-strangers.py`.

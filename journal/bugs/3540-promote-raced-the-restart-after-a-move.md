@@ -8,4 +8,4 @@
 
 **Fix.** After it has finished a move, the command waits until a node tells of the next epoch. That costs nothing.
 
-**Test.** `promote-after-an-accepted-move-leaves-the-lost-region-primary.py`.
+**Test.** `3540-promote-after-an-accepted-move-leaves-the-lost-region-primary.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `blocking-lock-starves-beside-a-poller.py`.
+**Test.** `3560-blocking-lock-starves-beside-a-poller.py`.

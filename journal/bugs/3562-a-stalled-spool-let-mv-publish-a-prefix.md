@@ -10,4 +10,4 @@
 
 **Cost.** That wait is a part of [3108](3108-a-spooled-file-hangs-with-its-spool.md) again.
 
-**Test.** `hung-spool-lets-mv-publish-half-of-an-output.py`.
+**Test.** `3562-hung-spool-lets-mv-publish-half-of-an-output.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The attempt was undone. **Cost.** The caller waits for the disk again.
 
-**Test.** `private-file-cannot-be-saved-after-its-spool-has-stalled.py`.
+**Test.** `3563-private-file-cannot-be-saved-after-its-spool-has-stalled.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A true "not found" takes 16 looks.
 
-**Test.** `transaction-saves-a-part-when-a-links-directory-is-gone.py`.
+**Test.** `3580-transaction-saves-a-part-when-a-links-directory-is-gone.py`.

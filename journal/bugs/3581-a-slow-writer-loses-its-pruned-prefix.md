@@ -8,4 +8,4 @@
 
 **Open, and nothing was built.** To take "not known" for "implied" would bring back the leak of 3347, which is worse than this error. The writer could remember at its open that its directories were only implied, at the price of a read for each of them.
 
-**Test.** `slow-writer-loses-its-file-to-a-pruned-prefix.py` is expected to fail.
+**Test.** `3581-slow-writer-loses-its-file-to-a-pruned-prefix.py` is expected to fail.

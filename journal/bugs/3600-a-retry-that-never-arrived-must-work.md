@@ -6,4 +6,4 @@
 
 **Cause, fix and cost.** Those of 3522.
 
-**Test.** `retried-s3-call-that-never-arrived-is-refused.py`. It also checks that the two fixes do not refuse too much: a retry whose first try never arrived works after overwrites, a pruned prefix, a move of the file and a move of its directory.
+**Test.** `3600-retried-s3-call-that-never-arrived-is-refused.py`. It also checks that the two fixes do not refuse too much: a retry whose first try never arrived works after overwrites, a pruned prefix, a move of the file and a move of its directory.

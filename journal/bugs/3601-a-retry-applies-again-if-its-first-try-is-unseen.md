@@ -8,4 +8,4 @@
 
 **Open, and nothing was built.** An exact answer needs a record of each call at the shard, under the SDK's id for it. That is a new stored format, or one more write for every call.
 
-**Test.** `retried-s3-delete-undoes-a-restore.py` is expected to fail. It shows only the first case.
+**Test.** `3601-retried-s3-delete-undoes-a-restore.py` is expected to fail. It shows only the first case.

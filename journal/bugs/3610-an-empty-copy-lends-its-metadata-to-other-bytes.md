@@ -14,4 +14,4 @@
 
 **How to avoid it.** Write the bytes into a new file, and copy the mode and owner with `chmod --reference` and `chown --reference`.
 
-**Test.** `bytes-written-after-cp-attributes-only-get-the-originals-metadata.py` is expected to fail.
+**Test.** `3610-bytes-written-after-cp-attributes-only-get-the-originals-metadata.py` is expected to fail.

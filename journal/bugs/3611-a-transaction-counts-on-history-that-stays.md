@@ -10,4 +10,4 @@
 
 **How to avoid it.** Leave room in the quota. The exception says how many files were saved.
 
-**Test.** `transaction-counts-on-history-that-does-not-give-way.py` is expected to fail.
+**Test.** `3611-transaction-counts-on-history-that-does-not-give-way.py` is expected to fail.

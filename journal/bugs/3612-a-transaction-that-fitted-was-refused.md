@@ -10,4 +10,4 @@
 
 **Cost.** Nothing more.
 
-**Test.** `transaction-is-judged-unlike-its-saves.py`.
+**Test.** `3612-transaction-is-judged-unlike-its-saves.py`.

@@ -8,4 +8,4 @@
 
 **Open, and nothing was built.**
 
-**Tests.** `room-of-removed-files-stays-taken.py` has the same load, and is allowed to fail. It did not show the bug in its one run. The test that failed is unchanged, so it can fail again.
+**Tests.** `3620-room-of-removed-files-stays-taken.py` has the same load, and is allowed to fail. It did not show the bug in its one run. The test that failed is unchanged, so it can fail again.

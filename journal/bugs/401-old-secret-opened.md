@@ -6,6 +6,6 @@
 
 **Fix.** While a draft has changes to saved bytes, a change of mode, owner or group is compared with the real file's. If it lets anybody in it goes with the save, and only the bits that it takes away go at once. If the opener could not make the change, the draft is saved first.
 
-**Test.** `old-secret-opened-by-mode-of-its-replacement.py`; `what_lets_more_users_in_waits_for_the_bytes_that_it_is_meant_for`.
+**Test.** `401-old-secret-opened-by-mode-of-its-replacement.py`; `what_lets_more_users_in_waits_for_the_bytes_that_it_is_meant_for`.
 
 **Cost.** Such a change takes a round trip to the primary and a lookup more. One that waits is lost with a killed writer's bytes, and comes after a `chmod` that another mount makes before the save.

@@ -6,7 +6,7 @@
 
 **Fix.** Each save of a mount carries the inode number, owner and mode that its writer saw. If the shard finds another file, nobody may gain the right to read the bytes, nor to write them unless it is an append (`permissions::in_place_of`). The saver's own file is narrowed, and another's gives `EACCES`. A `chmod` or `chown` that comes with an append gives nobody a right to the bytes that the other file had.
 
-**Test.** `private-file-saved-into-a-strangers-file.py`; `bytes_are_saved_into_no_file_that_more_users_may_read`; a unit test of the rule.
+**Test.** `402-private-file-saved-into-a-strangers-file.py`; `bytes_are_saved_into_no_file_that_more_users_may_read`; a unit test of the rule.
 
 **Cost.** `NewFile` has a new field, on the wire and in the log. Of two users who create one name at once with private modes, the second to save is refused.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A live claim counts as its holder's file for the sticky bit: in moves of files and directories, replacing saves and restores.
 
-**Test.** `exclusive-file-replaced-in-a-sticky-directory.py`.
+**Test.** `403-exclusive-file-replaced-in-a-sticky-directory.py`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Fix.** `client/modes.rs`. A new file or directory has its source's mode, less the umask. A file that is replaced keeps its own (see 327), less the rights of any class that could not read the source. The shard does that in the same step as the save.
 
-**Test.** `replacing-a-private-file-makes-it-public.py`, `copies-of-private-files-are-public.py`, `transfers::a_copy_is_no_more_open_than_its_source_or_than_what_it_replaces`.
+**Test.** `404-replacing-a-private-file-makes-it-public.py`, `404-copies-of-private-files-are-public.py`, `transfers::a_copy_is_no_more_open_than_its_source_or_than_what_it_replaces`.
 
 **Cost.** `get -r` reads the attributes of each directory. As with `cp`, a file that is replaced no longer gains the bits of its source.
 

@@ -6,6 +6,6 @@
 
 **Fix.** Each lookup brings a draft's permissions up to date, and so does each check for another user than its opener. Once another user has asked for a draft, its bytes go into no other file unless that has the same owner and mode. Users still share a draft, since a job that opens `/dev/stdout` could get no other.
 
-**Test.** `chmod-does-not-reach-a-writers-descendants.py`; `a_writers_descendants_have_only_their_own_rights_to_the_real_file`.
+**Test.** `408-chmod-does-not-reach-a-writers-descendants.py`; `a_writers_descendants_have_only_their_own_rights_to_the_real_file`.
 
 **Cost.** A lookup for each such check.

@@ -7,6 +7,6 @@
 **Fix.** A read waits only for the intents that were there before it chose its time. A write that is overtaken by a later intent gets the logged outcome "needs the coordinator", and is sent there anew, where it has a place in the queue.
 In that queue users take turns, so one user's backlog delays another by one or two transactions. Denied calls still take their locks: most errors need the shards' facts to come in Linux's order.
 
-**Test.** `refused-moves-starve-a-directory.py`, `touch-of-a-busy-directory-is-refused.py`, `attacks::denied`, and `a_user_does_not_wait_for_all_that_another_has_queued`.
+**Test.** `411-refused-moves-starve-a-directory.py`, `411-touch-of-a-busy-directory-is-refused.py`, `attacks::denied`, and `a_user_does_not_wait_for_all_that_another_has_queued`.
 
 **Cost.** The formats of `Mutate` and of the shards' commands. A contended write may take a transaction where it took one entry.

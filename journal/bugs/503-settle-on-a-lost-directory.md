@@ -1,6 +1,6 @@
 # 503: a `mkdir` after `vouch` stopped a replica set for good
 
-**Showed.** `mkdir-after-vouch-stops-a-replica-set-for-good.py`: one set came back from a backup, and a settle met a directory that it lacked.
+**Showed.** `503-mkdir-after-vouch-stops-a-replica-set-for-good.py`: one set came back from a backup, and a settle met a directory that it lacked.
 
 **Cause.** The coordinator decided by its own tree of directories, and took for granted that the shards agreed. A settle cannot fail, so the shard's nodes stopped at that entry at every start.
 

@@ -1,6 +1,6 @@
 # 504: moves hung after `vouch` for the coordinator's set
 
-**Showed.** `moves-hang-after-vouch-for-the-first-set.py`: the other set's shards refused every prepare.
+**Showed.** `504-moves-hang-after-vouch-for-the-first-set.py`: the other set's shards refused every prepare.
 
 **Cause.** A reign was an index in the coordinator's log, which fell with the backup.
 

@@ -1,13 +1,13 @@
 # 505: copying stopped after the primary was restored
 
-**Showed.** `copying-stops-after-the-primary-is-restored.py`: disks refused every block of the volumes that had moved since the backup.
+**Showed.** `505-copying-stops-after-the-primary-is-restored.py`: disks refused every block of the volumes that had moved since the backup.
 
 **Cause.** They enforced epochs that the restored registry had never reached. And a storage node that kept running followed the registry by a version that had fallen, so it heard of no change.
 
 **Fix.** Before a disk checks or fills a place, it compares its epoch with the site's, and has the registry pass a later one (`PassEpoch`). The registry's changes come with its last
 [leap](111-lost-terms-used-again.md). When that rises, a storage node reads all volumes again, and checks its places if any has lost a change.
 
-**Test.** The script, and `copying-stops-after-a-restore-under-running-storage-nodes.py`.
+**Test.** The script, and `505-copying-stops-after-a-restore-under-running-storage-nodes.py`.
 
 **Cost.** One more call. Storage nodes read the table of volumes once after most of the registry's voters have rebooted.
 

@@ -1,6 +1,6 @@
 # 506: one learner without a route to the primary refused its share of the writes
 
-**Showed.** `one-cut-off-learner-refuses-writes.py`: one command in three failed at once, while the other two learners reached the primary.
+**Showed.** `506-one-cut-off-learner-refuses-writes.py`: one command in three failed at once, while the other two learners reached the primary.
 
 **Cause.** A client believed the first node that said that it could not reach the primary.
 

@@ -1,6 +1,6 @@
 # 507: one voter without a route abroad stopped the other regions
 
-**Showed.** `one-voter-cut-from-abroad-stops-other-regions.py`: the west's tide mark stood still, and its writes timed out.
+**Showed.** `507-one-voter-cut-from-abroad-stops-other-regions.py`: the west's tide mark stood still, and its writes timed out.
 
 **Cause.** Only a leader feeds the learners, and the voter went on leading a third of the shards.
 

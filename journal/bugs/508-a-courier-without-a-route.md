@@ -1,6 +1,6 @@
 # 508: one courier without a route abroad stranded its share of the files
 
-**Showed.** `one-courier-without-a-route-strands-files.py`: those files were never copied to its region, and could not be read there.
+**Showed.** `508-one-courier-without-a-route-strands-files.py`: those files were never copied to its region, and could not be read there.
 
 **Cause.** A courier that could not reach the disks said that the span was missing, and then no other was asked.
 

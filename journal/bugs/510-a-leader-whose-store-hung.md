@@ -8,6 +8,6 @@
 
 **Why it is safe.** This changes only when a leader asks a follower that has its whole log to stand, and whether the node offers to lead. Either could happen at any moment before.
 
-**Test.** `leader-whose-store-hangs-keeps-its-shards.py`, and `a_node_whose_log_or_store_hangs_leads_nothing_and_says_so_until_its_disk_is_back`.
+**Test.** `510-leader-whose-store-hangs-keeps-its-shards.py`, and `a_node_whose_log_or_store_hangs_leads_nothing_and_says_so_until_its_disk_is_back`.
 
 **Cost.** None that we saw.

@@ -1,6 +1,6 @@
 # 511: a drain that could not end was accepted, and filled the cluster
 
-**Showed.** `drain-that-cannot-end-fills-the-cluster.py`: on six machines of two disks, 60% full, the drain never returned, and no file could be written.
+**Showed.** `511-drain-that-cannot-end-fills-the-cluster.py`: on six machines of two disks, 60% full, the drain never returned, and no file could be written.
 
 **Cause.** The check added up the room of the whole region. But a block can go only to a machine that has no other block of its volume, which there was its own.
 

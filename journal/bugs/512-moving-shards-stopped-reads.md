@@ -1,6 +1,6 @@
 # 512: `admin place` stopped a region's reads
 
-**Showed.** `moving-shards-to-other-nodes-stops-reads.py`: the west could not read while its new nodes fetched their snapshots, nor at all if it was cut off meanwhile.
+**Showed.** `512-moving-shards-to-other-nodes-stops-reads.py`: the west could not read while its new nodes fetched their snapshots, nor at all if it was cut off meanwhile.
 
 **Cause.** Clients and the tide mark went by the new sets at once, and the leaders dropped the old learners.
 

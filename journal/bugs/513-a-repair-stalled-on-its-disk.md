@@ -1,6 +1,6 @@
 # 513: a repair that its disk could not take was never given to another
 
-**Showed.** `repair-stalls-on-a-disk-without-inodes.py`: volumes stayed a block short for good, while `status` said that they were being rebuilt.
+**Showed.** `513-repair-stalls-on-a-disk-without-inodes.py`: volumes stayed a block short for good, while `status` said that they were being rebuilt.
 
 **Cause.** A successor was dismissed only if it was dead, draining or out of bytes.
 

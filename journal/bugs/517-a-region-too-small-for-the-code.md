@@ -1,6 +1,6 @@
 # 517: a region that began with three storage nodes never got large files
 
-**Showed.** `region-too-small-for-the-code-never-copies.py`: east had 4+2 volumes before west had its third node. New large files still went into them, and west could never copy those.
+**Showed.** `517-region-too-small-for-the-code-never-copies.py`: east had 4+2 volumes before west had its third node. New large files still went into them, and west could never copy those.
 
 **Cause.** The registry opened only volumes that every region could hold, but offered writers all that it had ever opened.
 

@@ -1,6 +1,6 @@
 # 518: a span that was cut for 10+4 was refused once only copies were open
 
-**Showed.** `wide-span-is-refused-though-copies-are-open.py`: with three of sixteen nodes down, a write that was under way failed, and the same write begun anew succeeded.
+**Showed.** `518-wide-span-is-refused-though-copies-are-open.py`: with three of sixteen nodes down, a write that was under way failed, and the same write begun anew succeeded.
 
 **Cause.** The span had up to 40 MiB, and a block, and so a copy, at most 16 MiB.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Pruning only takes versions away, so one that is found is right. A read of a pruned time now fails only if its answer may have been pruned: a lookup of a name that has changed since, or a listing of a directory that has.
 
-**Test.** `second-cut-after-the-grace-stops-reads.py`, `history::what_has_not_changed_can_be_read_before_the_history_begins`.
+**Test.** `519-second-cut-after-the-grace-stops-reads.py`, `history::what_has_not_changed_can_be_read_before_the_history_begins`.
 
 **Cost.** None. `--at` a time before the retention period now works for what has not changed.
 

@@ -6,7 +6,7 @@
 
 ## What we thought while it was open
 
-**Showed.** `suspended-voter-cannot-stand-in.py`: C is suspended, A dies and C returns. B and C take no write until A is back or an operator vouches.
+**Showed.** `520-suspended-voter-cannot-stand-in.py`: C is suspended, A dies and C returns. B and C take no write until A is back or an operator vouches.
 
 **Why no fix is possible for the script.** Its cluster is three voters and nothing else. Suppose that B and C went on, and compare two runs from the moment *t* at which A dies, when C has been dead for a minute.
 

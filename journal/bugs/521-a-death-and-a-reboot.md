@@ -7,7 +7,7 @@ whole machine, and fails for an old data disk beside a [durable mark](../durable
 
 ## What we thought while it was open
 
-**Showed.** `majority-waits-after-a-death-and-a-reboot.py`: A dies and B reboots. B and C wait for A, or for an operator.
+**Showed.** `521-majority-waits-after-a-death-and-a-reboot.py`: A dies and B reboots. B and C wait for A, or for an operator.
 
 **Why no witness can do.** Take a moment *t* at which A has not been suspended, and compare two runs.
 

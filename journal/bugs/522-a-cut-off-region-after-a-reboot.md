@@ -1,6 +1,6 @@
 # 522: a cut-off region with one metadata node dead and another rebooted answers no read
 
-**Showed.** `cut-off-region-stops-reading-after-a-reboot.py`: in a cut, A dies and B reboots. B and C say "retry".
+**Showed.** `522-cut-off-region-stops-reading-after-a-reboot.py`: in a cut, A dies and B reboots. B and C say "retry".
 
 **A failed attempt.** Storage nodes now [store the mark before a write is answered](881-the-last-second-of-a-region.md). So we let B take its mark from C and half of the storage nodes. In the first of the runs below, the region then denied a saved file.
 

@@ -15,7 +15,7 @@ Under plain writes, a store of under 1 GB took up to 400 MB more for a moment.
 **Why it is safe.** Compactions are still fjall's, with other settings. The one new write is the dropping of tables, which is outside the journal. So all earlier writes are first flushed to tables, and a store that
 [loses its journal](108-a-store-without-its-journal.md) cannot go back to a checkpoint that names the dropped state. A state that is partly dropped is garbage like one that is partly erased, and the next start finds it.
 
-**Test.** `voter-with-a-disk-over-half-full-never-catches-up.py`, `every_state_is_replaced_on_a_disk_that_is_over_half_full`, `with_little_room_states_are_replaced_in_waves_of_neighbours`, and
+**Test.** `523-voter-with-a-disk-over-half-full-never-catches-up.py`, `every_state_is_replaced_on_a_disk_that_is_over_half_full`, `with_little_room_states_are_replaced_in_waves_of_neighbours`, and
 `a_store_that_loses_its_journal_never_goes_back_to_a_state_that_it_has_discarded`.
 
 **Cost.** With little room, catching up writes the store about five times. With less than 32 GiB free, tables are smaller than fjall's 64 MiB, and so there are more of them.

@@ -13,10 +13,10 @@ files or a terminal.
 
 **A hole in that fix.** It saved the half file of a program that was sent SIGPIPE, got it from a socket, or wrote from memory while it printed as much (`sigpipe-saves-half-a-file.py`). Now the process must have died
 in a write to its standard output, if it has one thread, and must have read what it kept, but for the 64 KiB that it may have read before its open.
-GNU awk sends itself the signal after such a write has failed, and lost its file by this rule. It is now known by its name (`gnu-awk-leaves-no-file-before-head.py`).
+GNU awk sends itself the signal after such a write has failed, and lost its file by this rule. It is now known by its name (`603-gnu-awk-leaves-no-file-before-head.py`).
 A filter that writes over 64 KiB more than it reads saves nothing, as M2 says.
 No exact rule can replace this one. A filter and a program that prints a report of each piece that it converts can make the same calls with the same lengths, and the mount never sees what went down the pipe.
 
-**Test.** `tee_leaves_its_file_when_its_reader_has_had_enough`, and `filter-leaves-no-file-when-its-reader-has-had-enough.py`.
+**Test.** `tee_leaves_its_file_when_its_reader_has_had_enough`, and `603-filter-leaves-no-file-when-its-reader-has-had-enough.py`.
 
 **Cost.** An open to write looks at its caller's standard streams. Another program in such a pipeline, whose half file happens to be about as long as what it has printed, has it saved ([981](981-half-under-a-lock-or-a-job.md)).

@@ -5,7 +5,7 @@
 **Fix.** [Suspension is gone](../durable-mark.md), so a survey asks every voter. The proof below is sound, but its premise was a promise of our own: that after a minute with one node dead the others
 may reboot. We gave that up by default, and keep it with five voters or `--trust-marks`.
 
-**Test.** `old-or-empty-disk-after-a-vouch.py`, `what_vouched_voters_have_confirmed_outlasts_any_disk_of_one` in `consensus`, and `an_old_or_empty_disk_after_a_vouch_loses_nothing` in the simulator.
+**Test.** `606-old-or-empty-disk-after-a-vouch.py`, `what_vouched_voters_have_confirmed_outlasts_any_disk_of_one` in `consensus`, and `an_old_or_empty_disk_after_a_vouch_loses_nothing` in the simulator.
 
 ## What we thought while it was open
 

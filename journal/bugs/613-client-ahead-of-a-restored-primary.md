@@ -15,7 +15,7 @@ and a client empties its cache when a node tells of a new leap, since a lost pat
 
 Moving the cluster's clock forward instead was rejected. Only a client or a wall clock knows how far, and neither may age open files and locks.
 
-**Test.** Three scenarios at the end of `simulated/old_regions.rs`, the old client in `simulated/one_set_restored.rs`, and `mount-cannot-write-after-the-primary-is-restored.py`.
+**Test.** Three scenarios at the end of `simulated/old_regions.rs`, the old client in `simulated/one_set_restored.rs`, and `613-mount-cannot-write-after-the-primary-is-restored.py`.
 
 **Cost.** One new call, `FindMetadata`. A write that was under way at the rewind, and whose first attempt got no answer, ends with an unknown outcome.
 

@@ -12,6 +12,6 @@
 - *A revoked signer* is not believed. Otherwise a thief with an admin's file could revoke every node from inside a cut, and the heal would spread that. The price is that a true record which meets its signer's revocation on the way must be made again.
 - *A revoked node* is now shut out before the map says so, and never gets that map. A new client that met it first went on trusting it. So a node that knows of its own revocation takes no connections.
 
-**Test.** `cut-off-region-serves-a-revoked-credential.py`, unchanged; three tests in `e2e/revocation.rs`; and one of forged records in `net/tls/notary.rs`. The test that expected a cut-off region to hear only after the heal now expects it to refuse at once.
+**Test.** `614-cut-off-region-serves-a-revoked-credential.py`, unchanged; three tests in `e2e/revocation.rs`; and one of forged records in `net/tls/notary.rs`. The test that expected a cut-off region to hear only after the heal now expects it to refuse at once.
 
 **Cost.** Nothing is sent while the map has every record. A record takes some 700 bytes in each node's `revoked` file.

@@ -8,7 +8,7 @@
 and is renewed at that pace. It is logged, and ages as a removal does: not in an outage, and not while a region is behind. So it survives a change of leader and a cut, and lapses by itself.
 No read waits for it. A shorter retention takes effect a round of pruning late, so that clients can pin first.
 
-**Test.** `open-file-is-purged-under-its-reader.py`, `every-client-keeps-its-open-file.py`, and `open_files` in the keeper's scenarios. Three older tests waited for the purge of a file that they had open.
+**Test.** `616-open-file-is-purged-under-its-reader.py`, `616-every-client-keeps-its-open-file.py`, and `open_files` in the keeper's scenarios. Three older tests waited for the purge of a file that they had open.
 They now shorten `region_grace` to get it, and two more close the file first.
 
 **Cost.** With the defaults, nothing is sent for a file that is open for under three hours, but a client that has files open asks for the map once a minute. A removed file keeps its room while it is open, and for

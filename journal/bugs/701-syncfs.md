@@ -4,7 +4,7 @@ This is **not fixed**. It is a stated limit, in [limits.md](../../docs/limits.md
 
 This was a part of 611.
 
-**Showed.** `syncfs-saves-nothing.py`.
+**Showed.** `1945-syncfs-saves-nothing.py`.
 
 **Cause.** The kernel sends `FUSE_SYNCFS` only to `fuseblk` and virtiofs. For any other FUSE mount it returns 0 unasked, so the mount can neither save nor refuse.
 

@@ -13,7 +13,7 @@ Linux 6.18 sends 0 for the thread in every `RELEASE`, and both scripts failed th
 (`procfs/closers.rs`). The close event names the process that dropped the file, and is queued before the `RELEASE`. Events do not say which open they are of, so the draft is given up only if
 all its closers were the kernel's and all its ring users were killed.
 
-On every kernel, any writer's death also cancelled a living writer's later close of a direct descriptor (`io-uring-close-is-lost-to-another-writers-death.py`). Now that close saves.
+On every kernel, any writer's death also cancelled a living writer's later close of a direct descriptor (`703-io-uring-close-is-lost-to-another-writers-death.py`). Now that close saves.
 
 **Failed attempt.** Going by the writer's life alone, or by the delay of the release, would lose the file of a writer that closes and is then killed.
 Not built: keeping a copy of the ring until the writer has ended. The requests of a ring that its program has closed would go on running.

@@ -7,6 +7,6 @@
 **Fix.** There an open with `O_TRUNC` waits until its region has all that the primary had, and looks again. And a save now replaces a file that was created
 whole or exclusively. One that others have made by appending or updating still conflicts, since that is bug 314.
 
-**Test.** `truncation-in-a-lagging-region-keeps-the-old-bytes.py`, and `a_truncation_undoes_only_what_it_saw_or_an_overwrite`.
+**Test.** `760-truncation-in-a-lagging-region-keeps-the-old-bytes.py`, and `a_truncation_undoes_only_what_it_saw_or_an_overwrite`.
 
 **Cost.** A round trip to the primary for each such open, which gives `EROFS` in a cut. It also waits for as long as the region is behind on any shard.

@@ -10,7 +10,7 @@ and puts the appended bytes after its own (`mount/src/draft/merge.rs`). 811 says
 
 To the letter, M5 would have those bytes go. But they were confirmed, and the only request to be rid of the file came before them, so P1 comes first. A write at an offset still conflicts: see 850.
 
-**Test.** `truncating-writer-is-told-estale.py`, `truncating-writer-keeps-what-was-appended-since.py`, and the mount's model, which has the new rule.
+**Test.** `761-truncating-writer-is-told-estale.py`, `761-truncating-writer-keeps-what-was-appended-since.py`, and the mount's model, which has the new rule.
 
 **A wrong test.** `truncating-writer-is-refused-after-an-append.py` demanded that the confirmed line be lost, which is bug 314. The new script has its case, and demands exact contents too.
 

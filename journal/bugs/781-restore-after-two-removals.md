@@ -9,7 +9,7 @@ A mount sets the mark for a process named `rm` that has listed the directory (`m
 
 A mark on the directory was considered. It takes a write of its own, and is wrong once an `rm -r` has failed before it removed anything.
 
-**Test.** `restore-after-two-runs-of-rm-r.py`, `restore-after-removals-on-a-mount.py`, and `restored_directories` in the keeper's scenarios, which interrupts a removal every 3 ms.
+**Test.** `781-restore-after-two-runs-of-rm-r.py`, `781-restore-after-removals-on-a-mount.py`, and `restored_directories` in the keeper's scenarios, which interrupts a removal every 3 ms.
 
 **Cost.** Wire, log and store: a mark in `Mutate`, in each removed version and in `RemovedPage`. A mount reads its caller's name at each listing and each unmarked removal.
 

@@ -1,6 +1,6 @@
 # 791: a process with over 1,024 descriptors saved an empty file by redirecting
 
-**Showed.** `redirection-with-many-descriptors-empties-the-file.py`. The writer was then killed, and the last version was gone. It came with the fixes of 301 and 413.
+**Showed.** `791-redirection-with-many-descriptors-empties-the-file.py`. The writer was then killed, and the last version was gone. It came with the fixes of 301 and 413.
 
 **Cause.** The mount looks at only so many descriptors. It could not rule out a second open of the draft, and so took any close for the last.
 

@@ -1,6 +1,6 @@
 # 792: `fchmod` and `close` returned 0, and the mode was lost
 
-**Showed.** `chmod-is-dropped-with-a-killed-writers-bytes.py`. It came with the fix of 401.
+**Showed.** `792-chmod-is-dropped-with-a-killed-writers-bytes.py`. It came with the fix of 401.
 
 **Cause.** A mode that lets more users in waits for the save. After another opener was killed there was none, and a closer whose own bytes were all saved was told of nothing.
 

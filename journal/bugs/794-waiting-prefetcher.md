@@ -1,6 +1,6 @@
 # 794: a thread that prefetched and then waited in a direct read stopped all cached reads of a mount
 
-**Showed.** `waiting-prefetcher-stops-all-reads-of-a-mount.py`. It is what the fix of [332](332-stalled-read-ahead.md) had left.
+**Showed.** `794-waiting-prefetcher-stops-all-reads-of-a-mount.py`. It is what the fix of [332](332-stalled-read-ahead.md) had left.
 
 **Cause.** The thread waits for one of its requests, and the mount could not tell which.
 

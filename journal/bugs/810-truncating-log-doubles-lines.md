@@ -6,6 +6,6 @@
 
 **Fix.** The copies go straight into the save, and are never part of the draft (see 811). A first fix took them out of the draft again, but could not after a save of unknown outcome.
 
-**Test.** `truncating-log-doubles-the-lines-of-busy-appenders.py`.
+**Test.** `810-truncating-log-doubles-the-lines-of-busy-appenders.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ The save still names the exact version that it follows, so a pause that runs out
 
 The shard could not drop the start of a file by itself without two versions sharing one tail, which is owned and purged whole. So we did not try that.
 
-**Test.** `busy-log-cannot-be-truncated.py`, and `a_pause_keeps_appends_from_overtaking_a_truncation` in the simulator.
+**Test.** `811-busy-log-cannot-be-truncated.py`, and `a_pause_keeps_appends_from_overtaking_a_truncation` in the simulator.
 
 **Cost.** `Op::Pause` and `Onto::Carry`, on the wire and in the log. Appenders wait for a few of the truncating mount's round trips, and for 10 s if that dies or is cut off just then.
 

@@ -14,7 +14,7 @@ Nothing shows who sent a signal, so a worker's output is saved if the signal is 
 
 **A hole in the first fix.** One worker's crash also dropped the output of all that the job had ended, though it exited with 0, which is bug 304 again. Now the exit saves unless every dead worker that wrote was cut short.
 
-**Test.** `killed-writers-half-is-saved.py`, `only-what-a-lock-or-a-job-stands-for-is-saved.py`, the table in `close/tests.rs`, and the model.
+**Test.** `815-killed-writers-half-is-saved.py`, `815-only-what-a-lock-or-a-job-stands-for-is-saved.py`, the table in `close/tests.rs`, and the model.
 
 **Why the scripts wait for their shell to sleep.** Without that they hold only within the two limits below, and neither can go. A shell that is slow to reach its `wait` and a job that runs as long, kills its worker and then waits
 differ only in whether the signal came before the sleep. So the write must wait for the sleep. But a job may spin until its worker has written, or never get a core, so that wait must end.

@@ -6,6 +6,6 @@
 
 **Fix.** The unlock asks again, once it has the draft, whether the changes are still its process's. A last close that fails gives them up. Where `/proc` does not show that the file is still open, the unlock fails as that save did.
 
-**Test.** `unlock-saves-a-file-whose-close-was-refused.py`.
+**Test.** `816-unlock-saves-a-file-whose-close-was-refused.py`.
 
 **Cost.** After a failed save of a file that `/proc` does not show open, an unlock reports that failure without trying again. The bytes wait for their own close.

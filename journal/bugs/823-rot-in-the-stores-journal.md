@@ -12,6 +12,6 @@ The numbers of the writes are checked before fjall sees them. A store that does 
 Now a node has its store settle within about two seconds whenever a log is cut beyond what has settled. That is one more flush of a memtable after a snapshot or a start.
 The test is `voters_that_have_caught_up_by_snapshots_can_all_lose_their_journals`.
 
-**Test.** `one-bad-bit-in-each-voters-journal.py`, `a_flipped_bit_in_a_journal_never_costs_what_has_settled`.
+**Test.** `823-one-bad-bit-in-each-voters-journal.py`, `a_flipped_bit_in_a_journal_never_costs_what_has_settled`.
 
 **Cost.** The log keeps up to a memtable's worth of entries more, within its usual size. A start checks the journals once more.

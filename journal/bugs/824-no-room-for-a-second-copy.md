@@ -13,4 +13,4 @@ has not thereby shown that it can read it to the end: in [107](107-one-bad-block
 
 One bad block could be mended in less room, by sharing the sound tables with the old store as [825](825-a-bad-index-cost-the-whole-store.md) does, and dropping only the groups that the block touches. That was not tried.
 
-**Test.** `damaged-voter-without-room-stays-down.py`, which requires what does happen.
+**Test.** `2312-damaged-voter-without-room-stays-down.py`, which requires what does happen.

@@ -6,6 +6,6 @@
 
 **Fix.** If another open, or another process with unsaved writes, still counts on the draft, or it is a log, that close gives `ETIMEDOUT`, which is true. Otherwise the refusal of a writer's last close ends the draft.
 
-**Test.** `refused-bytes-are-saved-by-another-writer.py`.
+**Test.** `830-refused-bytes-are-saved-by-another-writer.py`.
 
 **Cost.** A process that has only inherited the file gets `EROFS` from then on, even after the outage.

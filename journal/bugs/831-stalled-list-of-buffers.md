@@ -6,6 +6,6 @@
 
 **Fix.** Each list is read by a thread of its own, of which there are 256 at most, and is waited for 5 s. Otherwise the write counts as one whose call cannot be seen.
 
-**Test.** `stalled-list-of-buffers-hangs-a-mount.py`.
+**Test.** `831-stalled-list-of-buffers-hangs-a-mount.py`.
 
 **Cost.** A thread for each `writev` that appends 16 KiB or more. A user who keeps all 256 waiting takes 335's protection from others' `writev` of over 256 small buffers.

@@ -1,6 +1,6 @@
 # 832: `sendfile` never saw an append
 
-**Showed.** `sendfile-never-sees-appends.py`.
+**Showed.** `832-sendfile-never-sees-appends.py`.
 
 **Cause.** At the end of a file `sendfile` and `splice` go by the kernel's length, and send no request.
 

@@ -1,6 +1,6 @@
 # 833: an idle reader missed the appends to a file that had been moved
 
-**Showed.** `idle-reader-misses-appends-to-a-moved-file.py`.
+**Showed.** `833-idle-reader-misses-appends-to-a-moved-file.py`.
 
 **Cause.** A reader follows a move by the old name's history, and looked only when it read. That history lasts for the retention period.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A log that has a note first stores its bytes and has the primary answer a write that changes nothing. Only then is the note dropped.
 
-**Test.** `pending-log-dies-with-a-killed-mount.py`, with four kinds of outage.
+**Test.** `834-pending-log-dies-with-a-killed-mount.py`, with four kinds of outage.
 
 **Cost.** One more request for each try. A mount that is killed during the one request that follows, or during a log's first try, still did not save the bytes, until the fix of [980](980-mount-killed-while-it-saves-a-log.md).

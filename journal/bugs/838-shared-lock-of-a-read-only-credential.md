@@ -2,7 +2,7 @@
 
 It is what the fixes of 338, 932 and [853](853-read-only-lock-beside-a-writer.md) left, outside a cut.
 
-**Showed.** `writer-locks-beside-a-read-only-credential.py`.
+**Showed.** `838-writer-locks-beside-a-read-only-credential.py`.
 
 **Cause.** A lease is a write, which that credential could not send. So the primary did not know of the lock.
 

@@ -26,5 +26,5 @@ which it opened before a rewrite and never reads. Each succeeds once it has open
    as soon as anyone opened it again, and the second reader of an 8 MiB file found none of its 2,048 pages cached.
 3. Reads of the old version waited while the lock was held. The script hung, since its holder waits for the other reader.
 
-**Tests.** `two-mappings-share-old-pages-under-a-flock.py`. `a_holder_never_reads_a_version_that_an_earlier_holder_has_replaced` and the mount's model now require the refusal where they required failing reads.
-`exec-of-a-reader-hangs-a-lock.py` waited for the `O_DIRECT` flag; its reader now runs its program while the grant waits.
+**Tests.** `841-two-mappings-share-old-pages-under-a-flock.py`. `a_holder_never_reads_a_version_that_an_earlier_holder_has_replaced` and the mount's model now require the refusal where they required failing reads.
+`1043-exec-of-a-reader-hangs-a-lock.py` waited for the `O_DIRECT` flag; its reader now runs its program while the grant waits.

@@ -2,7 +2,7 @@
 
 It is what the fix of 832 left.
 
-**Showed.** `sendfile-lags-after-a-long-quiet.py`. After 45 s without growth, `sendfile` said for over a second that a file had ended. The lag is a sixteenth of the quiet time, and a minute at most. No byte is wrong.
+**Showed.** `845-sendfile-lags-after-a-long-quiet.py`. After 45 s without growth, `sendfile` said for over a second that a file had ended. The lag is a sixteenth of the quiet time, and a minute at most. No byte is wrong.
 It also says so while an outage keeps the mount from learning the new length, or the last byte. The length of a draft is polled only once the kernel has cached a page of it.
 
 **Cause.** At the end of a file `sendfile` and `splice` send the mount no request, so it has to poll, and it cannot tell their descriptors from any other that stays open, such as a library's.

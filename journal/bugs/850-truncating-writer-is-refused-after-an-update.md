@@ -11,12 +11,12 @@ Unlike appended bytes, B's cannot go after A's: their offsets matter, and both w
 **Fix.** None. To save the truncation at the open, as a local disk does, would leave an empty file if the writer is killed (M2), and A's later save would meet B's all the same.
 
 Nor would it do to merge the two by their offsets. A version does not say which of its bytes were written, and where both wrote, one confirmed write would still vanish without an error.
-`earlier-truncation-wipes-out-later-saves.py` requires an error or B's bytes in the file, and M5 forbids both. An update of a file that is *then* moved onto the name is replaced: see 950.
+`314-earlier-truncation-wipes-out-later-saves.py` requires an error or B's bytes in the file, and M5 forbids both. An update of a file that is *then* moved onto the name is replaced: see 950.
 
 That proof has one exception. If A rewrites every byte of B's version, and does so after B's close, a local disk too is left with only A's bytes. We do not use it. The order of A's writes and B's save is known
 only by a round trip for each write, the documents promise `ESTALE` to writers at offsets that overlap in time, and B may have read what it changed. Where A writes less than that, the proof stands.
 
-**Test.** `truncating-writer-is-refused-after-an-update.py`. It asked for the withdrawn rule. It now asks for `ESTALE`, the update intact, and the refused bytes readable and restorable.
+**Test.** `850-truncating-writer-is-refused-after-an-update.py`. It asked for the withdrawn rule. It now asks for `ESTALE`, the update intact, and the refused bytes readable and restorable.
 
 **Cost.** A shell does not report a failed close.
 

@@ -13,7 +13,7 @@ The primary's time of a lookup is known only to within a trip. An unchecked call
 That replaces the second of grace which unlisted descriptors had. The time is counted back from a reading after the outage, and also forward from one before it, since the primary's clock may have stood still.
 To count forward from a reading of a cut-off node failed in about one run of eight: such a node forgets for how long it has stood still whenever a neighbour tells it a later time.
 
-**Test.** `cd-in-a-cut-enters-a-published-directory.py`. `directory-is-held-in-a-cut-by-a-stale-path.py` holds one directory before, during and after the move in 18 ways, and stops the primary's clock.
+**Test.** `851-cd-in-a-cut-enters-a-published-directory.py`. `851-directory-is-held-in-a-cut-by-a-stale-path.py` holds one directory before, during and after the move in 18 ways, and stops the primary's clock.
 
 **Cost.** In an outage, `cd` and checked opens of directories take 250 ms. A directory keeps a few hundred visits at most, and one for each living visitor. These right writes now get `ESTALE`:
 

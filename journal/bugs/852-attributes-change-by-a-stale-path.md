@@ -7,7 +7,7 @@
 **Fix.** An open file keeps its lookups, and the mount keeps the last 4,096 walks for the opens that it is not told of. A change by descriptor has them judged first (`mount/src/fs/holding.rs`).
 A change of a directory that the walk has gone through takes the walk along.
 
-**Test.** `attributes-change-by-a-stale-path.py`.
+**Test.** `852-attributes-change-by-a-stale-path.py`.
 
 **Cost.** Outside the primary, a round trip for the first such change by a descriptor. It gets `ESTALE` also if another mount moved a directory of its path within a trip after the open.
 

@@ -13,7 +13,7 @@ A mark is told only once it is visible, when most replicas of every set have it 
 **Not covered.** Writes that were answered while most storage nodes were down outlast [only a minority](993-one-old-disk-and-one-that-lags.md) of old disks: [886](886-a-rollback-without-witnesses.md). A write of *another* region that a client here has only read is stored within two seconds, as before. A rollback can hide that
 from new clients, which breaks no promise: the region lags, and the client that saw it is told to retry.
 
-**Test.** `region-rolled-back-right-after-a-write.py`, and in `simulated/witnesses.rs` `and_that_of_the_last_moment` and those after it.
+**Test.** `881-region-rolled-back-right-after-a-write.py`, and in `simulated/witnesses.rs` `and_that_of_the_last_moment` and those after it.
 
 **Cost.** A write or `sync` outside the primary waits for one more round trip inside its region and for the syncs of a file and its directory on most storage nodes. While such writes go on, every storage node there is kept syncing one disk or
 another. If most of them fall silent, the first writes wait 1.5 s longer. No format changed.

@@ -10,7 +10,7 @@ Then the transaction queues once more, so that its locks are chosen by the mende
 
 **Why it is safe.** Without lost writes every directory on a shard has a row at the coordinator, and a locked name is the same on both. So nothing is ever adopted, and a directory that was removed keeps its row and stays removed.
 
-**Test.** `directories-that-the-coordinator-lost-cannot-be-removed.py`, and `tree/tests/tree/lost_writes.rs`. Two older tests there expected "not found" for a listed directory. They now expect "not empty", and that it keeps its file.
+**Test.** `883-directories-that-the-coordinator-lost-cannot-be-removed.py`, and `tree/tests/tree/lost_writes.rs`. Two older tests there expected "not found" for a listed directory. They now expect "not empty", and that it keeps its file.
 
 **Cost.** One question and one fact on the wire, and one cell in the coordinator's state. Once anything has been adopted, the tree may lack more, so every move of a directory involves all shards from then on.
 A call on a directory id that never existed takes a second round of prepares.

@@ -9,6 +9,6 @@ We did not build the other way, a table of descriptors of its own for the thread
 
 **Not covered.** A kill of both processes at once. `umount -f` frees those callers. For a mount that cannot reach `fusectl` see [986](986-killed-mount-without-fusectl.md).
 
-**Test.** `killed-mount-leaves-its-callers-hanging.py`.
+**Test.** `892-killed-mount-leaves-its-callers-hanging.py`.
 
 **Cost.** One sleeping process for each mount.

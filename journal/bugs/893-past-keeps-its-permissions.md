@@ -8,7 +8,7 @@
 and must still be open to the user where it is. What has been removed is judged as it last was, under the ancestors that are left. A listing of the past gives veiled ids, which no client needs to be real.
 Outside the primary the present is the tide mark, so a cut stops none of it.
 
-**Test.** `past-is-read-with-the-permissions-of-its-time.py`, and `closing-a-file-or-directory-closes-its-past.py` for moves, removals, ancestors, restores and a cut.
+**Test.** `893-past-is-read-with-the-permissions-of-its-time.py`, and `893-closing-a-file-or-directory-closes-its-past.py` for moves, removals, ancestors, restores and a cut.
 `what_is_appended_after_a_file_was_closed_to_a_user_stays_closed` got its key through this bug. It now gets it before the `chmod`, and expects the later try to be refused.
 
 **Cost.** None for a `host` or root. For a user, a read of the past in the primary is confirmed with a quorum as one of the present is, and so is each later page of a listing. A lookup of a file takes one more call within the region, and one for each move since.

@@ -19,4 +19,4 @@ A `stat` at depth 6 also took 2.3 and 2.6 ms in place of 0.6 and 0.8, on a busy 
 **Other ways, by reading.** A watch is on the inode, so a user who may not read the directory could be given another inode, as for FIFOs. But a name has one inode at a time, and a change takes the path from every
 working directory below it.
 
-**Test.** `inotify-shows-names-in-an-unreadable-directory.py`.
+**Test.** `2214-inotify-shows-names-in-an-unreadable-directory.py`.

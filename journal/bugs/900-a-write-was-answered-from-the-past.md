@@ -7,6 +7,6 @@ and `touch` set no time. `put`, `mkdir`, `mv` and `chmod` said "no such file", `
 
 **Fix.** A walk for a write catches up with the primary before it accepts a no, and starts over. `remove_all` and `restore` catch up first. A mount's calls that give their hops are as before.
 
-**Test.** `write-in-another-region-is-answered-from-its-past.py`. All 16 of its cases failed.
+**Test.** `900-write-in-another-region-is-answered-from-its-past.py`. All 16 of its cases failed.
 
 **Cost.** Outside the primary, one more wait as of `sync` for such a no, for `mkdir -p` of several missing directories, and for each path of `rm -r` and `restore`. In a cut those are refused (69), where a no was given (1).

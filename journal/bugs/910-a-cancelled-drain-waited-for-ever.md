@@ -6,6 +6,6 @@
 
 **Fix.** It ends with exit code 1, and says why. So it does when a forgotten disk of the node comes back during the drain: a second run drains that one too.
 
-**Test.** `cancelled-drain-waits-for-ever.py`.
+**Test.** `910-cancelled-drain-waits-for-ever.py`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ And the audit of a suspect volume skips files whose chores are still queued, so 
 **Fix.** A report names each chore's file beside its number, and the shard drops a chore only if both match. After a report has failed, the node waits until the shard answers again,
 and then asks the disks about those files once more before it reports them.
 
-**Test.** `restored-primary-takes-old-copies-for-new-ones.py`, `so_is_a_copy_that_they_lost_before_it_could_be_reported`, and one more step in a test of `tree/tests/tree/reaping.rs`.
+**Test.** `914-restored-primary-takes-old-copies-for-new-ones.py`, `so_is_a_copy_that_they_lost_before_it_could_be_reported`, and one more step in a test of `tree/tests/tree/reaping.rs`.
 
 **Cost.** `Task::Done` takes 16 bytes more for each chore, on the wire and in the log. After a cut, each block that was copied during it is confirmed once more, which delays the report by some seconds.
 

@@ -8,6 +8,6 @@ The mechanism of this fix has gone. [Private files and streams](../private-files
 
 **Fix.** A further append by that process, through the same open file, takes the refusal back. All its lines are then saved, as they would be if it lived.
 
-**Test.** `killed-appender-leaves-a-hole.py`.
+**Test.** `920-killed-appender-leaves-a-hole.py`.
 
 **Cost.** A writer that repeats a refused line through the same open file gets it twice, as it already did if it lived.

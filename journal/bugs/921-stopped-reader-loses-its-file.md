@@ -14,4 +14,4 @@ or the node restarts or is itself cut off from the primary meanwhile, or the fil
 To close the first gap and the second, every open would have to wait for a logged pin. A region that is cut off can log nothing, and must go on opening files (P5). And after its restart a node cannot tell a stopped client from one that was killed meanwhile,
 so it would have to keep the room of both, against H5. A list on two nodes would narrow the second gap, but takes a second connection from each client, and a node has room for 18,000.
 
-**Test.** `stopped-reader-loses-its-file.py` stops the mount right after the open. `a_stopped_client_whose_node_restarts_loses_a_removed_file_with_an_error` requires what does happen. The audit tags it `eio-after-retention-of-a-stopped-mount`.
+**Test.** `1943-stopped-reader-loses-its-file.py` stops the mount right after the open. `a_stopped_client_whose_node_restarts_loses_a_removed_file_with_an_error` requires what does happen. The audit tags it `eio-after-retention-of-a-stopped-mount`.

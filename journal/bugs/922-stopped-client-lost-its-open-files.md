@@ -11,7 +11,7 @@ It drops the list when the client hangs up. A connection that timed out is no su
 
 A logged pin that lasts until it is given back was considered. Each reader that is killed, or exits with a file open, would then keep that file's room for `region_grace`, against H5.
 
-**Test.** `stopped-reader-keeps-its-file-until-it-is-killed.py`, and in the keeper's `open_files`: `the_open_files_of_a_client_that_is_stopped_or_cut_off_are_kept`, `a_client_whose_machine_is_gone_…`, `…_just_after_their_node_restarted`.
+**Test.** `922-stopped-reader-keeps-its-file-until-it-is-killed.py`, and in the keeper's `open_files`: `the_open_files_of_a_client_that_is_stopped_or_cut_off_are_kept`, `a_client_whose_machine_is_gone_…`, `…_just_after_their_node_restarted`.
 `open_files_cost_nothing_at_first…` now allows for the one call that names the files.
 
 **Cost.** Wire: `NameOpenFiles`. A client sends up to four a second while its lasting files change, and nothing for a file that is open for a moment. Nothing is logged for it. A node keeps up to 64 MiB of lists, and 4 MiB for one user.

@@ -22,5 +22,5 @@ Marking its removals instead would bring back what a program removed on purpose 
 Two runs of `rm -r` on a mount that are over 30 s apart no longer count as one, since only the name `rm` told them from a job that drops old files. The first run's files are named in the output.
 `tidewater rm -r` stays exact by its marks. One atomic detach of the subtree was not built: it would need purging to walk trees.
 
-**Test.** `restore-guesses-what-a-removal-took.py` asked for a right guess in both cases. It still does for `os.walk`. For the interrupted run it asks that the tree is that of the printed instant, that the missing file is named,
-and that `--at` brings it back. The two cases of `restore-after-removals-on-a-mount.py` that interrupt an `rm -r` no longer wait 32 s before the second run.
+**Test.** `923-restore-guesses-what-a-removal-took.py` asked for a right guess in both cases. It still does for `os.walk`. For the interrupted run it asks that the tree is that of the printed instant, that the missing file is named,
+and that `--at` brings it back. The two cases of `781-restore-after-removals-on-a-mount.py` that interrupt an `rm -r` no longer wait 32 s before the second run.

@@ -14,7 +14,7 @@ I found that by reading, and have no test that forces it. The grant now always a
 
 **Test.** Both scripts, and `a_shared_lock_through_a_descriptor_that_can_write_excludes_in_a_cut_too`.
 
-**Changed tests.** `reading-through-o-rdwr-fails-in-a-cut.py` now takes its `flock` through a descriptor that only reads, and `a_shared_lock_is_granted_in_a_cut_and_excludes_again_afterwards` locks one of SQLite's bytes.
+**Changed tests.** `786-reading-through-o-rdwr-fails-in-a-cut.py` now takes its `flock` through a descriptor that only reads, and `a_shared_lock_is_granted_in_a_cut_and_excludes_again_afterwards` locks one of SQLite's bytes.
 Both had asked for the grant that is this bug. Their assertions are the same.
 
 **Cost.** In a cut, a program that opens a file to write and takes a shared lock on it waits, even if it would only have read.

@@ -6,7 +6,7 @@
 
 **Fix.** They catch up with the primary first, once for each outermost call (`_up_to_date` in `_filesystem.py`). Mode `x` does so only before it says no. `touch` does too, since it truncates what it does not see.
 
-**Test.** `python-write-in-another-region-is-answered-from-its-past.py`.
+**Test.** `933-python-write-in-another-region-is-answered-from-its-past.py`.
 
 **Cost.** Outside the primary, one wait as of `sync` for each `makedirs`, `rm`, `mv`, `put`, `copy`, `pipe` and `touch`, and for each open to write unless `auto_mkdir` is off.
 In a cut those give `EROFS`. An open still succeeds then, and its close decides.

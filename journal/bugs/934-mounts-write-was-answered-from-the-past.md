@@ -10,7 +10,7 @@ and the name is looked up again. If the path before it has changed too, the kern
 In a cut such a write gets `EROFS`. An open that may only read, with `O_RDWR` or `O_RDONLY`, is answered as before. So is a name that the region shows as a directory: an error would make the kernel drop it,
 which fails `getcwd` inside it and detaches what is mounted there. A read-only disk also says `EEXIST` before `EROFS`.
 
-**Test.** `mounts-write-in-another-region-is-answered-from-its-past.py`. `mounts-write-is-told-no-by-a-lagging-lookup.py` compares about 50 cases with a local disk, and tries a cut.
+**Test.** `934-mounts-write-in-another-region-is-answered-from-its-past.py`. `934-mounts-write-is-told-no-by-a-lagging-lookup.py` compares about 50 cases with a local disk, and tries a cut.
 
 **Cost.** On a writable mount outside the primary, each lookup reads `/proc` once more. A write that fails waits as `sync` does, once or twice; `mkdir -p` does for each directory that exists.
 The kernel keeps the parent directory locked during such a wait, as it does during a write.

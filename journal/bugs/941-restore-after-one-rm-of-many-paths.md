@@ -6,7 +6,7 @@
 
 **Fix.** Python leaves out a path whose parent is a directory that it removes too. The command marks the removal of such a path as part of its parent's ([781](781-restore-after-two-removals.md)).
 
-**Test.** `test_one_rm_of_a_directory_and_its_entries_is_one_removal_to_restore`, and a case of `restore-after-removals-on-a-mount.py`.
+**Test.** `test_one_rm_of_a_directory_and_its_entries_is_one_removal_to_restore`, and a case of `781-restore-after-removals-on-a-mount.py`.
 
 **Cost.** In Python, a listed path that does not exist is no error if its directory is listed too.
 

@@ -8,7 +8,7 @@ A restored version did the same. The fix of 761 caused it.
 **Fix.** An entry keeps the length that it had when it was last moved. To a writer that had opened another file, those bytes are one overwrite, which it replaces as M5 says,
 and only later appends are kept. A writer whose own file was moved still keeps all appends since its open. A restored version counts as one overwrite.
 
-**Test.** `truncating-writer-replaces-a-file-that-was-moved-in.py`, and the mount's model.
+**Test.** `950-truncating-writer-replaces-a-file-that-was-moved-in.py`, and the mount's model.
 
 **Cost.** A number in each entry, on the wire and on disk.
 

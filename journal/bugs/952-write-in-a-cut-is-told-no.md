@@ -14,4 +14,4 @@ With `--no-prefetch` the mount sees what the call does but not its paths, which 
 **2. The region shows the name as a directory**, and `mkdir` or `rename` ends there. **P5a and D2 forbid a fix.** The only way to stop the kernel's own answer is to fail the lookup.
 The kernel then drops the directory's name, so `getcwd` fails for every reader inside it, and what is mounted below it is detached for good. A read-only disk also says `EEXIST` before `EROFS`.
 
-**Test.** `unseen-write-in-a-cut-is-told-no.py` shows both. It asserts the promise, and is expected to fail.
+**Test.** `952-unseen-write-in-a-cut-is-told-no.py` shows both. It asserts the promise, and is expected to fail.

@@ -8,6 +8,6 @@ A name in the working directory has no check, and neither a create nor `truncate
 
 **Fix.** With no path to check, these calls catch up all the same. A create and `truncate` then look the name up again (`mount/src/fs/paths.rs`).
 
-**Test.** Seven cases of `mounts-write-is-told-no-by-a-lagging-lookup.py`.
+**Test.** Seven cases of `934-mounts-write-is-told-no-by-a-lagging-lookup.py`.
 
 **Cost.** Outside the primary, an open to write in the working directory, or by a directory's descriptor, now waits for the primary as one by a path does. In a cut it gives `EROFS` as that does, unless it creates the file.

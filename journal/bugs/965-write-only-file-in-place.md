@@ -9,4 +9,4 @@ On root's mount it is left for a descriptor that was opened for another file, as
 
 **No client can mend it.** X2 and X5 forbid those bytes, and the id that opens them, to reach that machine, and nobody let in comes before service. The cluster would have to make the version, which is a new feature.
 
-**Test.** `write-only-file-on-a-users-mount.py` requires the error, and that the file is unchanged.
+**Test.** `965-write-only-file-on-a-users-mount.py` requires the error, and that the file is unchanged.

@@ -8,6 +8,6 @@ The mechanism of this fix has gone. [Private files and streams](../private-files
 
 **Fix.** Appends are kept by process. The end of a process marks all of them.
 
-**Test.** `one-writers-refusal-takes-anothers-lines.py`.
+**Test.** `971-one-writers-refusal-takes-anothers-lines.py`.
 
 **Cost.** None.

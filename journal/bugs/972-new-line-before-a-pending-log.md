@@ -6,6 +6,6 @@
 
 **Fix.** It takes them up before it serves. A log's files are removed only once a draft has them. A mount that begins while its predecessor still runs takes them up within 10 s of that one's end, and their lines then come like another machine's.
 
-**Test.** `new-line-goes-before-a-pending-log.py`.
+**Test.** `972-new-line-goes-before-a-pending-log.py`.
 
 **Cost.** A mount starts later by a few syncs for each pending log.

@@ -9,6 +9,6 @@
 | `fsync` through an earlier open, when the process had written through one that followed another's save | It saw only its own draft. | If that has nothing to save, it saves the process's changes in the others. |
 | An `O_SYNC` append that the kernel cut short, at a bad address or the limit on a file's size | The mount waited for its other pieces. | A short piece of one buffer is the last. |
 
-**Test.** `call-returns-0-and-its-change-is-not-saved.py`. The mount's model has the first and the third rule.
+**Test.** `973-call-returns-0-and-its-change-is-not-saved.py`. The mount's model has the first and the third rule.
 
 **Cost.** A lookup for an `ftruncate` that changes nothing. Where `fs.fuse.max_pages_limit` has been lowered, a large append can be saved in pieces.

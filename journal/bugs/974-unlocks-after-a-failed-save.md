@@ -6,6 +6,6 @@
 
 **Fix.** A failure from before the lock was taken no longer counts, if the holder still has the file open to write.
 
-**Test.** `unlocks-save-nothing-after-an-outage.py`.
+**Test.** `974-unlocks-save-nothing-after-an-outage.py`.
 
 **Cost.** None.

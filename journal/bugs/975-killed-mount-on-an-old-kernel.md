@@ -1,6 +1,6 @@
 # 975: before Linux 6.9, a killed mount that could not reach `fusectl` left a reader hanging
 
-**Showed.** `killed-mount-on-an-old-kernel-leaves-its-callers-hanging.py`. It runs [986](986-killed-mount-without-fusectl.md)'s script where a seccomp filter refuses `PIDFD_THREAD`, as such a kernel does. We have not run a real one.
+**Showed.** `975-killed-mount-on-an-old-kernel-leaves-its-callers-hanging.py`. It runs [986](986-killed-mount-without-fusectl.md)'s script where a seccomp filter refuses `PIDFD_THREAD`, as such a kernel does. We have not run a real one.
 
 **Cause.** The guard could fail only the requests whose ids it knew, and these kernels cannot resend those that the mount had taken. So the mount started no guard.
 

@@ -1,6 +1,6 @@
 # 981: a killed writer's half file is saved under a lock, or by a job that may have ended it
 
-**Settled by a change of rule**: an unlock saves, SIGPIPE counts as an exit, and a redirection keeps a killed step's output. `what-a-kill-leaves.py` checks that. See [private files and streams](../private-files-and-streams.md). The rest of this page is about the old rule.
+**Settled by a change of rule**: an unlock saves, SIGPIPE counts as an exit, and a redirection keeps a killed step's output. `336-what-a-kill-leaves.py` checks that. See [private files and streams](../private-files-and-streams.md). The rest of this page is about the old rule.
 
 It is what the fix of [815](815-killed-writers-half-is-saved.md) leaves, and it breaks promise M2.
 

@@ -8,6 +8,6 @@ The mechanism of this fix has gone. [Private files and streams](../private-files
 
 **Fix.** The lines count as refused only if the holder gets the error.
 
-**Test.** `log-of-a-lock-holder-that-exits-is-lost.py`.
+**Test.** `982-log-of-a-lock-holder-that-exits-is-lost.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** So does the release of an open file whose appends no flush has followed.
 
-**Test.** `io-uring-log-is-lost-in-an-outage.py`.
+**Test.** `983-io-uring-log-is-lost-in-an-outage.py`.
 
 **Cost.** None.

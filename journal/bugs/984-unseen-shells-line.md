@@ -8,6 +8,6 @@ The mechanism of this fix has gone. [Private files and streams](../private-files
 
 **Fix.** Such a log's lines are saved after the outage, and its close gives `ETIMEDOUT`, so that nobody hears "refused" of bytes that arrive.
 
-**Test.** `unseen-shells-line-is-lost-in-an-outage.py`.
+**Test.** `984-unseen-shells-line-is-lost-in-an-outage.py`.
 
 **Cost.** On such a mount a program that does check its close of a log gets `ETIMEDOUT` in place of `EROFS` or `ENOSPC`, and must look before it writes again.

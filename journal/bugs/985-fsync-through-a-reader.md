@@ -6,6 +6,6 @@
 
 **Fix.** Such an `fsync` saves the drafts of that file which its caller can see.
 
-**Test.** `fsync-through-a-reader-saves-nothing.py`.
+**Test.** `985-fsync-through-a-reader-saves-nothing.py`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # 986: a killed mount that could not reach `fusectl` left a reader hanging
 
-**Showed.** `killed-mount-without-fusectl-leaves-its-callers-hanging.py`, which runs the script of [892](892-killed-mount-left-callers-hanging.md) in a user namespace.
+**Showed.** `986-killed-mount-without-fusectl-leaves-its-callers-hanging.py`, which runs the script of [892](892-killed-mount-left-callers-hanging.md) in a user namespace.
 
 **Cause.** The guard needed the connection's `abort` file, and only root can mount `fusectl`.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The mount waits only if `wchan` shows one of its own threads asleep. Otherwise the job is taken to have ended its step, whose output is saved.
 
-**Test.** `each-step-waits-on-a-kernel-without-wchan.py`, which also hides `schedstat` and `children`.
+**Test.** `987-each-step-waits-on-a-kernel-without-wchan.py`, which also hides `schedstat` and `children`.
 
 **Cost.** None.

@@ -7,7 +7,7 @@
 **Fix.** `status` says DEGRADED of a node that hears no leader while most of its set do, or that its leader has suspended. `wait-healthy` waits for that node too. And `status` says FAILING of an intent that is 10 s old.
 A change of leader shows both for a moment, so it looks again for up to 3 s before it says so.
 
-**Test.** `status-ok-while-a-node-is-out-of-touch.py`.
+**Test.** `994-status-ok-while-a-node-is-out-of-touch.py`.
 
 **Cost.** `status` takes 3 s longer in these states.
 

@@ -1,6 +1,6 @@
 # The bugs since `d27304e`
 
-One page for each bug that was fixed or tried, by its number. [open.txt](../../tests/bugs/open.txt) says which are open.
+One page for each bug that was fixed or tried, by its number. [open.txt](../../tests/regressions/open.txt) says which are open.
 
 [admitted.md](../admitted.md) judges each limit that the documents admitted at `d27304e`.
 

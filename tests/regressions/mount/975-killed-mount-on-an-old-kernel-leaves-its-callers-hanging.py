@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Owed: the same as in killed-mount-without-fusectl-leaves-its-callers-hanging.py, on a kernel before Linux 6.9.
+"""Owed: the same as in 986-killed-mount-without-fusectl-leaves-its-callers-hanging.py, on a kernel before Linux 6.9.
 
 A seccomp filter stands in for such a kernel. It refuses the flag of `pidfd_open` by which the mount tells one.
 """
@@ -17,4 +17,4 @@ STEPS = [
 steps = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in STEPS))
 program = struct.pack("HP", len(STEPS), ctypes.addressof(steps))
 given(ctypes.CDLL(None).prctl(PR_SET_SECCOMP, MODE_FILTER, program) == 0, "no filter can be installed")
-os.execv(sys.executable, [sys.executable, "-B", Path(__file__).with_name("killed-mount-without-fusectl-leaves-its-callers-hanging.py")])
+os.execv(sys.executable, [sys.executable, "-B", Path(__file__).with_name("986-killed-mount-without-fusectl-leaves-its-callers-hanging.py")])

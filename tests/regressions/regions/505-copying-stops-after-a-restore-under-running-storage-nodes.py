@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Like copying-stops-after-the-primary-is-restored.py, but no storage node is restarted.
+"""Like 505-copying-stops-after-the-primary-is-restored.py, but no storage node is restarted.
 
 Owed ("A diverged region"): the writes that the backup lacks are given up, and the cluster goes on. `wait-healthy` returns and `status` says OK.
 Instead: the disks still enforce the later epochs, and the restored registry never learns of them. Writers and couriers are refused with

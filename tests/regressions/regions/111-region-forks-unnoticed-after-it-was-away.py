@@ -3,7 +3,7 @@
 
 Owed (P7): west is called DIVERGED and its `sync` fails, or it shows the primary's tree.
 Instead: the restored voters used the terms of the lost writes again, and west took their log for the continuation of its own.
-In region-forks-unnoticed-after-the-primary-is-restored.py west runs, and the primary does not get that far.
+In 111-region-forks-unnoticed-after-the-primary-is-restored.py west runs, and the primary does not get that far.
 """
 import os, shutil
 from rig import *

@@ -9,4 +9,4 @@ import runpy
 from pathlib import Path
 
 os.environ["ALL_CLOCKS"] = "1"
-runpy.run_path(str(Path(__file__).with_name("node-whose-clock-stood-still-serves-an-old-read.py")))
+runpy.run_path(str(Path(__file__).with_name("1824-node-whose-clock-stood-still-serves-an-old-read.py")))

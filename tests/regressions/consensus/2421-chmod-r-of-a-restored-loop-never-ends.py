@@ -5,4 +5,4 @@ import runpy
 from pathlib import Path
 
 os.environ["HOW"] = "chmod"
-runpy.run_path(str(Path(__file__).with_name("snapshot-of-a-restored-loop-never-ends.py")))
+runpy.run_path(str(Path(__file__).with_name("2421-snapshot-of-a-restored-loop-never-ends.py")))

@@ -6,4 +6,4 @@ import sys
 from pathlib import Path
 
 sys.argv[1:] = ["runs of pages"]
-runpy.run_path(str(Path(__file__).with_name("reads-fetch-more-than-twice-what-they-need.py")))
+runpy.run_path(str(Path(__file__).with_name("3182-reads-fetch-more-than-twice-what-they-need.py")))

@@ -2,7 +2,7 @@
 """Owed (H1): `restore` brings back a directory as it was when its removal began, on a mount too.
 
 Instead: it went by pauses of 30 s. So it brought back what had been removed just before `rm -r`, and left out what an `rm -r` had removed
-before it was interrupted. Runs on a mount that are over 30 s apart are in restore-guesses-what-a-removal-took.py.
+before it was interrupted. Runs on a mount that are over 30 s apart are in 923-restore-guesses-what-a-removal-took.py.
 """
 from rig import *
 
