@@ -33,12 +33,6 @@ const FLOOR_BYTES: u64 = 64 << 20;
 const REFUSAL_PERIOD: Duration = Duration::from_millis(10);
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
 
-/// On the last of the reserve, a removal is put off for this long in case earlier ones give room back. A guess.
-const REMOVAL_PATIENCE: Duration = Duration::from_secs(15);
-
-/// With a retention of up to this, room is on its way, so a removal is put off for twice as long instead. A guess.
-const SHORT_RETENTION: Duration = Duration::from_secs(60);
-
 /// An [`Allowance`] begins once no room has come back for this long, which is a round of pruning and a compaction.
 const ALLOWANCE_AFTER: Duration = Duration::from_secs(5);
 
@@ -197,20 +191,14 @@ impl Reserve {
 
     /// A request may be a repeat of one that was applied, or have a copy on its way, so only its group can say no.
     /// One that there is no room for is therefore made too late, which the group answers without applying it.
-    pub async fn admit(
-        &self,
-        request: &mut Mutate,
-        now: Time,
-        retention: impl FnOnce() -> Duration,
-    ) -> Result<Admission, RpcError> {
+    /// A move or a removal is never told "no space": it waits for room, until its client gives up.
+    pub async fn admit(&self, request: &mut Mutate) -> Result<Admission, RpcError> {
         let level = self.level();
         let is_removal = matches!(request.op, Op::Remove { .. } | Op::RemoveDir { .. });
         let is_allowed = level.allows(&request.op) || (is_removal && self.allowance.write().take());
         let is_refused = !is_allowed;
         if is_refused {
-            let is_room_coming = is_removal && retention() <= SHORT_RETENTION;
-            let patience = if is_room_coming { 2 * SHORT_RETENTION } else { REMOVAL_PATIENCE };
-            if Level::Short.allows(&request.op) && now.since(request.id.first_sent) < patience {
+            if Level::Short.allows(&request.op) {
                 return Err(RpcError::Busy);
             }
             request.not_after = Time::ZERO;
