@@ -129,6 +129,7 @@ impl Deployment {
                 || ConfigError::file(&path, "it has that disk already, with another size");
             return (other.size == disk.size).then_some(()).ok_or_else(differs);
         }
+        crate::hosts::check_path("path", &disk.path)?;
         config.disks.push(disk);
         config.work()?;
         write_toml(&path, &config)

@@ -116,6 +116,7 @@ impl Hosts {
     /// The first map of a cluster on these hosts.
     pub(crate) fn map(&self, cluster: ClusterId) -> Result<ClusterMap, ConfigError> {
         self.check_unique()?;
+        self.regions.iter().try_for_each(|region| check_name(&region.name))?;
         let mut nodes = BTreeMap::new();
         for (id, region, host) in self.nodes() {
             let Host { name, address, rack, .. } = host.clone();
@@ -190,19 +191,11 @@ impl Hosts {
 impl Host {
     /// Checks the node, and says what it is.
     pub fn kind(&self) -> Result<NodeKind, ConfigError> {
-        let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
-        if self.name.is_empty() || !self.name.chars().all(is_plain) {
-            let problem = format!("`{}` may hold only letters, digits and -_.", self.name);
-            return Err(ConfigError::key("name", problem));
-        }
-        check_address("address", &self.address)?;
-        if self.address.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified()) {
-            let problem = format!(
-                "nobody can dial `{}`; put it in `listen`, and the machine's own name here",
-                self.address
-            );
-            return Err(ConfigError::key("address", problem));
-        }
+        check_name(&self.name)?;
+        check_dialable(&self.address)?;
+        self.data_dir.iter().try_for_each(|path| check_path("data_dir", path))?;
+        self.mark_dir.iter().try_for_each(|path| check_path("mark_dir", path))?;
+        self.disks.iter().try_for_each(|disk| check_path("path", &disk.path))?;
         self.rack
             .as_deref()
             .map_or(Ok(()), check_rack)
@@ -216,4 +209,42 @@ impl Host {
         )?;
         Ok(crate::Work::new(&self.name, self.data_dir.as_deref(), &self.disks)?.kind())
     }
+}
+
+/// Checks the name of a node or a region.
+fn check_name(name: &str) -> Result<(), ConfigError> {
+    let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
+    if !name.is_empty() && name.chars().all(is_plain) {
+        return Ok(());
+    }
+    Err(ConfigError::key("name", format!("`{name}` may hold only letters, digits and -_.")))
+}
+
+/// Checks an address that others are to dial.
+fn check_dialable(address: &str) -> Result<(), ConfigError> {
+    check_address("address", address)?;
+    let (host, port) = address.rsplit_once(':').unwrap_or_default();
+    let advice = match address.parse::<SocketAddr>() {
+        Ok(it) if it.ip().is_unspecified() => "put it in `listen`, and the machine's own name here",
+        Err(_) if host.contains(':') && !host.starts_with('[') => {
+            "put an IPv6 address in brackets, as in [::1]:7100"
+        }
+        _ if port.parse() == Ok(0_u16) => "name a port other than 0",
+        _ => return Ok(()),
+    };
+    Err(ConfigError::key("address", format!("nobody can dial `{address}`; {advice}")))
+}
+
+/// Refuses a path that surely does not mean what it says. No shell expands it.
+pub(crate) fn check_path(key: &'static str, path: &Path) -> Result<(), ConfigError> {
+    let text = path.to_string_lossy();
+    let problem = match () {
+        () if text.is_empty() => "is empty; name a directory",
+        () if text.trim() != text => "begins or ends with a space; remove that",
+        () if text.starts_with(['~', '$']) || text.contains("/$") => {
+            "is not expanded as in a shell; write the whole path"
+        }
+        () => return Ok(()),
+    };
+    Err(ConfigError::key(key, format!("`{text}` {problem}")))
 }

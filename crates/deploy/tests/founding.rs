@@ -94,6 +94,16 @@ fn an_error_names_the_bad_key() {
         ("east-meta-2", "east-meta-1", "`name`: `east-meta-1` twice"),
         ("east-meta-2", "../up", "`name`"),
         ("m2.east.example:7100", "m2.east.example", "`address`"),
+        ("m2.east.example:7100", "127.0.0.1:0", "a port other than 0"),
+        ("m2.east.example:7100", "::1:7100", "in brackets"),
+        ("name = \"east\"", "name = \"\"", "`name`: `` may hold only"),
+        ("name = \"east\"", "name = \"east \"", "`name`: `east ` may hold only"),
+        ("name = \"east\"", "name = \"US East/1\"", "`name`"),
+        ("\"/mnt/a\"", "\"\"", "`path`: `` is empty"),
+        ("/mnt/a", "~/a", "is not expanded"),
+        ("/mnt/a", "$HOME/a", "is not expanded"),
+        ("/mnt/a", "/mnt/a ", "ends with a space"),
+        ("/srv/tidewater/meta", "~/meta", "`data_dir`"),
         (
             ", data_dir = \"/srv/tidewater/meta\", mark_dir = \"/var/lib/tidewater\"",
             "",
@@ -102,6 +112,19 @@ fn an_error_names_the_bad_key() {
     ] {
         let error = found(&example().replacen(from, to, 1)).unwrap_err();
         assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn a_file_that_is_not_utf_8_is_refused_with_its_line() {
+    let latin_1 = [b"\n\n# Z\xfcrich\n", example().as_bytes()].concat();
+    let utf_16 = format!("\u{feff}{}", example());
+    let utf_16 = utf_16.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for (bytes, line) in [(latin_1, 3), (utf_16, 1)] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, bytes).unwrap();
+        let error = Hosts::load(file.path()).unwrap_err().to_string();
+        assert!(error.contains(&format!("line {line} is not UTF-8; save the file as")), "{error}");
     }
 }
 

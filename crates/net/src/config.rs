@@ -80,9 +80,13 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
         #[serde(rename = "format")]
         _format: Option<Format>,
     }
-    let text = std::fs::read_to_string(path).map_err(|error| ConfigError::file(path, error))?;
+    let bytes = std::fs::read(path).map_err(|error| ConfigError::file(path, error))?;
+    let text = str::from_utf8(&bytes).map_err(|error| {
+        let line = bytes[..error.valid_up_to()].split(|&byte| byte == b'\n').count();
+        ConfigError::file(path, format!("line {line} is not UTF-8; save the file as UTF-8"))
+    })?;
     // The format comes first, since a later one will have keys that are unknown here.
-    let parsed = toml::from_str::<Head>(&text).and_then(|_| toml::from_str(&text));
+    let parsed = toml::from_str::<Head>(text).and_then(|_| toml::from_str(text));
     parsed.map_err(|error| ConfigError::file(path, error.to_string().trim_end()))
 }
 
