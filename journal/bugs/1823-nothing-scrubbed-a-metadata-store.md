@@ -14,6 +14,6 @@
 
 **The sums.** `check` now has a replica of each shard add its usage up again: by directory, by owner and by quota. Sums have no history, so they cannot be compared with rows that are read page by page. The replica counts a frozen copy of its state in the background (`metadata/src/recount.rs`). That reads each shard's entries once more in a check. It does not test that a directory is labelled with the right quotas, which changes while labels spread. A node of 0.2.0 is passed over.
 
-**The page cache breaks no promise.** A table that is cached is read from there, by the scrub as by every other reader, so no answer is wrong. Rot beneath it is found by the first scrub after its pages have left the cache.
+**The page cache breaks no promise.** A table that is cached is read from there, by the scrub as by every other reader, so no answer is wrong. Rot beneath it is found by the first scrub after its pages have left the cache. That was too kind: see [4014](4014-the-scrubs-read-the-page-cache.md).
 
 **Tests.** `1823-rot-in-an-idle-metadata-store-is-never-found.py`; `a_check_finds_a_quota_that_has_lost_its_sum`.

@@ -281,8 +281,17 @@ impl Disk {
         block: BlockId,
         pages: Range<u32>,
     ) -> Result<(Bytes, Bytes), BlockServiceError> {
+        self.read_waiting(block, pages, Wait::AsNeeded)
+    }
+
+    fn read_waiting(
+        &self,
+        block: BlockId,
+        pages: Range<u32>,
+        wait: Wait,
+    ) -> Result<(Bytes, Bytes), BlockServiceError> {
         Extent::of(block, &pages)?;
-        self.store.read(block, &pages, Wait::AsNeeded).map_err(|error| match error.kind() {
+        self.store.read(block, &pages, wait).map_err(|error| match error.kind() {
             ErrorKind::NotFound => BlockServiceError::Missing,
             ErrorKind::UnexpectedEof | ErrorKind::InvalidData => BlockServiceError::Damaged,
             // One bad sector is no reason to give up a disk, and writing the block again mends it.
@@ -304,9 +313,10 @@ impl Disk {
         Block::check(block, sums, data)
     }
 
-    /// Checks a whole block against its span's digest. Returns whether the record of where it is had to be mended.
+    /// Checks a whole block, as the device has it, against its span's digest. Returns whether the record of where it is had to be mended.
     pub fn scrub(&self, id: BlockId) -> Result<bool, BlockServiceError> {
-        let block = self.read_block(id)?.authenticate()?;
+        let (sums, data) = self.read_waiting(id, id.span.pages(), Wait::Always)?;
+        let block = Block::check(id, sums, data)?.authenticate()?;
         let _turn = self.lock([id]);
         self.attempt(|| self.store.keep_listed(&block))
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use rustix::fs::{AtFlags, Dir, FallocateFlags, Mode, OFlags, ResolveFlags, SeekFrom};
+use rustix::fs::{Advice, AtFlags, Dir, FallocateFlags, Mode, OFlags, ResolveFlags, SeekFrom};
 use rustix::io::ReadWriteFlags;
 use tidewater_buffers::BufferPool;
 use tidewater_protocol::block::MAX_BLOCK_BYTES;
@@ -24,6 +24,8 @@ pub enum Wait {
     AsNeeded,
     /// It fails instead, and that says nothing of the file or the device.
     Never,
+    /// It must, since the page cache can hide rot on the device. What is cached of the file is dropped first.
+    Always,
 }
 
 /// One directory and all below it. Paths are relative to it, and `.` is the directory itself.
@@ -154,7 +156,7 @@ impl FileSystem for LocalDirectory {
 
     fn open(&self, path: &str, wait: Wait) -> io::Result<Box<dyn OpenFile>> {
         let spares = self.spares.clone();
-        if wait == Wait::AsNeeded || self.is_in_memory {
+        if wait != Wait::Never || self.is_in_memory {
             // Noting the time of access would cost a seek. Only a file's owner may do without it.
             let file = match self.open_as(path, OFlags::RDONLY | OFlags::NOATIME) {
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
@@ -162,6 +164,11 @@ impl FileSystem for LocalDirectory {
                 }
                 opened => opened?,
             };
+            if wait == Wait::Always {
+                rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
+                // What was read ahead would be dropped again for the segment's next block.
+                rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+            }
             return Ok(Box::new(Reading(file, ReadWriteFlags::empty(), spares)));
         }
         // Keeping the time of access up to date could wait for the journal.
@@ -211,7 +218,7 @@ impl FileSystem for LocalDirectory {
 
 impl WrittenFile for File {
     fn uncache(&mut self) {
-        _ = rustix::fs::fadvise(&*self, 0, None, rustix::fs::Advice::DontNeed);
+        _ = rustix::fs::fadvise(&*self, 0, None, Advice::DontNeed);
     }
 
     fn write_at(&mut self, mut offset: usize, stretches: &[&[u8]]) -> io::Result<()> {

@@ -86,8 +86,8 @@ impl Node {
                 tracing::error!(%error, "starting again, to set the damage aside");
                 Err(start_again()?.into())
             }
-            (Err(error), _) if error.downcast_ref().is_some_and(KvError::is_for_room) => {
-                tracing::error!(%error, "starting again, now that there is some room");
+            (Err(error), _) if error.downcast_ref().is_some_and(KvError::is_passing) => {
+                tracing::error!(%error, "starting again, since the trouble may have passed");
                 Err(start_again()?.into())
             }
             (ended, _) => ended.with_context(|| self.config.display().to_string()),
@@ -160,7 +160,7 @@ async fn serve_metadata(
         log_bytes,
     ) {
         Ok(disks) => disks,
-        Err(OpenError::KvError(fault)) if fault.is_for_room() => {
+        Err(OpenError::KvError(fault)) if fault.is_passing() => {
             tokio::time::sleep(ROOM_PAUSE).await;
             Err(fault)?
         }

@@ -9,6 +9,8 @@
 //! An `EIO` may be a bad sector, or a disk that is away. It leaves another note, which has the next
 //! start read every file, and so find out which it was.
 //!
+//! A failure whose cause fjall keeps to itself is taken for a full disk only if the disk is seen to be full. Otherwise it is treated as an `EIO`.
+//!
 //! A full disk is no damage, and strikes the replicas of a set together. So its error is held back until there is room again.
 //! Meanwhile the disk seems to hang, and all that it holds can be read.
 
@@ -40,6 +42,8 @@ enum Blame {
     Room,
     /// A bad sector under one file gives the same error as a disk that is away for a while.
     Either,
+    /// fjall does not pass on the error of a background thread.
+    Untold,
 }
 
 impl Trouble {
@@ -53,9 +57,9 @@ impl Trouble {
         Trouble { blame: Blame::Machine, reason: reason.to_string() }
     }
 
-    /// The disk may have been full.
-    pub(crate) fn room(reason: impl fmt::Display) -> Trouble {
-        Trouble { blame: Blame::Room, reason: reason.to_string() }
+    /// The cause is not known.
+    pub(crate) fn untold(reason: impl fmt::Display) -> Trouble {
+        Trouble { blame: Blame::Untold, reason: reason.to_string() }
     }
 
     pub(crate) fn is_damage(&self) -> bool {
@@ -64,7 +68,10 @@ impl Trouble {
 
     /// The same, where it says nothing of the directory that is being judged.
     pub(crate) fn excused(self) -> Trouble {
-        if self.blame == Blame::Room { self } else { Trouble::other(self.reason) }
+        match self.blame {
+            Blame::Room | Blame::Untold => self,
+            Blame::Files | Blame::Machine | Blame::Either => Trouble::other(self.reason),
+        }
     }
 }
 
@@ -142,13 +149,22 @@ impl CorruptionGuard {
     /// Leaves a note if the trouble is damage, or may be. If it is a full disk, this blocks until there is room.
     pub fn report(&self, Trouble { blame, reason }: Trouble) -> KvError {
         let directory = self.0.display();
-        if blame == Blame::Room {
-            wait_for_room(self.parent());
-            return KvError::for_room(format!("{directory}: {reason}"));
+        if matches!(blame, Blame::Room | Blame::Untold) {
+            let was_full = wait_for_room(self.parent());
+            if was_full || blame == Blame::Room {
+                let reason = format!("{directory}: {reason}; the disk was full, and has room now");
+                return KvError::passing(reason);
+            }
         }
-        if blame == Blame::Either {
+        if matches!(blame, Blame::Either | Blame::Untold) {
             // A disk that cannot take this is out of order, and then no file is to blame.
             _ = fs::write(self.suspicion(), &reason);
+        }
+        if blame == Blame::Untold {
+            // A failed compaction deletes what it wrote, so a disk that has room may have had none a moment ago.
+            return KvError::passing(format!(
+                "{directory}: {reason}, though the disk has room; the next start reads every file"
+            ));
         }
         if blame != Blame::Files {
             return KvError(format!("{directory}: {reason}"));

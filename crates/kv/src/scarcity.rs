@@ -22,16 +22,18 @@ pub fn is_lack_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
-/// Blocks while `directory` can take no more. It tries to take some, since `statvfs` knows nothing of quotas.
-pub fn wait_for_room(directory: &Path) {
+/// Blocks while `directory` can take no more, and says whether it had to. It tries to take some, since `statvfs` knows nothing of quotas.
+pub fn wait_for_room(directory: &Path) -> bool {
     let probe = || -> io::Result<()> {
         Ok(fallocate(tempfile::tempfile_in(directory)?, FallocateFlags::empty(), 0, PROBE_BYTES)?)
     };
     let is_full = || probe().is_err_and(|error| is_lack_of_room(&error));
-    if is_full() {
+    let was_full = is_full();
+    if was_full {
         tracing::error!(directory = %directory.display(), "No space left on device; waiting for room");
         while is_full() {
             sleep(PROBE_PAUSE);
         }
     }
+    was_full
 }

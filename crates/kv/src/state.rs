@@ -11,15 +11,15 @@ use bytes::Bytes;
 pub struct KvError(pub String);
 
 impl KvError {
-    const FOR_ROOM: &str = "; was the disk full?";
+    const PASSING: &str = " (a new start may succeed)";
 
-    pub(crate) fn for_room(reason: String) -> KvError {
-        KvError(reason + KvError::FOR_ROOM)
+    pub(crate) fn passing(reason: String) -> KvError {
+        KvError(reason + KvError::PASSING)
     }
 
-    /// Whether the disk seems to have been full. It has some room again, so a new process may succeed.
-    pub fn is_for_room(&self) -> bool {
-        self.0.ends_with(KvError::FOR_ROOM)
+    /// Whether a new process may succeed, as when a disk that was full has room again.
+    pub fn is_passing(&self) -> bool {
+        self.0.ends_with(KvError::PASSING)
     }
 }
 

@@ -100,6 +100,8 @@ fn a_sync_fails_if_a_workers_has_failed_just_before_it() {
     thread::scope(|scope| {
         scope.spawn(|| store.settle());
         Stage::WorkerFailed.wait();
-        assert!(write().is_err());
+        let error = write().unwrap_err().to_string();
+        assert!(error.contains("though the disk has room"), "an EIO is no full disk: {error}");
     });
+    assert!(directory.path().join("store.suspect").exists(), "the next start reads every file");
 }

@@ -13,12 +13,14 @@ mod recovery;
 mod salvage;
 mod usage;
 
+use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fjall::{AbstractTree, Database, Keyspace, PersistMode};
 use parking_lot::Mutex;
+use rustix::fs::{Advice, fadvise};
 
 use crate::{Batch, CorruptionGuard, KvError, Room, Scan, Source, Store, Trouble, Writes};
 use compactor::Compactor;
@@ -146,7 +148,7 @@ fn trouble(error: fjall::Error) -> Trouble {
         }
         Io(error) | Storage(fjall::LsmError::Io(error)) => error.into(),
         Locked => Trouble::other("another process has it open"),
-        Poisoned => Trouble::room("a write in the background failed"),
+        Poisoned => Trouble::untold("a write in the background failed"),
         damage => Trouble::damage(damage),
     }
 }
@@ -239,6 +241,9 @@ impl Store for DiskStore {
         let version = self.tree.keys.tree.current_version();
         let next = version.iter_tables().filter(|it| it.id() >= from).min_by_key(|it| it.id());
         let Some(table) = next else { return Ok(None) };
+        // The page cache can hide rot on the device. A table is synced, so all its pages can be dropped.
+        let uncache = |file| Ok(fadvise(file, 0, None, Advice::DontNeed)?);
+        File::open(&*table.path).and_then(uncache).map_err(|it| self.tree.fault(it.into()))?;
         // Unlike a range, this reads the file and not the cache of blocks.
         let read = table.scan().and_then(|mut rows| rows.try_for_each(|row| row.map(drop)));
         read.map_err(|error| self.tree.fault(error.into()))?;
