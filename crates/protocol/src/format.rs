@@ -11,7 +11,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// All that nodes and clients send. The two ends agree on it in the TLS handshake, by ALPN.
-pub const WIRE: &str = "tidewater/8";
+pub const WIRE: &str = "tidewater/9";
 
 /// All that a metadata node's directory can hold.
 pub const METADATA_FORMAT: u32 = Level::NEWEST.metadata_format();
@@ -37,7 +37,7 @@ impl Level {
     pub const FIRST: Level = Level(0);
 
     /// The newest that this build knows.
-    pub const NEWEST: Level = Level(1);
+    pub const NEWEST: Level = Level(2);
 
     /// What a metadata directory of this level is marked with.
     pub const fn metadata_format(self) -> u32 {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::block::WriteKey;
+use crate::block::{SpanId, WriteKey};
 use crate::codec::Since;
 use crate::heirs::{Original, Restoring, Succession};
 use crate::lease::{Lease, Leased, LockRequest};
@@ -70,8 +70,15 @@ pub struct Mutate {
     /// Whether the leader may have a restore of a name's last version take a file that has been removed since.
     #[serde(default, with = "crate::codec::Unstored::<6102>")]
     pub restores_newest: bool,
+    /// The caller's name for the call that asks for a removal, to be kept in its row of history.
+    #[serde(default, with = "crate::codec::Added::<9002>")]
+    pub call_id: Option<Since<2, CallId>>,
 }
 call!(Mutate => Outcome);
+
+/// What all attempts at one call have in common, even those that another client makes under another [`RequestId`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CallId(pub [u8; 8]);
 
 /// How sure a client is that it removes an entry only in order to remove the directory. The removed version
 /// keeps that, so a restore of the directory finds it although that client was interrupted.
@@ -121,6 +128,7 @@ impl Mutate {
             leap: None,
             spares_history: false,
             restores_newest: false,
+            call_id: None,
         }
     }
 
@@ -490,6 +498,12 @@ pub struct NewFile {
     /// The epochs of the sites on which its writer found its blocks. The primary takes them out if the
     /// registry confirms them. A save that is logged with any left ends in [`FsError::SiteChanged`].
     pub epochs: BTreeMap<VolumeId, Epoch>,
+    /// Set if the bytes are the start of a stream that is still being written, so the file is [cut short](crate::File::cut_short).
+    #[serde(default, with = "crate::codec::Added::<9000>")]
+    pub is_streaming: Option<Since<2, ()>>,
+    /// The spans that its writer began in one volume and then stored in another. Their blocks can be erased.
+    #[serde(default, with = "crate::codec::Added::<9001>")]
+    pub abandoned: Option<Since<2, Vec<SpanId>>>,
 }
 
 /// The end of a move that goes with an append.
@@ -613,6 +627,8 @@ impl NewFile {
             link_of: None,
             moves: None,
             epochs,
+            is_streaming: None,
+            abandoned: None,
         }
     }
 
