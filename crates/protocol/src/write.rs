@@ -70,15 +70,29 @@ pub struct Mutate {
     /// Whether the leader may have a restore of a name's last version take a file that has been removed since.
     #[serde(default, with = "crate::codec::Unstored::<6102>")]
     pub restores_newest: bool,
-    /// The caller's name for the call that asks for a removal, to be kept in its row of history.
+    /// The caller's name for its call, to be kept with the version that the operation ends.
     #[serde(default, with = "crate::codec::Added::<9002>")]
-    pub call_id: Option<Since<2, CallId>>,
+    pub receipt: Option<Since<2, Receipt>>,
+    /// What a save or a move takes from the permissions of the file that it replaces.
+    #[serde(default, with = "crate::codec::Added::<9003>")]
+    pub closes_replaced: Option<Since<2, Closing>>,
 }
 call!(Mutate => Outcome);
 
 /// What all attempts at one call have in common, even those that another client makes under another [`RequestId`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CallId(pub [u8; 8]);
+pub struct Receipt(pub [u8; 16]);
+
+/// Narrower permissions for a file that is being replaced, and so for its history.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closing {
+    /// Which file.
+    pub inode: InodeNumber,
+    /// The permission bits that it may keep.
+    pub at_most: u16,
+    /// A new owner.
+    pub uid: Option<u32>,
+}
 
 /// How sure a client is that it removes an entry only in order to remove the directory. The removed version
 /// keeps that, so a restore of the directory finds it although that client was interrupted.
@@ -128,7 +142,8 @@ impl Mutate {
             leap: None,
             spares_history: false,
             restores_newest: false,
-            call_id: None,
+            receipt: None,
+            closes_replaced: None,
         }
     }
 
