@@ -26,7 +26,7 @@ mod vetting;
 
 use std::sync::Arc;
 
-pub use admission::{QuotaNews, admit};
+pub use admission::{Admission, QuotaNews, admit};
 pub use readers::MAX_LAG;
 use tidewater_net::{Router, Task};
 use tidewater_protocol::{Call, GroupId, RpcError, ShardId};

@@ -1,0 +1,27 @@
+//! The last stage of a write: what must be true before its client hears the outcome.
+
+use tidewater_net::Context;
+use tidewater_protocol::write::Outcome;
+use tidewater_protocol::{Role, RpcError};
+
+use super::admit::Admitted;
+use crate::node::Node;
+use crate::primary_lease;
+
+pub async fn confirm(
+    node: &Node,
+    context: &Context,
+    Admitted { reserve, quotas, .. }: Admitted,
+    outcome: Outcome,
+) -> Result<Outcome, RpcError> {
+    if matches!(*context.role, Role::Meta(_)) {
+        // Another region holds this answer until all of its shards have reached this time.
+        node.seals.want(outcome.time);
+    }
+    let outcome = reserve.explain(quotas.conclude(node, outcome).await);
+    if outcome.value.is_ok() {
+        Box::pin(node.witnessing.until_heard()).await;
+    }
+    // Another region may have been promoted since the request came in.
+    if primary_lease::may_confirm(node) { Ok(outcome) } else { Err(RpcError::Lost) }
+}

@@ -1,0 +1,50 @@
+//! The path of a write, from the client's call to its answer, in five stages.
+//!
+//! Every node that the request comes to runs [`validate`] and [`route`]. Only the leader of the group that decides it goes
+//! on to [`admit`], [`log`] and [`confirm`].
+//!
+//! A request may be a repeat of one that was applied, or have a copy on its way. So a no that depends on the state must
+//! come from the group's log, which knows a repeat. The stages before it refuse a request by making it one that must fail.
+
+mod admit;
+mod confirm;
+mod log;
+mod route;
+mod validate;
+
+use std::sync::Arc;
+
+use tidewater_net::{Context, Router};
+use tidewater_protocol::write::{Mutate, Outcome};
+use tidewater_protocol::{FsError, RpcError, Timed};
+
+use self::admit::Verdict;
+use crate::node::Node;
+
+pub fn routes(node: &Arc<Node>, router: &mut Router) {
+    router.on(node, write);
+}
+
+async fn write(
+    node: Arc<Node>,
+    context: Context,
+    mut request: Mutate,
+) -> Result<Outcome, RpcError> {
+    let valid = match validate::validate(&node, &context, &mut request).await? {
+        Ok(valid) => valid,
+        Err(no) => return Ok(Timed { time: request.seen, value: Err(no) }),
+    };
+    let group = valid.group;
+    if let Some(outcome) = route::route(&node, &context, group, &request).await? {
+        return Ok(outcome);
+    }
+    let admitted = match admit::admit(&node, &context, group, &mut request).await? {
+        Verdict::Admitted(admitted) => admitted,
+        Verdict::ExceedsShard(shard) => {
+            return Box::pin(log::decline(&node, shard, request.id, FsError::NeedsCoordinator))
+                .await;
+        }
+    };
+    let outcome = log::log(&node, group, request, admitted.round).await?;
+    confirm::confirm(&node, &context, admitted, outcome).await
+}
