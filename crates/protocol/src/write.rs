@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::block::{SpanId, WriteKey};
+use crate::block::WriteKey;
 use crate::codec::Since;
 use crate::heirs::{Original, Restoring, Succession};
 use crate::lease::{Lease, Leased, LockRequest};
@@ -17,8 +17,8 @@ use crate::terms::Terms;
 use crate::volume::Epoch;
 use crate::{
     Access, ClientId, DirId, Extent, FileId, FsError, GroupId, Inode, InodeNumber, Layout, LeaseId,
-    Name, Place, Resolved, ShardCount, Special, Time, Timed, User, Version, VolumeId, XattrChange,
-    Xattrs, call,
+    Name, Place, Resolved, ShardCount, Span, Special, Time, Timed, User, Version, VolumeId,
+    XattrChange, Xattrs, call,
 };
 
 /// How long after a request was first sent its outcome is kept. An older one is never run.
@@ -516,9 +516,9 @@ pub struct NewFile {
     /// Set if the bytes are the start of a stream that is still being written, so the file is [cut short](crate::File::cut_short).
     #[serde(default, with = "crate::codec::Added::<9000>")]
     pub is_streaming: Option<Since<2, ()>>,
-    /// The spans that its writer began in one volume and then stored in another. Their blocks can be erased.
+    /// The spans that its writer began in one volume and then stored in another, with their numbers. Their blocks can be erased.
     #[serde(default, with = "crate::codec::Added::<9001>")]
-    pub abandoned: Option<Since<2, Vec<SpanId>>>,
+    pub abandoned: Option<Since<2, Vec<(u32, Span)>>>,
 }
 
 /// The end of a move that goes with an append.
