@@ -774,6 +774,8 @@ impl Writer {
                 link_of: None,
                 moves: self.moves.clone(),
                 epochs,
+                is_streaming: None,
+                abandoned: None,
             };
             if matches!(onto, Onto::Supersede { .. }) && self.client.map().level == Level::FIRST {
                 file.mode = Box::pin(self.client.mode_to_supersede(&self.path, &file)).await?;
