@@ -17,8 +17,8 @@ use crate::terms::Terms;
 use crate::volume::Epoch;
 use crate::{
     Access, ClientId, DirId, Extent, FileId, FsError, GroupId, Inode, InodeNumber, Layout, LeaseId,
-    Name, Place, Resolved, ShardCount, Special, Time, Timed, User, Version, VolumeId, XattrChange,
-    Xattrs, call,
+    Name, Place, Resolved, ShardCount, Span, Special, Time, Timed, User, Version, VolumeId,
+    XattrChange, Xattrs, call,
 };
 
 /// How long after a request was first sent its outcome is kept. An older one is never run.
@@ -70,8 +70,29 @@ pub struct Mutate {
     /// Whether the leader may have a restore of a name's last version take a file that has been removed since.
     #[serde(default, with = "crate::codec::Unstored::<6102>")]
     pub restores_newest: bool,
+    /// The caller's name for its call, to be kept with the version that the operation ends.
+    #[serde(default, with = "crate::codec::Added::<9002>")]
+    pub receipt: Option<Since<2, Receipt>>,
+    /// What a save or a move takes from the permissions of the file that it replaces.
+    #[serde(default, with = "crate::codec::Added::<9003>")]
+    pub closes_replaced: Option<Since<2, Closing>>,
 }
 call!(Mutate => Outcome);
+
+/// What all attempts at one call have in common, even those that another client makes under another [`RequestId`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Receipt(pub [u8; 16]);
+
+/// Narrower permissions for a file that is being replaced, and so for its history.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closing {
+    /// Which file.
+    pub inode: InodeNumber,
+    /// The permission bits that it may keep.
+    pub at_most: u16,
+    /// A new owner.
+    pub uid: Option<u32>,
+}
 
 /// How sure a client is that it removes an entry only in order to remove the directory. The removed version
 /// keeps that, so a restore of the directory finds it although that client was interrupted.
@@ -121,6 +142,8 @@ impl Mutate {
             leap: None,
             spares_history: false,
             restores_newest: false,
+            receipt: None,
+            closes_replaced: None,
         }
     }
 
@@ -490,6 +513,12 @@ pub struct NewFile {
     /// The epochs of the sites on which its writer found its blocks. The primary takes them out if the
     /// registry confirms them. A save that is logged with any left ends in [`FsError::SiteChanged`].
     pub epochs: BTreeMap<VolumeId, Epoch>,
+    /// Set if the bytes are the start of a stream that is still being written, so the file is [cut short](crate::File::cut_short).
+    #[serde(default, with = "crate::codec::Added::<9000>")]
+    pub is_streaming: Option<Since<2, ()>>,
+    /// The spans that its writer began in one volume and then stored in another, with their numbers. Their blocks can be erased.
+    #[serde(default, with = "crate::codec::Added::<9001>")]
+    pub abandoned: Option<Since<2, Vec<(u32, Span)>>>,
 }
 
 /// The end of a move that goes with an append.
@@ -613,6 +642,8 @@ impl NewFile {
             link_of: None,
             moves: None,
             epochs,
+            is_streaming: None,
+            abandoned: None,
         }
     }
 
