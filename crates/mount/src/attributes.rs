@@ -90,20 +90,15 @@ pub fn file_type(kind: Kind) -> FileType {
 }
 
 /// What `mknod` is to make, unless that is a regular file.
-pub fn special(mode: u32, device: u32) -> Result<Option<Special>> {
-    match mode & libc::S_IFMT {
-        0 | libc::S_IFREG => Ok(None),
-        libc::S_IFIFO => Ok(Some(Special::Fifo)),
-        libc::S_IFSOCK => Ok(Some(Special::Socket)),
-        libc::S_IFCHR => Ok(Some(Special::CharDevice(device))),
-        libc::S_IFBLK => Ok(Some(Special::BlockDevice(device))),
-        _ => Err(Error(libc::EINVAL)),
+pub fn special(kind: FileType, device: u32) -> Result<Option<Special>> {
+    match kind {
+        FileType::RegularFile => Ok(None),
+        FileType::NamedPipe => Ok(Some(Special::Fifo)),
+        FileType::Socket => Ok(Some(Special::Socket)),
+        FileType::CharDevice => Ok(Some(Special::CharDevice(device))),
+        FileType::BlockDevice => Ok(Some(Special::BlockDevice(device))),
+        FileType::Directory | FileType::Symlink => Err(Error(libc::EINVAL)),
     }
-}
-
-/// A mode without its type of file.
-pub fn permissions(mode: u32) -> u16 {
-    (mode & !libc::S_IFMT) as u16
 }
 
 /// As on a local disk, a time that is out of range becomes the nearest that is not.

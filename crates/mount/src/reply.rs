@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    FileAttr, FileHandle, FopenFlags, Generation, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs,
-    ReplyWrite, ReplyXattr,
+    FileAttr, FileHandle, FopenFlags, Generation, LockType, ReplyAttr, ReplyCopyFileRange,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock,
+    ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 use tidewater_protocol::MAX_NAME_BYTES;
 use tidewater_protocol::volume::RegionHealth;
@@ -46,6 +46,7 @@ replies! {
     ReplyDirectoryPlus: |reply, (): ()| reply.ok(),
     ReplyData: |reply, bytes: Bytes| reply.data(&bytes),
     ReplyWrite: |reply, len: u32| reply.written(len),
+    ReplyCopyFileRange: |reply, len: u32| reply.copied(len.into()),
     ReplyAttr: |reply, found: Attributes| reply.attr(&found.lifetimes.attributes, &found.shown()),
     ReplyEntry: |reply, found: Attributes| {
         let Lifetimes { name, attributes } = found.lifetimes;
@@ -57,9 +58,9 @@ replies! {
     },
     ReplyLock: |reply, held: Option<Lock>| match held {
         Some(Lock { first, last, is_exclusive, process, .. }) => {
-            reply.locked(first, last, if is_exclusive { libc::F_WRLCK } else { libc::F_RDLCK }, process);
+            reply.locked(first, last, if is_exclusive { LockType::Write } else { LockType::Read }, process);
         }
-        None => reply.locked(0, 0, libc::F_UNLCK, 0),
+        None => reply.locked(0, 0, LockType::Unlock, 0),
     },
     // The caller has room for so many bytes. With none, it asks only for the length.
     ReplyXattr: |reply, (bytes, room): (Bytes, u32)| match bytes.len() as u32 {
@@ -73,7 +74,7 @@ replies! {
 /// Adds a row with its inode to a listing, which goes on at `next`. Returns whether there was room.
 pub fn add_row(reply: &mut ReplyDirectoryPlus, next: u64, name: &OsStr, given: Attributes) -> bool {
     let (Lifetimes { name: entry, attributes }, shown) = (given.lifetimes, FileAttr::from(given));
-    !reply.add_with_ttls(shown.ino, next, name, &attributes, &entry, &shown, Generation(0))
+    !reply.add_with_ttls(next, name, &attributes, &entry, &shown, Generation(0))
 }
 
 fn send_space(reply: ReplyStatfs, space: RegionHealth) {

@@ -6,7 +6,6 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -39,10 +38,6 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 /// thread gets one name dropped in a turn, so they keep up with this many callers in one directory.
 const NAME_THREADS: usize = 64;
 
-/// `FUSE_NOTIFY_PRUNE` of Linux 6.18, which our FUSE library lacks, and the length of its two headers.
-const PRUNE: u32 = 9;
-const PRUNE_HEADER_BYTES: usize = 32;
-
 /// Where lookups and passes meet.
 #[derive(Default)]
 pub struct Trimming {
@@ -73,7 +68,6 @@ fn passes_due(inodes: &Inodes) -> usize {
 /// The ways to have the kernel forget inodes.
 pub struct Kernel {
     pub notifier: Notifier,
-    pub connection: OwnedFd,
     /// Where it is mounted.
     pub directory: PathBuf,
     /// Knows as which device.
@@ -81,13 +75,9 @@ pub struct Kernel {
 }
 
 impl Kernel {
-    /// Drops those of the inodes that nothing holds. It locks no directory, and spares a working directory.
+    /// Drops those of the inodes that nothing holds. It locks no directory, and spares a working directory. It needs Linux 6.18.
     pub fn prune(&self, inodes: &[Ino]) -> io::Result<()> {
-        let len = (PRUNE_HEADER_BYTES + size_of_val(inodes)) as u32;
-        let headers = [len, PRUNE, 0, 0, inodes.len() as u32, 0, 0, 0].map(u32::to_ne_bytes);
-        let mut message = headers.concat();
-        message.extend(inodes.iter().flat_map(|ino| ino.to_ne_bytes()));
-        Ok(rustix::io::write(&self.connection, &message).map(drop)?)
+        self.notifier.prune(&inodes.iter().copied().map(INodeNo).collect::<Vec<_>>())
     }
 
     /// A remount that changes nothing drops all that nothing holds, in any kernel. Only root may do that.

@@ -76,9 +76,8 @@ impl SnapshotMount {
             directory.clone(),
         );
         let mut session = env.blocking(move || Session::new(fuse, at, &config)).await?;
-        let (device, connection) = (device_of(&directory)?, session.as_fd().try_clone_to_owned()?);
-        let kernel =
-            Kernel { notifier: session.notifier(), connection, directory, procfs: Arc::default() };
+        let device = device_of(&directory)?;
+        let kernel = Kernel { notifier: session.notifier(), directory, procfs: Arc::default() };
         let device = kernel.procfs.device.get_or_init(|| device);
         if let Err(error) = widen_read_ahead(device) {
             tracing::debug!(%error, "the kernel's read-ahead stays as it is");
