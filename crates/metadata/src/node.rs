@@ -110,7 +110,7 @@ impl Node {
     pub async fn start(env: &Env, config: &Config, disks: Disks) -> Result<Node, StartError> {
         env.release().newest.admit(disks.identity.level())?;
         let transition = Transition::load(&disks)?;
-        let (id, map) = (config.node, Arc::new(transition.first_map(&config.map)));
+        let (id, map) = (config.node, Arc::new(transition.first_map(&config.map).in_force()));
         env.observe_epoch(map.epoch);
         map.validate().map_err(StartError::Config)?;
         let own = map.nodes.get(&id).filter(|node| node.kind == NodeKind::Meta);
@@ -124,10 +124,7 @@ impl Node {
 
         let shown = transition.shown_as_primary(own.region);
         let host_config = map::host_config(config, &map, &transition);
-        let (peers, tide) = (
-            Peers::new(env.clone()),
-            Tide::load(id, env.random(), &StoredMark::new(&disks), shown)?,
-        );
+        let (peers, tide) = (Peers::new(env.clone()), Tide::load(&StoredMark::new(&disks), shown)?);
         let followed_leaps = FollowedLeaps::load(&*disks.store)?;
         let (founding, fault) = (config.map.clone(), watch::Sender::new(None));
         let of_groups = levels.clone();

@@ -299,8 +299,7 @@ impl Node {
     }
 
     pub fn patience(&self, shard: ShardId, when: When) -> Duration {
-        let is_covered =
-            |time| Some(time) <= self.tide.borrow().mark_for_reads(self.env.wall_time());
+        let is_covered = |time| Some(time) <= self.tide.borrow().mark_for_reads();
         match self.host.leader(shard.into()) {
             _ if self.is_primary() => PATIENCE,
             Some(_) if matches!(when, When::At(time) if is_covered(time)) => STRAGGLER_PATIENCE,

@@ -29,7 +29,7 @@ impl Present {
     pub fn of(node: &Node) -> Present {
         match node.is_primary() {
             true => Present::Confirmed,
-            false => Present::AtMark(node.tide.borrow().mark_for_reads(node.env.wall_time())),
+            false => Present::AtMark(node.tide.borrow().mark_for_reads()),
         }
     }
 

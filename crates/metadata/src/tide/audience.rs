@@ -1,7 +1,7 @@
 //! Who hears a node's gossip, so that the messages do not grow with the square of the nodes.
 //!
 //! A few *hubs* hear everyone, work out the mark, and tell everyone. The others talk only to the hubs
-//! and to their own set, which gives them their leases.
+//! and to their own set.
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! Asking a majority of the replica set for the tide mark, before a read goes by it.
 //!
-//! A lease goes by clocks, and a machine that is paused with all of its clocks cannot tell that its lease has ended. But a write
+//! A node that is paused or cut off has an old mark, and no clock can be trusted to tell it so. But a write
 //! is answered only once most of every set have a mark that covers it. So a poll that began after a read arrived finds a mark
 //! that covers every write which was answered before, whatever the clocks do. One poll serves all who came before it began.
 
@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_net::{Context, Router, highest_of_majority};
-use tidewater_protocol::node::{GetSetMark, Hello};
+use tidewater_protocol::node::GetSetMark;
 use tidewater_protocol::{NodeId, RpcError, Time, call};
 use tokio::sync::{Notify, watch};
 
 use crate::node::Node;
 
-/// No lease outlasts this, so by then the reads are turned away in any case.
+/// How long a poll waits for a member of the set. The reads are then turned away, and go to another node. A guess.
 const PATIENCE: Duration = Duration::from_millis(500);
 
 /// Asks another member of the caller's set for its mark.
@@ -125,14 +125,7 @@ async fn mark_of(node: &Node, id: NodeId) -> Result<Time, RpcError> {
     let mark = if id == node.id {
         node.tide.borrow().mark()
     } else {
-        let peer = node.peer(id)?;
-        match peer.call_within(PATIENCE, &GetMark).await {
-            // A node of release 0.2.0 does not know the call.
-            Err(RpcError::Malformed(_)) => {
-                peer.call_within(PATIENCE, &Hello { map_version: u64::MAX }).await?.mark
-            }
-            mark => mark?,
-        }
+        node.peer(id)?.call_within(PATIENCE, &GetMark).await?
     };
     Some(mark).filter(|&mark| mark > Time::ZERO).ok_or(RpcError::Behind)
 }

@@ -29,7 +29,7 @@ pub struct Report {
     pub safe: Time,
     /// The mark as it knows it, which is no less than any that it has covered, even before a restart.
     pub mark: Time,
-    /// The mark that it has synced, and that everyone knows who reads under a lease from it.
+    /// The mark that it has synced.
     pub covered: Time,
     /// How it found the mark on its second device when it started.
     pub found: MarkFound,
@@ -80,8 +80,8 @@ impl Mark {
         self.mark
     }
 
-    /// The time that no read in the region is behind. A reader has leases from most of its set, and
-    /// most of its set cover this, so some node has done both.
+    /// The time that no read in the region is behind. A reader polls most of its set, and
+    /// most of its set cover this, so it hears from a node that does.
     pub fn visible(&self) -> Time {
         self.visible
     }
