@@ -65,13 +65,8 @@ impl Node {
         }
         let sets = map.sets(self.primary);
         let set = sets.iter().find(|it| it.contains(&self.id)).unwrap_or(&sets[0]);
-        // A node of release 0.2.0 does not know the call.
         let knows_of_none = |&id| async move {
-            id == self.id
-                || matches!(
-                    self.call_node(id, &HasSuccessor).await,
-                    Ok(false) | Err(RpcError::Malformed(_))
-                )
+            id == self.id || self.call_node(id, &HasSuccessor).await == Ok(false)
         };
         let answers = set.iter().map(knows_of_none).collect();
         crate::primary_lease::at_least(set.len() / 2 + 1, answers)

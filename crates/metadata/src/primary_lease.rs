@@ -259,9 +259,8 @@ async fn renews(node: &Node, map: &ClusterMap, region: RegionId) -> bool {
     at_least(set.len() / 2 + 1, set.iter().map(|&id| grants(node, id)).collect()).await
 }
 
-/// A node of release 0.2.0 does not know the call, and must not stop the primary during an upgrade.
 async fn grants(node: &Node, id: NodeId) -> bool {
-    matches!(ask(node, id).await, Ok(Grant::For(TERM)) | Err(RpcError::Malformed(_)))
+    matches!(ask(node, id).await, Ok(Grant::For(TERM)))
 }
 
 /// A node that has restarted during a cut, or has lost its own route, goes by what the others of its replica set know.

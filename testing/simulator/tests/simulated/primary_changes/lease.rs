@@ -2,10 +2,10 @@
 
 use futures::future::join;
 use tidewater_client::Client;
-use tidewater_protocol::GroupId;
 use tidewater_protocol::node::SetMap;
 use tidewater_protocol::registry::{AcceptDisks, Drain};
 use tidewater_protocol::transition::GoAlone;
+use tidewater_protocol::{GroupId, Method};
 use tidewater_simulator::sim::{Detail, World};
 
 use super::*;
@@ -181,6 +181,39 @@ fn a_primary_without_its_lease_changes_neither_the_map_nor_a_disk() {
         cluster.set_map(cluster.map()).await?;
         cluster.world.mend(cut);
         Ok(())
+    });
+}
+
+/// Has each metadata node answer calls of `method` with `Malformed`, as it does to a call that it cannot read.
+fn garble(cluster: &Cluster, method: Option<Method>) {
+    for node in [EAST, WEST, NORTH].map(|it| cluster.nodes(it, NodeKind::Meta)).concat() {
+        node.machine.tamper(move |frame| {
+            frame.method *= u8::from(Some(frame.method) != method.map(|it| it as u8))
+        });
+    }
+}
+
+#[test]
+fn a_call_that_cannot_be_read_renews_no_lease() {
+    check(0..1, shape(), async |cluster| {
+        let east = cluster.caller(EAST).await?.client.with_timeout(5 * SECOND);
+        garble(cluster, Some(Method::RenewPrimaryLease));
+        sleep(40 * SECOND).await;
+        assert!(east.make_dir("/unleased", 0o755).await.is_err());
+        garble(cluster, None);
+        sleep(5 * SECOND).await;
+        east.sync().await.map(drop).map_err(Violation::of)
+    });
+}
+
+#[test]
+fn nor_does_it_show_that_the_primary_has_no_successor() {
+    check(0..1, shape(), async |cluster| {
+        let west = cluster.caller(WEST).await?.client.with_timeout(5 * SECOND);
+        garble(cluster, Some(Method::HasSuccessor));
+        assert!(west.sync().await.is_err());
+        garble(cluster, None);
+        west.sync().await.map(drop).map_err(Violation::of)
     });
 }
 
