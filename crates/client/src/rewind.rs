@@ -17,7 +17,7 @@ use std::time::Duration;
 use tidewater_protocol::node::{CatchUp, ClockReading};
 use tidewater_protocol::read::Lookup;
 use tidewater_protocol::write::{Onto, Op, RequestId};
-use tidewater_protocol::{Branch, Entry, FsError, GroupId, Place, Time, Timed, Version};
+use tidewater_protocol::{Entry, FsError, GroupId, Place, Time, Timed, Version};
 use tokio::time::Instant;
 
 use crate::path::Path;
@@ -158,15 +158,9 @@ impl Walk<'_> {
         match self.ask(&call.scope, &call).await.map(|found| found.value.entry) {
             Ok(Entry::File(file)) => {
                 let now = file.version();
-                // A version that has no fork cannot be shown to be the same. But no spool of release 0.2.0 has one, so what
-                // an earlier process has left passes unless the file ends with another's append, or with one after a loss.
-                let is_suspect = self.era != self.client.shared.eras.first
-                    || file.appended > 0
-                    || file.tail.is_some_and(|it| it.branch != Branch::default());
-                let is_in_doubt = version.fork.is_none()
-                    && now.fork.is_some()
-                    && file.ever_appended > 0
-                    && is_suspect;
+                // A version that has no fork, as in a spool of release 0.2.0, cannot be shown to be the same.
+                let is_in_doubt =
+                    version.fork.is_none() && now.fork.is_some() && file.ever_appended > 0;
                 Ok(now.id == version.id
                     && now.size <= version.size
                     && (now != version || is_in_doubt))

@@ -171,7 +171,7 @@ fn take_up_a_lost_version_without_its_fork(parts: usize, rival_appends: bool) {
         let answer = save(&heir, Onto::Extend(Version { fork: None, ..lost }), "late").await;
         assert!(
             answer.is_err_and(|it| it.is(FsError::Outdated)),
-            "bug 3441: the rest of a stream has gone onto another's bytes"
+            "the rest of a stream has gone onto another's bytes"
         );
     });
 }
@@ -183,20 +183,22 @@ fn nor_is_one_that_the_last_release_has_left_without_its_fork() {
 }
 
 #[test]
-#[should_panic = "bug 3441"]
 fn nor_is_it_if_its_first_append_is_lost_and_another_writes_as_much_at_that_offset() {
     take_up_a_lost_version_without_its_fork(1, false);
 }
 
+/// Its note and its file are as they would be if its last part had been lost and written again by another.
 #[test]
-fn but_a_stream_that_has_lost_nothing_goes_on_without_its_fork() {
+fn a_stream_that_has_lost_nothing_goes_on_only_with_its_fork() {
     with_old_client(async |cluster, old| {
         let head = save(&old, Onto::Nothing, "head").await.unwrap();
         let last = save(&old, Onto::Extend(head), "part").await.unwrap();
         lose(cluster, old.put("/other", "lost")).await.unwrap();
         let heir = new_client(cluster).await;
         heir.inherit_versions();
-        save(&heir, Onto::Extend(Version { fork: None, ..last }), "rest").await.unwrap();
+        let answer = save(&heir, Onto::Extend(Version { fork: None, ..last }), "rest").await;
+        assert!(answer.is_err_and(|it| it.is(FsError::Outdated)));
+        save(&heir, Onto::Extend(last), "rest").await.unwrap();
     });
 }
 
