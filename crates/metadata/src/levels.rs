@@ -95,7 +95,7 @@ impl Levels {
     /// The [`Logged::raise_to`] of a command for `group`, while the map has the level `in_force`.
     pub fn raise_for(&self, group: GroupId, in_force: Level) -> Level {
         let has_risen = || self.groups.get(&group).is_some_and(|it| it.get() >= in_force);
-        if in_force == Level::FIRST || has_risen() { Level::FIRST } else { in_force }
+        if has_risen() { Level::FIRST } else { in_force }
     }
 }
 
@@ -121,7 +121,7 @@ pub struct GroupLevel {
 }
 
 impl GroupLevel {
-    fn get(&self) -> Level {
+    pub fn get(&self) -> Level {
         Level(self.applied.load(Ordering::Relaxed))
     }
 

@@ -6,6 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_kv::{KvError, State};
 use tidewater_namespace::{Coordinator, Registry, Shard, coordinator, registry, shard};
+use tidewater_protocol::format::Level;
 use tidewater_protocol::{ClusterMap, GroupId, Time, codec};
 
 use crate::levels::{GroupLevel, Levels, Logged};
@@ -60,7 +61,12 @@ impl tidewater_consensus::Machine for Machine {
         match &mut self.kind {
             Kind::Shard(it) => {
                 let Logged { offset, command, raise_to } = decode(command)?;
+                // A rise to level 1 is in logs that an earlier release has applied, and must do only what it did there.
+                let leaves_first = raise_to > Level(1) && level.get() == Level::FIRST;
                 level.apply(state, raise_to, |state| {
+                    if leaves_first {
+                        it.begin_counting_links(state, *now)?;
+                    }
                     it.apply(state, now, offset, command).map(Output::Shard)
                 })
             }

@@ -1,12 +1,11 @@
 //! How many names a linked file had at a past time. A region reads at its tide mark, which is behind its shards.
 //!
 //! Each change of a list stores the count that it ends, and that is pruned with the rest of the history. The first format
-//! level cannot store it, so there the last ones are kept in memory. No log entry depends on those.
-
-use std::collections::VecDeque;
+//! level stored none, so the counts that ended at that level are unknown, as if they had been pruned.
 
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::Since;
+use tidewater_protocol::format::Level;
 use tidewater_protocol::link::LinkId;
 use tidewater_protocol::{Date, FileId, Time, Timed};
 
@@ -18,11 +17,8 @@ use crate::table::{Cell, Table, due_keys};
 const PAST_COUNTS: Table<(FileId, Time), Since<1, Version>> = Table::new(b'[');
 const COUNTS_ENDED: Table<(Time, FileId), Since<1, ()>> = Table::new(b']');
 
-/// When the last count that was pruned had ended.
+/// When the last count that was pruned, or never stored, may have ended.
 const COUNTS_PRUNED: Cell<Since<1, Time>> = Table::new(b'`');
-
-/// How many are kept in memory. A guess: far more than a shard makes while the tide mark lags as usual.
-const MAX_UNSTORED: usize = 1024;
 
 /// How many names a list has and when that last changed, unless there is no such list.
 type Count = Option<(u32, Date)>;
@@ -30,41 +26,25 @@ type Count = Option<(u32, Date)>;
 /// A count, with when it began.
 type Version = Option<Timed<(u32, Date)>>;
 
-/// The counts that could not be stored, with when they ended.
-#[derive(Default)]
-pub struct PastCounts {
-    unstored: VecDeque<(LinkId, Time, Version)>,
-    /// When the latest that was dropped had ended.
-    dropped: Time,
-}
-
-/// They are no part of the state on which replicas agree.
-impl std::fmt::Debug for PastCounts {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("PastCounts").finish_non_exhaustive()
-    }
-}
-
-impl PastCounts {
-    /// Comes before a change at `time`.
-    pub fn note(&mut self, state: &mut dyn State, id: LinkId, time: Time) -> Result<(), KvError> {
+/// Comes before a change at `time`.
+pub fn note(state: &mut dyn State, id: LinkId, time: Time) -> Result<(), KvError> {
+    if let Ok(stored) = Since::new(level::of(state)?, ()) {
         let version = links::count(state, id)?;
-        if let Ok(stored) = Since::new(level::of(state)?, ()) {
-            COUNTS_ENDED.put(state, &(time, id.0), &stored);
-            PAST_COUNTS.put(state, &(id.0, time), &stored.map(|()| version));
-            return Ok(());
-        }
-        if self.unstored.len() == MAX_UNSTORED
-            && let Some((_, until, _)) = self.unstored.pop_front()
-        {
-            self.dropped = self.dropped.max(until);
-        }
-        self.unstored.push_back((id, time, version));
-        Ok(())
+        COUNTS_ENDED.put(state, &(time, id.0), &stored);
+        PAST_COUNTS.put(state, &(id.0, time), &stored.map(|()| version));
     }
+    Ok(())
 }
 
 impl Shard {
+    /// Comes when the shard has risen from the first level at `now`, before the command that has raised it.
+    pub fn begin_counting_links(&self, state: &mut dyn State, now: Time) -> Result<(), KvError> {
+        if let Ok(now) = Since::new(level::of(state)?, now) {
+            COUNTS_PRUNED.put(state, &(), &now);
+        }
+        Ok(())
+    }
+
     /// The count of time `at`, unless that has been forgotten. See [`CountLinks`](tidewater_protocol::link::CountLinks).
     pub fn count_links(
         &self,
@@ -72,15 +52,12 @@ impl Shard {
         id: LinkId,
         at: Time,
     ) -> Result<Option<Count>, KvError> {
-        let PastCounts { unstored, dropped } = &self.past_counts;
-        let ended = match unstored.iter().find(|&&(of, until, _)| of == id && until > at) {
-            Some((.., version)) => Some(version.clone()),
-            None => {
-                let first = PAST_COUNTS.scan(state, &id.0, &Time(at.0.saturating_add(1))).next();
-                first.transpose()?.map(|(_, version)| version.into_inner())
-            }
+        let first = PAST_COUNTS.scan(state, &id.0, &Time(at.0.saturating_add(1))).next();
+        let ended = first.transpose()?.map(|(_, version)| version.into_inner());
+        let forgotten = match level::of(state)? {
+            Level::FIRST => Time::MAX,
+            _ => COUNTS_PRUNED.get(state, &())?.map_or(Time::ZERO, Since::into_inner),
         };
-        let forgotten = COUNTS_PRUNED.get(state, &())?.map_or(*dropped, |it| (*dropped).max(*it));
         Ok(match ended.clone().map_or_else(|| links::count(state, id), Ok)? {
             Some(Timed { time, value }) => (time <= at).then_some(Some(value)),
             None => (ended.is_some() || forgotten <= at).then_some(None),

@@ -138,7 +138,7 @@ pub enum Output {
     Done,
 }
 
-/// The part of a shard that is also kept in memory. All of it but `past_counts` can be loaded from the shard's keys.
+/// The part of a shard that is also kept in memory. All of it can be loaded from the shard's keys.
 #[derive(Debug)]
 pub struct Shard {
     shards: ShardCount,
@@ -153,7 +153,6 @@ pub struct Shard {
     /// The earliest time that can still be read.
     history_begins: Time,
     reported_leap: u64,
-    past_counts: link_counts::PastCounts,
 }
 
 impl Shard {
@@ -171,7 +170,6 @@ impl Shard {
             last_loss: LastLoss::load(state)?,
             history_begins: history::begins(state)?,
             reported_leap: REPORTED_LEAP.load(state)?,
-            past_counts: link_counts::PastCounts::default(),
         })
     }
 

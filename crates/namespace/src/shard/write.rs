@@ -317,7 +317,7 @@ impl Shard {
                 Ok(())
             }
             Effect::Links(id, names) => {
-                self.past_counts.note(state, id, time)?;
+                super::link_counts::note(state, id, time)?;
                 links::set(state, time, offset.date_of(time), id, names);
                 Ok(())
             }

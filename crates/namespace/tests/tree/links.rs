@@ -176,31 +176,32 @@ fn a_count_of_the_past_is_right_until_it_is_pruned_and_then_unknown() {
     assert!(!world.shard(0).has_history(&world.shards[0].state).unwrap());
 }
 
-/// What a replica that is loaded anew, at the first level, says of a time at which a file had two names.
-fn past_count_before_finalize(change: impl Fn(&World) -> Op) -> Option<u32> {
+/// What a shard says of a time at which a file had two names, if those have changed at the first level.
+fn past_counts_of_the_first_level(change: impl Fn(&World) -> Op) -> [Option<u32>; 3] {
     let mut world = World::new();
     world.run(empty(0, at(A, "f"), None)).unwrap();
     let mark = world.run(link(&world, at(A, "f"), at(A, "g"))).unwrap();
     let id = file_at(&world, at(A, "f")).link.unwrap();
-    let count = |world: &World| {
-        let known = world.shard(0).count_links(&world.shards[0].state, id, mark).unwrap();
+    let count = |world: &World, at| {
+        let known = world.shard(0).count_links(&world.shards[0].state, id, at).unwrap();
         known.map(|it| it.map_or(1, |(names, _)| names))
     };
-    assert_eq!(count(&world), Some(2));
-    world.run(change(&world)).unwrap();
-    count(&world)
+    assert_eq!(count(&world, mark), Some(2));
+    let changed = world.run(change(&world)).unwrap();
+    let before_the_rise = count(&world, mark);
+    level::raise(&mut world.shards[0].state, Level::NEWEST);
+    world.shard(0).begin_counting_links(&mut world.shards[0].state, changed).unwrap();
+    [before_the_rise, count(&world, mark), count(&world, changed)]
 }
 
 #[test]
-#[should_panic = "bug 3541"]
-fn before_finalize_a_count_of_the_past_is_not_forgotten() {
-    let count = past_count_before_finalize(|world| link(world, at(A, "f"), at(A, "h")));
-    assert_eq!(count, Some(2), "bug 3541");
+fn a_count_that_ended_at_the_first_level_is_unknown() {
+    let counts = past_counts_of_the_first_level(|world| link(world, at(A, "f"), at(A, "h")));
+    assert_eq!(counts, [None, None, Some(3)]);
 }
 
 #[test]
-#[should_panic = "bug 3541"]
 fn nor_is_it_1_once_the_other_name_has_gone() {
-    let count = past_count_before_finalize(|_| Op::Remove { at: at(A, "g") });
-    assert_ne!(count, Some(1), "bug 3541");
+    let counts = past_counts_of_the_first_level(|_| Op::Remove { at: at(A, "g") });
+    assert_eq!(counts, [None, None, Some(1)]);
 }
