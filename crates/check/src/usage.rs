@@ -1,7 +1,7 @@
 //! Whether the sums that quotas go by are those of the files. Each shard's replica adds them up itself.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_client::{Client, Error, Result};
+use tidewater_client::{Client, Result};
 use tidewater_protocol::inspect::RecountUsage;
 use tidewater_protocol::{ShardId, Time};
 
@@ -21,8 +21,7 @@ async fn recount(client: &Client, shard: ShardId, seen: Time) -> Result<Option<P
         match client.call_replica(shard.into(), &RecountUsage { shard, seen }).await {
             Ok(None) => {}
             Ok(Some(false)) => return Ok(Some(Problem::MiscountedUsage { shard })),
-            // A node of release 0.2 does not know the call.
-            Ok(Some(true)) | Err(Error::Config(_)) => return Ok(None),
+            Ok(Some(true)) => return Ok(None),
             Err(error) => return Err(error),
         }
     }

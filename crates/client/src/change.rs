@@ -55,7 +55,7 @@ impl Client {
     /// Keeps the file at `path` from being moved or linked, since the rest of its `version` will never be saved. A file that
     /// has been overwritten since stays as it is.
     pub async fn mark_cut_short(&self, path: impl AsPath, version: Version) -> Result<Time> {
-        let cut_short = Some(Since::new(self.map().level, version.id).map_err(Error::Refused)?);
+        let cut_short = Some(Since::in_base(version.id));
         let (only, change) = (Some(version.inode.number()), Change::default());
         let op = |at| Op::ChangeFile { at, only, change, unless_symlink: None, cut_short };
         self.write_file_at(&Path::new(path)?, FsError::IsDirectory, op).await
@@ -64,13 +64,13 @@ impl Client {
     async fn change_with(&self, path: &Path, last_link: LastLink, change: Change) -> Result<Time> {
         let of_dir = |dir| Op::ChangeDir { dir, change };
         // Tied to the file that was seen, the change of one that is often replaced could be overtaken at every try.
-        let of_file = |at, seen: &File| {
-            let (only, unless_symlink) = match (last_link, Since::new(self.map().level, ())) {
-                (LastLink::Keep, _) => (None, None),
-                (_, Ok(unless_symlink)) => (None, Some(unless_symlink)),
-                (_, Err(_)) => (Some(seen.inode().number()), None),
-            };
-            Op::ChangeFile { at, only, change, unless_symlink, cut_short: None }
+        let unless_symlink = (!matches!(last_link, LastLink::Keep)).then(|| Since::in_base(()));
+        let of_file = |at, _: &File| Op::ChangeFile {
+            at,
+            only: None,
+            change,
+            unless_symlink,
+            cut_short: None,
         };
         self.change_either(path, last_link, of_dir, of_file).await
     }

@@ -32,9 +32,9 @@ impl Client {
         self.secret_with(self.new_key())
     }
 
-    /// The secret of a new file that has this `key`. Its inode number depends on the cluster's format level now.
+    /// The secret of a new file that has this `key`.
     pub fn secret_with(&self, key: WriteKey) -> FileSecret {
-        FileSecret { key, salt: Since::new(self.map().level, key.salt()).ok() }
+        FileSecret { key, salt: Some(Since::in_base(key.salt())) }
     }
 }
 

@@ -38,7 +38,7 @@ impl Client {
             return Err(FsError::Invalid.into());
         };
         self.sync().await?;
-        // Release 0.2 has recorded requests before they had a deadline.
+        // A request in a spool of release 0.2 can lack its deadline.
         let deadline = Some(request.not_after).filter(|&it| it > request.id.first_sent);
         let search = Search {
             client: self,

@@ -155,11 +155,6 @@ async fn remake(client: &Client, at: (DirId, &[u8]), old: Access) -> Result<()> 
         return make_dir(client, at, mode).await;
     }
     let change = Change { mode: Some(old.mode), uid, gid, ..Change::default() };
-    if client.heeds_all_premises() {
-        let mark = marking(changed_access(plain, user, &change, true)?);
-        return client.with_dir_change(change).make_dir_with(at, mode, mark).await;
-    }
-    let dir = client.make_dir(at, mode | 0o700).await?.value;
-    client.change(dir, change).await?;
-    mark_anew(client, dir).await
+    let mark = marking(changed_access(plain, user, &change, true)?);
+    client.with_dir_change(change).make_dir_with(at, mode, mark).await
 }

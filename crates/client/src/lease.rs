@@ -164,9 +164,9 @@ impl Client {
         self.pause_with(path, None).await
     }
 
-    /// From format level 1 on, whatever would replace the file waits too.
+    /// Like [`Client::pause`], but whatever would replace the file waits too.
     pub async fn pause_for_link(&self, path: impl AsPath) -> Result<Pause> {
-        self.pause_with(path, Since::new(self.map().level, ()).ok()).await
+        self.pause_with(path, Some(Since::in_base(()))).await
     }
 
     async fn pause_with(&self, path: impl AsPath, for_link: Option<Since<1, ()>>) -> Result<Pause> {

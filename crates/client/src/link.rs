@@ -2,7 +2,6 @@
 
 use futures::TryFutureExt;
 use futures::future::ready;
-use tidewater_protocol::format::Level;
 use tidewater_protocol::link::{CountLinks, LinkId, LinkSource};
 use tidewater_protocol::read::Found;
 use tidewater_protocol::write::{NewContents, NewFile};
@@ -55,8 +54,8 @@ impl Client {
         loop {
             let (file, mut writer) = (source.file()?, self.create(&to).await?);
             writer.set_link_of(from.clone(), file.version());
-            // It puts a whole file under the name. A replica of 0.2.0 would ignore that, and come to differ.
-            writer.set_continues_overwrite(self.map().level > Level::FIRST);
+            // It puts a whole file under the name.
+            writer.set_continues_overwrite(true);
             let joined = match &file.contents {
                 Contents::Symlink(target) => {
                     writer.set_contents(NewContents::Symlink(target.clone()));

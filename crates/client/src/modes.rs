@@ -1,8 +1,7 @@
 //! The permissions of files that are written without a mount, where no kernel applies the umask.
 
-use tidewater_protocol::format::Level;
-use tidewater_protocol::permissions::{bits_for_group, of_new_file};
-use tidewater_protocol::write::{NewFile, Onto, Opened};
+use tidewater_protocol::permissions::of_new_file;
+use tidewater_protocol::write::{Onto, Opened};
 use tidewater_protocol::{Access, InodeNumber};
 
 use crate::path::Path;
@@ -48,21 +47,12 @@ impl Client {
     pub async fn append_like_shell(&self, path: impl AsPath) -> Result<Writer> {
         let mut writer = self.writer(&path, Onto::Append(None)).await?;
         writer.set_mode(0o666 & !umask());
-        if let Some(found) = Box::pin(self.keep_as_closed(&mut writer, &path)).await?
-            && self.map().level == Level::FIRST
-        {
-            let gid = self.group_of_new(&path).await?;
-            writer.set_mode(writer.mode() & bits_for_group(found, gid));
-        }
+        Box::pin(self.keep_as_closed(&mut writer, &path)).await?;
         Ok(writer)
     }
 
-    /// Limits `writer` to the permissions that `path` shows. Returns them, unless they let everybody read.
-    async fn keep_as_closed(
-        &self,
-        writer: &mut Writer,
-        path: impl AsPath,
-    ) -> Result<Option<Access>> {
+    /// Limits `writer` to the permissions that `path` shows.
+    async fn keep_as_closed(&self, writer: &mut Writer, path: impl AsPath) -> Result<()> {
         let is_public = |mode| mode & ALL_READ == ALL_READ;
         let mut shown = self.shown_at(&path).await?;
         // A region that lags must not have the save close, or take over, a file that is open by now.
@@ -73,7 +63,7 @@ impl Client {
         }
         let (inode, access) = match shown {
             Some(shown) => shown,
-            None if is_public(!umask()) => return Ok(None),
+            None if is_public(!umask()) => return Ok(()),
             None => {
                 let (uid, gid) = (self.user().uid, self.group_of_new(&path).await?);
                 (None, Access { mode: writer.mode(), uid, gid })
@@ -81,11 +71,11 @@ impl Client {
         };
         writer.set_mode(writer.mode() & (access.mode | 0o700));
         if is_public(access.mode) {
-            return Ok(None);
+            return Ok(());
         }
         let inode = inode.unwrap_or(writer.first_version(0).inode.number());
         writer.set_opened(Opened::new(inode, access));
-        Ok(Some(access))
+        Ok(())
     }
 
     async fn shown_at(&self, path: impl AsPath) -> Result<Option<(Option<InodeNumber>, Access)>> {
@@ -107,18 +97,6 @@ impl Client {
         let parent = (path.base, [path.prefix(path.last().start), b"."].concat());
         let dir = if_there(self.without_links_in_last(0).stat(&parent).await)?;
         Ok(dir.map_or(self.user().gid, |it| of_new_file(it.access, self.user(), 0).gid))
-    }
-
-    /// The mode for `new`, should it supersede what is at `path` as a file of another group. The shards see to
-    /// that once an upgrade from 0.2.0 is finalized.
-    pub(crate) async fn mode_to_supersede(&self, path: &Path, new: &NewFile) -> Result<u16> {
-        let path = (path.base, path.prefix(path.end().saturating_sub(1)));
-        let found = if_there(self.lstat(path).await)?.map(|it| it.access);
-        let mut mode = new.mode;
-        for former in new.opened.map(|it| it.access).into_iter().chain(found) {
-            mode &= bits_for_group(former, self.group_of_new(path).await?);
-        }
-        Ok(mode)
     }
 }
 

@@ -98,22 +98,13 @@ impl Client {
         Client { premises: Some(Arc::new(Vec::from_iter(premises))), ..self.clone() }
     }
 
-    /// Whether the cluster heeds all premises. Until an upgrade from 0.2.0 is finalized, it checks only entries.
-    pub fn heeds_all_premises(&self) -> bool {
-        Since::<1, ()>::new(self.map().level, ()).is_ok()
-    }
-
-    /// Makes a directory with one extended attribute. Until an upgrade from 0.2.0 is finalized, that takes two steps.
+    /// Makes a directory with one extended attribute.
     pub async fn make_dir_with(
         &self,
         path: impl AsPath,
         mode: u16,
         xattr: XattrChange,
     ) -> Result<()> {
-        if !self.heeds_all_premises() {
-            let dir = self.make_dir(path, mode).await?.value;
-            return self.provided([]).change_xattr(dir, None, xattr).await.map(drop);
-        }
         let mut xattrs = Xattrs::default();
         xattrs.apply(&xattr)?;
         let all = self.terms().cloned().chain([Term::DirXattrs(xattrs)]);
@@ -124,11 +115,11 @@ impl Client {
     /// Says that a process was killed while it removed what it had listed of `dir` at the time `listed`. Should `dir` be
     /// removed later, its restore brings that back too.
     pub async fn note_interrupted_removal(&self, dir: DirId, listed: Time) -> Result<Time> {
-        let listed = Since::new(self.map().level, listed).map_err(Error::Refused)?;
+        let listed = Since::in_base(listed);
         self.provided([Premise(Term::Interrupted(listed))]).change(dir, Change::default()).await
     }
 
-    /// A view whose new directories get that owner, group and mode at once, if the cluster heeds all premises.
+    /// A view whose new directories get that owner, group and mode at once.
     pub(crate) fn with_dir_change(&self, change: Change) -> Client {
         self.provided(self.terms().cloned().chain([Term::DirChange(change)]).map(Premise))
     }
@@ -180,12 +171,12 @@ impl Walk<'_> {
                 Term::Condition(condition) => terms.conditions.push(condition),
                 Term::OwnPause(id) => terms.pause = Some(id),
                 Term::DirXattrs(xattrs) => terms.dir_xattrs = xattrs,
-                Term::DirChange(it) => terms.dir_change = Since::new(client.map().level, it).ok(),
+                Term::DirChange(it) => terms.dir_change = Some(Since::in_base(it)),
                 Term::Interrupted(after) => terms.interrupted_after = Some(after),
                 Term::Wanted(_) | Term::FreeRoom => {}
             }
         }
         let terms = (terms != Terms::default()).then(|| Box::new(terms));
-        Ok(terms.and_then(|it| Since::new(client.map().level, it).ok()))
+        Ok(terms.map(Since::in_base))
     }
 }

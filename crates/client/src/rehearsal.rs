@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_protocol::format::Level;
 use tidewater_protocol::quota::{Amount, GetRoom, UnsavedAmount};
 use tidewater_protocol::{DirId, Entry, FileId, FsError, Name};
 
@@ -62,9 +61,8 @@ struct Played {
 
 impl Client {
     /// Says [`FsError::QuotaExceeded`] if one of these saves would have no room after those before it.
-    /// Until an upgrade from 0.2.0 is finalized, the cluster cannot tell.
     pub async fn check_room(&self, saves: Vec<PlannedSave>) -> Result<()> {
-        if !Quotas::of(self).are_in_use() || self.map().level == Level::FIRST {
+        if !Quotas::of(self).are_in_use() {
             return Ok(());
         }
         let fits = self.rehearse(saves).await.map_err(Error::before_write)?;

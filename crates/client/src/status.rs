@@ -163,8 +163,6 @@ impl Client {
                     (next, any_found, progressed) =
                         (looked.next, any_found || looked.any_found, Instant::now())
                 }
-                // A node of release 0.2.0 looks only by itself.
-                Err(RpcError::Malformed(_)) => break,
                 Err(failure) if progressed.elapsed() > self.timeout => {
                     return Err(Error::RetryLater(failure));
                 }

@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use tidewater_protocol::codec::Since;
-use tidewater_protocol::format::Level;
 use tidewater_protocol::lease::Lease;
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::Found;
@@ -354,16 +353,10 @@ impl Writer {
     }
 
     /// Has the `mover`, which must be a view of the same client, make an append and move the file in one step.
-    pub fn set_move(
-        &mut self,
-        mover: Client,
-        (dir, name): (DirId, Name),
-        replace: bool,
-    ) -> Result<()> {
+    pub fn set_move(&mut self, mover: Client, (dir, name): (DirId, Name), replace: bool) {
         let moves = MoveTo { to: Place { dir: Resolved::handle(dir), name }, replace };
-        self.moves = Some(Since::new(mover.map().level, moves.into()).map_err(Error::Refused)?);
+        self.moves = Some(Since::in_base(moves.into()));
         self.client = mover;
-        Ok(())
     }
 
     /// Where its save moves the file, if it does.
@@ -371,9 +364,9 @@ impl Writer {
         self.moves.as_ref().map(|it| (it.to.dir.id, it.to.name.clone()))
     }
 
-    /// Has the file keep its extended attributes other than the gateway's. Before format level 1 that does nothing.
+    /// Has the file keep its extended attributes other than the gateway's.
     pub fn keep_other_xattrs(&mut self) {
-        self.only_s3_xattrs = Since::new(self.client.map().level, ()).ok();
+        self.only_s3_xattrs = Some(Since::in_base(()));
     }
 
     /// Sets all the extended attributes, in the same step as the save.
@@ -762,9 +755,7 @@ impl Writer {
                 mode,
                 change,
                 xattrs,
-                has_own_xattrs: Since::new(self.client.map().level, ())
-                    .ok()
-                    .filter(|_| self.has_own_xattrs),
+                has_own_xattrs: self.has_own_xattrs.then(|| Since::in_base(())),
                 only_s3_xattrs: self.only_s3_xattrs,
                 opened,
                 continues_overwrite,
@@ -777,9 +768,6 @@ impl Writer {
                 is_streaming: None,
                 abandoned: None,
             };
-            if matches!(onto, Onto::Supersede { .. }) && self.client.map().level == Level::FIRST {
-                file.mode = Box::pin(self.client.mode_to_supersede(&self.path, &file)).await?;
-            }
             let place = match &mut source {
                 Some(source) => Box::pin(source.with_target(&mut walk, &mut file)).await,
                 None => walk.file_place(FsError::IsDirectory).await,

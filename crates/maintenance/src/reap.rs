@@ -202,7 +202,7 @@ impl Maintenance {
         let young = spans.iter().filter(|span| !due.contains(span)).map(|span| span.file);
         let mut closed = BTreeSet::new();
         for (shard, files) in self.by_home(young.collect()) {
-            // A node of release 0.2 refuses this, and leaves no such fences.
+            // Without an answer these spans wait until they are old enough.
             let fenced = self.client.call_replica(shard.into(), &FindFenced(shard, files)).await;
             closed.extend(fenced.unwrap_or_default());
         }

@@ -40,8 +40,7 @@ pub async fn call<C: Call>(
         let call =
             PassOn { to: leader, method: C::METHOD as u8, message: codec::encode_message(call) };
         match Box::pin(node.call_node(voter, &call)).await {
-            // The second is from a release that lacks the call.
-            Err(RpcError::Unreachable | RpcError::Malformed(_)) => {}
+            Err(RpcError::Unreachable) => {}
             reply => return codec::decode_message(&reply?).or(Err(RpcError::Lost)),
         }
     }

@@ -7,6 +7,7 @@ use futures::future::{join, join_all};
 use tidewater_consensus::Placement;
 use tidewater_namespace::registry;
 use tidewater_net::Peer;
+use tidewater_protocol::format::Level;
 use tidewater_protocol::node::{ConfirmMap, Hello};
 use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RegionState, RpcError, codec};
 use tokio::time::{sleep, timeout};
@@ -28,6 +29,7 @@ impl Node {
         self.place_groups().await;
         loop {
             if let Some(map) = self.newer_map(self.any_contact(stored.as_ref(), &contacts)).await {
+                let map = map.in_force();
                 if let Err(fault) = self.levels.adopt(map.level).await {
                     return drop(self.stop(fault));
                 }
@@ -47,6 +49,7 @@ impl Node {
                 _ = transition::ask_around(&self, &self.map()).await;
             }
             self.give_back_map().await;
+            self.log_base_level().await;
             sleep(POLL_PERIOD).await;
         }
     }
@@ -65,6 +68,19 @@ impl Node {
                 own.all_region_ids().filter(|&it| own.region_state(it) == RegionState::Retired);
             retired.for_each(|it| next.retire(it));
             next.version += u64::from(next != *map);
+            let command = registry::Command::SetMap(next);
+            drop(timeout(POLL_PERIOD, self.propose(TheRegistry, &command)).await);
+        }
+    }
+
+    /// After the upgrade that stops the cluster, the registry's leader logs the level that all nodes already go by.
+    /// Unlike an operator's change, that outranks no map which a restored registry has lost.
+    async fn log_base_level(&self) {
+        let map = self.map();
+        let leads = self.host.seats().borrow().get(&GroupId::Registry).is_some_and(|it| it.leading);
+        let is_due = |own: &ClusterMap| own.level < Level::BASE && own.version == map.version;
+        if leads && self.read(TheRegistry, |it, _, _| Ok(is_due(it.map()))) == Ok(true) {
+            let next = ClusterMap { version: map.version + 1, ..(*map).clone() };
             let command = registry::Command::SetMap(next);
             drop(timeout(POLL_PERIOD, self.propose(TheRegistry, &command)).await);
         }

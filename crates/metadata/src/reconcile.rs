@@ -78,7 +78,10 @@ impl Node {
 
     /// A listed file that release 0.2 has brought back from a backup may still be due to be purged with its last copy.
     async fn recount_after_upgrade(&self) {
-        let Ok(mark) = Since::new(self.map().level, ()) else { return };
+        if planted::is(Bug::OverlookShares) {
+            return;
+        }
+        let mark = Since::in_base(());
         for shard in self.shards.all().filter(|&it| self.require_leader(it.into()).is_ok()) {
             if self.read_or_fetch(shard, |it, state, _| it.needs_recount(state)).await == Ok(true) {
                 _ = self.propose(shard, &Command::Reconcile(Step::Recount(mark))).await;

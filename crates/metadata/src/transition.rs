@@ -364,6 +364,7 @@ async fn standing(node: &Node, cut_at: Time) -> Result<Standing, RpcError> {
         && logged.as_ref().is_none_or(|it| it.epoch == own.epoch)
         && !logs.is_empty();
     let map = logged.filter(|it| it.epoch == own.epoch && it.version > own.version);
+    let map = map.map(ClusterMap::in_force);
     let (map, record) = (map.unwrap_or_else(|| (*own).clone()), entered.map(|(record, _)| record));
     let (clock, tide) = (node.now(), node.tide.borrow());
     let (mark, shown) = (tide.mark(), tide.highest_known());

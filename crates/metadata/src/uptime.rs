@@ -65,7 +65,7 @@ impl Node {
     pub async fn age_leases(self: Arc<Self>) {
         loop {
             sleep(STEP).await;
-            let Ok(tick) = Since::new(self.map().level, ()).map(Command::Tick) else { continue };
+            let tick = Command::Tick(Since::in_base(()));
             let has_other_sets = self.map().sets(self.primary).len() > 1;
             let is_due = |&id: &ShardId| {
                 self.require_leader(id.into()).is_ok()

@@ -184,7 +184,6 @@ methods! {
     222 ListSubdirectories: Meta,
     223 FindOpen: Meta,
     226 FindOpenAt: Meta,
-    159 NoteLoan: Meta,
     151 ListHistory: Meta,
     152 GetLineage: Meta,
     153 GetWhereabouts: Meta,

@@ -36,6 +36,10 @@ impl Level {
     /// That of release 0.2.0.
     pub const FIRST: Level = Level(0);
 
+    /// The lowest that is ever in force. Every program that speaks this [`WIRE`] knows it, so a cluster that was stopped
+    /// at a lower level needs no `admin finalize` to get here. Only stored rows and log entries can be of a lower one.
+    pub const BASE: Level = Level(2);
+
     /// The newest that this build knows.
     pub const NEWEST: Level = Level(2);
 

@@ -37,7 +37,7 @@ pub struct ClusterMap {
     /// How often that has changed.
     #[serde(default, with = "Added::<181>")]
     pub epoch: PrimaryEpoch,
-    /// What the cluster may store. Only `admin finalize` raises it, and nothing lowers it.
+    /// What the cluster may store. Beyond [`Level::BASE`] only `admin finalize` raises it, and nothing lowers it.
     #[serde(default, with = "Added::<4300>")]
     pub level: Level,
 }
@@ -153,6 +153,11 @@ impl ClusterMap {
     pub fn successor(&self) -> Result<ClusterMap, TooOld> {
         Level::NEWEST.admit(self.level)?;
         Ok(ClusterMap { version: self.version + 1, ..self.clone() })
+    }
+
+    /// The map as a node goes by it, and passes it on. One that an earlier release has stored may have too low a level.
+    pub fn in_force(self) -> ClusterMap {
+        ClusterMap { level: self.level.max(Level::BASE), ..self }
     }
 
     /// Takes `region` out for good, with all its nodes.

@@ -64,8 +64,10 @@ pub enum Bug {
     ForgetAcceptedEpoch,
     /// A record is purged although a link or a copy shares it.
     PurgeSharedRecord,
-    /// A pass overlooks that the owner of a shared record has let go, as in release 0.2.
+    /// A pass overlooks that the owner of a shared record has let go, and no later pass makes up for it, as in release 0.2.
     OverlookShares,
+    /// An entry remembers only its last few branches, as in release 0.2.
+    ForgetBranches,
     /// A link is made with the bytes of a version that its source no longer has.
     LinkOutdatedVersion,
     /// A quota's label is spread with no regard to the directories that are being made.

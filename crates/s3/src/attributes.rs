@@ -203,8 +203,8 @@ impl Digests {
         }
     }
 
-    /// The MD5 that the bytes of `file` have if its attributes describe them, when nothing else can tell. Until `finalize`,
-    /// a link of an object of 0.2.0 has the same entry as a version that was patched, or copied onto that object.
+    /// The MD5 that the bytes of `file` have if its attributes describe them, when nothing else can tell. A link
+    /// of an object of 0.2.0 has the same entry as a version that 0.2.0 has patched, or copied onto that object.
     pub fn md5_in_doubt(file: &File) -> Option<String> {
         let kept = Digests::kept_in(&file.xattrs)?;
         let is_in_doubt = kept.stamp.is_none()

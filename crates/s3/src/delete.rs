@@ -106,7 +106,7 @@ async fn remove(session: &Session, address: &Address) -> S3Result<bool> {
         let (found, unchanged) = client.observe(path).await.in_s3()?;
         if found.and_then(|found| Object::of_file(client, found)).is_some() {
             retries::check_nothing_removed(session, address).await?;
-            match session.provided(race.premises(unchanged, session)).remove(path).await {
+            match session.provided(race.premises(unchanged)).remove(path).await {
                 Err(error) if error.is(FsError::Outdated) || error.is(FsError::IsDirectory) => {
                     race.lost_at(session, path).await?
                 }

@@ -63,20 +63,16 @@ impl Race {
         for name in BTreeSet::from([source, path]) {
             if name != path {
                 self.source_pause = Some(session.source_pauses.share(&session.client, name).await);
-            } else if session.client.heeds_all_premises() {
+            } else {
                 renew(&mut self.pause, &session.client, name).await?;
             }
         }
         Ok(())
     }
 
-    /// What the next try relies on, given the premise that its key is `unchanged`. A cluster that cannot let it pass its
-    /// own pause lets it go without.
-    pub fn premises(&self, unchanged: Premise, session: &Session) -> Vec<Premise> {
-        match self.is_hopeless() && !session.client.heeds_all_premises() {
-            true => Vec::new(),
-            false => self.pause.iter().map(Premise::own_pause).chain([unchanged]).collect(),
-        }
+    /// What the next try relies on, given the premise that its key is `unchanged`.
+    pub fn premises(&self, unchanged: Premise) -> Vec<Premise> {
+        self.pause.iter().map(Premise::own_pause).chain([unchanged]).collect()
     }
 
     /// Whether what the request reads changes faster than this gateway can read it and write.

@@ -6,7 +6,6 @@ use s3s::{S3Result, s3_error};
 use tidewater_client::{
     Change, FsError, Onto, Premise, SetTime, Writer, Xattrs, bits_for_copy, implied,
 };
-use tidewater_protocol::format::Level;
 
 use crate::address::Address;
 use crate::attributes::Digests;
@@ -98,7 +97,7 @@ impl<'a> Saving<'a> {
         self.mtime_ns = self.session.client.date().0;
         let mut digests = Digests::new(self.writer.first_version(size), etag, checksum);
         digests.stamp = Some((size, self.mtime_ns));
-        digests.is_watched = self.session.client.map().level > Level::FIRST;
+        digests.is_watched = true;
         digests
     }
 
@@ -131,13 +130,12 @@ impl<'a> Saving<'a> {
     /// Saves in place of what was `seen`. Returns false if the caller must look again.
     pub async fn save(&mut self, seen: &Seen, race: &Race) -> S3Result<bool> {
         let Saving { session, address, at_most, .. } = *self;
-        let mut premises = race.premises(seen.unchanged.clone(), session);
-        let is_strict = !premises.is_empty();
+        let mut premises = race.premises(seen.unchanged.clone());
         premises.extend_from_slice(&self.premises);
         self.writer.set_premises(session.while_awaited(premises));
         // Only an owner may choose the time.
         let user = session.client.user();
-        let is_own = is_strict && seen.object.as_ref().is_none_or(|it| it.access.is_owned_by(user));
+        let is_own = seen.object.as_ref().is_none_or(|it| it.access.is_owned_by(user));
         let (mut mode, mtime) = (None, is_own.then_some(SetTime::To(self.mtime_ns)));
         let onto = match &self.expected {
             Expected { if_match: Some(wanted), .. } => {
@@ -147,7 +145,7 @@ impl<'a> Saving<'a> {
                 Onto::Follow(old.version().expect("it is a file"))
             }
             Expected { if_none_match: Some(_), .. } => Onto::Nothing,
-            _ if is_strict && seen.is_free => Onto::Nothing,
+            _ if seen.is_free => Onto::Nothing,
             _ => Onto::Supersede { at_most },
         };
         self.writer.set_onto(onto).set_change(Change { mode, mtime, ..Change::default() });

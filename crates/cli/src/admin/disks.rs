@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use tidewater_client::Error;
 use tidewater_deploy::{Deployment, Disk};
-use tidewater_protocol::RpcError::{Expired, Malformed};
+use tidewater_protocol::RpcError::Expired;
 use tidewater_protocol::registry::{self, ConfirmDisks, DiskStatus, ListDisks};
 use tidewater_protocol::vitals::{RoleStats, Vitals};
 use tidewater_protocol::volume::DiskAt;
@@ -260,11 +260,7 @@ impl Standstill {
 }
 
 async fn drain_ticket(client: &tidewater_client::Client) -> Result<Option<(u64, u64)>, Error> {
-    match client.call_leader(GroupId::Registry, &registry::GetDrainTicket).await {
-        // A server of release 0.2.0 has none.
-        Err(Error::Config(_) | Error::OutcomeUnknown(Malformed(_))) => Ok(None),
-        ticket => ticket.map(Some),
-    }
+    client.call_leader(GroupId::Registry, &registry::GetDrainTicket).await.map(Some)
 }
 
 /// Has a drain that is under way judged again. That marks its disks again, so it takes its ticket before it looks at them,

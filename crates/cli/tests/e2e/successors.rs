@@ -2,7 +2,6 @@
 
 use tidewater_client::{Client, FsError, Result, User, umask};
 
-use crate::formats::not_finalized;
 use crate::harness::Cluster;
 
 const USERS: u32 = 100;
@@ -42,12 +41,9 @@ async fn check(root: &Client, groups: &[u32], gid: u32, mode: u16) -> Result<()>
 
 #[test]
 fn a_teams_file_stays_with_the_team_or_is_closed() {
-    let (_reserved, cluster) = not_finalized();
+    let cluster = Cluster::up("--regions 1 --meta-nodes 1 --storage-nodes 0 --shards 4");
     let root = cluster.client("east");
     cluster.block_on(root.make_dir("/team", 0o777)).unwrap();
-    cluster.block_on(check(&root, &[TEAM], USERS, 0o600)).unwrap();
-    cluster.ok("admin finalize");
-    let root = cluster.client("east");
     cluster.block_on(check(&root, &[TEAM], TEAM, 0o640)).unwrap();
     cluster.block_on(check(&root, &[], USERS, 0o600)).unwrap();
 }

@@ -9,7 +9,6 @@ mod version;
 
 use std::cmp::Reverse;
 
-use tidewater_protocol::format::Level;
 use tidewater_protocol::heirs::Original;
 use tidewater_protocol::permissions::restored_by;
 use tidewater_protocol::read::{FileStat, ListRemoved, Listed, RemovedPage};
@@ -90,8 +89,6 @@ impl RestoredDir {
 enum Last {
     /// A file, which is now back.
     Restored(Timed<Listed>),
-    /// A file that was there at that time, and of which a copy must be saved.
-    ToCopy(Timed<FileStat>),
     /// A directory. It comes last among those that were removed there.
     Directories(Vec<Timed<DirId>>),
 }
@@ -138,11 +135,6 @@ impl Client {
             if walk.stands(&last).await? {
                 match last? {
                     Last::Restored(file) => return Ok((file, None)),
-                    Last::ToCopy(Timed { time, value: file }) => {
-                        let time = self.restore_at(path.parts(), time).await?;
-                        let value = Listed::File(FileStat { ctime: self.date_of(time), ..file });
-                        return Ok((Timed { time, value }, None));
-                    }
                     Last::Directories(removed) => break removed,
                 }
             }
@@ -234,14 +226,7 @@ impl Walk<'_> {
         let (dir, name) = (to.dir.id, to.name.clone());
         let from = Removed { dir, name: to.name.clone(), until: *until };
         let access = self.client.restored_access(Original::File(from.clone()), file.access).await?;
-        // Until an upgrade is finalized, a shard can hand a file over only with its old permissions.
-        let is_finalized = self.client.map().level > Level::FIRST;
-        let needs_copy = access != file.access && !is_finalized;
-        let given = if is_finalized { restored_by(self.client.user(), access) } else { access };
-        let file = FileStat { access: given, ..file };
-        if needs_copy && access.is_owned_by(self.client.user()) {
-            return Ok(Last::ToCopy(Timed { time: until.previous(), value: file }));
-        }
+        let file = FileStat { access: restored_by(self.client.user(), access), ..file };
         let restore = Op::Restore { from, to, replace: true, last_as_of: Some(as_of) };
         let time = match self.mutate(restore).await {
             // A version that has gone makes the path stale. One that is closed to the user is not found.
@@ -262,9 +247,7 @@ impl Walk<'_> {
 
     /// Whether it has lost a race from afar. A name that changes more often than once a round trip would overtake every try.
     pub(crate) fn may_starve(&self) -> bool {
-        self.stale_tries > 0
-            && !self.client.is_in_primary()
-            && self.client.map().level > Level::FIRST
+        self.stale_tries > 0 && !self.client.is_in_primary()
     }
 
     /// All that can be restored from `dir`, under `only` that name or under any.

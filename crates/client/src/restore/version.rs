@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use tidewater_protocol::codec::Since;
-use tidewater_protocol::format::Level;
 use tidewater_protocol::heirs::{GetPresentAccess, Original, Restoring};
 use tidewater_protocol::permissions::{of_new_file, under_another_group, within};
 use tidewater_protocol::quota::Sources;
@@ -171,11 +170,8 @@ impl Client {
         let shard = self.shared.routing.shards.of(original.dir());
         let is_dir = matches!(original, Original::Directory(_));
         let call = GetPresentAccess { original, seen: self.seen() };
-        match self.call_replica(shard.into(), &call).await {
-            // During an upgrade, the node may be of a release that lacks the call.
-            Err(Error::Config(_)) if self.map().level == Level::FIRST => Ok(old),
-            present => Ok(within(old, present.map_err(Error::before_write)?, is_dir)),
-        }
+        let present = self.call_replica(shard.into(), &call).await.map_err(Error::before_write)?;
+        Ok(within(old, present, is_dir))
     }
 
     /// The view that writes a copy of `original`, and the copy's permissions. Only its owner's copy is its heir.
@@ -198,9 +194,8 @@ impl Client {
     /// Says in `request` what it is to a restore.
     pub(crate) fn mark_copy(&self, request: &mut Mutate) {
         let Some(Copying { original, sources }) = self.copying.as_deref() else { return };
-        let restoring =
-            |it| Since::new(self.map().level, Box::new(Restoring::CopyOf(it, None))).ok();
-        request.restoring = original.clone().and_then(restoring);
+        let restoring = |it| Since::in_base(Box::new(Restoring::CopyOf(it, None)));
+        request.restoring = original.clone().map(restoring);
         if let Op::Save { .. } = request.op {
             request.sources.clone_from(sources);
         }

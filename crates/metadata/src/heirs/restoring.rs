@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use tidewater_net::Context;
 use tidewater_protocol::codec::Since;
-use tidewater_protocol::format::Level;
 use tidewater_protocol::heirs::{GetPresentAccess, Original, Restoring, Succession};
 use tidewater_protocol::read::When;
 use tidewater_protocol::write::{Mutate, Op, Removed};
@@ -58,11 +57,7 @@ impl Node {
             }
             (_, None) => return Ok(()),
         };
-        request.restoring = match request.restoring.take() {
-            // The client may know of a level that this node has yet to hear of.
-            Some(given) => Some(given.map(|_| Box::new(restoring))),
-            None => Since::new(self.map().level, Box::new(restoring)).ok(),
-        };
+        request.restoring = Some(Since::in_base(Box::new(restoring)));
         Ok(())
     }
 
@@ -99,11 +94,7 @@ impl Node {
         };
         let ends = self.file_ends(&version, &file, request.seen).await?;
         let access = ends.restored_access(file.access);
-        if let Op::Restore { from, last_as_of, .. } = &mut request.op {
-            // Replicas of the first level would give the old permissions back. The client saves a copy instead.
-            if access != file.access && self.map().level == Level::FIRST {
-                (from.dir, *last_as_of) = (from.dir.nonexistent_twin(), None);
-            }
+        if let Op::Restore { .. } = request.op {
             let all = ends.in_force().map(|it| it.file.clone()).collect();
             return Ok(Restoring::Within(all, Some(succession(&ends, &version, access))));
         }

@@ -73,8 +73,7 @@ impl Lists {
     fn take_changes(&mut self, stored: &mut BTreeSet<Key>, now: Since<1, Time>) -> Batch {
         let mut batch = Batch::new();
         self.unstored.retain(|&key| {
-            // A client of release 0.2 could never end an inherited list.
-            match self.by_client.get(&key).filter(|list| list.serial > 0) {
+            match self.by_client.get(&key) {
                 Some(list)
                     if list.named.elapsed() < REST + REST_PER_FILE * list.files.len() as u32 =>
                 {
@@ -125,11 +124,7 @@ impl Node {
         loop {
             sleep(STORE_PERIOD).await;
             self.open_files.lists.lock().drop_gone(Duration::MAX);
-            let Ok(now) = Since::new(self.levels.marked(), self.now()) else {
-                let lists = &mut *self.open_files.lists.lock();
-                lists.unstored.retain(|key| lists.by_client.contains_key(key));
-                continue;
-            };
+            let now = Since::in_base(self.now());
             let (batch, store) =
                 (self.open_files.lists.lock().take_changes(&mut stored, now), store.clone());
             if !batch.is_empty()

@@ -11,11 +11,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_namespace::{Shard, charge, chargeable};
 use tidewater_net::Router;
-use tidewater_protocol::format::Level;
-use tidewater_protocol::quota::{Amount, Charge, Sources};
+use tidewater_protocol::quota::{Amount, Charge};
 use tidewater_protocol::txn::{Fact, Lock};
 use tidewater_protocol::write::{Mutate, Onto, Op, Outcome, RequestId};
-use tidewater_protocol::{DirId, Entry, FsError, Name, Resolved, RpcError, Time, call};
+use tidewater_protocol::{DirId, Entry, FsError, Name, RpcError, Time, call};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -25,7 +24,7 @@ use super::ledger::{
 };
 use super::loans::SettleWrite;
 use super::readers::Silences;
-use super::{LEDGER, ask, mixed, subtrees};
+use super::{LEDGER, ask, subtrees};
 use crate::node::Node;
 use crate::reads::PATIENCE;
 
@@ -84,8 +83,6 @@ pub enum Admission {
     /// The same, and its answer waits: for history to give way to it, or for the directory that it moves to be counted.
     Unsettled(u64, Box<ReserveRoom>, Settling),
     Refused(FsError),
-    /// It does not fit, and the upgrade from 0.2 may be under way. Then this call makes room: see `mixed`.
-    Full(Box<ReserveRoom>),
 }
 
 /// While this exists, repeats of its request wait. They would otherwise get its stored outcome too soon.
@@ -164,20 +161,10 @@ async fn reserve(
     request.not_after = request.not_after.min(node.now() + GRANT_LIFE);
     let (id, shard) = (node.env.random(), node.shards.of(to.dir.id));
     let is_subtree = charge.subtree.is_some();
-    let has_sources = restores.is_some() || request.sources != Sources::None;
     let purges_for = match &request.op {
         _ if spares_history => None,
         Op::Save { onto: Onto::Unfinished, .. } => None,
         Op::Restore { .. } if charge.amounts.iter().all(|it| it.1.bytes == 0) => None,
-        // Release 0.2 cannot spare them.
-        _ if has_sources && mixed::has_old_nodes(node).await => None,
-        Op::Save { file, .. }
-            if request.user.is_root()
-                && file.change.uid.is_some()
-                && is_gateways(node, &to.dir).await? =>
-        {
-            file.change.uid
-        }
         _ => Some(request.user.uid),
     };
     let call = ReserveRoom {
@@ -197,10 +184,7 @@ async fn reserve(
     let Ok((true, room)) = answer else {
         // An answer that was lost may have been a yes.
         end_reservation(node, id, &call, None);
-        return answer.map(|_| match purges_for.is_some() && node.map().level == Level::FIRST {
-            true => Admission::Full(Box::new(ReserveRoom { reservation: None, ..call })),
-            false => Admission::Refused(FsError::QuotaExceeded),
-        });
+        return answer.map(|_| Admission::Refused(FsError::QuotaExceeded));
     };
     let is_lent = charge.amounts.iter().any(|it| it.1.bytes > room.bytes);
     request.grant = Some(Box::new(charge));
@@ -210,15 +194,6 @@ async fn reserve(
         true => Admission::Unsettled(id, Box::new(call), Settling::new(node, request.id)),
         false => Admission::Reserved(id, Box::new(call)),
     })
-}
-
-/// Whether `dir` is below `/.s3`, where the S3 gateway of 0.2.0 saves the parts of an upload, as root but for their owner.
-async fn is_gateways(node: &Node, dir: &Resolved) -> Result<bool, RpcError> {
-    let [top, _, ..] = dir.via[..] else { return Ok(false) };
-    let name = Name::new(".s3").expect("it is a valid name");
-    let found =
-        facts_from_anywhere(node, GetFacts(DirId::ROOT, Lock::Name(DirId::ROOT, name))).await?;
-    Ok(found.iter().any(|it| matches!(it, Fact::Entry(_, _, Entry::Directory(id)) if *id == top)))
 }
 
 fn listed_at(facts: &[Fact], dir: DirId, name: &Name) -> Target {
@@ -267,11 +242,6 @@ impl Admission {
                 Box::pin(settle(node, SettleWrite(*call, outcome.time))).await;
                 return outcome;
             }
-            Admission::Full(_) if outcome.value != Err(FsError::QuotaExceeded) => return outcome,
-            Admission::Full(call) => match Box::pin(call_ledger(node, &call)).await {
-                Ok((false, _)) => FsError::QuotaExceeded,
-                Ok((true, _)) | Err(_) => FsError::TooLate,
-            },
             // If the rules found more to charge, the facts had changed. The client sends a new request.
             Admission::NeedsNothing => FsError::TooLate,
             Admission::Reserved(id, call) | Admission::Unsettled(id, call, _) => {

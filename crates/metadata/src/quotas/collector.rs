@@ -101,7 +101,7 @@ async fn collect(node: &Node, shard: ShardId, marks: Marks) -> Result<(), RpcErr
             false => *until <= unread && readers.doubt.is_none(),
         });
         if !batch.is_empty() {
-            let keys = Since::new(map.level, batch.into_iter().map(|it| it.0).collect())?;
+            let keys = Since::in_base(batch.into_iter().map(|it| it.0).collect());
             log(node, shard, UsageStep::Collect(keys)).await?;
         }
         if from.is_none() {

@@ -12,7 +12,6 @@ use tidewater_protocol::{DirId, FileId, Role, RpcError};
 use super::admission::{call_ledger, read_when_made, target_at};
 use super::ask;
 use super::ledger::{ReserveRoom, Target};
-use super::mixed::has_old_nodes;
 use crate::node::{Node, authorize, permit};
 
 /// How many directories' quotas are read at once. A guess.
@@ -24,9 +23,7 @@ pub async fn room(node: Arc<Node>, context: Context, call: GetRoom) -> Result<Ro
         authorize(&context, user).and(permit(!matches!(*context.role, Role::ReadOnly(_))))?;
     }
     let quotas = read_when_made(&node, dir, |_, state, _| usage::account(state, dir)).await?.quotas;
-    // A ledger of release 0.2 purges for whatever it is asked about.
-    let is_heeded = !beside.is_empty() && !has_old_nodes(&node).await;
-    beside.truncate(if is_heeded { GetRoom::MAX_BESIDE } else { 0 });
+    beside.truncate(GetRoom::MAX_BESIDE);
     let others = sums_under(&node, &quotas, &beside).await?;
     let others: Vec<_> = others.into_iter().map(|it| it.competing_with(wanted)).collect();
     let posted = quotas.iter().zip(&others).map(|(&it, &sum)| node.quotas.posted(it).less(sum));

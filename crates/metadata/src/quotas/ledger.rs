@@ -23,7 +23,6 @@ use super::LEDGER;
 use super::admission::PostRooms;
 use super::handover::{self, Reservations};
 use super::loans::{Loans, Restore, SettleWrite};
-use super::mixed::has_old_nodes;
 use super::orphans;
 use super::sums::{self, Sum, Sums};
 use crate::node::Node;
@@ -283,7 +282,6 @@ impl Ledger {
     pub fn new(node: &Arc<Node>, router: &mut Router) -> Arc<Ledger> {
         let (book, notes, news, lent, reader) = Default::default();
         let ledger = Arc::new(Ledger { node: node.clone(), book, notes, news, lent, reader });
-        orphans::routes(&ledger, router);
         router.on(&ledger, Ledger::reserve);
         router.on(&ledger, async |ledger: Arc<Ledger>, _, RefreshLedger| ledger.post().await);
         router.on(&ledger, async |it: Arc<Ledger>, _, call: SettleWrite| it.settle(call).await);
@@ -395,9 +393,6 @@ impl Ledger {
             let (answer, pause) = match verdict {
                 Verdict::Answer(answer) => return Ok(answer),
                 _ if is_late => return Err(RpcError::Behind),
-                Verdict::NeedsHistory(uid) if has_old_nodes(&self.node).await => {
-                    return self.purge_first(&call, uid).await;
-                }
                 Verdict::NeedsHistory(uid) => (self.lend(&call, uid).await?, 5 * LOOK_PERIOD),
                 Verdict::Wait => (None, LOOK_PERIOD),
             };

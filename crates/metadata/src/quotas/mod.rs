@@ -14,7 +14,6 @@ mod labelling;
 mod ledger;
 mod listing;
 mod loans;
-mod mixed;
 mod orphans;
 mod ownership;
 mod planning;

@@ -2,29 +2,20 @@
 //!
 //! The node that logged a write settles it with whichever ledger there is, but that may have been the ledger's own node.
 //! So the ledger logs each loan before it gives it, and again when that is closed. What a successor finds is an *orphan*.
-//! The first format level has no such entry, so there the ledger only tells its possible successors.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tidewater_namespace::shard::usage::{self, LoanTerms, UsageStep};
-use tidewater_net::Router;
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::quota::Amount;
-use tidewater_protocol::{RpcError, Time, call};
+use tidewater_protocol::{RpcError, Time};
 use tokio::time::Instant;
 
 use super::labelling::log;
 use super::ledger::{Ledger, ReserveRoom, Target};
 use super::loans::PURGE_PATIENCE;
 use super::{LEDGER, LEDGER_SHARD};
-
-/// The loan with that id has been opened, or closed.
-#[derive(Serialize, Deserialize)]
-struct NoteLoan(u64, Option<LoanTerms>);
-call!(NoteLoan => ());
 
 /// The open loans of other ledgers.
 #[derive(Default)]
@@ -37,38 +28,17 @@ struct Note {
     heard: (Instant, Time),
 }
 
-pub fn routes(ledger: &Arc<Ledger>, router: &mut Router) {
-    let ledger = ledger.clone();
-    router.on_notice(move |_, NoteLoan(id, terms)| {
-        let (mut notes, heard) = (ledger.notes.0.lock(), (Instant::now(), ledger.node.now()));
-        notes.retain(|other, it| *other != id && it.heard.0.elapsed() < PURGE_PATIENCE);
-        notes.extend(terms.map(|terms| (id, Note { terms, heard })));
-    });
-}
-
 impl Ledger {
     /// Leaves word that the loan `id` may be given.
     pub(super) async fn note_loan(&self, id: u64, terms: LoanTerms) -> Result<(), RpcError> {
-        match Since::new(self.node.map().level, terms.clone()) {
-            Ok(it) => _ = log(&self.node, LEDGER_SHARD, UsageStep::OpenLoan(id, it)).await?,
-            Err(_) => self.tell_successors(&NoteLoan(id, Some(terms))),
-        }
-        Ok(())
+        log(&self.node, LEDGER_SHARD, UsageStep::OpenLoan(id, Since::in_base(terms)))
+            .await
+            .map(drop)
     }
 
     /// Takes that back. If this fails, the next ledger finds that nothing is owed.
     pub(super) async fn strike_loan(&self, id: u64) {
-        match Since::new(self.node.map().level, id) {
-            Ok(id) => _ = log(&self.node, LEDGER_SHARD, UsageStep::CloseLoan(id)).await,
-            Err(_) => self.tell_successors(&NoteLoan(id, None)),
-        }
-    }
-
-    fn tell_successors(&self, note: &NoteLoan) {
-        let (node, map) = (&self.node, self.node.map());
-        for &other in map.replicas(LEDGER, node.region).iter().filter(|it| **it != node.id) {
-            _ = node.peer(other).map(|it| it.notify(note));
-        }
+        _ = log(&self.node, LEDGER_SHARD, UsageStep::CloseLoan(Since::in_base(id))).await;
     }
 
     /// Reads the loans in the log. It comes before the first sums of a term, and so before any loan of that term.

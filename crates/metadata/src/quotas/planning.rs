@@ -214,7 +214,7 @@ impl Survey {
     async fn ask_readers_from(&mut self, node: &Node, first: usize) -> Result<usize, RpcError> {
         let (end, now) = (self.offers.len().min(first + PURGE_BATCH), node.now());
         let batch: Vec<_> = self.offers[first..end].iter().map(|it| it.candidate.clone()).collect();
-        let read = vetting::being_read(node, &batch).await?;
+        let read = vetting::being_read(node, &batch).await;
         for Offer { candidate, is_closed, .. } in &mut self.offers[first..end] {
             *is_closed = !read.contains(&candidate.file) && readers_known_at(candidate) <= now;
         }

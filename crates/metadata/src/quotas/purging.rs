@@ -100,7 +100,7 @@ async fn purge(
     chosen.sort_by_key(|it| Reverse(it.version.until));
     for batch in chosen.chunks(PURGE_BATCH) {
         let read =
-            if may_be_open { vetting::being_read(&node, batch).await? } else { BTreeSet::new() };
+            if may_be_open { vetting::being_read(&node, batch).await } else { BTreeSet::new() };
         let mut left = batch.to_vec();
         loop {
             let findings = vetting::vet(&node, (call.owner, call.scope), since, &left).await?;

@@ -9,12 +9,11 @@ use tidewater_namespace::shard::usage::{self, Candidate, UsageStep, Whereabouts}
 use tidewater_namespace::shard::{Awaited, HeldVersion};
 use tidewater_net::Router;
 use tidewater_protocol::codec::Since;
-use tidewater_protocol::format::Level;
 use tidewater_protocol::inspect::FindUnheld;
 use tidewater_protocol::quota::PurgeScope;
 use tidewater_protocol::{DirId, FileId, MAX_DEPTH, RpcError, Time, call};
 
-use super::readers::{self, Doubt, OPEN_IS_KNOWN};
+use super::readers::{self, OPEN_IS_KNOWN};
 use super::{ask, catch_up, ownership, purging};
 use crate::node::Node;
 
@@ -96,19 +95,9 @@ pub fn readers_known_at(candidate: &Candidate) -> Time {
 }
 
 /// The files of `batch` that must stay for their readers. One that is open goes on counting, as on a local disk. The
-/// collector waits for the readers that nobody can tell of now. Before format level 1 there is none, so the purge must.
-pub async fn being_read(node: &Node, batch: &[Candidate]) -> Result<BTreeSet<FileId>, RpcError> {
-    let passed = node.lowest_mark();
-    let mut readers = readers::of(node, batch.iter().map(|it| it.file).collect()).await;
-    let unread = match readers.doubt {
-        _ if node.map().level > Level::FIRST => Time::MAX,
-        Some(Doubt::Node) => return Err(RpcError::Behind),
-        Some(Doubt::Region) => Time::ZERO,
-        None => passed,
-    };
-    let doubtful = batch.iter().filter(|it| !it.is_unfinished && it.version.until > unread);
-    readers.open.extend(doubtful.map(|it| it.file));
-    Ok(readers.open)
+/// collector waits for the readers that nobody can tell of now.
+pub async fn being_read(node: &Node, batch: &[Candidate]) -> BTreeSet<FileId> {
+    readers::of(node, batch.iter().map(|it| it.file).collect()).await.open
 }
 
 /// The records and tails of `batch` that snapshots hold.
@@ -139,10 +128,8 @@ async fn having_left(
             match ask(node, node.shards.of(above).into(), &GetWhereabouts(above)).await? {
                 Whereabouts::RemovedFrom(parent) => above = parent,
                 Whereabouts::Under(quotas) if !quotas.contains(&quota) => {
-                    if let Ok(leaving) = Since::new(node.map().level, (dir, quota)) {
-                        purging::log_on(node, node.shards.of(dir), UsageStep::Leave(leaving))
-                            .await?;
-                    }
+                    let leave = UsageStep::Leave(Since::in_base((dir, quota)));
+                    purging::log_on(node, node.shards.of(dir), leave).await?;
                     return Ok(Some(dir));
                 }
                 Whereabouts::Under(_) | Whereabouts::Pruned => break,

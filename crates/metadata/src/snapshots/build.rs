@@ -112,7 +112,7 @@ impl Attempt<'_> {
             source: self.build.source.clone(),
             owner: self.build.user.uid,
             ancestors,
-            hidden: hidden.and_then(|it| Since::new(self.node.map().level, it).ok()),
+            hidden: hidden.map(Since::in_base),
             instant: self.instant,
             date: self.node.date_offset().date_of(self.instant),
             published: Time::MAX,

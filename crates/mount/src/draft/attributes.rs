@@ -166,12 +166,10 @@ impl Draft {
             caller.guarded().change_xattr(place, Some(number), change.clone()).await.map(drop)
         };
         // These describe the bytes that have yet to be saved. On the listed version they would be false, and the save
-        // would take the digests for outdated. A log keeps its bytes. At the first format level a save would undo the
-        // attributes that others have set meanwhile, so only the digests wait.
+        // would take the digests for outdated. A log keeps its bytes.
         let is_s3 = tidewater_protocol::is_s3_xattr(&change.name);
-        let can_wait = self.desk.client.map().level > tidewater_protocol::format::Level::FIRST;
-        let describes_bytes = change.name == tidewater_protocol::DIGESTS_XATTR
-            || (is_s3 && can_wait && !self.is_log());
+        let describes_bytes =
+            change.name == tidewater_protocol::DIGESTS_XATTR || (is_s3 && !self.is_log());
         let waits_for_save = describes_bytes && self.outline.lock().unsaved.is_some();
         if !waits_for_save && self.change_if_listed(change_listed).await? {
             self.show_xattr(&change);

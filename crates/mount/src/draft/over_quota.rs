@@ -57,8 +57,7 @@ impl Frozen<'_> {
         let (place, (onto, from)) = draft.place().zip(plan).ok_or_else(refused)?;
         let sending = work.upload.send(draft, &mut work.body, (onto, from)).await;
         let mut writer = sending.map_err(|_| refused())?.writer;
-        // Before format level 1 there is no such request.
-        writer.set_move(mover, (to.dir, to.name.clone()), replace).map_err(|_| refused())?;
+        writer.set_move(mover, (to.dir, to.name.clone()), replace);
         let attempt = {
             let mut outline = draft.outline.lock();
             let is_dated = outline.describe(writer.set_path(&place)?, onto);

@@ -10,6 +10,7 @@ use tidewater_protocol::format::Level;
 use tidewater_protocol::permissions::{
     after_write, bits_for_group, in_place_of, may_be_planted, of_new_file, widens,
 };
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{AccessChanges, Change, NewContents, NewFile, Onto, Opened};
 use tidewater_protocol::{
@@ -320,7 +321,7 @@ impl OpContext<'_> {
                 if new.remembers_branch {
                     let branches = &mut file.earlier_branches;
                     branches.push(before.branch);
-                    if self.level == Level::FIRST {
+                    if self.level == Level::FIRST || planted::is(Bug::ForgetBranches) {
                         branches.drain(..branches.len().saturating_sub(MAX_EARLIER_BRANCHES));
                     }
                 }

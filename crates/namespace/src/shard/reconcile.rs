@@ -19,6 +19,7 @@
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::inspect::Row;
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::read::Found;
 use tidewater_protocol::reconcile::{
     Bookmark, FindPurged, ListSuspects, OldVersion, Owner, Progress, Step, Suspects,
@@ -73,7 +74,9 @@ impl Shard {
                 self.need_pass(state, self.last_loss.get());
             }
             Step::Begin => {
-                if let Ok(mark) = Since::new(crate::level::of(state)?, ()) {
+                if let Ok(mark) = Since::new(crate::level::of(state)?, ())
+                    && !planted::is(Bug::OverlookShares)
+                {
                     IS_RECOUNTED.put(state, &(), &mark);
                 }
                 self.files.set_progress(state, Progress { began: Some(now), ..progress });

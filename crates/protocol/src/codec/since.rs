@@ -28,6 +28,13 @@ impl<const LEVEL: u16, T> Since<LEVEL, T> {
         if in_force >= needs { Ok(Since(value)) } else { Err(RpcError::NotFinalized { needs }) }
     }
 
+    /// For a request, a command or the map, whose level is never below [`Level::BASE`]. Not for a row: an old log
+    /// entry is applied at the level that its group had then.
+    pub fn in_base(value: T) -> Self {
+        const { assert!(LEVEL <= Level::BASE.0) };
+        Since(value)
+    }
+
     /// Another value for the same place.
     pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Since<LEVEL, U> {
         Since(convert(self.0))

@@ -17,8 +17,6 @@ const REGION_NAMES: [&str; 3] = ["east", "west", "north"];
 pub struct Shape {
     /// How many regions, up to three.
     pub regions: usize,
-    /// Its format level.
-    pub level: Level,
     /// How many replica sets the primary has.
     pub sets: usize,
     /// How many nodes each of the primary's sets has.
@@ -54,7 +52,6 @@ impl Default for Shape {
     fn default() -> Shape {
         Shape {
             regions: 1,
-            level: Level::NEWEST,
             sets: 1,
             voters: 3,
             learner_sets: 1,
@@ -130,7 +127,7 @@ impl Shape {
             revoked: Default::default(),
             primary: Default::default(),
             epoch: Default::default(),
-            level: self.level,
+            level: Level::NEWEST,
         };
         for region in map.region_ids() {
             let is_primary = region == RegionId::FIRST;

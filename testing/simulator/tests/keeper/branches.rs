@@ -4,12 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
-use tidewater_client::upgrade::Servers;
 use tidewater_client::{Error, Excerpt, FsError, Onto};
-use tidewater_protocol::format::Level;
 use tidewater_protocol::planted::{Bug, plant};
-use tidewater_protocol::{ClusterMap, Date, Entry, MAX_EARLIER_BRANCHES, Role, ShardId};
-use tidewater_simulator::cluster::{Node, Shape};
+use tidewater_protocol::{Date, Entry, MAX_EARLIER_BRANCHES, ShardId};
+use tidewater_simulator::cluster::Node;
 use tidewater_simulator::faults::{Fault, Nemesis};
 use tokio::time::sleep;
 
@@ -104,9 +102,11 @@ fn the_bytes_before_any_number_of_lost_branches_can_be_read() {
 
 #[test]
 fn a_tail_whose_beginning_is_out_of_reach_is_not_restored_as_empty() {
-    check(0..1, Shape { level: Level::FIRST, ..forgetful(two_sets(1, 3)) }, async |shelf| {
+    check(0..1, forgetful(two_sets(1, 3)), async |shelf| {
         let (client, lost) = (shelf.client(EAST), MAX_EARLIER_BRANCHES + 2);
+        plant(Some(Bug::ForgetBranches));
         let date = lose_branches(shelf, lost).await;
+        plant(None);
         let restored = client.restore_as_of(LOG, date).await;
         assert_eq!(client.open(LOG).await.unwrap().stat().size, 4 + lost as u64, "{restored:?}");
         assert!(restored.is_err());
@@ -227,14 +227,11 @@ fn an_original_that_comes_back_outlasts_the_copy_that_kept_its_bytes() {
 
 #[test]
 fn and_so_does_one_that_came_back_before_an_upgrade() {
-    check(0..2, Shape { level: Level::FIRST, ..forgetful(two_sets(1, 3)) }, async |shelf| {
+    check(0..2, forgetful(two_sets(1, 3)), async |shelf| {
         plant(Some(Bug::OverlookShares));
         bring_back_an_original(shelf, 0).await;
-        plant(None);
         assert!(shelf.until_sound(EAST).await.is_err_and(|why| why.0.contains(LOG)));
-        let (admin, map) = (shelf.cluster.caller_as(EAST, Role::Admin).await?, shelf.cluster.map());
-        Servers::new(&admin.client, &map).mark().await.unwrap();
-        shelf.cluster.set_map(ClusterMap { level: Level::NEWEST, ..map }).await?;
+        plant(None);
         shelf.client(EAST).remove("/home/copy").await.unwrap();
         pass_s(60).await;
         let cold = shelf.cluster.caller(EAST).await?.client;

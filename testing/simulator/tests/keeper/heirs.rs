@@ -2,9 +2,7 @@
 
 use tidewater_client::{Client, FsError, Onto, Time, XattrChange};
 use tidewater_protocol::Access;
-use tidewater_protocol::format::Level;
 use tidewater_protocol::write::{Change, SetTime};
-use tidewater_simulator::cluster::Shape;
 
 use crate::quotas::{says, user};
 use crate::{EAST, WEST, pass_s, run, shape};
@@ -94,8 +92,8 @@ fn closing_what_a_version_belongs_to_closes_the_version() {
 }
 
 #[test]
-fn a_restore_gives_back_no_permission_at_either_format_level() {
-    let at_any_level = [
+fn a_restore_gives_back_no_permission() {
+    let scripts = [
         "write d/f; chmod 600 d/f; restore d/f",
         "write d/f; chmod 600 d/f; back d/f",
         "write d/f; chmod 600 d/f; rm d/f; back d/f",
@@ -103,32 +101,27 @@ fn a_restore_gives_back_no_permission_at_either_format_level() {
         "mv d/f g; chmod 600 g; back d/f",
         "rm d/f; restore d/f; chmod 600 d/f; append d/f; back d/f",
         "write d/f; chmod 600 d/f; rm d; back d",
-    ];
-    let once_finalized = [
         "ln d/f g; rm d/f; chmod 600 g; restore d/f",
         "rm d; restore d; chmod 600 d/f; rm d; back d",
     ];
-    for level in [Level::FIRST, Level::NEWEST] {
-        run(0..1, Shape { level, ..shape(1, 3) }, async |shelf| {
-            let (root, alice) = (shelf.client(EAST), &user(shelf, EAST, 1).await);
-            let more = once_finalized.iter().filter(|_| level > Level::FIRST);
-            for (number, script) in at_any_level.iter().chain(more).enumerate() {
-                for client in [alice, root] {
-                    let top = format!("/{number}-{}", client.user().uid);
-                    play(client, &top, begin(alice, &top).await, script).await;
-                    let access = client.stat(format!("{top}/d/f").as_str()).await.unwrap().access;
-                    assert_eq!(access, Access { mode: 0o600, uid: 1, gid: 1 }, "{top}: {script}");
-                }
+    run(0..1, shape(1, 3), async |shelf| {
+        let (root, alice) = (shelf.client(EAST), &user(shelf, EAST, 1).await);
+        for (number, script) in scripts.iter().enumerate() {
+            for client in [alice, root] {
+                let top = format!("/{number}-{}", client.user().uid);
+                play(client, &top, begin(alice, &top).await, script).await;
+                let access = client.stat(format!("{top}/d/f").as_str()).await.unwrap().access;
+                assert_eq!(access, Access { mode: 0o600, uid: 1, gid: 1 }, "{top}: {script}");
             }
-            play(alice, "/given", begin(alice, "/given").await, "write d/f").await;
-            root.chown("/given/d/f", Some(2), Some(3)).await.unwrap();
-            root.restore("/given/d/f").await.unwrap();
-            let access = root.stat("/given/d/f").await.unwrap().access;
-            assert_eq!(access, Access { mode: 0o644, uid: 2, gid: 3 });
-            assert_eq!(root.get("/given/d/f").await.unwrap(), "secret");
-            Ok(())
-        });
-    }
+        }
+        play(alice, "/given", begin(alice, "/given").await, "write d/f").await;
+        root.chown("/given/d/f", Some(2), Some(3)).await.unwrap();
+        root.restore("/given/d/f").await.unwrap();
+        let access = root.stat("/given/d/f").await.unwrap().access;
+        assert_eq!(access, Access { mode: 0o644, uid: 2, gid: 3 });
+        assert_eq!(root.get("/given/d/f").await.unwrap(), "secret");
+        Ok(())
+    });
 }
 
 #[test]

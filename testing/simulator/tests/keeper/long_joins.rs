@@ -1,6 +1,5 @@
 //! Links and copies that have more pieces than an entry repeats, after their home has come back from a backup.
 
-use tidewater_protocol::format::Level;
 use tidewater_simulator::cluster::Shape;
 
 use crate::appending::append;
@@ -110,45 +109,45 @@ fn a_link_of_an_old_log_has_its_shares_again() {
 }
 
 #[test]
-fn what_stays_unreadable_is_counted_until_it_is_purged_at_either_level() {
-    for level in [Level::FIRST, Level::NEWEST] {
-        run(0..1, Shape { level, ..shape() }, async |shelf| {
-            let east = shelf.client(EAST);
-            prepare(shelf, SECOND).await;
-            write_log(shelf, "/home/old").await;
-            let backup = back_up_at_rest(shelf, shelf.cluster.voters(SECOND.into())).await;
-            east.put("/home/large", vec![7; LARGE_BYTES]).await.unwrap();
-            east.put("/home/small", vec![7; 5000]).await.unwrap();
-            write_log(shelf, "/home/log").await;
-            for name in ["large", "small", "log", "old"] {
-                east.rename(format!("/home/{name}"), format!("/away/{name}")).await.unwrap();
-            }
-            shelf.cluster.until_at_rest().await?;
-            restore(shelf.cluster, backup).await;
-            for (left, name) in [(2, "large"), (1, "log"), (0, "small")] {
-                pass_s(30).await;
-                let status = east.status().await.unwrap();
-                assert_eq!((status.broken_files(), status.is_being_mended()), (left, false));
-                east.remove(format!("/away/{name}")).await.unwrap();
-            }
-            Ok(())
-        });
-    }
+fn what_stays_unreadable_is_counted_until_it_is_purged() {
+    run(0..1, shape(), async |shelf| {
+        let east = shelf.client(EAST);
+        prepare(shelf, SECOND).await;
+        write_log(shelf, "/home/old").await;
+        let backup = back_up_at_rest(shelf, shelf.cluster.voters(SECOND.into())).await;
+        east.put("/home/large", vec![7; LARGE_BYTES]).await.unwrap();
+        east.put("/home/small", vec![7; 5000]).await.unwrap();
+        write_log(shelf, "/home/log").await;
+        for name in ["large", "small", "log", "old"] {
+            east.rename(format!("/home/{name}"), format!("/away/{name}")).await.unwrap();
+        }
+        shelf.cluster.until_at_rest().await?;
+        restore(shelf.cluster, backup).await;
+        for (left, name) in [(2, "large"), (1, "log"), (0, "small")] {
+            pass_s(30).await;
+            let status = east.status().await.unwrap();
+            assert_eq!((status.broken_files(), status.is_being_mended()), (left, false));
+            east.remove(format!("/away/{name}")).await.unwrap();
+        }
+        Ok(())
+    });
 }
 
 #[test]
 #[should_panic = "bug 3122"]
-fn a_link_that_was_made_before_finalize_can_be_read() {
-    run(0..1, Shape { level: Level::FIRST, ..shape() }, async |shelf| {
+fn a_link_whose_list_of_pieces_takes_over_a_mebibyte_can_be_read() {
+    run(0..1, shape(), async |shelf| {
         let (east, backup) = (shelf.client(EAST), prepare(shelf, FIRST).await);
-        east.put("/home/f", vec![7; 5000]).await.unwrap();
+        for _ in 0..1100 {
+            append(shelf, EAST, "/home/f", &[7; 1000]).await;
+        }
         east.link("/home/f", "/away/f").await.unwrap();
         shelf.cluster.until_at_rest().await?;
         restore(shelf.cluster, backup).await;
         pass_s(20).await;
         let read = east.get("/away/f").await;
         assert_eq!(east.status().await.unwrap().broken_files(), u64::from(read.is_err()));
-        assert!(read.expect("bug 3122") == vec![7; 5000]);
+        assert!(read.expect("bug 3122") == vec![7; 1100 * 1000]);
         Ok(())
     });
 }

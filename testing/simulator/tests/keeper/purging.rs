@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use tidewater_client::{Client, FsError, Onto, Quotas, Snapshots, Time};
 use tidewater_protocol::NodeKind;
-use tidewater_protocol::format::Level;
 use tidewater_protocol::quota::PurgeScope;
 use tidewater_protocol::registry::StoragePolicy;
 use tidewater_protocol::write::Change;
@@ -34,26 +33,20 @@ pub async fn rationed<'a>(shelf: &'a Shelf<'_>) -> &'a Client {
     shelf.client(EAST)
 }
 
-pub fn at_both_levels(shape: Shape) -> [Shape; 2] {
-    [Level::FIRST, Level::NEWEST].map(|level| Shape { level, ..shape.clone() })
-}
-
 #[test]
 fn the_last_earlier_version_of_a_listed_file_gives_way_only_to_that_file() {
-    for shape in at_both_levels(two_sets()) {
-        check(0..2, shape, async |shelf| {
-            let root = rationed(shelf).await;
-            for _ in 0..6 {
-                put(root, "/q/checkpoint", 40 * KB).await.unwrap();
-            }
-            refused(put(root, "/q/dump", 40 * KB).await);
-            root.make_dir("/q/d", 0o755).await.unwrap();
-            root.rename("/q/checkpoint", "/q/d/moved").await.unwrap();
-            refused(put(root, "/q/checkpoint", 40 * KB).await);
-            assert_eq!(purge(root).await, 0);
-            put(root, "/q/dump", 40 * KB).await.map_err(violation)
-        });
-    }
+    check(0..2, two_sets(), async |shelf| {
+        let root = rationed(shelf).await;
+        for _ in 0..6 {
+            put(root, "/q/checkpoint", 40 * KB).await.unwrap();
+        }
+        refused(put(root, "/q/dump", 40 * KB).await);
+        root.make_dir("/q/d", 0o755).await.unwrap();
+        root.rename("/q/checkpoint", "/q/d/moved").await.unwrap();
+        refused(put(root, "/q/checkpoint", 40 * KB).await);
+        assert_eq!(purge(root).await, 0);
+        put(root, "/q/dump", 40 * KB).await.map_err(violation)
+    });
 }
 
 #[test]
@@ -234,41 +227,36 @@ fn a_removed_directory_leaves_a_quota_with_its_parent() {
 
 #[test]
 fn a_reader_in_a_region_that_is_away_keeps_its_file() {
-    for shape in at_both_levels(shape(2, 3)) {
-        check(0..2, shape, async |shelf| {
-            let root = rationed(shelf).await;
-            put(root, "/q/input", 100 * KB).await.unwrap();
-            shelf.until_copied(WEST).await?;
-            shelf.client(WEST).sync().await.unwrap();
-            let mut reader = shelf.client(WEST).open("/q/input").await.unwrap();
-            pass_s(5).await;
-            set_west_paused(shelf, true);
-            root.remove("/q/input").await.unwrap();
-            let written = put(root, "/q/output", 100).await;
-            assert_eq!(written.is_ok(), shelf.cluster.map().level > Level::FIRST, "{written:?}");
-            pass_s(20).await;
-            set_west_paused(shelf, false);
-            pass_s(30).await;
-            assert_eq!(reader.read_to_end().await.map(|it| it.len()), Ok(100_000));
-            drop(reader);
-            put(root, "/q/output", 100).await.unwrap();
-            until_no_block_is_left(shelf).await
-        });
-    }
+    check(0..2, shape(2, 3), async |shelf| {
+        let root = rationed(shelf).await;
+        put(root, "/q/input", 100 * KB).await.unwrap();
+        shelf.until_copied(WEST).await?;
+        shelf.client(WEST).sync().await.unwrap();
+        let mut reader = shelf.client(WEST).open("/q/input").await.unwrap();
+        pass_s(5).await;
+        set_west_paused(shelf, true);
+        root.remove("/q/input").await.unwrap();
+        put(root, "/q/output", 100).await.unwrap();
+        pass_s(20).await;
+        set_west_paused(shelf, false);
+        pass_s(30).await;
+        assert_eq!(reader.read_to_end().await.map(|it| it.len()), Ok(100_000));
+        drop(reader);
+        put(root, "/q/output", 100).await.unwrap();
+        until_no_block_is_left(shelf).await
+    });
 }
 
 #[test]
 fn the_parts_of_an_upload_are_purged_at_once() {
-    for shape in at_both_levels(shape(2, 3)) {
-        check(0..1, shape, async |shelf| {
-            let root = shelf.client(EAST);
-            let scope = PurgeScope::Directory(root.make_dir("/upload", 0o700).await.unwrap().value);
-            pass_s(10).await;
-            put_and_remove(root, "/upload/part", 10 * KB).await;
-            assert_eq!(Quotas::of(root).purge(scope, Some(0), Time::MAX).await, Ok(0));
-            Ok(())
-        });
-    }
+    check(0..1, shape(2, 3), async |shelf| {
+        let root = shelf.client(EAST);
+        let scope = PurgeScope::Directory(root.make_dir("/upload", 0o700).await.unwrap().value);
+        pass_s(10).await;
+        put_and_remove(root, "/upload/part", 10 * KB).await;
+        assert_eq!(Quotas::of(root).purge(scope, Some(0), Time::MAX).await, Ok(0));
+        Ok(())
+    });
 }
 
 fn set_west_paused(shelf: &Shelf, is_paused: bool) {

@@ -5,29 +5,27 @@ use tidewater_protocol::Entry;
 
 use crate::EAST;
 use crate::heirs::save;
-use crate::purging::{at_both_levels, put_and_remove, rationed};
+use crate::purging::{put_and_remove, rationed};
 use crate::quotas::{KB, check, limit, put, refused, two_sets, usage, user};
 use crate::shelf::violation;
 
 #[test]
 fn a_copy_that_a_restore_saves_does_not_purge_its_source() {
-    for shape in at_both_levels(two_sets()) {
-        check(0..1, shape, async |shelf| {
-            let root = shelf.client(EAST);
-            limit(root, "/q", KB, 100).await;
-            put(root, "/q/log", 400).await.unwrap();
-            let then = root.date_of(root.sync().await.unwrap());
-            save(root, "/q/log", Onto::Append(None), "more").await;
-            let whole = root.at(root.sync().await.unwrap());
-            root.remove("/q/log").await.unwrap();
-            put(root, "/q/other", 400).await.unwrap();
-            refused(root.restore_as_of("/q/log", then).await);
-            root.remove("/q/other").await.unwrap();
-            root.restore_as_of("/q/log", then).await.unwrap();
-            assert_eq!(whole.get("/q/log").await.unwrap().len(), 404);
-            Ok(())
-        });
-    }
+    check(0..1, two_sets(), async |shelf| {
+        let root = shelf.client(EAST);
+        limit(root, "/q", KB, 100).await;
+        put(root, "/q/log", 400).await.unwrap();
+        let then = root.date_of(root.sync().await.unwrap());
+        save(root, "/q/log", Onto::Append(None), "more").await;
+        let whole = root.at(root.sync().await.unwrap());
+        root.remove("/q/log").await.unwrap();
+        put(root, "/q/other", 400).await.unwrap();
+        refused(root.restore_as_of("/q/log", then).await);
+        root.remove("/q/other").await.unwrap();
+        root.restore_as_of("/q/log", then).await.unwrap();
+        assert_eq!(whole.get("/q/log").await.unwrap().len(), 404);
+        Ok(())
+    });
 }
 
 #[test]
