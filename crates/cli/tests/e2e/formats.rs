@@ -2,14 +2,16 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use tidewater_formats::directory;
 use tidewater_protocol::format::{DISK_FORMAT, Level, METADATA_FORMAT, WIRE};
 
-use crate::harness::{Cluster, command, eventually, noise, run};
+use crate::harness::{Cluster, PATIENCE, command, eventually, noise, run};
 
 /// Six storage nodes and one metadata node, which was shut down.
 const ONE_REGION: &str = "one-region.metadata-13.tar.gz";
@@ -31,11 +33,6 @@ fn reserve(archive: &str) -> File {
         File::create(Path::new("/dev/shm").join(format!("tidewater-{archive}.lock"))).unwrap();
     lock.lock().unwrap();
     lock
-}
-
-/// A cluster of one region whose upgrade has not been finalized. The file must outlive it.
-pub fn not_finalized() -> (File, Cluster) {
-    (reserve(ONE_REGION), Cluster::resume(|dir| unpack(ONE_REGION, dir)))
 }
 
 fn unpack(archive: &str, into: &Path) {
@@ -146,7 +143,52 @@ fn each_release_has_three_regions_that_are_whole_after_an_upgrade() {
     for archive in archives.iter().filter(|&it| it != THREE_REGIONS) {
         let (cluster, _) = &upgrade(archive, |dir| set_marks(dir, true));
         check_features(cluster);
+        if cluster.local("spool").exists() {
+            check_spool(cluster);
+        }
     }
+}
+
+#[test]
+fn an_upgrade_waits_for_no_region_and_one_that_is_away_keeps_its_old_tree() {
+    for archive in ["three-regions.metadata-14.tar.gz", "three-regions.metadata-15.tar.gz"] {
+        let _reserved = reserve(archive);
+        let cluster = Cluster::resume(|dir| {
+            unpack(archive, dir);
+            set_marks(dir, true);
+            assert_eq!(run(command(dir, "dev cut tw north"), &[]).code, Some(0));
+        });
+        assert_eq!(cluster.client("east").map().level, Level::BASE);
+        cluster.ok("ln /files/only-in-east/100 /new-link");
+        assert_eq!(cluster.get("/new-link"), cluster.get("/files/only-in-east/100"));
+
+        compare(&cluster, "--region north get -r /files/moved", "now/moved");
+        compare(&cluster, "--region north get -r /.snapshots/kept", "snapshot");
+        cluster.fails("--region north stat /new-link", 1, "");
+
+        cluster.ok("dev heal tw");
+        cluster.ok("--region north sync");
+        compare(&cluster, "--region north get -r /files", "now");
+    }
+}
+
+/// The next mount saves what `leave_a_spool` has left, and none of it twice.
+fn check_spool(cluster: &Cluster) {
+    let is_pending = |it: &PathBuf| it.to_str().unwrap().contains("tidewater-pending-");
+    let pending = || paths_in(&cluster.local("spool")).into_iter().filter(is_pending).count();
+    assert!(pending() > 0);
+    fs::create_dir(cluster.local("mnt")).unwrap();
+    // A spool belongs to a user with exactly its groups. This drops all further groups.
+    let mut mount = cluster.command("--region north mount mnt --spool spool");
+    let mut mount = mount.uid(0).gid(0).stdout(Stdio::null()).spawn().unwrap();
+    let deadline = Instant::now() + PATIENCE;
+    while pending() > 0 && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    kill_process(Pid::from_child(&mount), Signal::TERM).unwrap();
+    mount.wait().unwrap();
+    assert_eq!(pending(), 0);
+    compare(cluster, "get -r /spooled", "spooled");
 }
 
 /// Looks for what `use_features` in `scripts/make-sample-cluster` has left.
@@ -182,11 +224,12 @@ fn upgrade(archive: &str, prepare: impl FnOnce(&Path)) -> (Cluster, File) {
         unpack(archive, dir);
         prepare(dir);
     });
-    let level = Level(cluster.json("status")["upgrade"]["level"].as_u64().unwrap() as u16);
+    assert_eq!(cluster.json("status")["upgrade"]["level"], Level::BASE.0);
     for identity in paths_in(&cluster.local("tw/data")).iter().map(|dir| dir.join("identity")) {
-        let is_migrated =
-            |text: String| text.contains(&format!("format {}:", level.metadata_format()));
-        assert!(fs::read_to_string(identity).map_or(true, is_migrated));
+        let format = format!("format {}:", Level::BASE.metadata_format());
+        eventually("each node has marked its data", || {
+            fs::read_to_string(&identity).map_or(true, |text| text.contains(&format))
+        });
     }
     let date = fs::read_to_string(cluster.local("expected/date")).unwrap();
     for region in REGIONS {
@@ -214,7 +257,7 @@ fn upgrade(archive: &str, prepare: impl FnOnce(&Path)) -> (Cluster, File) {
         assert!(cluster.get(&format!("/to/{region}")) == noise(seed, 300_000));
     }
     let said = cluster.ok("admin finalize");
-    assert_eq!(said.starts_with("Nothing to do"), level == Level::NEWEST, "{said}");
+    assert_eq!(said.starts_with("Nothing to do"), Level::BASE == Level::NEWEST, "{said}");
     let upgrade = cluster.json("status")["upgrade"].take();
     assert!(upgrade["state"] == "none" && upgrade["level"] == Level::NEWEST.0, "{upgrade}");
     cluster.ok("check --tree-only");
