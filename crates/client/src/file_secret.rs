@@ -11,7 +11,8 @@ use crate::Client;
 pub struct FileSecret {
     /// The proof that an id is the writer's own.
     pub key: WriteKey,
-    pub(crate) salt: Option<InodeSalt>,
+    /// What goes into its inode number. Files of release 0.2.0 have none.
+    pub salt: Option<InodeSalt>,
 }
 
 impl FileSecret {

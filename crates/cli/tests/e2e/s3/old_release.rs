@@ -2,7 +2,7 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
-use tidewater_client::{ClusterFile, Excerpt, Onto, User, XattrChange};
+use tidewater_client::{ClusterFile, Excerpt, FileSecret, Onto, Time, User, XattrChange};
 use tidewater_net::Signed;
 use tidewater_s3::Keys;
 
@@ -23,12 +23,18 @@ fn a_revoked_key_stays_so_when_its_bytes_are_saved_again() {
     let record =
         json!({"key": key.to_string(), "certificate": certificate, "signature": signature});
     let keys = Keys::new(&client, file);
+    let save_unsalted = async |onto| {
+        let secret = FileSecret { salt: None, ..client.new_secret() };
+        let mut writer = client.writer_with(&path, onto, secret, Time::ZERO).await?;
+        writer.write(record.to_string()).await?;
+        writer.close().await
+    };
     let steps = async {
         client.make_dir_all("/.s3/keys", 0o755).await?;
-        client.put(&path, record.to_string()).await?;
+        save_unsalted(Onto::Nothing).await?;
         assert_eq!(keys.list().await?.len(), 1);
         keys.revoke(name).await?;
-        client.replace(&path, record.to_string()).await?;
+        save_unsalted(Onto::Replace).await?;
         keys.list().await
     };
     assert!(cluster.block_on(steps).unwrap().is_empty());
