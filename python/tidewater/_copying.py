@@ -8,7 +8,10 @@ import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
-from typing import BinaryIO
+from glob import has_magic
+from typing import Any, BinaryIO
+
+from fsspec.implementations.local import LocalFileSystem
 
 Names = tuple[str, ...]
 
@@ -38,6 +41,19 @@ def depth_below_target(path: str) -> int:
     # A call may name a million targets, so this looks up the path's few ancestors.
     depths = range(len(names) + 1)
     return next((depth for depth in depths if names[: len(names) - depth] in targets), 0)
+
+
+def require_listable(sources: Any, maxdepth: int | None) -> None:
+    """For a recursive `put`. fsspec leaves out a local source that is missing, and a directory that it cannot list."""
+    local = LocalFileSystem()
+    for source in [sources] if isinstance(sources, str | os.PathLike) else sources:
+        name = local._strip_protocol(source)
+        is_pattern = has_magic(name) and not os.path.lexists(name)
+        levels = maxdepth - 1 if maxdepth and is_pattern else maxdepth
+        for top in local.glob(name, maxdepth) if is_pattern else [name]:
+            os.lstat(top)
+            for _ in local.walk(top, levels, on_error="raise") if os.path.isdir(top) and levels != 0 else ():
+                pass
 
 
 @contextmanager

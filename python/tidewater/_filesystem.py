@@ -19,7 +19,7 @@ from fsspec.spec import AbstractFileSystem
 
 from . import _native
 from ._compressing import Compressing, request_being_entered
-from ._copying import copying, depth_below_target, take_target, whole_or_not
+from ._copying import copying, depth_below_target, require_listable, take_target, whole_or_not
 from ._errors import as_retry, before_write, by_path, in_steps, note_change, os_error, raise_unless_absent, unwrap
 from ._mapping import Mapper
 from ._past import FixingInstant, When, instant, taking_at
@@ -209,6 +209,8 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
             infos = self._client.list_dir(self._strip_protocol(path))
         except NotADirectoryError:
             infos = [self.info(path)]
+            if infos[0]["type"] == "directory":  # It has taken the name since.
+                return self.ls(path, detail)
         return [self._through_link(info) if detail else info["name"] for info in infos]
 
     @taking_at
@@ -228,8 +230,12 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
         try:
             infos = self._client.list_tree(top, maxdepth, follow_links)
             infos.append({"name": top, "type": "directory", "size": 0})
-        except (FileNotFoundError, NotADirectoryError):
+        except FileNotFoundError:
+            infos = []
+        except NotADirectoryError:
             infos = list(filter(None, [self._info_if_any(top)]))
+            if infos and infos[0]["type"] == "directory":  # It has taken the name since.
+                return self.find(top, maxdepth, withdirs, detail, follow_links)
         infos = sorted(infos, key=lambda info: info["name"])
         found = {info["name"]: info for info in infos if withdirs or info["type"] != "directory"}
         return found if detail else list(found)
@@ -250,15 +256,23 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
                 yield top, dirs, files
             for name in dirs if maxdepth is None or maxdepth > 1 else ():
                 below = posixpath.join(top, name)
-                if self._type(below, follow=False) == "directory":
+                # `on_error` hears of one that has gone.
+                if self._type(below, follow=False) in ("directory", None):
                     yield from self.walk(
                         below, maxdepth and maxdepth - 1, topdown, on_error, **options
                     )
             if not topdown:
                 yield top, dirs, files
 
+    @taking_at
+    def du(
+        self, path: Path, total: bool = True, maxdepth: int | None = None, withdirs: bool = False, **options: Any
+    ) -> Any:
+        """The sizes in a subtree at one instant, or their sum."""
+        sizes = {name: info["size"] for name, info in self.find(path, maxdepth, withdirs, True, **options).items()}
+        return sum(sizes.values()) if total else sizes
+
     checksum = taking_at(AbstractFileSystem.checksum)
-    du = taking_at(AbstractFileSystem.du)
     glob = taking_at(AbstractFileSystem.glob)
     head = taking_at(by_path(AbstractFileSystem.head))
     read_block = taking_at(by_path(AbstractFileSystem.read_block))
@@ -271,19 +285,31 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     def expand_path(
         self, path: Any, recursive: bool = False, maxdepth: int | None = None, *more: Any, **options: Any
     ) -> list[str]:
-        """Expands patterns. A path that exists letter for letter is none."""
+        """Expands patterns. A path that exists letter for letter is none.
+
+        A named path that is missing stays in the list, so that the call which acts on the list reports it.
+        """
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError("maxdepth must be at least 1")
         names = self._strip_protocol([path] if isinstance(path, str | os.PathLike) else list(path))
-        plain = set() if options.get("assume_literal") else set(filter(self._only_looks_like_pattern, names))
-        if not plain:
-            return list(super().expand_path(names, recursive, maxdepth, *more, **options))
-        found = set() if recursive else set(plain)
-        for name in plain if recursive else ():
-            found.update(self.find(name, maxdepth, **{"withdirs": True, **options}))
-        with suppress(FileNotFoundError):
-            found.update(super().expand_path(list(set(names) - plain), recursive, maxdepth, *more, **options))
-        if not found:
-            raise os_error(errno.ENOENT, names[0])
-        return sorted(found)
+        are_plain = options.pop("assume_literal", False)
+        found, missing = set(), set()
+        for name in names:
+            if not are_plain and has_magic(name) and not self._only_looks_like_pattern(name):
+                try:
+                    found.update(super().expand_path([name], recursive, maxdepth, *more, **options))
+                except FileNotFoundError:
+                    if recursive:
+                        raise
+            elif not recursive:
+                found.add(name)
+            elif below := self.find(name, maxdepth, **{"withdirs": True, **options}):
+                found.update(below)
+            elif options.get("withdirs", True):
+                missing.add(name)
+        if not found and not (are_plain and missing):
+            raise os_error(errno.ENOENT, names[0] if names else "")
+        return sorted(found | missing)
 
     def _only_looks_like_pattern(self, path: Any) -> bool:
         if not (isinstance(path, str | os.PathLike) and has_magic(os.fspath(path))):
@@ -505,12 +531,16 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
 
     @taking_at
     @in_steps
-    def cp_file(self, path1: Path, path2: Path, **_: Any) -> None:
+    def cp_file(self, path1: Path, path2: Path, skips_dead_links: bool = False, **_: Any) -> None:
         with self._up_to_date(path2):
             try:
                 source = self._client.original(self._strip_protocol(path1))
             except IsADirectoryError:
                 return self._copy_dir(path2, self.info(path1)["mode"])
+            except FileNotFoundError:
+                if skips_dead_links and self._type(path1, follow=False) == "link":
+                    return None
+                raise
             take_target(self._strip_protocol(path1), self._strip_protocol(path2))
             with self.open(path2, "wb", source_mode=source.mode) as target:
                 target.share(source)
@@ -585,6 +615,8 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     ) -> None:
         """Copies local files in. No link below `rpath` is followed."""
         with self._up_to_date(rpath), copying(self._strip_protocol(rpath)):
+            if recursive and not (isinstance(lpath, list) and isinstance(rpath, list)):
+                require_listable(lpath, maxdepth)
             targets: dict[str, str] = {}
             pairs = self._as_plain_put(lpath, rpath, recursive, maxdepth)
             super().put(*pairs, recursive, callback, maxdepth, targets=targets, **options)
@@ -618,10 +650,22 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
 
     @taking_at
     @in_steps
-    def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
-        """Copies files within the cluster. No link below `path2` is followed."""
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **options: Any,
+    ) -> None:
+        """Copies files within the cluster. No link below `path2` is followed.
+
+        Unlike fsspec's own, a recursive copy raises if a file has gone since the listing: it may have been renamed.
+        """
         with self._up_to_date(path2), copying(self._strip_protocol(path2)):
-            super().copy(*self._as_plain_copy(path1, path2, self.isdir, recursive), recursive, *arguments, **options)
+            pairs = self._as_plain_copy(path1, path2, self.isdir, recursive)
+            super().copy(*pairs, recursive, maxdepth, on_error or "raise", skips_dead_links=recursive, **options)
 
     @taking_at
     def get(self, rpath: Any, lpath: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:

@@ -40,10 +40,15 @@ class Mapper(FSMap):
         self._caught_up(self._clear)
 
     def _clear(self) -> None:
-        if self.fs.isdir(self.root):
+        # A key that has gone since the listing may have been renamed.
+        has_missed = True
+        while has_missed and self.fs.isdir(self.root):
+            has_missed = False
             for path in self.fs.ls(self.root, detail=False):
-                with suppress(FileNotFoundError):
+                try:
                     self.fs.rm(path, recursive=True)
+                except FileNotFoundError:
+                    has_missed = True
 
     def getitems(self, keys: Any, on_error: str = "raise") -> Any:
         """Omits only the keys that are missing, and none that cannot be read."""
