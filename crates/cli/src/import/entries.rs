@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
-use tidewater_client::{AsPath, Change, Client, DirId, Error, FsError, Id, Onto};
+use tidewater_client::{AsPath, Change, Client, DirId, Error, FsError, Id, Onto, Writer};
 use tidewater_protocol::permissions::bits_for_group;
 use tidewater_protocol::write::NewContents;
 use tidewater_protocol::{Contents, Entry, File, Kind, Xattrs};
@@ -355,47 +355,36 @@ impl Importer {
                 self.amend(source, copy, target).await.map(Some)
             }
             _ => {
-                self.close(source, copy, target).await?;
                 let is_saved = self.save(source, copy, target).await?;
                 Ok(is_saved.then(|| Outcome::Copied(source.metadata.len())))
             }
         }
     }
 
-    /// Narrows a copy that is about to be replaced. As history it would stay open to those whom its source has shut out.
-    async fn close(&self, source: &Source, copy: Option<&File>, target: Target<'_>) -> Result<()> {
-        let (wanted, user) = (source.attributes.access, self.client.user());
-        let may_close =
-            |it: &&File| it.contents.kind() == Kind::File && it.access.is_owned_by(user);
-        let Some(copy) = copy.filter(may_close).filter(|_| source.node.is_none()) else {
+    /// The `copy`, if a save of `source` can take over from it. Its past is then closed by the new file's permissions.
+    fn predecessor<'a>(&self, source: &Source, copy: Option<&'a File>) -> Option<&'a File> {
+        let user = self.client.user();
+        let is_own = |it: &&File| it.contents.kind() == Kind::File && it.access.is_owned_by(user);
+        copy.filter(is_own).filter(|_| source.node.is_none())
+    }
+
+    /// Saves the bytes of `first` in place of a `copy` that a link is about to replace, if that has readers whom `source`
+    /// shuts out. A rename alone would leave it open to them in the history.
+    async fn close_past(
+        &self,
+        source: &Source,
+        (first, copy): (&FirstCopy, Option<&File>),
+        target: Target<'_>,
+    ) -> Result<(), Error> {
+        let Some(copy) = self.predecessor(source, copy) else { return Ok(()) };
+        let (old, wanted) = (copy.access, source.attributes.access);
+        let kept = wanted.mode & bits_for_group(wanted, old.gid);
+        if old.uid == wanted.uid && old.mode & !kept & 0o044 == 0 {
             return Ok(());
-        };
-        let mode =
-            copy.access.mode & (wanted.mode | 0o700) & bits_for_group(wanted, copy.access.gid);
-        let is_same_file = copy.size() == source.metadata.len()
-            && copy.times.mtime_ns == source.attributes.times.mtime_ns;
-        // Other bytes than the source's are not its new owner's to read.
-        let uid = Some(wanted.uid).filter(|it| *it != copy.access.uid && is_same_file);
-        if uid.is_none() && (copy.access.mode ^ mode) & 0o044 == 0 {
-            return Ok(());
         }
-        let inode = copy.inode().number();
-        if let Some(link) = copy.link {
-            // The change reaches its other names, which must not stand for other sources.
-            let names = self.client.count_links(link).await.map_err(Error::before_write)?;
-            let fits = names.is_none_or(|(names, _)| u64::from(names) <= source.metadata.nlink());
-            let is_its_copy =
-                if self.is_part { fits && is_same_file } else { fits || is_same_file };
-            if !is_its_copy || !self.links.claim(inode, &source.metadata) {
-                return Ok(());
-            }
-        }
-        let change = Change { mode: Some(mode), uid, ..Change::default() };
-        match self.client.change_file(target, inode, change).await {
-            // Somebody else has replaced it.
-            Err(error) if error.is(FsError::NotFound) => Ok(()),
-            changed => Ok(changed.map(drop)?),
-        }
+        let mut writer = self.begin(source, target).await?;
+        writer.join(&[first.bytes(&self.client).await?]).await?;
+        finish(writer, Some(copy)).await
     }
 
     /// Like [`Importer::update_copy`], for a source that has several names.
@@ -414,8 +403,11 @@ impl Importer {
             if copy.is_some_and(|it| it.inode().number() == first.inode) {
                 return Ok(Some(Outcome::Unchanged));
             }
-            self.close(source, copy, target).await?;
-            match first.link(&self.client, target, copy.is_some()).await {
+            let linking = async {
+                self.close_past(source, (first, copy), target).await?;
+                first.link(&self.client, target, copy.is_some()).await
+            };
+            match linking.await {
                 Err(Error::FsError(
                     FsError::TooManyLinks | FsError::NotFound | FsError::Exists,
                     _,
@@ -489,55 +481,37 @@ impl Importer {
         Ok(Outcome::Amended)
     }
 
+    /// A writer that gives its file all the attributes of `source`.
+    async fn begin(&self, source: &Source, target: Target<'_>) -> Result<Writer, Error> {
+        let mut writer = self.client.writer(target, Onto::Replace).await?;
+        writer.set_mode(source.attributes.access.mode).set_change(change_of(source));
+        match &source.node {
+            Some(node) => writer.set_contents(node.clone()),
+            None => writer.set_own_xattrs(source.attributes.xattrs.clone()),
+        }
+        Ok(writer)
+    }
+
     /// Saves a copy in place of any file that is there, unless the source changes meanwhile.
-    ///
-    /// It is the next version of an earlier `copy` if it can be, since a file's permissions then close all its past.
     async fn save(
         &self,
         source: &Arc<Source>,
         copy: Option<&File>,
         target: Target<'_>,
     ) -> Result<bool> {
-        let (wanted, user) = (source.attributes.access, self.client.user());
-        let goes_on = |it: &&File| {
-            source.node.is_none()
-                && it.contents.kind() == Kind::File
-                && it.link.is_none()
-                && it.access.uid == wanted.uid
-                && (it.access.gid == wanted.gid || user.is_root())
-        };
         let size = source.metadata.len();
         let share = self.budget.share(size).await?;
-        let mut writer = self.client.writer(target, Onto::Replace).await?;
-        writer.set_mode(source.attributes.access.mode).set_change(change_of(source));
-        match &source.node {
-            Some(node) => writer.set_contents(node.clone()),
-            None => {
-                writer.set_own_xattrs(source.attributes.xattrs.clone());
-                let bytes = SourceBytes::new(source.clone());
-                match upload(bytes, size, &mut writer, self.report.bar()).await {
-                    Err(error) if error.downcast_ref().is_some_and(SourceBytes::has_changed) => {
-                        return Ok(false);
-                    }
-                    uploaded => uploaded?,
+        let mut writer = self.begin(source, target).await?;
+        if source.node.is_none() {
+            let bytes = SourceBytes::new(source.clone());
+            match upload(bytes, size, &mut writer, self.report.bar()).await {
+                Err(error) if error.downcast_ref().is_some_and(SourceBytes::has_changed) => {
+                    return Ok(false);
                 }
+                uploaded => uploaded?,
             }
         }
-        let followed = match copy.filter(goes_on) {
-            Some(copy) => {
-                writer.set_onto(Onto::Follow(copy.version())).set_continues_overwrite(true);
-                Some(writer.save().await)
-            }
-            None => None,
-        };
-        match followed {
-            // Somebody else may have changed it.
-            None | Some(Err(Error::FsError(..))) => {
-                writer.set_onto(Onto::Replace).set_continues_overwrite(false);
-                writer.close().await?;
-            }
-            Some(saved) => _ = saved?,
-        }
+        finish(writer, self.predecessor(source, copy)).await?;
         drop(share);
         if !self.passes_verification(source, target).await? {
             bail!("its copy was read back, and differs");
@@ -568,6 +542,23 @@ impl Importer {
         }
         Ok(offset == source.metadata.len())
     }
+}
+
+/// Saves as the next version of the `predecessor`, or as its heir if that is a hard link, which has no next version.
+async fn finish(mut writer: Writer, predecessor: Option<&File>) -> Result<(), Error> {
+    if let Some(copy) = predecessor {
+        let onto = match copy.link {
+            None => Onto::Follow(copy.version()),
+            Some(_) => Onto::Supersede { at_most: 0o7777 },
+        };
+        match writer.set_onto(onto).set_continues_overwrite(true).save().await {
+            // Somebody else may have changed it.
+            Err(Error::FsError(..)) => {}
+            saved => return saved.map(drop),
+        }
+    }
+    writer.set_onto(Onto::Replace).set_continues_overwrite(false);
+    writer.close().await.map(drop)
 }
 
 fn note_refusal<T>(directory: &Directory, of_entry: &Result<T>) {

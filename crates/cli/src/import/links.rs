@@ -6,7 +6,9 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_client::{Client, DirId, InodeNumber, Listed, Name, Result};
+use tidewater_client::{
+    Client, DirId, Entry, Error, Excerpt, FsError, InodeNumber, Listed, Name, Result,
+};
 use tidewater_protocol::File;
 use tokio::sync::OwnedMutexGuard;
 use xxhash_rust::xxh3::xxh3_64;
@@ -93,6 +95,16 @@ pub async fn temporary_names(client: &Client, dir: DirId) -> Result<Vec<Name>> {
 }
 
 impl FirstCopy {
+    /// Its bytes, for another file to share.
+    pub async fn bytes(&self, client: &Client) -> Result<Excerpt> {
+        let found = client.lookup((self.at.0, &self.at.1[..])).await;
+        let found = found.map_err(Error::before_write)?;
+        match &found.value.entry {
+            Entry::File(file) if file.inode().number() == self.inode => Ok(Excerpt::whole(found)),
+            _ => Err(FsError::NotFound.into()),
+        }
+    }
+
     /// Gives it the name `target`. If that `is_taken`, the link is made beside it and renamed.
     pub async fn link(
         &self,
