@@ -43,13 +43,15 @@ mod saving;
 mod screen;
 mod server;
 mod session;
+mod tls;
 mod transfer;
 mod uploads;
 mod vocabulary;
 
 pub use keys::{Key, Keys};
 pub use panics::{contained, is_in_request};
-pub use server::{Gateway, Settings, Tls};
+pub use server::{Gateway, Settings};
+pub use tls::Tls;
 
 /// What the gateway parses by hand, for the fuzz target.
 #[doc(hidden)]

@@ -2,12 +2,10 @@
 
 use std::convert::Infallible;
 use std::os::fd::AsFd;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::batch::BatchDelete;
-use anyhow::Context;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONNECTION, CONTENT_LENGTH, ETAG, EXPECT, HeaderValue};
 use hyper::server::conn::http1;
@@ -22,16 +20,13 @@ use tidewater_client::{Client, ClusterFile, User};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::ServerConfig;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::api::Api;
 use crate::auth::Auth;
 use crate::caller::Caller;
 use crate::panics::contained;
 use crate::screen::screen;
+use crate::tls::Tls;
 use crate::transfer::{PATIENCE, Transfers};
 use crate::uploads::Uploads;
 use crate::{Keys, address, chunks, home};
@@ -54,22 +49,6 @@ pub struct Settings {
     pub abandon_after: Duration,
     /// Without it the gateway speaks plain HTTP.
     pub tls: Option<Tls>,
-}
-
-/// A server's certificate and key.
-#[derive(Clone)]
-pub struct Tls(TlsAcceptor);
-
-impl Tls {
-    /// Reads a chain of certificates and its private key from PEM files.
-    pub fn load(certificate: &Path, key: &Path) -> anyhow::Result<Tls> {
-        let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
-        let chain = chain.with_context(|| certificate.display().to_string())?;
-        let key = PrivateKeyDer::from_pem_file(key).with_context(|| key.display().to_string())?;
-        #[allow(deprecated, reason = "only because ring has no post-quantum key exchange")]
-        let config = ServerConfig::builder().with_no_client_auth().with_single_cert(chain, key)?;
-        Ok(Tls(Arc::new(config).into()))
-    }
 }
 
 /// A gateway that is ready to serve.
