@@ -19,9 +19,9 @@ class Overtaken:
         self.client, self.changes = client, {method: change}
 
     def __getattr__(self, name: str) -> Any:
-        def call(*arguments: Any) -> Any:
+        def call(*arguments: Any, **options: Any) -> Any:
             try:
-                return getattr(self.client, name)(*arguments)
+                return getattr(self.client, name)(*arguments, **options)
             finally:
                 self.changes.pop(name, lambda: None)()
 
