@@ -12,6 +12,7 @@ from rig import Cluster, given, promise, within
 
 NODE = "east-meta-2"
 
+# Needs a real disk, since a scrub reads from one otherwise than from memory.
 with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 16, "--scrub-period", "5s") as c:
     data, config, files = Path(c.nodes(name=NODE)[0]["data_dir"]), c.dir / "nodes" / f"{NODE}.toml", c.root / "files"
     c.kill(NODE)

@@ -23,6 +23,7 @@ def scrub(disk):
     given(within(30, lambda: noted() > began + 6), "no scrub was noted")
 
 
+# Needs a real disk, since a scrub reads from one otherwise than from memory.
 with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4, "--scrub-period", "2s") as c:
     files = {f"/f{n}": os.urandom(5000) for n in range(12)}
     for path, data in files.items():
