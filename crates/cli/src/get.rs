@@ -1,4 +1,7 @@
 //! Copying files out.
+//!
+//! Whatever is done to the local disk for each entry of a tree goes through [`local_io`]. A slow disk would otherwise
+//! block every thread of the runtime, and the client could not tell the cluster which instant to keep for its walk.
 
 use std::collections::HashMap;
 use std::ffi::OsStr;
@@ -13,6 +16,7 @@ use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use rustix::fs::{CWD, FileType, XattrFlags, mknodat};
 use rustix::io::Errno;
+use tempfile::TempPath;
 use tidewater_client::{Client, Error, FsError, Kind, Listed, Reader, bits_for_copy, run_steps};
 use tidewater_protocol::read::FileStat;
 use tidewater_protocol::{Access, Special};
@@ -196,7 +200,6 @@ impl Download {
                     files.push((file, path, local));
                 }
                 Listed::Directory(dir) => {
-                    // The client must go on naming its instant meanwhile.
                     let (shown, mode) = (local.display().to_string(), modes[&dir]);
                     local_io(move || make_dir(&local, mode)).await.context(shown)?
                 }
@@ -207,9 +210,11 @@ impl Download {
             let (snapshot, bar) = (snapshot.clone(), bar.clone());
             (file.size, async move {
                 let copied = match file.kind {
-                    Kind::Symlink => link(&snapshot, &path, &local).await,
-                    Kind::Special(Special::Fifo) => node(FileType::Fifo, file.access, &local),
-                    Kind::Special(Special::Socket) => node(FileType::Socket, file.access, &local),
+                    Kind::Symlink => link(&snapshot, &path, local).await,
+                    Kind::Special(Special::Fifo) => node(FileType::Fifo, file.access, local).await,
+                    Kind::Special(Special::Socket) => {
+                        node(FileType::Socket, file.access, local).await
+                    }
                     _ => async { save(snapshot.open(&path).await?, &local, &bar).await }.await,
                 };
                 copied.with_context(|| path.display().to_string())
@@ -274,37 +279,52 @@ fn drafts(local: &Path) -> (tempfile::Builder<'static, 'static>, &Path) {
     (builder, local.parent().unwrap_or(local))
 }
 
-async fn link(snapshot: &Client, path: &Path, local: &Path) -> Result<()> {
-    let (target, (builder, dir)) = (snapshot.read_link(path).await?.value, drafts(local));
+async fn link(snapshot: &Client, path: &Path, local: PathBuf) -> Result<()> {
+    let target = snapshot.read_link(path).await?.value;
+    local_io(move || Ok(make_link(OsStr::from_bytes(&target), &local))).await?
+}
+
+fn make_link(target: &OsStr, local: &Path) -> Result<()> {
+    let (builder, dir) = drafts(local);
     let real = |path: &Path| path.canonicalize().ok();
-    let leads_to = real(&local.with_file_name(OsStr::from_bytes(&target)));
+    let leads_to = real(&local.with_file_name(target));
     if !local.is_symlink() && leads_to.is_some() && leads_to == real(local) {
         anyhow::bail!(crate::put::LINK_ONTO_TARGET);
     }
-    let draft = builder.make_in(dir, |draft| symlink(OsStr::from_bytes(&target), draft))?;
+    let draft = builder.make_in(dir, |draft| symlink(target, draft))?;
     Ok(draft.persist(local).map_err(io::Error::from)?)
 }
 
 /// Makes a FIFO or a socket, as `cp -r` does.
-fn node(kind: FileType, source: Access, local: &Path) -> Result<()> {
-    let (mode, (builder, dir)) = (u32::from(source.mode & 0o777).into(), drafts(local));
-    let draft = builder.make_in(dir, |draft| Ok(mknodat(CWD, draft, kind, mode, 0)?))?;
-    Ok(draft.persist(local).map_err(io::Error::from)?)
+async fn node(kind: FileType, source: Access, local: PathBuf) -> Result<()> {
+    local_io(move || {
+        let (mode, (builder, dir)) = (u32::from(source.mode & 0o777).into(), drafts(&local));
+        let draft = builder.make_in(dir, |draft| Ok(mknodat(CWD, draft, kind, mode, 0)?))?;
+        Ok(draft.persist(&local)?)
+    })
+    .await
 }
 
 async fn save(reader: Reader, local: &Path, bar: &ProgressBar) -> Result<()> {
     let cannot_write = || format!("cannot write {}", local.display());
+    let (source, beside, name) = (reader.stat().access, local.to_owned(), local.to_owned());
+    let (file, draft) =
+        local_io(move || make_draft(&beside, source)).await.with_context(cannot_write)?;
+    stream(reader, file, bar).await?;
+    local_io(move || Ok(draft.persist(name)?)).await.with_context(cannot_write)
+}
+
+/// An empty file that is to become `local`, with the permissions that it will have there.
+fn make_draft(local: &Path, source: Access) -> io::Result<(File, TempPath)> {
     let (mut builder, dir) = drafts(local);
-    let source = reader.stat().access;
     let there = local.symlink_metadata().ok().filter(|there| there.is_file());
     let mode = if there.is_some() { 0o600 } else { source.mode & 0o777 };
     builder.permissions(Permissions::from_mode(mode.into()));
-    let (file, draft) = builder.tempfile_in(dir).with_context(cannot_write)?.into_parts();
+    let (file, draft) = builder.tempfile_in(dir)?.into_parts();
     if let Some(there) = there {
-        keep_access(&file, local, &there, source).with_context(cannot_write)?;
+        keep_access(&file, local, &there, source)?;
     }
-    stream(reader, file, bar).await?;
-    draft.persist(local).map_err(io::Error::from).with_context(cannot_write)
+    Ok((file, draft))
 }
 
 /// Gives `draft` the owner, group and permissions of the file that is `there`, as `cp` would leave them.
