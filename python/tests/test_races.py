@@ -8,7 +8,6 @@ from typing import Any
 
 import fsspec
 import pytest
-
 from tidewater import TidewaterFileSystem
 
 

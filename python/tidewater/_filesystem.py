@@ -258,9 +258,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
                 below = posixpath.join(top, name)
                 # `on_error` hears of one that has gone.
                 if self._type(below, follow=False) in ("directory", None):
-                    yield from self.walk(
-                        below, maxdepth and maxdepth - 1, topdown, on_error, **options
-                    )
+                    yield from self.walk(below, maxdepth and maxdepth - 1, topdown, on_error, **options)
             if not topdown:
                 yield top, dirs, files
 
@@ -316,7 +314,9 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
             return False
         return is_called_with_plain_names() or self.lexists(path)
 
-    def _as_plain_copy(self, source: Any, target: Any, isdir: Callable[[Any], bool], recursive: bool) -> tuple[Any, Any]:
+    def _as_plain_copy(
+        self, source: Any, target: Any, isdir: Callable[[Any], bool], recursive: bool
+    ) -> tuple[Any, Any]:
         """Spells out a copy whose source fsspec would take for a pattern, and so put in another place."""
         if isinstance(target, list) or not self._only_looks_like_pattern(source):
             return source, target
@@ -350,9 +350,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
     # Reading.
 
     @taking_at
-    def cat_file(
-        self, path: Path, start: int | None = None, end: int | None = None, **_: Any
-    ) -> bytes:
+    def cat_file(self, path: Path, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
         return unwrap(self.cat_ranges([path], start, end)[0])
 
     @taking_at
@@ -498,9 +496,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
 
     @taking_at
     @in_steps
-    def pipe_file(
-        self, path: Path, value: "ReadableBuffer", mode: str = "overwrite", **_: Any
-    ) -> None:
+    def pipe_file(self, path: Path, value: "ReadableBuffer", mode: str = "overwrite", **_: Any) -> None:
         with self._create(path, mode) as file:
             file.write(value)
 
@@ -682,9 +678,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
 
     @taking_at
     @in_steps
-    def mkdir(
-        self, path: Path, create_parents: bool = True, mode: int | None = None, **_: Any
-    ) -> None:
+    def mkdir(self, path: Path, create_parents: bool = True, mode: int | None = None, **_: Any) -> None:
         mode = _masked(0o777) if mode is None else mode
         try:
             self._client.make_dir(self._strip_protocol(path), mode)
@@ -742,9 +736,7 @@ class TidewaterFileSystem(AbstractFileSystem, metaclass=FixingInstant):
         note_change()
 
     @in_steps
-    def rm(
-        self, path: Path | list[Path], recursive: bool = False, maxdepth: int | None = None
-    ) -> None:
+    def rm(self, path: Path | list[Path], recursive: bool = False, maxdepth: int | None = None) -> None:
         """Removes links, and never what they lead to. A pattern does not go through them either."""
         with self._up_to_date(path), before_write():
             paths = self.expand_path(path, False, maxdepth, follow_links=False) if path != [] else []

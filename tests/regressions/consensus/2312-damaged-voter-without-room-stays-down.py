@@ -3,6 +3,7 @@
 
 Instead: it waits while its disk has no room for a second copy. The script needs leave to mount a tmpfs.
 """
+
 import os, re, subprocess
 from rig import *
 
@@ -23,7 +24,10 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 16) as c:
 
     data.rename(c.root / "copy")
     data.mkdir()
-    given(subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g,mode=700", "none", data]).returncode == 0, "no leave to mount")
+    given(
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g,mode=700", "none", data]).returncode == 0,
+        "no leave to mount",
+    )
     c.mounts[data] = subprocess.Popen(["true"])
     subprocess.run(["cp", "-a", f"{c.root}/copy/.", data], check=True)
     subprocess.run(["mount", "-o", f"remount,size={shutil.disk_usage(data).used + (30 << 20)}", data], check=True)

@@ -3,6 +3,7 @@
 
 Instead: it is refused, if a writer had saved the database, and was killed before it removed the journal.
 """
+
 import signal
 from contextlib import ExitStack
 from rig import Cluster, given, promise, within
