@@ -24,3 +24,5 @@ An open could be given the older version too, or be refused. But the mount only 
 ## Tests
 
 `1934-sqlite-query-is-refused-after-a-crash-in-a-cut.py` and `1934-sqlite-in-wal-mode-cannot-be-read-in-a-cut.py` are expected to fail. `1221-sqlite-second-connection-shows-uncommitted-rows-after-a-cut.py` fails only with the attempt.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

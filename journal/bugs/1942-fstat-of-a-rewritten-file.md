@@ -14,3 +14,5 @@ I got none in about 32,000 opens with ten sets of flags: as root and as a user, 
 **Test.** `1942-fstat-beside-a-new-open-gives-estale.py`, which is expected to fail.
 
 One full run of the tests did give a writer of `racing_replacements_never_mix` `ESTALE`. The likely cause is [3420](3420-a-new-mounts-first-release-was-overtaken.md), which is mended.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

@@ -27,3 +27,5 @@ So for A's last close M5 demands an error and M8 demands success, and every way 
 We keep the last row because it alone loses nothing: B's confirmed file stays, A is told, and A's bytes become an unfinished version. In the fourth, A's timer and not its close would undo B's save.
 
 **Tests.** `1946-small-change-stores-whole-spans.py` and `1946-stream-that-has-saved-a-part-loses-to-an-earlier-close.py`, which are expected to fail.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

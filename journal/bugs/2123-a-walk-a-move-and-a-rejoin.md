@@ -13,3 +13,5 @@ No other threshold would do. If the walk needs the removed bytes, a writer needs
 **How to avoid it.** Walk a snapshot.
 
 **Test.** `tests/regressions/storage/2123-walk-loses-its-instant-when-disks-are-nearly-full.py` is expected to fail.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

@@ -16,3 +16,5 @@ With that room a fix is possible. Each replica would keep its state at the mark 
 and it takes an absence of more than `region_grace` and then a second cut. We judged that change the greater risk.
 
 **Tests.** `a_region_that_is_cut_off_again_while_it_catches_up_goes_on_listing` is expected to fail.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

@@ -15,3 +15,5 @@ Two runs look the same to it until it has erased, and in one of them it has eras
 Having the others scan their stores just before would narrow that risk to the length of the fetch. That would be a fix for most cases, but not a safe one. Meanwhile the other voters serve, and the node's log says what it waits for.
 
 **Tests.** `2312-damaged-voter-without-room-stays-down.py` is expected to fail. It requires that the voter returns by itself once it has room.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

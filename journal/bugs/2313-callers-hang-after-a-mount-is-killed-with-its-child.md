@@ -19,3 +19,5 @@ The kernel ends a connection only when its last descriptor has gone, so some pro
 The drain that waited for ever is now [3144](3144-a-drain-waited-for-ever-once-its-room-was-taken.md).
 
 **Test.** `2313-mount-that-is-killed-with-its-child-leaves-callers-hanging.py`, which is expected to fail.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

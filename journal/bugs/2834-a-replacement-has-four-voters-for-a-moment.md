@@ -11,3 +11,5 @@
 Joint consensus would mend it, and has not been built. It changes what a majority is for elections, reads, seals and the proof of an old disk, and each of those guards against a loss. This bug loses nothing, and needs two faults within a fraction of a second.
 
 **Test.** `crates/consensus/src/tests/voter_changes.rs`.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

@@ -12,3 +12,5 @@
 The same is left where the mount cannot learn or report the kill: before Linux 6.15, in an outage, or if the mount dies too. `restore --at` gives either tree exactly.
 
 **Test.** `2851-restore-leaves-out-an-earlier-run-on-a-mount.py`.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

@@ -12,3 +12,5 @@ A tester broke it twice within half an hour. The error ended a job, and the next
 **Given up.** A rename or a truncation that went on without its caller could take effect after that caller's next write, which breaks P11, so each would need its own way to be called off. A time limit on each call to the disk would turn a stall into an error of the disk, which costs a log the lines that wait. Neither was built.
 
 **Tests.** `3108-write-to-a-spooled-file-hangs-with-the-spool.py` and `3108-rename-of-a-spooled-file-hangs-with-the-spool.py` are expected to fail.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

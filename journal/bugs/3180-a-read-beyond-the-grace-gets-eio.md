@@ -10,3 +10,5 @@
 A refusal at the open does nothing for a file that was opened before the cut. `ESTALE` would only rename the error, and programs have been told to open the name again after `EIO`.
 
 **Tests.** `3180-read-that-waits-beyond-the-grace-gets-eio.py` is expected to fail. The fault runner now reports each such read under H4, and exits with 1. Its trial in CI expects that one promise to break, and no other.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

@@ -11,3 +11,5 @@
 **Why it is open.** To let `get --at` fall back to the present path would be a wrong answer if another directory had that path then. The real fix is to hold a moved directory's old name while any version below it is held. A shard knows that only of the directory's own entries, so it takes a new count up the tree, across shards. It has not been tried.
 
 **Test.** `3364-lost-files-gives-a-time-that-fails-after-a-directory-has-moved.py` is expected to fail.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

@@ -10,3 +10,5 @@ On root's mount it is left for a descriptor that was opened for another file, as
 **No client can mend it.** X2 and X5 forbid those bytes, and the id that opens them, to reach that machine, and nobody let in comes before service. The cluster would have to make the version, which is a new feature.
 
 **Test.** `965-write-only-file-on-a-users-mount.py` requires the error, and that the file is unchanged.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

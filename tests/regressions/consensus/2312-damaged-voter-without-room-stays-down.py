@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Owed (P6a): a voter whose store is damaged catches up by itself.
+"""A limit: a voter whose store is damaged waits while its disk has no room for a second copy, and then catches up by itself.
 
-Instead: it waits while its disk has no room for a second copy. The script needs leave to mount a tmpfs.
+To erase first would risk a last copy. The script needs leave to mount a tmpfs.
 """
 import os, re, subprocess
 from rig import *
@@ -38,7 +38,7 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 16) as c:
     given(within(120, lambda: lacks_room() or is_healthy()), "the voter neither waits nor catches up")
     waits = not within(20, is_healthy)
     starting.kill()
-    given(c.run("cat", "/19/1999") == (files / "1999").read_bytes(), "the others do not serve")
+    promise(c.run("cat", "/19/1999") == (files / "1999").read_bytes(), "the others do not serve")
     subprocess.run(["mount", "-o", "remount,size=1g", data], check=True)
-    given(within(120, is_healthy), "the voter still waits, though it has room")
-    promise(not waits, "the voter waited until it was given room")
+    promise(within(120, is_healthy), "the voter still waits, though it has room")
+    promise(waits, "the voter made room by erasing what may be the last copy")

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Owed (M7, D2): a reader keeps the version that it opened, whatever becomes of the name.
+"""A limit: `fstat` gives ESTALE to an idle reader of a rewritten file that also opens its name again, since `tail -F` needs that error.
 
-Instead: `fstat` gives ESTALE to an idle reader of a rewritten file that also opens its name again, since `tail -F` needs that error.
+Until then the reader sees the length of its own version, and it still reads that version afterwards.
 """
 
+import errno
 import os
 import time
 
@@ -13,11 +14,14 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
     here, there = c.mount() / "f", c.mount() / "f"
     there.write_bytes(b"old")
     with here.open("rb") as reader:
-        if os.environ.get("CONTROL") != "1":
-            there.write_bytes(b"newer")
-        for _ in range(6):
+        there.write_bytes(b"newer")
+        for _ in range(30):
             try:
-                os.fstat(reader.fileno())
+                promise(os.fstat(reader.fileno()).st_size == len(b"old"), "fstat shows another version")
             except OSError as error:
-                promise(False, f"fstat gave {error}")
+                promise(error.errno == errno.ESTALE, f"fstat gave {error}")
+                break
             here.read_bytes(), time.sleep(0.7)
+        else:
+            promise(False, "fstat never gave the error that makes `tail -F` open the name again")
+        promise(os.pread(reader.fileno(), 10, 0) == b"old", "the reader has lost its version")

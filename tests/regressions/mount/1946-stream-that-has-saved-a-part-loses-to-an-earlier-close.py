@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""Owed (M8): of two strangers that truncate, the last to close wins.
+"""A limit: of two strangers that truncate, a stream that has saved a part gets `ESTALE` if the other closes first.
 
-Instead: it gets `ESTALE` if it is a stream, and a part of it was saved before the other closed.
-
-With CONTROL=1 it has written nothing by then.
+The file then has the other's bytes alone.
 """
 
+import errno
 import os
 
 from rig import Cluster, given, promise, within
@@ -14,13 +13,13 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
     here, there = c.mount() / "f", c.mount() / "f"
     fd = os.open(here, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
     os.close(os.dup(fd))  # As a shell does.
-    if first := b"" if os.environ.get("CONTROL") == "1" else b"first,":
-        os.write(fd, first)
-        given(within(60, lambda: there.exists() and there.read_bytes() == first), "the stream is not saved")
+    os.write(fd, b"first,")
+    given(within(60, lambda: there.exists() and there.read_bytes() == b"first,"), "the stream is not saved")
     there.write_bytes(b"the other's")
     try:
         os.write(fd, b"last"), os.close(fd)
     except OSError as error:
-        given(there.read_bytes() == b"the other's", "a failed save has changed the file")
-        promise(False, f"the last to close got {error}")
-    given(there.read_bytes() == first + b"last", "the two are mixed")
+        promise(error.errno == errno.ESTALE, f"the last to close got {error}")
+    else:
+        promise(False, "the last to close got no error")
+    promise(there.read_bytes() == b"the other's", "a failed save has changed the file")

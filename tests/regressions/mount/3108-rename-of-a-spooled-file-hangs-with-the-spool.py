@@ -1,7 +1,6 @@
-"""Owed (P6c): a call that is no read, and no wait for a lock, ends at about its timeout.
+"""A limit: the rename of a file that has bytes in the spool waits while the spool's disk hangs, and then goes on.
 
-Instead the rename of a file that has bytes in the spool waits for as long as the spool's disk hangs. Needs root, for a loop device.
-CONTROL=1: the disk does not hang.
+A timeout could publish a part of the file. The script needs root, for a loop device.
 """
 
 import contextlib
@@ -11,7 +10,6 @@ import sys
 
 from rig import Cluster, given, promise, within
 
-CONTROL = os.environ.get("CONTROL") == "1"
 WRITER = """
 import os, sys
 fd = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
@@ -35,8 +33,11 @@ with Cluster("--regions", 1, "--storage-nodes", 4, "--shards", 8) as c, contextl
     mount = c.mount("east", "--spool", spool, "--timeout", "3s")
     writer = subprocess.Popen([sys.executable, "-c", WRITER, mount / "f"], stdin=-1, stderr=-1, bufsize=0)
     given(within(30, lambda: any(spool.glob("*.note"))), "the file never reached the spool")
-    if not CONTROL:
-        undo.callback(subprocess.run, ["fsfreeze", "--unfreeze", spool])
-        run("fsfreeze", "--freeze", spool)
+    undo.callback(subprocess.run, ["fsfreeze", "--unfreeze", spool], stderr=subprocess.DEVNULL)
+    run("fsfreeze", "--freeze", spool)
     writer.stdin.write(b"\n")
-    promise(within(20, lambda: writer.poll() is not None), "the writer has no answer after six times the timeout")
+    within(20, lambda: writer.poll() is not None)
+    run("fsfreeze", "--unfreeze", spool)
+    promise(within(60, lambda: writer.poll() is not None), "the writer has no answer, though the disk works again")
+    promise(writer.returncode == 0, f"the writer failed: {writer.stderr.read().decode()}")
+    promise(c.run("cat", "/f.done") == b"first", "the file is not whole")

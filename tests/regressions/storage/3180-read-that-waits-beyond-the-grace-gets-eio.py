@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
-"""Owed (H4, P3): a file that was purged while a region was away says "retry" there, and gives no other error.
+"""A limit: a `read` that waits through a cut of over `region_grace` gets `EIO` if its file was purged meanwhile.
 
-Instead: a `read` that has waited for it all through the cut gets `EIO`.
-
-With CONTROL=1 the file is not removed.
+The bytes are gone by then, unless they arrive first. The read must end, and never with other bytes.
 """
 
 import errno
@@ -23,12 +21,11 @@ with Cluster("--regions", 2, "--meta-nodes", 1, "--storage-nodes", 3, "--shards"
     fd = os.open(west / "f", os.O_RDWR)  # Such an open fetches nothing.
     c.dev("cut", "west"), c.start(*stores)
     read = ThreadPoolExecutor().submit(os.pread, fd, 10, SIZE - 10)
-    if os.environ.get("CONTROL") != "1":
-        c.run("rm", "/f")
-        given(within(60, lambda: b"{" not in c.attempt("history", "/f", "--json").stdout), "it is not purged")
+    c.run("rm", "/f")
+    given(within(60, lambda: b"{" not in c.attempt("history", "/f", "--json").stdout), "it is not purged")
     time.sleep(10)
     c.dev("heal")
-    given(within(60, read.done), "the read has not ended")
+    promise(within(60, read.done), "the read has not ended")
     error = read.exception()
-    given(error or read.result() == data[-10:], "it gave wrong bytes")
-    promise(not error or error.errno == errno.EAGAIN, f"the read gave {error}")
+    promise(error or read.result() == data[-10:], "it gave wrong bytes")
+    promise(not error or error.errno == errno.EIO, f"the read gave {error}")

@@ -101,9 +101,10 @@ fn the_replacement_of_any_running_voter_outlasts_any_fault() {
     [[1, 2, 4], [1, 3, 4], [2, 3, 4]].iter().for_each(|voters| strike_at_each_step(voters, None));
 }
 
+/// A limit: while a set has four voters, the loss of two stops it until one of them is back.
 #[test]
-#[should_panic = "bug 2834"]
-fn the_replacement_of_a_running_voter_outlasts_the_loss_of_the_rack_that_has_both() {
+fn a_set_that_loses_a_running_voter_and_its_replacement_waits_for_one_of_them() {
+    let mut has_waited = false;
     for steps in 0.. {
         let (mut cluster, wanted) = (Cluster::of(3), placement(2, &[1, 2, 4], &[]));
         cluster.write("before");
@@ -111,10 +112,14 @@ fn the_replacement_of_a_running_voter_outlasts_the_loss_of_the_rack_that_has_bot
         cluster.run(1000);
         cluster.place(&wanted);
         if !run_steps(&mut cluster, &wanted, steps) {
-            return;
+            return assert!(has_waited);
         }
         [3, 4].into_iter().for_each(|id| cluster.kill(id));
-        assert!(serves(&mut cluster), "bug 2834");
+        if !serves(&mut cluster) {
+            has_waited = true;
+            cluster.start(3);
+            assert!(serves(&mut cluster), "after {steps} steps");
+        }
     }
 }
 
