@@ -7,7 +7,7 @@ use futures::future::{try_join, try_join_all};
 use tidewater_client::{Error, Excerpt, FsError, Onto};
 use tidewater_protocol::planted::{Bug, plant};
 use tidewater_protocol::{Date, Entry, MAX_EARLIER_BRANCHES, ShardId};
-use tidewater_simulator::cluster::Node;
+use tidewater_simulator::cluster::{Node, Shape};
 use tidewater_simulator::faults::{Fault, Nemesis};
 use tokio::time::sleep;
 
