@@ -147,7 +147,8 @@ impl Filesystem for Fuse {
         }
         let mut flags = FopenFlags::empty();
         flags.set(FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_CACHE_DIR, ino.0 != SNAPSHOTS);
-        self.allow((request, reply), (ino, Access::READ | Access::SEARCH), (FileHandle(0), flags));
+        let handle = FileHandle(if ino.0 == SNAPSHOTS { self.tree.rosters.open() } else { 0 });
+        self.allow((request, reply), (ino, Access::READ | Access::SEARCH), (handle, flags));
     }
 
     fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
@@ -192,7 +193,7 @@ impl Filesystem for Fuse {
         &self,
         request: &Request,
         ino: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         offset: u64,
         mut reply: ReplyDirectory,
     ) {
@@ -206,7 +207,7 @@ impl Filesystem for Fuse {
                     OsStr::from_bytes(name),
                 )
             };
-            let listed = tree.list(caller.as_ref(), (ino.0, offset), false, take).await;
+            let listed = tree.list(caller.as_ref(), (ino.0, handle.0, offset), false, take).await;
             reply.send(listed);
         });
     }
@@ -215,7 +216,7 @@ impl Filesystem for Fuse {
         &self,
         request: &Request,
         ino: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         offset: u64,
         mut reply: ReplyDirectoryPlus,
     ) {
@@ -224,7 +225,7 @@ impl Filesystem for Fuse {
             let take = |Row { next, name, shown }: Row| {
                 add_row(&mut reply, next, OsStr::from_bytes(name), shown)
             };
-            let listed = tree.list(caller.as_ref(), (ino.0, offset), true, take).await;
+            let listed = tree.list(caller.as_ref(), (ino.0, handle.0, offset), true, take).await;
             reply.send(listed);
         });
     }

@@ -10,6 +10,7 @@
 mod fuse;
 mod gate;
 mod inodes;
+mod rosters;
 mod tree;
 
 use std::io;

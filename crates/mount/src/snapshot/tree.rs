@@ -17,9 +17,11 @@ use tokio::sync::OnceCell;
 
 use super::gate::Gate;
 use super::inodes::{Inodes, Node};
+use super::rosters::Rosters;
 use crate::attributes::{Attributes, Lifetimes};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
+use crate::fs::Handle;
 use crate::inodes::{Ino, Place, ROOT, stat_of};
 
 /// For how long the kernel may rely on any answer.
@@ -42,6 +44,7 @@ pub struct Tree {
     pub checker: Checker,
     pub gate: Option<Gate>,
     pub inodes: Mutex<Inodes>,
+    pub rosters: Rosters,
     /// Pages of listings by their numbers. The kernel goes by offsets, and the client by names.
     pages: Cache<(DirId, usize), Arc<Listing>>,
     /// The files that are being read, each with whether it has been since the last look.
@@ -73,7 +76,8 @@ impl Tree {
         let client = if checker == Checker::Client { client } else { client.as_user(User::ROOT) };
         let top = snapshot.as_ref().map_or(DirId::SNAPSHOTS, |it| it.top());
         let (inodes, pages) = (Inodes::new(top).into(), Cache::new(CACHED_PAGES));
-        Tree { client, snapshot, checker, gate: None, inodes, pages, open: Mutex::default() }
+        let (gate, rosters, open) = Default::default();
+        Tree { client, snapshot, checker, gate, inodes, rosters, pages, open }
     }
 
     /// Acts for the `caller`, if the tree has to check that.
@@ -168,13 +172,19 @@ impl Tree {
     pub async fn list(
         &self,
         caller: Option<&Caller>,
-        (ino, offset): (Ino, u64),
+        (ino, handle, offset): (Ino, Handle, u64),
         gives_inodes: bool,
         mut take: impl FnMut(Row) -> bool,
     ) -> Result<()> {
         const PAGE: usize = List::MAX_LIMIT as usize;
         let (Node::Directory(dir), parent) = self.inodes.lock().get(ino)? else {
             return Err(FsError::NotDirectory.into());
+        };
+        let roster = match dir {
+            DirId::SNAPSHOTS => {
+                Some(self.rosters.pages(&self.client_for(caller), handle, offset).await?)
+            }
+            _ => None,
         };
         let directory = self.attributes(ino).await?;
         let lifetimes = Lifetimes { name: self.name_lifetime(&directory.stat), ..FOR_GOOD };
@@ -187,7 +197,10 @@ impl Tree {
         for index in offset.max(2) as usize - 2.. {
             let row = async {
                 if page.is_none() || index % PAGE == 0 {
-                    page = self.page(caller, dir, index / PAGE).await?;
+                    page = match &roster {
+                        Some(pages) => pages.get(index / PAGE).cloned(),
+                        None => self.page(dir, index / PAGE).await?,
+                    };
                 }
                 let Some((time, (name, listed))) = page
                     .as_ref()
@@ -226,19 +239,12 @@ impl Tree {
         Ok(())
     }
 
-    /// Every page but the last is full. Those of `/.snapshots` change, and differ from user to user.
-    async fn page(
-        &self,
-        caller: Option<&Caller>,
-        dir: DirId,
-        wanted: usize,
-    ) -> Result<Option<Arc<Listing>>> {
+    /// Every page but the last is full.
+    async fn page(&self, dir: DirId, wanted: usize) -> Result<Option<Arc<Listing>>> {
         // A program can seek to any offset.
         if wanted as u64 > MAX_ENTRIES / u64::from(List::MAX_LIMIT) {
             return Ok(None);
         }
-        let is_fixed = dir != DirId::SNAPSHOTS;
-        let client = self.client_for(caller.filter(|_| !is_fixed));
         let mut known = (0..=wanted).rev().find_map(|it| Some((it, self.pages.get(&(dir, it))?)));
         loop {
             let (number, after) = match known {
@@ -247,10 +253,8 @@ impl Tree {
                 Some((number, page)) => (number + 1, page.entries.last().map(|it| it.0.clone())),
                 None => (0, None),
             };
-            let page = Arc::new(client.list_page(dir, after).await?);
-            if is_fixed {
-                self.pages.insert((dir, number), page.clone());
-            }
+            let page = Arc::new(self.client.list_page(dir, after).await?);
+            self.pages.insert((dir, number), page.clone());
             known = Some((number, page));
         }
     }
