@@ -3,7 +3,10 @@
 //! The kernel opens a named pipe and connects to a socket without asking the mount, so rights must be judged at the lookup.
 //! It keeps the pipe or the listener by inode. A user without the rights is therefore given a *decoy*: another inode, which
 //! `stat`, `chmod`, `rename` and `unlink` cannot tell from the real one. A look at the caller's system call supplies the
-//! right error, and lets in those who may only read a pipe or only write it.
+//! right error.
+//!
+//! A pipe that is open one way can be opened again the other way, through `/proc/self/fd`, and that takes no lookup either. So only
+//! its owner and those who may both read and write it get to it.
 
 use tidewater_client::{FsError, Kind, Special, Stat};
 use tidewater_protocol::Access;
@@ -31,9 +34,8 @@ pub async fn may_reach_special(caller: &Caller, stat: &Stat) -> Result<bool> {
         Some(wanted) if !allows(&wanted) => Err(FsError::AccessDenied.into()),
         // An owner could change the mode anyway.
         _ if is_owner => Ok(true),
-        Some(wanted) => Ok(wanted != 0 && has_any),
-        // If this is an open that is allowed, a decoy would leave it waiting for ever.
-        None if has_any => Err(FsError::AccessDenied.into()),
-        None => Ok(false),
+        // A decoy would leave an open waiting for ever.
+        _ if has_any && wanted != Some(0) => Err(FsError::AccessDenied.into()),
+        _ => Ok(false),
     }
 }

@@ -210,10 +210,10 @@ fn pipes_and_sockets_have_permissions() {
         os.umask(0), os.mkdir("a/d")
         server = socket.socket(socket.AF_UNIX)
         server.bind("a/d/socket"), server.listen(), os.chmod("a/d/socket", 0o644)
-        for name, mode in ("closed", 0o600), ("out", 0o644), ("in", 0o622):
+        for name, mode in ("closed", 0o600), ("out", 0o644), ("in", 0o622), ("both", 0o666):
             os.mkfifo(f"a/d/{name}", mode)
-        pipes = {name: os.open(f"a/d/{name}", os.O_RDWR | os.O_NONBLOCK) for name in ("closed", "out", "in")}
-        os.write(pipes["closed"], b"secret"), os.write(pipes["out"], b"news")
+        pipes = {name: os.open(f"a/d/{name}", os.O_RDWR | os.O_NONBLOCK) for name in ("closed", "out", "in", "both")}
+        os.write(pipes["closed"], b"secret"), os.write(pipes["both"], b"news")
         eve = Process()
         eve("os.setuid(1003); pipe = lambda path, flags: os.open(path, flags | os.O_NONBLOCK)")
 
@@ -224,9 +224,13 @@ fn pipes_and_sockets_have_permissions() {
                 eve(f"pipe('a/d/{name}', {flags})")
         with raises(errno.EACCES):
             eve("socket.socket(socket.AF_UNIX).connect('a/d/socket')")
-        assert eve("os.read(pipe('a/d/out', os.O_RDONLY), 9)") == b"news"
-        eve("os.write(pipe('a/d/in', os.O_WRONLY), b'mail')")
-        assert os.read(pipes["in"], 9) == b"mail"
+        # Either could be opened again the other way.
+        for name, flags in ("out", os.O_RDONLY), ("in", os.O_WRONLY):
+            with raises(errno.EACCES):
+                eve(f"pipe('a/d/{name}', {flags})")
+        assert eve("os.read(pipe('a/d/both', os.O_RDONLY), 9)") == b"news"
+        eve("os.write(pipe('a/d/both', os.O_WRONLY), b'mail')")
+        assert os.read(pipes["both"], 9) == b"mail"
 
         # A descriptor for the path leads to neither.
         eve("again = lambda name: '/proc/self/fd/%d' % os.open(f'a/d/{name}', os.O_PATH)")

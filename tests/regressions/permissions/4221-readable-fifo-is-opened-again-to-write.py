@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Owed (X2): a user who may only read a FIFO cannot write to it.
 
-Instead: they can open it again to write, by way of /proc/self/fd.
+Instead they could open it again to write, by way of /proc/self/fd. So their first open is refused.
 """
 import os
 from rig import *
