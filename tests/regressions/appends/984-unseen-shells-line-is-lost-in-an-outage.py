@@ -7,7 +7,6 @@ import errno
 from rig import *
 
 CLOSES = """import os, sys
-os.setgid(1001), os.setuid(1001)
 os.write(fd := os.open("closed", os.O_WRONLY | os.O_APPEND), b"1" * 100_000)
 try:
     os.close(fd)
@@ -16,14 +15,11 @@ except OSError as error:
 
 given(os.getuid() == 0, "run it as root")
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 8) as c:
-    c.root.chmod(0o755), (mount := c.root / "confined").mkdir()
-    command = ["setpriv", "--bounding-set", "-sys_ptrace", BINARY, "mount", "--timeout", "6s", "--spool", c.root, mount]
-    c.mounts[mount] = subprocess.Popen(command, env=c.env(), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    given(within(30, lambda: os.path.ismount(mount)), "the mount did not come up")
+    mount = c.untraced_mount("east", "--timeout", "6s", "--spool", c.root)
     for name in "echoed", "closed":
-        (mount / name).write_text("0"), (mount / name).chmod(0o666)
+        (mount / name).write_text("0")
     c.kill(*(storage := [it["name"] for it in c.nodes(role="storage")]))
-    shell = subprocess.Popen(["dash", "-c", 'printf %s "$0" >> echoed', "1" * 100_000], cwd=mount, user=1001, group=1001)
+    shell = subprocess.Popen(["dash", "-c", 'printf %s "$0" >> echoed', "1" * 100_000], cwd=mount)
     code = subprocess.run([sys.executable, "-c", CLOSES], cwd=mount).returncode
     given(shell.wait() == 0 and code in (errno.EROFS, errno.ETIMEDOUT), f"the writers ended with {shell.returncode} and {code}")
     c.start(*storage)

@@ -10,19 +10,12 @@ import os
 import shutil  # noqa: F401
 import socket  # noqa: F401
 import subprocess
-import sys
 import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
 from rig import Cluster, given, promise, within
-
-# The mount may not trace another user's process.
-UNTRACED = ["setpriv", "--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace"]
-if sys.argv[1:] != ["untraced"]:
-    given(os.getuid() == 0, "run it as root")
-    os.execvp(UNTRACED[0], [*UNTRACED, sys.executable, "-B", __file__, "untraced"])
 
 ROUND_TRIP_MS = 400
 STAGED, PUBLISHED = "mkdir d; echo bytes > d/f", "mv d published; mkdir d"
@@ -78,10 +71,11 @@ def owed(local: Path, user: int, heard: str, unheard: str, call: str) -> tuple[s
 
 READS = "assert Path('d/f').read_text() == 'bytes\\n' and os.listdir('d') == ['f'] and not os.path.exists('d/g')"
 QUICK_READS = f"began = time.monotonic(); {READS}; assert time.monotonic() - began < ROUND_TRIP_MS / 1000"
+given(os.getuid() == 0, "run it as root")
 os.umask(0)
 with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8, "--rtt", ROUND_TRIP_MS) as c:
     east = c.mount("east")
-    callers = {"untraced": (c.mount("west"), 1000), "no-prefetch": (c.mount("west", "--no-prefetch"), 0)}
+    callers = {"untraced": (c.untraced_mount("west"), 0), "no-prefetch": (c.mount("west", "--no-prefetch"), 0)}
     runs = [(f"{kind}-{n}", *caller, *case) for kind, caller in callers.items() for n, case in enumerate(CASES)]
     for top, _, _, heard, *_ in runs:
         shell(east / top, heard)

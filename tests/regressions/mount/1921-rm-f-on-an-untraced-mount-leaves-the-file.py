@@ -7,11 +7,10 @@ it began exits with 0 and leaves the file, and `mkdir` of a name that was remove
 import os
 import subprocess
 
-from rig import BINARY, Cluster, given, promise, within
+from rig import Cluster, given, promise
 
 CONTROL = os.environ.get("CONTROL") == "1"
 AS_USER = ["setpriv", "--reuid", "1000", "--regid", "1000", "--clear-groups"]
-UNTRACED = [] if CONTROL else ["setpriv", "--bounding-set", "-sys_ptrace"]
 LINES = {
     "rm -f left the file": 'echo x > "$0" || exit 9; rm -f "$1" && test ! -e "$0"',
     "mkdir of a free name failed": 'rmdir "$0.d" || exit 9; mkdir "$1.d"',
@@ -20,19 +19,15 @@ LINES = {
 given(os.getuid() == 0, "run it as root")
 with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 4, "--rtt", 150) as c:
     c.root.chmod(0o755), c.run("chmod", "777", "/")
-    east, untraced = c.mount("east"), c.root / "untraced"
-    untraced.mkdir()
-    c.mounts[untraced] = subprocess.Popen(
-        [*UNTRACED, BINARY, "mount", untraced], env=c.env("west"), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
-    )
-    given(within(30, lambda: os.path.ismount(untraced)), "the mount did not come up")
+    east, untraced = c.mount("east"), c.mount("west") if CONTROL else c.untraced_mount("west")
     wrong = set()
     for kind, west in ("untraced", untraced), ("no-prefetch", c.mount("west", *[] if CONTROL else ["--no-prefetch"])):
+        as_user = [] if kind == "untraced" else AS_USER
         for name in (f"{kind}-{n}" for n in range(3)):
             c.run("mkdir", f"/{name}.d"), c.run("sync", region="west")
             for what, line in LINES.items():
                 done = subprocess.run(
-                    [*AS_USER, "sh", "-c", line, east / name, west / name], capture_output=True, cwd="/"
+                    [*as_user, "sh", "-c", line, east / name, west / name], capture_output=True, cwd="/"
                 )
                 given(done.returncode != 9, f"the primary's change failed: {done.stderr}")
                 if done.returncode:

@@ -5,7 +5,7 @@ Whoever had taken hold of the same directory before the move goes on in it. Run 
 Instead only a descriptor that could be read was judged, and only if the move had come a second earlier.
 """
 import os, subprocess, sys, time
-from rig import BINARY, Cluster, given, promise, within
+from rig import Cluster, given, promise, within
 
 # Each way takes hold of $0, waits, and removes the file $1 there.
 WAIT = "echo; read go <&3"
@@ -51,11 +51,7 @@ def cut():
 
 given(os.getuid() == 0, "run it as root")
 with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8, "--rtt", 20) as c:
-    east, west, confined = c.mount("east"), c.mount("west"), c.root / "confined"
-    confined.mkdir()
-    command = ["setpriv", "--bounding-set", "-sys_ptrace", BINARY, "mount", confined]
-    c.mounts[confined] = subprocess.Popen(command, env=c.env("west"), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    given(within(30, lambda: os.path.ismount(confined)), "the mount did not come up")
+    east, west, confined = c.mount("east"), c.mount("west"), c.untraced_mount("west")
     cases = [(west, way, way) for way in WAYS] + [(confined, f"untraced-{way}", way) for way in UNTRACED]
     patient = [it for it in cases if it[2] not in HASTY and it[1] != "untraced-path"]
     for _, top, _ in cases:

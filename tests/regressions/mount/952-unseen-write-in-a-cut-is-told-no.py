@@ -7,26 +7,22 @@ It exits with 3 if anything is changed, another write does not give EROFS, or `s
 import errno
 from rig import *
 
-UNTRACED = ["setpriv", "--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace"]
-if sys.argv[1:] != ["untraced"]:
-    given(os.getuid() == 0, "run it as root")
-    os.execvp(UNTRACED[0], [*UNTRACED, sys.executable, "-B", __file__, "untraced"])
+
+def outcome(mount, call):
+    program = f"import os, sys\ntry: {call}\nexcept OSError as error: sys.exit(error.errno)"
+    return errno.errorcode.get(subprocess.run([sys.executable, "-c", program], cwd=mount).returncode, "done")
 
 
-def outcome(user, call):
-    program = f"import os, sys\nos.setuid({user})\ntry: {call}\nexcept OSError as error: sys.exit(error.errno)"
-    return errno.errorcode.get(subprocess.run([sys.executable, "-c", program], cwd=west).returncode, "done")
-
-
+given(os.getuid() == 0, "run it as root")
 with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 2) as c:
-    east, west = c.mount("east"), c.mount("west")
-    east.chmod(0o777), (east / "d").mkdir(), c.run("sync", region="west")
+    east, west, untraced = c.mount("east"), c.mount("west"), c.untraced_mount("west")
+    (east / "d").mkdir(), c.run("sync", region="west")
     c.dev("cut", "west")
     given(within(30, lambda: c.attempt("--timeout", "2s", "mkdir", "/d", region="west").returncode == 69), "the cut did not begin")
     (east / "f").touch(), (east / "d").rmdir()
-    unseen = outcome(1000, "os.unlink('f')"), outcome(0, "os.mkdir('d')")
+    unseen = outcome(untraced, "os.unlink('f')"), outcome(west, "os.mkdir('d')")
     given(unseen[0] in ("EROFS", "ENOENT") and unseen[1] in ("EROFS", "EEXIST"), f"unlink and mkdir gave {unseen}")
-    got = outcome(0, "os.unlink('f')"), outcome(1000, "os.mkdir('e')")
+    got = outcome(west, "os.unlink('f')"), outcome(untraced, "os.mkdir('e')")
     given(got == ("EROFS", "EROFS"), f"a traced unlink, and a mkdir that reaches the mount, gave {got}")
     given(c.attempt("--timeout", "2s", "sync", region="west").returncode != 0, "sync succeeded in the cut")
     given(os.listdir(east) == ["f"], "a write in the cut has changed something")

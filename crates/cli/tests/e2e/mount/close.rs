@@ -779,7 +779,7 @@ fn exec_saves_a_truncation_only_if_it_closes_the_last_descriptor_of_the_file() {
     );
 }
 
-/// Such a mount is shown no exit status of another user's process, and none of its descriptors.
+/// Such a mount is shown no exit status of a process that has a capability which it lacks, and none of its descriptors.
 #[test]
 fn a_mount_that_may_not_trace_a_writer_tells_its_exit_from_its_death_or_refuses_it() {
     if !super::is_root() {
@@ -787,12 +787,11 @@ fn a_mount_that_may_not_trace_a_writer_tells_its_exit_from_its_death_or_refuses_
     }
     Machine::up(ONE_REGION, &["b"]).python(
         r#"
-        os.mkdir("a")
-        mount = subprocess.Popen("exec setpriv --bounding-set -sys_ptrace $TIDEWATER mount a", shell=True, stdout=subprocess.PIPE)
+        os.mkdir("a"), tidewater("issue", "tw", "user:0:0", "root.toml")
+        mount = subprocess.Popen("exec setpriv --bounding-set -sys_ptrace $TIDEWATER mount --cluster root.toml a", shell=True, stdout=subprocess.PIPE)
         try:
             mount.stdout.readline()
             def job(end, contents):
-                os.setgid(1001), os.setuid(1001)
                 os.write(os.open("a/f", os.O_WRONLY | os.O_TRUNC), contents), end()
 
             def among_threads():
