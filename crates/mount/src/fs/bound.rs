@@ -17,7 +17,7 @@ use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::draft::{Base, Draft, Hold, Outline};
 use crate::error::{Error, Result};
-use crate::inodes::{Ino, Place};
+use crate::inodes::{Ino, Place, stat_of_found};
 
 impl FileSystem {
     /// Moves a version's inode to the newest, for an open that has come with no lookup. Returns whether the kernel's length
@@ -42,19 +42,23 @@ impl FileSystem {
         ino: Ino,
     ) -> Result<Option<Attributes>> {
         let inode = self.inode(ino)?;
-        // Most of these calls are an open file's `fstat`, which must stay cheap.
-        let may_differ = !inode.is_in_use()
-            || inode.bound.is_some()
-            || inode.trail.as_ref().is_some_and(|it| it.has_ended);
-        if inode.stat.kind != Kind::File
-            || !may_differ
-            || !self.may_be_by_bind_mount(caller, ino).await?
-        {
+        // Of a caller outside the mount's pid namespace no mounts can be seen, and its open files must answer `fstat`.
+        if inode.stat.kind != Kind::File || (caller.thread == 0 && inode.is_in_use()) {
             return Ok(None);
         }
-        let call = self.scout.call_of(caller).await;
-        let has_path = call.map(|it| it.paths.first().is_some_and(|it| !it.is_empty()));
-        if !has_path.unwrap_or(!inode.is_in_use()) {
+        let has_path = async || {
+            let call = self.scout.call_of(caller).await?;
+            Some(call.paths.first().is_some_and(|it| !it.is_empty()))
+        };
+        // Most of these calls are an open file's `fstat`, and the caller's table of mounts may be long.
+        if has_path().await == Some(false) || !self.may_be_by_bind_mount(caller, ino).await? {
+            return Ok(None);
+        }
+        if let Some(window) = caller.window() {
+            window.once_asleep().await;
+        }
+        let has_path = has_path().await.or((!inode.is_in_use()).then_some(true));
+        if has_path == Some(false) {
             return Ok(None);
         }
         let newest = match &inode.draft {
@@ -65,6 +69,10 @@ impl FileSystem {
             None => self.newest_of(ino).await?,
         };
         let Some(Located { found, place }) = newest else { return Ok(None) };
+        if has_path.is_none() && stat_of_found(&found).id != inode.attributes(ino).stat.id {
+            // A `stat` is owed the rewrite, and an `fstat` the version that is open.
+            return Err(Error::CONFLICT);
+        }
         // This drops no page, but the kernel then shows the reply without taking its length for the inode's.
         self.drop_pages(ino, u64::MAX).await?;
         Ok(Some(Attributes { has_name: place.is_some(), ..Attributes::new(ino, unpack(found).0) }))
