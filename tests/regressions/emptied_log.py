@@ -3,6 +3,7 @@
 CONTROL=1 never empties the log.
 """
 
+import errno
 import itertools
 import os
 import signal
@@ -22,9 +23,21 @@ def write_lines(log: int) -> None:
             os.ftruncate(log, 0)
 
 
+def send_unless_refused(copy: int, log: int) -> bool:
+    """A `sendfile` that meets a truncation may give `ESTALE`."""
+    try:
+        os.sendfile(copy, log, 0, 4096)
+    except OSError as error:
+        if error.errno != errno.ESTALE:
+            raise
+        return False
+    return True
+
+
 def zeros_in_copy(fd: int) -> int:
     with open(os.memfd_create("copy"), "rb") as copy:
-        return os.pread(copy.fileno(), os.sendfile(copy.fileno(), fd, 0, 4096), 0).count(0)
+        send_unless_refused(copy.fileno(), fd)
+        return copy.seek(0) or copy.read().count(0)
 
 
 def fork(work: Callable[[], None]) -> int:

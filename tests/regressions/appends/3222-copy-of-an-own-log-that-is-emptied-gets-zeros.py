@@ -10,6 +10,7 @@ import os
 import signal
 import time
 
+from emptied_log import send_unless_refused
 from rig import Cluster, promise
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 4) as c:
@@ -25,13 +26,13 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards"
         finally:
             os._exit(0)
     try:
-        end = time.monotonic() + 20
+        end, served = time.monotonic() + 20, []
         while time.monotonic() < end:
             with open(path, "rb") as file, open(os.memfd_create("copy"), "rb") as copy:
-                for _ in range(20):
-                    os.sendfile(copy.fileno(), file.fileno(), 0, 4096)
+                served += [send_unless_refused(copy.fileno(), file.fileno()) for _ in range(20)]
                 got = os.pread(copy.fileno(), 1 << 20, 0)
             promise(0 not in got, f"sendfile gave {got.count(0)} zeros of a log that never had one")
     finally:
         os.kill(writer, signal.SIGKILL), os.waitpid(writer, 0)
-    print("held")
+    promise(any(served), "every copy was refused")
+    print(f"held, and {served.count(False)} of {len(served)} copies were refused")

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Owed (P3, D2): a child's `sendfile` of its parent's log gives only bytes that the log has had.
+"""Owed (P3, D2): a child's `sendfile` of its parent's log gives only bytes that the log has had, or `ESTALE`.
 
 Instead, if the log is emptied after the opener has closed its own copy of the reader's descriptor, and before the first read, that
-read can give zeros up to the old length. This is a race.
+read could give zeros up to the old length. This is a race.
 """
 
 import time

@@ -206,7 +206,7 @@ impl Draft {
             && old.base.version.id != new.id
             && old.base.version.size + new.size > 0
         {
-            let staying = bystanders.staying(self);
+            let staying = bystanders.staying(self, new);
             self.leave_behind(old, |it| staying.contains(&it));
         }
         Ok(has_moved)

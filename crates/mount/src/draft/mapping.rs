@@ -84,10 +84,10 @@ impl Draft {
     }
 
     /// Moves it to the newest version for a first mapping. The kernel has dropped its pages at that `mmap`. One that began
-    /// without a claim has pages of this version, and must stay on it.
+    /// without a claim has pages of this version, and must stay on it. So must one whose inode a bystander is reading.
     pub async fn catch_up_unless_mapped(&self, bystanders: &Bystanders) -> Result<()> {
         let mut work = self.work.lock().await;
-        if self.is_mapped() {
+        if self.is_mapped() || !bystanders.let_move(self, None).await? {
             Ok(())
         } else {
             self.move_without(bystanders, &mut work, None, None).await.map(drop)

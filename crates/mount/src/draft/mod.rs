@@ -40,6 +40,7 @@ mod sums;
 mod table;
 mod unfinished;
 mod upload;
+mod view_lengths;
 mod waiting;
 
 use std::collections::BTreeMap;

@@ -12,6 +12,7 @@ use tidewater_client::{Stat, Version};
 use super::body::Fetch;
 use super::following::{FOLLOW_TIMEOUT, Following};
 use super::outline::Unshown;
+use super::view_lengths::ViewLengths;
 use super::{Base, Draft, Work};
 use crate::attributes::Attributes;
 use crate::error::{Error, Result};
@@ -39,6 +40,7 @@ pub struct Readers {
     /// Whether `sendfile` or a mapping has had the kernel cache a page, and the least length at which that was the last.
     is_cached: bool,
     cached_end: Option<u64>,
+    view_lengths: ViewLengths,
 }
 
 /// What a reader has been left behind with.
@@ -57,7 +59,11 @@ impl Readers {
         for handles in [&mut self.early, &mut self.misled, &mut self.have_read] {
             handles.remove(&handle);
         }
-        self.reading.remove(&handle);
+        if let Some(ino) = self.reading.remove(&handle)
+            && self.on(ino).next().is_none()
+        {
+            self.view_lengths.forget(ino);
+        }
         self.left_behind.remove(&handle);
     }
 
@@ -132,7 +138,45 @@ impl Draft {
         }
         let kept = self.readers.lock().kept_by(ino).map_or(own.stat, |it| it.stat);
         let stat = Stat { size: kept.size, times: kept.times, ctime: kept.ctime, ..own.stat };
+        self.note_told_length(ino, stat.size);
         Attributes { ino, stat, ..own }
+    }
+
+    /// See [`ViewLengths::note_told`].
+    pub fn note_told_length(&self, ino: Ino, size: u64) {
+        if ino != self.ino {
+            self.readers.lock().view_lengths.note_told(ino, size);
+        }
+    }
+
+    /// Has the kernel ask for the length of each inode, if the thread beside it is seen to have a descriptor of that.
+    /// Hold `showing` meanwhile.
+    pub async fn refresh_lengths(&self, holders: impl IntoIterator<Item = (Pid, Ino)>) {
+        for (thread, ino) in holders {
+            self.readers.lock().view_lengths.begin_refresh(ino);
+            let processes = self.desk.processes.clone();
+            let refresh = move || processes.refresh_length(thread, ino);
+            if let Some(seen) = self.desk.client.env().blocking(refresh).await {
+                self.readers.lock().view_lengths.end_refresh(ino, seen);
+            }
+        }
+    }
+
+    /// Refuses a read into the page cache, up to `end`, that the kernel could fill up with zeros. See [`ViewLengths`].
+    fn require_true_end(self: &Arc<Draft>, thread: Pid, handle: Handle, end: u64) -> Result<()> {
+        let (size, readers) = (self.shown_size(), self.readers.lock());
+        let is_too_long = |view: &Ino| end > size && readers.view_lengths.may_exceed(*view, size);
+        let Some(view) = readers.reading.get(&handle).copied().filter(is_too_long) else {
+            return Ok(());
+        };
+        // The read keeps its page locked, and the kernel drops that page when it takes a shorter length.
+        let draft = self.clone();
+        self.desk.runtime.spawn(async move {
+            if let Ok(_showing) = draft.showing.try_lock() {
+                draft.refresh_lengths([(thread, view)]).await;
+            }
+        });
+        Err(Error::CONFLICT)
     }
 
     /// It has left the `old` version for another writer's, and the chosen open files do not go along.
@@ -151,7 +195,7 @@ impl Draft {
     }
 
     pub async fn read(
-        &self,
+        self: &Arc<Draft>,
         thread: Pid,
         handle: Handle,
         (offset, is_direct): (u64, bool),
@@ -197,6 +241,13 @@ impl Draft {
             drop(work);
             return self.desk.outages.ride_out(thread, || fetch.finish()).await;
         }
+        if !is_direct && !has_view && self.longest_left_behind().is_some() {
+            // The readers that an append has left behind on this inode would be given the page too.
+            return Err(Error::CONFLICT);
+        }
+        if !is_direct {
+            self.require_true_end(thread, handle, end)?;
+        }
         self.readers.lock().have_read.insert(handle);
         let size = self.shown_size();
         if !is_direct {
@@ -223,6 +274,12 @@ impl Draft {
     /// The length of the longest version that a reader on its own inode has been left behind with.
     pub fn longest_left_behind(&self) -> Option<u64> {
         self.readers.lock().kept_by(self.ino).map(|it| it.stat.size)
+    }
+
+    /// Whether `handle` is one of those readers.
+    pub fn keeps_other_version(&self, handle: Handle) -> bool {
+        let readers = self.readers.lock();
+        readers.reading.get(&handle) == Some(&self.ino) && readers.left_behind.contains_key(&handle)
     }
 
     /// A `version` that it has had at `place`, for those who stay with that.

@@ -35,7 +35,7 @@ impl FileSystem {
             let _handover = locks.handover.lock().await;
             let newest = self.newest(&open).await?;
             let lock = Lock::new(Owner::Record(0), 0, (0, END), false);
-            let lock = Lock { process: open.process, thread: caller.thread, ..lock };
+            let lock = Lock { process: open.process, thread: caller.thread, ino: open.ino, ..lock };
             self.refresh((&open, locks), &lock, newest.as_ref()).await
         };
         if let Ok(true) = Box::pin(follow).await {

@@ -143,8 +143,8 @@ impl FileSystem {
         Ok(None)
     }
 
-    /// Brings the descriptors of `wanted`'s holder up to date. False if the one that it comes through has to stay
-    /// on its version for another holder's sake.
+    /// Brings the descriptors of `wanted`'s holder up to date. False, with none moved, if a draft has to stay
+    /// on its version for the sake of another holder, or of a reader that shares its inode.
     pub(super) async fn refresh(
         &self,
         (open, locks): (&Arc<Open>, &FileLocks),
@@ -164,10 +164,33 @@ impl FileSystem {
         }
         let (file, mut own) = (open.file_number(), self.files.all());
         let is_flock = matches!(wanted.owner, Owner::Flock(_));
-        let is_own = |it: &Open| {
-            it.process == wanted.process || (is_flock && self.is_shells_reader(it, wanted))
-        };
-        own.retain(|it| Arc::ptr_eq(it, open) || (it.file_number() == file && is_own(it)));
+        let refusal = if is_flock { OPEN_AGAIN } else { Error::CONFLICT };
+        let mut doubtful = Vec::new();
+        own.retain(|it| {
+            let is_own = match it.file_number() == file {
+                true if Arc::ptr_eq(it, open) => Some(true),
+                true => self.follows_lock(it, wanted),
+                false => Some(false),
+            };
+            doubtful.extend(is_own.is_none().then(|| it.clone()));
+            is_own != Some(false)
+        });
+
+        let mut drafts = self.drafts_of_file(file);
+        drafts.retain(|draft| draft.is_kin(wanted.thread));
+        drafts.extend(own.iter().filter_map(|it| it.draft().cloned()));
+        drafts.sort_by_key(|draft| draft.ino);
+        drafts.dedup_by_key(|draft| draft.ino);
+        drafts.retain(|draft| !is_pinned(draft.ino));
+        for draft in &drafts {
+            let bystanders = || self.bystanders(open, wanted, &held);
+            if !Box::pin(outwait_bystanders(draft, located, bystanders)).await? {
+                return Ok(false);
+            }
+        }
+        if own.iter().any(|it| self.would_shorten_unseen(it, wanted, located)) {
+            return Err(refusal);
+        }
 
         let sizes: Vec<_> = own.iter().map(|it| it.size()).collect();
 
@@ -191,7 +214,8 @@ impl FileSystem {
                 it.lock_waits.load(SeqCst) > 0 && !locked.iter().any(|other| Arc::ptr_eq(it, other))
             };
             let may_move = |it: &Arc<Open>| {
-                readers.iter().any(|own| Arc::ptr_eq(own, it))
+                let is_doubtful = doubtful.iter().any(|other| Arc::ptr_eq(other, it));
+                (readers.iter().any(|own| Arc::ptr_eq(own, it)) && !is_doubtful)
                     || is_between_locks(it)
                     || is_waiting(it)
             };
@@ -206,17 +230,12 @@ impl FileSystem {
             // The kernel tells of a close only after it has returned.
             let is_open = |it: &Arc<Open>| readers.iter().any(|own| Arc::ptr_eq(own, it));
             if !is_current && !is_empty && self.files.all().iter().any(is_open) {
-                return Err(if is_flock { OPEN_AGAIN } else { Error::CONFLICT });
+                return Err(refusal);
             }
         }
 
         let bystanders = self.bystanders(open, wanted, &held);
-        let mut drafts = self.drafts_of_file(file);
-        drafts.retain(|draft| draft.is_kin(wanted.thread));
-        drafts.extend(own.iter().filter_map(|it| it.draft().cloned()));
-        drafts.sort_by_key(|draft| draft.ino);
-        drafts.dedup_by_key(|draft| draft.ino);
-        for draft in drafts.iter().filter(|draft| !is_pinned(draft.ino)) {
+        for draft in &drafts {
             if draft.catch_up_for_lock(located, &bystanders).await? {
                 // The kernel may not have the inode of a relative's draft yet, or any more.
                 self.show_draft(draft)
@@ -229,15 +248,42 @@ impl FileSystem {
         for (shortened, _) in own.iter().zip(sizes).filter(|(it, size)| it.size() < *size) {
             let (processes, thread, ino) =
                 (self.desk.processes.clone(), wanted.thread, shortened.ino);
-            self.client.env().blocking(move || processes.refresh_length(thread, ino)).await;
+            if let Some(draft) = shortened.draft() {
+                let _showing = draft.showing.lock().await;
+                draft.refresh_lengths([(thread, ino)]).await;
+            } else {
+                self.client.env().blocking(move || processes.refresh_length(thread, ino)).await;
+            }
         }
         Ok(true)
     }
 
-    /// `flock 9` locks for the shell that has opened that descriptor. Whether `open` is that shell's, and of a saved version.
-    /// One that the shell has inherited counts too. Neither does if somebody may be in the middle of it.
-    fn is_shells_reader(&self, open: &Open, lock: &Lock) -> bool {
+    /// Whether the grant would shorten a file that is open to write, for a caller whose descriptors cannot be seen. The kernel
+    /// would keep the old length, and `RWF_APPEND` would write beyond the end.
+    fn would_shorten_unseen(&self, open: &Open, lock: &Lock, newest: Option<&Located>) -> bool {
+        let OpenFile::Writing(draft) = &open.file else { return false };
+        let is_shorter = newest.is_some_and(|it| stat_of_found(&it.found).size < draft.size());
+        is_shorter && draft.unchanged_version().is_some() && self.is_unseen(lock.thread, lock.ino)
+    }
+
+    /// Whether the mount cannot see the descriptor of `ino` that the thread is known to have.
+    fn is_unseen(&self, thread: Pid, ino: Ino) -> bool {
+        self.desk.processes.descriptors_of(thread, ino).is_empty()
+    }
+
+    /// Whether a grant of `lock` is to move another `open` of its file. Nothing if that cannot be told: the lock is then
+    /// refused, unless that open has the newest version anyway.
+    ///
+    /// The locking process's opens follow. `flock 9` also locks for the shell that has opened that descriptor, so the shell's
+    /// readers of a saved version follow, and those that it has inherited. Neither does if somebody is in the middle of it.
+    fn follows_lock(&self, open: &Open, lock: &Lock) -> Option<bool> {
         let processes = &*self.desk.processes;
+        // Nobody is in the middle of a version that nobody has read.
+        let if_unread = || self.inode(open.ino).is_ok_and(|it| !it.is_cached).then_some(true);
+        if open.process == lock.process {
+            // All callers outside the mount's pid namespace are process 0.
+            return if open.process == 0 { if_unread() } else { Some(true) };
+        }
         let is_inherited = || {
             lineage(processes, lock.thread).any(|it| it.process == open.process)
                 && processes.may_have_inherited(lock.thread, open.process, open.ino)
@@ -249,11 +295,14 @@ impl FileSystem {
                 >= self.files.all().iter().filter(is_alike).count()
                 && processes.is_at_start(open.process, open.ino)
         };
-        let is_unseen = || processes.descriptors_of(lock.thread, lock.ino).is_empty();
-        lock.process != lock.opener
+        let is_shells = matches!(lock.owner, Owner::Flock(_))
+            && lock.process != lock.opener
             && open.draft().is_none()
-            && (open.process == lock.opener || is_inherited())
-            && (is_at_start() || is_unseen())
+            && (open.process == lock.opener || is_inherited());
+        match is_shells && is_at_start() {
+            false if is_shells && self.is_unseen(lock.thread, lock.ino) => if_unread(),
+            follows => Some(follows),
+        }
     }
 
     /// The opens of a file that have no part in the lock that is `wanted` through `open`, nor in one that is `held`.
@@ -267,9 +316,21 @@ impl FileSystem {
         };
         let exclusive = Some(*wanted).filter(|it| it.is_exclusive);
         let mut bystanders = Bystanders { exclusive, ..Bystanders::default() };
-        for (handle, it) in self.files.numbered().into_iter().filter(is_bystander) {
-            let bystander =
-                it.draft().map(|draft| Bystander { handle, ino: it.ino, draft: draft.ino });
+        let others: Vec<_> = self.files.numbered().into_iter().filter(is_bystander).collect();
+        for &(handle, ref it) in &others {
+            let (ino, can_read, can_write) = (it.ino, it.can_read(), it.can_write());
+            // One that can write is refused its reads until its process has a lock again.
+            let speaks_for_it = |other: &Open| can_write && other.process == it.process;
+            let takes_turns = it.takes_turns()
+                || others.iter().any(|(_, other)| speaks_for_it(other) && other.takes_turns());
+            let bystander = it.draft().map(|draft| Bystander {
+                handle,
+                ino,
+                draft: draft.ino,
+                can_read,
+                can_write,
+                takes_turns,
+            });
             bystanders.opens.entry(it.process).or_default().extend(bystander);
             bystanders.kept.extend(it.reading().map(|saved| (it.process, saved.id())));
         }
@@ -334,6 +395,22 @@ impl FileSystem {
         drafts.retain(|draft| draft.file_number() == file);
         drafts
     }
+}
+
+/// Gives the readers that keep `draft` from moving to the `newest` a moment to lock or close it. Returns whether it may move.
+pub(super) async fn outwait_bystanders(
+    draft: &Draft,
+    newest: Option<&Located>,
+    bystanders: impl Fn() -> Bystanders,
+) -> Result<bool> {
+    let began = Instant::now();
+    while !bystanders().let_move(draft, newest).await? {
+        if began.elapsed() >= READER_GRACE {
+            return Ok(false);
+        }
+        tokio::time::sleep(READER_POLL).await;
+    }
+    Ok(true)
 }
 
 fn is_killed(thread: &Thread) -> bool {

@@ -17,11 +17,12 @@ use tokio::sync::OwnedRwLockReadGuard;
 use tokio::time::{sleep, timeout};
 
 use super::files::{Open, are_sqlites};
+use super::handover::outwait_bystanders;
 use super::wal_readers::database_of;
 use super::{FileSystem, Handle};
 use crate::caller::Caller;
 use crate::dispatchers::Dispatchers;
-use crate::draft::{Bystanders, Draft};
+use crate::draft::Draft;
 use crate::error::{Error, Result};
 use crate::inodes::{Ino, Place};
 use crate::locks::{Answer, END, FileLocks, Lock, MAPPED_BYTE, Owner};
@@ -286,20 +287,25 @@ impl Mappings<'_> {
             return draft.catch_up_unless_mapped(&self.fs.bystanders(open, claim, &held)).await;
         }
         let Some(index) = draft.place() else { return Ok(()) };
-        self.catch_up_indexed(&index, claim.process).await
+        self.catch_up_indexed(&index, claim).await
     }
 
-    /// Moves the `process` to the newest versions of the database and the log that belong to a WAL `index`.
-    pub(super) async fn catch_up_indexed(self, index: &Place, process: Pid) -> Result<()> {
-        let is_own = |it: &Arc<Open>| it.may_be_database && it.process == process;
+    /// Moves the process that takes `lock` on a WAL `index` to the newest versions of the database and the log that belong to it.
+    pub(super) async fn catch_up_indexed(self, index: &Place, lock: &Lock) -> Result<()> {
+        let is_own = |it: &Arc<Open>| it.may_be_database && it.process == lock.opener;
         let is_indexed =
             |it: &Arc<Open>| self.fs.place_of_open(it).is_some_and(|it| is_indexed_by(&it, index));
         for open in self.fs.files.all().into_iter().filter(is_own).filter(is_indexed) {
             match open.draft() {
-                Some(draft) if draft.catch_up_for_lock(None, &Bystanders::default()).await? => {
-                    self.fs.show_draft(draft).await?
+                Some(draft) => {
+                    let bystanders = || self.fs.bystanders(&open, lock, &[]);
+                    if !Box::pin(outwait_bystanders(draft, None, bystanders)).await? {
+                        return Err(Error::CONFLICT);
+                    }
+                    if draft.catch_up_for_lock(None, &bystanders()).await? {
+                        self.fs.show_draft(draft).await?;
+                    }
                 }
-                Some(_) => {}
                 None => {
                     let newest = self.fs.newest(&open).await?.map(|it| it.found);
                     if newest.is_some()

@@ -14,13 +14,14 @@ use bytes::Bytes;
 use fuser::INodeNo;
 use tokio::time::timeout;
 
-use super::FileSystem;
 use super::files::{Open, permissions_for};
+use super::{FileSystem, Handle};
 use crate::attributes::Attributes;
 use crate::caller::Caller;
 use crate::draft::Draft;
 use crate::error::{Error, Result};
 use crate::inodes::Ino;
+use crate::procfs::Pid;
 
 impl FileSystem {
     /// Takes in the inode to which a detour leads an open of `draft` with those `flags`.
@@ -52,7 +53,8 @@ impl FileSystem {
             let Some(change) = draft.take_unshown_change() else { return Ok(()) };
             let _telling = draft.tellings.subscribe();
             if change.has_shrunk {
-                // Otherwise a read that is under way would be filled up with zeros to the old length.
+                // Until then a `sendfile` that reaches the new end is refused. A store of the old length may be under way.
+                drop(self.lock_length(draft.ino).await?);
                 self.refresh_views(draft).await;
             }
             self.drop_old_end(draft.attributes()).await;
@@ -96,6 +98,27 @@ impl FileSystem {
         }
     }
 
+    /// Refuses to give a length through a descriptor of a draft's own inode, if an append has left a reader behind there.
+    /// An `fstat` by that reader's process may be owed either version's. A `SEEK_END`, which comes with a `handle`, would
+    /// shorten the inode for that reader too.
+    pub(super) fn require_one_length(
+        &self,
+        thread: Pid,
+        shown: Attributes,
+        handle: Option<Handle>,
+    ) -> Result<()> {
+        let draft = self.desk.inodes.lock().get(shown.ino)?.draft.clone();
+        let Some(draft) = draft.filter(|it| it.ino == shown.ino) else { return Ok(()) };
+        let Some(kept) = draft.longest_left_behind() else { return Ok(()) };
+        let is_refused = match handle {
+            Some(handle) => kept > shown.stat.size || draft.keeps_other_version(handle),
+            None => self.files.numbered().iter().any(|(handle, open)| {
+                draft.keeps_other_version(*handle) && open.process == self.process_of(thread)
+            }),
+        };
+        if is_refused { Err(Error::CONFLICT) } else { Ok(()) }
+    }
+
     /// Looks for appends to a draft for the sake of `sendfile` and mappings, which go by the kernel's length.
     pub(super) async fn follow_draft(&self, draft: &Draft) -> Result<()> {
         self.show_change(draft).await;
@@ -109,13 +132,12 @@ impl FileSystem {
 
     /// Has the kernel ask for the length of each view, as far as its opener or its last reader is seen to have a descriptor.
     async fn refresh_views(&self, draft: &Draft) {
-        let (views, processes) = (draft.views(), self.desk.processes.clone());
+        let views = draft.views();
         let opens = self.files.all().into_iter().filter(|it| views.contains(&it.ino));
         let holders =
             |it: Arc<Open>| [it.process, it.last_reader.load(SeqCst)].map(|by| (by, it.ino));
-        let opens: BTreeSet<_> = opens.flat_map(holders).collect();
-        let refresh = move || opens.into_iter().for_each(|it| processes.refresh_length(it.0, it.1));
-        self.client.env().blocking(refresh).await;
+        let holders: BTreeSet<_> = opens.flat_map(holders).filter(|it| it.0 != 0).collect();
+        draft.refresh_lengths(holders).await;
     }
 
     async fn show_draft_from(&self, draft: &Draft, first_changed: u64) -> Result<()> {
@@ -136,7 +158,9 @@ impl FileSystem {
         let (size, byte) = if has_grown { draft.fixed_end().await } else { (0, None) };
         // A view that has been opened meanwhile must not be given a made-up byte.
         let has_byte = byte.is_some();
-        let (last, inodes) = (size.checked_sub(1), draft.views().into_iter().chain(own));
+        let views = draft.views();
+        views.iter().filter(|_| has_byte).for_each(|&it| draft.note_told_length(it, size));
+        let (last, inodes) = (size.checked_sub(1), views.into_iter().chain(own));
         // A zero will do if nobody can read the page.
         let byte = byte.unwrap_or(Bytes::from_static(&[0]));
         let tell = move |ino| {

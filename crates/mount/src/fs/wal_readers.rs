@@ -55,7 +55,7 @@ impl FileSystem {
         // The log has gone with the index, and its old pages must not be read over a newer database.
         let (dir, name) =
             self.newest(open).await?.and_then(|it| it.place).ok_or(Error::CONFLICT)?;
-        self.mappings().catch_up_indexed(&Place { dir, name }, wanted.opener).await
+        self.mappings().catch_up_indexed(&Place { dir, name }, wanted).await
     }
 
     pub(super) fn place_of_open(&self, open: &Open) -> Option<Place> {

@@ -47,16 +47,13 @@ impl Descriptor {
 
     /// Has the kernel ask its file system for its attributes, and take the length from those. Unlike the rest this waits,
     /// so it first makes sure that the file is the inode with that node id on `device`.
-    pub fn refresh(&self, device: &str, node: u64) {
-        let Ok(held) = open(&self.0, OFlags::PATH | OFlags::CLOEXEC, rustix::fs::Mode::empty())
-        else {
-            return;
-        };
-        if Descriptor::of(std::process::id(), held.as_raw_fd().cast_unsigned())
-            .leads_to(device, node)
-        {
-            _ = statx(held, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE);
-        }
+    /// Returns the length that the kernel has afterwards: it may have discarded the answer.
+    pub fn refresh(&self, device: &str, node: u64) -> Option<u64> {
+        let held = open(&self.0, OFlags::PATH | OFlags::CLOEXEC, rustix::fs::Mode::empty()).ok()?;
+        let own = Descriptor::of(std::process::id(), held.as_raw_fd().cast_unsigned());
+        let length = |how| statx(&held, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE).ok();
+        own.leads_to(device, node).then(|| length(AtFlags::STATX_FORCE_SYNC))??;
+        Some(length(AtFlags::STATX_DONT_SYNC)?.stx_size)
     }
 
     fn number_on(&self, device: &str) -> Result<Option<u64>, Errno> {

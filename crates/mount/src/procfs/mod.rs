@@ -113,7 +113,10 @@ pub trait Processes: Send + Sync {
     }
 
     /// Has the kernel ask this mount for the length of that inode, which the process has open. This blocks until the answer.
-    fn refresh_length(&self, _process: Pid, _node: u64) {}
+    /// Returns the length that the kernel then has, or nothing if no descriptor of the inode can be seen.
+    fn refresh_length(&self, _process: Pid, _node: u64) -> Option<u64> {
+        None
+    }
 
     /// Whether the file is the process's standard error. This may wait for a process that is in `exec`.
     fn is_stderr(&self, process: Pid, file: Numbers) -> bool;

@@ -160,12 +160,9 @@ impl Processes for Procfs {
             .all(|it| self.fdinfo.offset(process, it) == Some(0))
     }
 
-    fn refresh_length(&self, process: Pid, node: u64) {
-        if let Some((device, &number)) =
-            self.device.get().zip(self.descriptors_of(process, node).first())
-        {
-            Descriptor::of(process, number).refresh(device, node);
-        }
+    fn refresh_length(&self, process: Pid, node: u64) -> Option<u64> {
+        let number = *self.descriptors_of(process, node).first()?;
+        Descriptor::of(process, number).refresh(self.device.get()?, node)
     }
 
     fn is_stderr(&self, process: Pid, file: Numbers) -> bool {
