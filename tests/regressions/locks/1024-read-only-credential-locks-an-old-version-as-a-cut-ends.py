@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Owed (L3): a grant shows the newest version, unless it is a reader's in a cut.
+"""Owed (L3): a grant shows the newest version, unless it is an SQLite query's in a cut.
 
 Instead: under a credential that can only read, a mount found a version in the cut, heard from the primary after it that
 there was no writer, and granted the lock on that old version.
@@ -7,6 +7,8 @@ there was no writer, and granted the lock on that old version.
 import fcntl
 from concurrent.futures import ThreadPoolExecutor, wait
 from rig import *
+
+SQLITES_BYTE = 1, 1 << 30
 
 with Cluster("--regions", 2, "--shards", 1) as c:
     c.run("issue", c.dir, "read-only:0:0", c.root / "reader")
@@ -16,12 +18,12 @@ with Cluster("--regions", 2, "--shards", 1) as c:
     (there / "f").write_text("old" * 100_000), c.run("sync", "--contents", region="west")
     c.dev("cut", "west"), (there / "f").write_text("new")
     # This returns once the region knows of the cut, and so grants unasked.
-    fcntl.flock(os.open(here / "other", os.O_RDONLY), fcntl.LOCK_SH)
+    fcntl.lockf(os.open(here / "other", os.O_RDONLY), fcntl.LOCK_SH, *SQLITES_BYTE)
 
     # A grant reads the last byte of a version that is longer. That holds it up until the cut is over.
     storage = [node["pid"] for node in c.nodes(role="storage")]
     [os.kill(pid, signal.SIGSTOP) for pid in storage]
-    lock = ThreadPoolExecutor().submit(fcntl.flock, fd, fcntl.LOCK_SH)
+    lock = ThreadPoolExecutor().submit(fcntl.lockf, fd, fcntl.LOCK_SH, *SQLITES_BYTE)
     given(not wait([lock], 6).done, "the grant did not wait for storage")
     c.dev("heal")
     given(within(60, lambda: c.attempt("mkdir", "-p", "/d", region="west").returncode == 0), "the cut did not end")

@@ -31,5 +31,5 @@ with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 8) as c:
         promise(os.pread(reader, 9, 0) == b"new", "the reader that has waited gets old bytes")
         os.close(reader)
     c.run("sync", "--contents", region="west"), c.dev("cut", "west")
-    promise(granted(fcntl.flock, os.open(here / "west", os.O_RDONLY)), "no shared lock in a cut")
+    promise(granted(fcntl.lockf, os.open(here / "west", os.O_RDONLY), 1, 1 << 30), "no lock for an SQLite query in a cut")
     print("held")

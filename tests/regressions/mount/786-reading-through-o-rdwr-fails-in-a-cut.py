@@ -17,7 +17,7 @@ with Cluster("--regions", 2, "--meta-nodes", 3, "--storage-nodes", 3, "--shards"
     (east / "stage").rename(east / "published")
     try:
         kept, moved = (os.open(west / name / "f", os.O_RDWR) for name in ("kept", "stage"))
-        fcntl.flock(reader := os.open(west / "kept/f", os.O_RDONLY), fcntl.LOCK_SH)
+        fcntl.lockf(reader := os.open(west / "kept/f", os.O_RDONLY), fcntl.LOCK_SH, 1, 1 << 30)
         promise(os.pread(kept, 9, 0) == os.pread(moved, 9, 0) == b"result", "wrong bytes")
         os.close(reader)
         with contextlib.closing(sqlite3.connect(west / "kept/db")) as db:

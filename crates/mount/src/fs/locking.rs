@@ -10,9 +10,9 @@ use tidewater_protocol::lease::Ranges;
 use tidewater_protocol::{Entry, Name};
 use tokio::sync::Notify;
 
-use super::files::{Open, OpenFile};
+use super::files::Open;
 use super::mappings::opens_wal_index;
-use super::wal_readers::is_readers_question;
+use super::wal_readers::is_readers_lock;
 use super::{FileSystem, Handle};
 use crate::caller::Caller;
 use crate::error::{Error, Result};
@@ -29,6 +29,11 @@ const RECORD_GRACE: Duration = Duration::from_millis(5);
 /// The first and the longest pause before the primary is asked again for a lock. Guesses.
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+
+/// How a file system says that it has no locks. HDF5 reads on without its lock after the first, and DuckDB after the second.
+/// The kernel passes them on, and remembers neither.
+const NO_FLOCKS: Error = Error(libc::ENOSYS);
+const NO_RECORD_LOCKS: Error = Error(libc::EOPNOTSUPP);
 
 /// The bytes that SQLite locks, whatever the database's length.
 const SQLITE_LOCK_BYTES: RangeInclusive<u64> = 1 << 30..=(1 << 30) + 511;
@@ -49,8 +54,10 @@ enum Journal {
 enum Attempt {
     Granted,
     Taken,
-    /// The owner, or another on its draft, has read under a shared lock, and another mount has changed the file since.
+    /// Another mount has changed the file, and the owner or another on its draft has to keep the version that it has read.
     Outdated,
+    /// It is a reader's shared lock, and the region is cut off from the primary, which may have granted an exclusive one.
+    Unavailable,
 }
 
 impl FileSystem {
@@ -113,6 +120,9 @@ impl FileSystem {
                 Attempt::Outdated if interrupted.is_some() => return Err(Error(libc::EDEADLK)),
                 Attempt::Taken if interrupted.is_some() || Instant::now() < give_up_at => {}
                 Attempt::Taken | Attempt::Outdated => return Err(Error::LOCKED),
+                Attempt::Unavailable if interrupted.is_some() => {}
+                Attempt::Unavailable if is_flock => return Err(NO_FLOCKS),
+                Attempt::Unavailable => return Err(NO_RECORD_LOCKS),
             }
             if interrupted.is_some() && !is_flock && !wanted.is_exclusive {
                 self.mappings().before_waiting(caller, &open, file).await?;
@@ -145,9 +155,12 @@ impl FileSystem {
             match locks.widen(caller.client(), file, &wanted).await {
                 Ok(Answer::Granted) if wanted.is_exclusive => self.note_exclusive_grant(file),
                 Ok(Answer::Granted) => {}
-                Ok(Answer::Unasked) if is_for_reading(open, &wanted) => {
+                Ok(Answer::Unasked) if is_sqlites(open, &wanted) || !open.can_write() => {
                     if Box::pin(self.is_known_to_be_held(file, &wanted)).await? {
                         return Ok(Attempt::Taken);
+                    }
+                    if !is_sqlites(open, &wanted) {
+                        return Ok(Attempt::Unavailable);
                     }
                     (wanted.is_exposed, unasked) = (true, Some(file));
                 }
@@ -252,15 +265,14 @@ impl FileSystem {
         let _turn = locks.turn.lock().await;
         let conflict = locks.table.lock().conflict(&wanted);
         let Some(file) = file.filter(|_| conflict.is_none()) else { return Ok(conflict) };
-        // A reader must go on, whether the outage began before its lock or after. SQLite asks this whenever there is a journal.
-        let is_readers =
-            |held: &Lock| held.is_exposed || (!held.is_exclusive && is_for_reading(&open, held));
+        // A query must go on, whether the outage began before its lock or after. SQLite asks this whenever there is a journal.
+        let is_readers = |held: &Lock| !held.is_exclusive && is_sqlites(&open, held);
         let is_reader =
             locks.table.lock().any(|held| held.owner == wanted.owner && is_readers(held))
-                || is_readers_question(&open, &wanted);
+                || is_readers_lock(&open, &wanted);
         let is_taken = async |lock: &Lock| match locks.test(caller.client(), file, lock).await {
             Err(error) if is_reader && cannot_ask(&error) => Ok(None),
-            Ok(Answer::Unasked) if !is_for_reading(&open, lock) => Err(Error::OUT_OF_REACH),
+            Ok(Answer::Unasked) if !is_sqlites(&open, lock) => Err(Error::OUT_OF_REACH),
             answer => Ok(Some(matches!(answer?, Answer::Taken))),
         };
         let whole = Lock { process: 0, first: 0, last: END, is_exclusive: false, ..wanted };
@@ -492,9 +504,9 @@ async fn read(reader: &Reader, offset: u64, len: u64) -> Result<bytes::Bytes> {
     Ok(reader.read_at(offset, len as usize).await?)
 }
 
-/// Whether a shared lock is a reader's, and so is granted in a cut. SQLite opens to write even for a query. That reads one
-/// saved version, and [`Attempt::Outdated`] keeps it from writing on the strength of it.
-fn is_for_reading(open: &Open, wanted: &Lock) -> bool {
-    !matches!(open.file, OpenFile::Writing(_))
-        || [wanted.first, wanted.last].iter().all(|it| SQLITE_LOCK_BYTES.contains(it))
+/// Whether a shared lock is that of an SQLite query, and so is granted in a cut. It guards one database, of which the query reads one
+/// saved version, and [`Attempt::Outdated`] keeps it from writing on the strength of that. Any other lock may stand for other files.
+fn is_sqlites(open: &Open, lock: &Lock) -> bool {
+    [lock.first, lock.last].iter().all(|it| SQLITE_LOCK_BYTES.contains(it))
+        || is_readers_lock(open, lock)
 }

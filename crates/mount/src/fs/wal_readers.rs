@@ -4,16 +4,18 @@
 //! byte of the file, which keeps any claim out, and then looks whether the log has changed. It takes no new lock on the
 //! database or the log, so that one grant must bring both up to date.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use super::FileSystem;
 use super::files::{Open, are_sqlites};
-use super::mappings::opens_wal_index;
 use crate::caller::Caller;
 use crate::error::{Error, Result};
 use crate::inodes::Place;
 use crate::locks::{FileLocks, Lock};
 
+/// The bytes of the index that SQLite locks, and the one that such a reader holds for a transaction.
+const INDEX_LOCK_BYTES: RangeInclusive<u64> = 120..=128;
 const READ_LOCK_BYTE: u64 = 123;
 
 impl FileSystem {
@@ -63,9 +65,9 @@ impl FileSystem {
     }
 }
 
-/// Whether such a reader is asking if anybody keeps the index up to date.
-pub(super) fn is_readers_question(open: &Open, wanted: &Lock) -> bool {
-    is_reader(open) && opens_wal_index(open, wanted)
+/// Whether such a reader takes or tests `lock` on its index.
+pub(super) fn is_readers_lock(open: &Open, lock: &Lock) -> bool {
+    is_reader(open) && [lock.first, lock.last].iter().all(|it| INDEX_LOCK_BYTES.contains(it))
 }
 
 fn is_reader(open: &Open) -> bool {

@@ -27,7 +27,7 @@ pub struct Leases {
 pub enum Answer {
     Granted,
     Taken,
-    /// It is a shared lock, and the primary cannot be asked. Reads must go on, so a reader's is granted all the same.
+    /// It is a shared lock, and the primary cannot be asked. That of an SQLite query is granted all the same.
     Unasked,
 }
 

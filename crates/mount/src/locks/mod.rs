@@ -3,7 +3,7 @@
 //! The kernel keeps locks by inode, and here one file has several: one for each version and each draft. So the
 //! mount keeps them, by file. It also holds leases for them in the primary region, which exclude other mounts.
 //! Its saves of a file name the exclusive lease, so the shard refuses them once that is lost, and `guards` does
-//! the same for the holder's other writes. A reader's shared lock is granted even if the primary cannot be asked, and then finds out
+//! the same for the holder's other writes. The shared lock of an SQLite query is granted even if the primary cannot be asked, and then finds out
 //! afterwards whether the file has changed.
 //!
 //! `fs/locking.rs` has the system calls.

@@ -723,7 +723,7 @@ fn a_grant_finds_a_file_that_was_moved_or_removed_and_refreshes_all_of_a_process
 }
 
 #[test]
-fn a_shared_lock_is_granted_in_a_cut_and_excludes_again_afterwards() {
+fn a_querys_shared_lock_is_granted_in_a_cut_and_excludes_again_afterwards() {
     Machine::up("--regions 2 --storage-nodes 0 --shards 8", &["a", "b --region west"]).python(
         r#"
         def is_refused():
@@ -733,10 +733,10 @@ fn a_shared_lock_is_granted_in_a_cut_and_excludes_again_afterwards() {
             return True
 
         write("a/f", b"1"), tidewater("--region", "west", "sync")
-        reader, near, far = os.open("b/f", os.O_RDONLY), os.open("a/f", os.O_RDWR), os.open("b/f", os.O_RDWR)
+        near, far = os.open("a/f", os.O_RDWR), os.open("b/f", os.O_RDWR)
         tidewater("dev", "cut", "tw", "west")
         # SQLite takes that byte for a query.
-        fcntl.flock(reader, fcntl.LOCK_SH), fcntl.lockf(far, fcntl.LOCK_SH, 1, 1 << 30)
+        fcntl.lockf(far, fcntl.LOCK_SH, 1, 1 << 30)
         fcntl.lockf(near, fcntl.LOCK_EX), os.pwrite(near, b"2", 0), fcntl.lockf(near, fcntl.LOCK_UN)
         tidewater("dev", "heal", "tw")
         eventually(is_refused)
@@ -745,6 +745,30 @@ fn a_shared_lock_is_granted_in_a_cut_and_excludes_again_afterwards() {
             fcntl.lockf(far, fcntl.LOCK_EX, 1, 9)
         assert os.pread(far, 9, 0) == b"1"
         assert (fcntl.lockf(far, fcntl.LOCK_UN), fcntl.lockf(far, fcntl.LOCK_EX), os.pread(far, 9, 0))[2] == b"2"
+        "#,
+    );
+}
+
+#[test]
+fn hdf5_and_duckdb_read_on_in_a_cut_without_their_locks() {
+    Machine::up("--regions 2 --storage-nodes 3 --shards 4", &["a", "b --region west"]).python(
+        r#"
+        import duckdb, h5py
+        def has_no_locks():
+            try:
+                with open("b/h5") as file:
+                    fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except OSError as error:
+                return error.errno == errno.ENOSYS
+
+        with h5py.File("h5", "w") as file, duckdb.connect("duck") as database:
+            file["x"] = 7
+            database.execute("create table t as select 7")
+        tidewater("put", "h5", "/h5"), tidewater("put", "duck", "/duck")
+        tidewater("--region", "west", "sync", "--contents"), tidewater("dev", "cut", "tw", "west")
+        eventually(has_no_locks)
+        with h5py.File("b/h5") as file, duckdb.connect("b/duck", read_only=True) as database:
+            assert (file["x"][()], database.sql("from t").fetchall()) == (7, [(7,)])
         "#,
     );
 }
