@@ -11,3 +11,5 @@
 **Cost.** Nothing more.
 
 **Test.** `3612-transaction-is-judged-unlike-its-saves.py`.
+
+**Since.** [3611](3611-a-transaction-counts-on-history-that-stays.md) refuses this very transaction again, on purpose: a reader or a snapshot may keep the 600 kB, and the first save would then stand alone.

@@ -2,9 +2,9 @@
 //!
 //! Their order matters, since the last earlier version of a listed file gives way only to a save onto that file. So the
 //! client works out what the saves up to one of them add and set free, and the ledger says whether that fits. Where it
-//! cannot be known whether a version will give way, that version counts as room: saves that fit must not be refused.
+//! cannot be known whether a version will give way, that version counts as staying: a few saves that would just fit
+//! are refused, so that none is made unless all can be.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
@@ -17,10 +17,6 @@ use crate::{Client, Error, Id, Quotas, Result};
 
 /// How many names are looked up at once. A guess.
 const PARALLEL_LOOKUPS: usize = 32;
-
-/// How often the ledger is asked about the saves under one set of quotas, at most. A guess: it is enough for 128 saves
-/// that each need the room of their own file's history.
-const MAX_QUESTIONS: usize = 256;
 
 /// One of several saves that are yet to be made.
 pub struct PlannedSave {
@@ -38,22 +34,24 @@ struct Step {
     name: Name,
     /// From the outermost.
     quotas: Vec<DirId>,
-    /// The veiled id and the size of the file.
-    listed: Option<(FileId, u64)>,
+    /// The veiled id of the file.
+    listed: Option<FileId>,
+    /// Whether the file is the user's, or will be. No write purges another user's history.
+    is_own: bool,
     amount: Amount,
     appends: bool,
-    /// Whether the file's last earlier version may be gone after this save, or free for others to take.
-    releases: bool,
 }
 
 /// What some steps have made of one name.
 #[derive(Default)]
 struct Played {
-    size: u64,
-    /// The size of the last version that they have replaced, while that has to stay.
+    /// The size of the present version, if that will surely give way once it is old enough. Of a version that the steps
+    /// have not made this is not known, since a reader or a snapshot may keep it.
+    size: Option<u64>,
+    /// The size of the last such version that they have replaced, while that has to stay.
     earlier_size: u64,
     added: Amount,
-    /// The sizes of the other versions that they have replaced.
+    /// The sizes of the other such versions that they have replaced.
     freed_bytes: u64,
     /// The file that is listed now, if its last earlier version counts as room.
     released: Option<FileId>,
@@ -70,7 +68,7 @@ impl Client {
     }
 
     async fn rehearse(&self, saves: Vec<PlannedSave>) -> Result<bool> {
-        let (quotas, mut steps) = (Quotas::of(self), self.steps(saves).await?);
+        let (quotas, steps) = (Quotas::of(self), self.steps(saves).await?);
         // Saves that compete for the same room.
         let mut groups = BTreeMap::<_, Vec<usize>>::new();
         for (at, it) in steps.iter().enumerate() {
@@ -83,21 +81,15 @@ impl Client {
                 tight.push(group);
             }
         }
-        for &at in tight.iter().flatten() {
-            if steps[at].appends && steps[at].amount.bytes > 0 {
-                steps[at].releases = !self.fits_without_history(&steps[..=at]).await?;
-            }
-        }
         // The questions share one time, so the ledger waits only once for a reader or a region.
         let mut asked = None;
         for group in &tight {
             let mut runs = vec![&group[..]];
-            for _ in 0..MAX_QUESTIONS {
-                let Some(run) = runs.pop() else { break };
+            while let Some(run) = runs.pop() {
                 let (first, last) = (run[0], run[run.len() - 1]);
-                let Step { dir, name, appends, releases, .. } = &steps[first];
+                let Step { dir, name, appends, .. } = &steps[first];
                 // The room that only the first has says nothing about the rest.
-                if first == last || !appends || *releases {
+                if first == last || !appends {
                     let (wanted, beside) = demand(&steps[..=last], first);
                     let call = quotas.question(*dir, Some(name.clone()), wanted, true);
                     let asked = *asked.get_or_insert(call.asked);
@@ -119,7 +111,7 @@ impl Client {
         let (own, before) = steps.split_last().expect("there is a step");
         let amounts = before.iter().map(|it| (it.dir, None, it.amount));
         let call = Quotas::of(self).question(own.dir, Some(own.name.clone()), own.amount, false);
-        Quotas::of(self).fits(GetRoom { beside: summed(amounts), ..call }).await
+        Quotas::of(self).fits(GetRoom { beside: summed(amounts, own.dir), ..call }).await
     }
 
     /// Those of the `saves` that are under a quota.
@@ -149,14 +141,14 @@ impl Client {
             return Err(FsError::NotDirectory.into());
         };
         let name = parsed.name(&parsed.last())?;
-        let listed = match self.lookup((dir, &name)).await.map(|it| it.value.entry) {
-            Ok(Entry::File(file)) => Some((file.id.veiled(), file.size())),
-            Ok(Entry::Directory(_)) | Err(Error::FsError(..)) => None,
+        let (listed, is_own) = match self.lookup((dir, &name)).await.map(|it| it.value.entry) {
+            Ok(Entry::File(file)) => (Some(file.id.veiled()), file.access.uid == self.user().uid),
+            Ok(Entry::Directory(_)) | Err(Error::FsError(..)) => (None, true),
             Err(error) => return Err(error),
         };
         let (quotas, amount) =
             (Quotas::of(self).room(dir).await?.quotas, Amount { bytes, files: 0 });
-        Ok(Step { dir, name, quotas, listed, amount, appends, releases: !appends })
+        Ok(Step { dir, name, quotas, listed, is_own, amount, appends })
     }
 }
 
@@ -165,61 +157,59 @@ impl Client {
 fn demand(steps: &[Step], own: usize) -> (Amount, Vec<UnsavedAmount>) {
     let mut names = BTreeMap::new();
     for (at, step) in steps.iter().enumerate() {
-        let unplayed = Played { size: step.listed.map_or(0, |it| it.1), ..Played::default() };
+        let unplayed = Played { size: step.listed.is_none().then_some(0), ..Played::default() };
         let (_, played) = names.entry((step.dir, &step.name)).or_insert((step, unplayed));
-        played.play(step, at == own || (at < own && step.releases));
+        // The ledger may have made room for an earlier append with other history than its own file's.
+        played.play(step, at == own || (at < own && !step.appends));
     }
-    let own = &steps[own];
-    let is_own = |it: &Step| (it.dir, &it.name) == (own.dir, &own.name);
-    let shared = |it: &Step| it.quotas.iter().filter(|it| own.quotas.contains(it)).count();
-    let mut names = Vec::from_iter(names.into_values().filter(|it| shared(it.0) > 0));
-    // An amount cannot be negative. So what one name frees beyond its own bytes comes off the others, from the innermost
-    // quota outwards, which leaves no quota with too much.
-    names.sort_by_key(|it| (Reverse(shared(it.0)), is_own(it.0)));
-    let surplus = names.iter().map(|(_, it)| it.freed_bytes.saturating_sub(it.added.bytes));
-    let mut surplus = surplus.fold(0, u64::saturating_add);
-    let (mut wanted, mut beside) = (Amount::default(), Vec::new());
-    for (step, Played { added, freed_bytes, released, .. }) in names {
-        let bytes = added.bytes.saturating_sub(freed_bytes);
-        let mut amount = Amount { bytes: bytes.saturating_sub(surplus), ..added };
-        surplus = surplus.saturating_sub(bytes);
-        if is_own(step) {
-            wanted = amount.least(own.amount);
-            amount = amount.less(wanted);
+    let (own, mut beside) = (&steps[own], Vec::new());
+    for (step, Played { added, freed_bytes, released, .. }) in names.into_values() {
+        let amount = Amount { bytes: added.bytes.saturating_sub(freed_bytes), ..added };
+        let is_wanted = (step.dir, &step.name) == (own.dir, &own.name);
+        if step.quotas.iter().any(|it| own.quotas.contains(it)) {
+            let wanted = if is_wanted { own.amount } else { Amount::default() };
+            beside.push((step.dir, released, amount.less(wanted)));
         }
-        beside.push((step.dir, released, amount));
     }
-    // The ledger looks at the others' bytes only if a byte is wanted.
-    let lender = beside.iter_mut().find(|it| it.0 == own.dir && it.2.bytes > 0);
-    if let Some((.., amount)) = lender.filter(|_| wanted.bytes == 0 && own.amount.bytes > 0) {
-        (wanted.bytes, amount.bytes) = (1, amount.bytes - 1);
-    }
-    (wanted, summed(beside))
+    (own.amount, summed(beside, own.dir))
 }
 
 impl Played {
+    /// If the step `releases` its file's last earlier version, that counts as room from then on.
     fn play(&mut self, step: &Step, releases: bool) {
         if releases {
             self.freed_bytes = self.freed_bytes.saturating_add(take(&mut self.earlier_size));
-            self.released = step.listed.map(|it| it.0);
+            self.released = step.listed;
         }
         if !step.appends {
-            self.earlier_size = take(&mut self.size);
+            self.earlier_size = self.size.unwrap_or(0);
+            self.size = step.is_own.then_some(0);
         }
-        self.size = self.size.saturating_add(step.amount.bytes);
+        self.size = self.size.map(|it| it.saturating_add(step.amount.bytes));
         self.added = self.added.plus(step.amount);
     }
 }
 
-/// One sum for each directory and each file whose last earlier version counts as room.
+/// One sum for each directory and each file whose last earlier version counts as room. The sums that a question has no
+/// place for count as new files in `own_dir`, which is under every quota that it asks about.
 fn summed(
     amounts: impl IntoIterator<Item = (DirId, Option<FileId>, Amount)>,
+    own_dir: DirId,
 ) -> Vec<UnsavedAmount> {
     let mut sums = BTreeMap::<_, Amount>::new();
     for (dir, onto, amount) in amounts {
-        let sum = sums.entry((dir, onto)).or_default();
+        let has_place = sums.len() + 1 < GetRoom::MAX_BESIDE || sums.contains_key(&(dir, onto));
+        let sum = sums.entry(if has_place { (dir, onto) } else { (own_dir, None) }).or_default();
         *sum = sum.plus(amount);
     }
-    let sums = sums.into_iter().map(|((dir, onto), amount)| UnsavedAmount { dir, onto, amount });
-    sums.take(GetRoom::MAX_BESIDE).collect()
+    sums.into_iter().map(|((dir, onto), amount)| UnsavedAmount { dir, onto, amount }).collect()
+}
+
+#[test]
+fn a_question_counts_the_bytes_of_more_files_than_it_can_name() {
+    let file = |number| Some(FileId::new(tidewater_protocol::ShardId(0), <_>::default(), number));
+    let amounts = (0..5000).map(|it| (DirId::ROOT, file(it), Amount { bytes: 1, files: 0 }));
+    let sums = summed(amounts, DirId::ROOT);
+    assert_eq!(sums.len(), GetRoom::MAX_BESIDE);
+    assert_eq!(sums.iter().map(|it| it.amount.bytes).sum::<u64>(), 5000);
 }

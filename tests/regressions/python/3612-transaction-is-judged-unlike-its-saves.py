@@ -1,11 +1,13 @@
-"""Owed (python.md, quotas.md): a transaction whose saves fit in their quota one after another is saved.
+"""Owed (Y12; python.md): a transaction whose saves surely fit in their quota one after another is saved. One that fits only
+if history gives way that may be kept is refused, and saves nothing.
 
-Instead one that replaced a large file twice was refused, though the large version gives way to the second save. The other
-cases fit only just, or only in their order. They must not be refused by a stricter check.
+All these cases fit only just, or only in their order. The doubtful ones need the room of a version that is listed when they
+begin, or that an append may leave: see bug 3611.
 
-With CONTROL=1 the same saves are made without a transaction.
+With CONTROL=1 the same saves are made without a transaction, and all succeed.
 """
 
+import errno
 import os
 from contextlib import nullcontext
 
@@ -20,7 +22,10 @@ CASES = {
     "thrice": ([], [("wb", "a", 450), ("wb", "a", 450), ("wb", "a", 450)]),
     "earlier": (HISTORY, [("wb", "c", 10), ("wb", "a", 100), ("wb", "b", 750)]),
     "append": (HISTORY, [("ab", "c", 450), ("wb", "a", 400)]),
+    "own-append": (HISTORY, [("wb", "a", 100), ("ab", "c", 750)]),
+    "thrice-and-another": ([], [("wb", "a", 600), ("wb", "a", 10), ("wb", "a", 10), ("wb", "b", 950)]),
 }
+DOUBTFUL = [] if CONTROL else ["twice", "twice-and-another", "append"]
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--shards", 4) as c:
     fs, broken = fsspec.filesystem("tidewater", cluster=str(c.dir / "cluster.toml")), []
@@ -33,9 +38,14 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--shards", 4) as c:
                     file.write(bytes(1000 * kb))
 
         write(before)
+        old, said = fs.du(f"/{case}", total=False), None
         try:
             with nullcontext() if CONTROL else fs.transaction:
                 write(together)
         except OSError as error:
-            broken.append(str(error))
+            said = error.errno
+        if said != (errno.EDQUOT if case in DOUBTFUL else None):
+            broken.append(f"{case} ends with errno {said}")
+        if said and fs.du(f"/{case}", total=False) != old:
+            broken.append(f"{case} has saved a part")
     promise(not broken, "; ".join(broken))
