@@ -146,12 +146,12 @@ impl Client {
     ) -> PyResult<Writer> {
         let client = self.writing(py, &path)?;
         let writer = call(py, &path, client.create_like_cp(path.as_bytes(), source_mode, replace))?;
-        Ok(Writer::new(path, writer))
+        Writer::new(py, path, writer)
     }
 
     fn append(&self, py: Python<'_>, path: OsString) -> PyResult<Writer> {
         let writer = call(py, &path, self.writing(py, &path)?.append_like_shell(path.as_bytes()))?;
-        Ok(Writer::new(path, writer))
+        Writer::new(py, path, writer)
     }
 
     /// Fails as the first of these saves would that cannot be made now. Each has the mode of its file, and its finished writer.
@@ -164,14 +164,14 @@ impl Client {
         let client = &self.writing(py, first)?;
         call(py, first, client.catch_up())?;
         let foresee = |(path, mode, writer): (_, _, PyRef<'_, Writer>)| {
-            Ok((path, mode, tidewater_client::Time(writer.begun), writer.prospect(py)?.opened))
+            Ok((path, mode, writer.begun.clone(), writer.prospect(py)?.opened))
         };
         let saves: Vec<_> = saves.into_iter().map(foresee).collect::<PyResult<_>>()?;
         let check = |(path, mode, begun, opened): (OsString, String, _, _)| async move {
             let mut looks = 0;
             loop {
                 looks += 1;
-                let remade = implied::remake_parents(client, path.as_bytes(), begun).await;
+                let remade = implied::remake_parents(client, path.as_bytes(), &begun).await;
                 let checked = match &*mode {
                     "ab" => client.check_append(path.as_bytes(), opened).await,
                     mode => client.check_save(path.as_bytes(), mode == "wb").await,
@@ -308,7 +308,7 @@ impl Client {
     }
 }
 
-fn call<T: Send>(
+pub fn call<T: Send>(
     py: Python<'_>,
     path: &OsStr,
     work: impl Future<Output = Result<T>> + Send,

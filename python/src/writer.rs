@@ -7,9 +7,11 @@ use bytes::Bytes;
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
+use tidewater_client::implied::Begun;
 use tidewater_client::{Client, Entry, Excerpt, FsError, Pin, Prospect};
 use tokio::sync::{Mutex, MutexGuard};
 
+use crate::client::call;
 use crate::errors::{about, os_error};
 use crate::process::{Unshared, wait};
 
@@ -41,8 +43,7 @@ impl Original {
 #[pyclass(frozen, module = "tidewater._native")]
 pub struct Writer {
     path: OsString,
-    /// When it was begun, in cluster time.
-    pub begun: u64,
+    pub begun: Begun,
     slot: Unshared<Mutex<Slot>>,
 }
 
@@ -99,8 +100,14 @@ impl Writer {
 }
 
 impl Writer {
-    pub fn new(path: OsString, writer: tidewater_client::Writer) -> Writer {
-        Writer { path, begun: writer.begun().0, slot: Unshared::new(Mutex::new(Some(writer))) }
+    pub fn new(
+        py: Python<'_>,
+        path: OsString,
+        mut writer: tidewater_client::Writer,
+    ) -> PyResult<Writer> {
+        call(py, &path, writer.note_implied_parents())?;
+        let begun = writer.begun().clone();
+        Ok(Writer { path, begun, slot: Unshared::new(Mutex::new(Some(writer))) })
     }
 
     pub fn prospect(&self, py: Python<'_>) -> PyResult<Prospect> {

@@ -12,7 +12,7 @@ use tidewater_protocol::{
 
 use crate::error::IsNo;
 use crate::path::Path;
-use crate::{AsPath, Change, Client, Error, FileLock, History, Id, Result};
+use crate::{AsPath, Change, Client, Error, FileLock, History, Id, Result, Stat};
 
 /// The extended attribute in which the gateway says why a directory is there.
 pub const MARK: &str = "user.s3.directory";
@@ -61,6 +61,55 @@ impl Reprieve {
     }
 }
 
+/// When a file was begun, and what its writer knows of the directories above it at that time.
+#[derive(Clone)]
+pub struct Begun {
+    /// Unlike the birth of the file's id, this is never before anything that the client had seen by then.
+    pub time: Time,
+    /// Those that were only implied, by their paths. The history tells that too, but only within the retention period.
+    implied: BTreeMap<(DirId, Vec<u8>), (DirId, Access)>,
+}
+
+impl Begun {
+    pub(crate) fn at(time: Time) -> Begun {
+        Begun { time, implied: BTreeMap::new() }
+    }
+
+    /// Reads the directories above `path`, up to the first that no delete prunes. Mostly that is one read.
+    pub(crate) async fn note_implied(&mut self, client: &Client, path: &Path) -> Result<()> {
+        let ends = Vec::from_iter(path.components(0..path.last().start).map(|it| it.end));
+        for prefix in ends.into_iter().rev().map(|end| path.prefix(end - 1)) {
+            match if_only_implied(client, (path.base, prefix)).await {
+                Ok(Some(dir)) => self.implied.insert((path.base, prefix.into()), dir),
+                Ok(None) | Err(Error::FsError(..)) => break,
+                Err(error) => return Err(error.before_write()),
+            };
+        }
+        Ok(())
+    }
+
+    /// The permissions of the directory that was `at` a path, if it was only implied and exists nowhere now.
+    async fn implied_and_gone(
+        &self,
+        client: &Client,
+        at: (DirId, &[u8]),
+    ) -> Option<(DirId, Access)> {
+        let &(dir, access) = self.implied.get(&(at.0, at.1.into()))?;
+        client.stat(dir).await.is_no(FsError::NotFound).then_some((dir, access))
+    }
+}
+
+async fn if_only_implied(client: &Client, at: (DirId, &[u8])) -> Result<Option<(DirId, Access)>> {
+    let xattrs = client.xattrs(at).await?.value;
+    if xattrs.get(MARK.as_bytes()).is_none() {
+        return Ok(None);
+    }
+    let Stat { id: Id::Directory(dir), access, .. } = client.lstat(at).await? else {
+        return Ok(None);
+    };
+    Ok(is_only_implied(&xattrs, access).then_some((dir, access)))
+}
+
 /// Stands for the components of `path` up to `end`. No file has it.
 fn lock_of(client: &Client, path: &Path, end: usize) -> Inode {
     let name = (MARK, path.base, path.prefix(end));
@@ -105,9 +154,9 @@ pub(crate) async fn mark_anew(client: &Client, dir: DirId) -> Result<()> {
     client.change_xattr(dir, None, marking(access)).await.map(drop)
 }
 
-/// Makes the missing directories above `path` again, for a file that was `begun` at that time. It says [`FsError::NotFound`] unless
+/// Makes the missing directories above `path` again, for a file that was `begun` there. It says [`FsError::NotFound`] unless
 /// all of them may have been pruned since, and otherwise whether any was missing.
-pub async fn remake_parents(client: &Client, path: impl AsPath, begun: Time) -> Result<bool> {
+pub async fn remake_parents(client: &Client, path: impl AsPath, begun: &Begun) -> Result<bool> {
     let (path, mut missing) = (Path::new(path)?, Vec::new());
     for component in path.components(0..path.last().start) {
         let at = (path.base, path.prefix(component.end - 1));
@@ -121,18 +170,35 @@ pub async fn remake_parents(client: &Client, path: impl AsPath, begun: Time) -> 
     Ok(!missing.is_empty())
 }
 
-/// The permissions of the directory that was last removed `at` a path, if it and the one that was there at `time` were only implied.
-async fn pruned_since(client: &Client, at: (DirId, &[u8]), time: Time) -> Result<Option<Access>> {
-    let ended = History::whole(client, at).await?.directories().await?;
-    let Some(last) = ended.last().filter(|it| it.time > time - MAX_LAG) else { return Ok(None) };
-    let first = match client.at(time).lstat(at).await {
+/// The permissions of the directory that was last removed `at` a path, if it and the one that the file was `begun` in were only implied.
+async fn pruned_since(
+    client: &Client,
+    at: (DirId, &[u8]),
+    begun: &Begun,
+) -> Result<Option<Access>> {
+    let ended = match History::whole(client, at).await {
+        // The directory above has gone too, before the history begins.
+        Err(error) if error.is(FsError::NotFound) => Vec::new(),
+        history => history?.directories().await?,
+    };
+    let last = ended.last().filter(|it| it.time > begun.time - MAX_LAG);
+    let first = match client.at(begun.time).lstat(at).await {
         Ok(then) => ended.iter().find(|it| then.id == Id::Directory(it.value)),
-        Err(Error::FsError(FsError::NotFound, _)) => Some(last),
+        Err(Error::FsError(FsError::NotFound, _)) => last,
+        Err(Error::FsError(FsError::Pruned, _)) => {
+            let Some((dir, access)) = begun.implied_and_gone(client, at).await else {
+                return Ok(None);
+            };
+            match (ended.iter().find(|it| it.value == dir), last) {
+                (None, None) => return Ok(Some(access)),
+                (first, last) => first.or(last),
+            }
+        }
         // What was there is not known, and may have been private.
         Err(Error::FsError(..)) => None,
         Err(error) => return Err(error),
     };
-    let Some(first) = first else { return Ok(None) };
+    let Some((first, last)) = first.zip(last) else { return Ok(None) };
     Ok(if_prunable(client, first).await?.and(if_prunable(client, last).await?))
 }
 

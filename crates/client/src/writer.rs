@@ -22,6 +22,7 @@ use tokio::time::Instant;
 use crate::contents::{UnsavedSpans, Upload};
 use crate::error::IsNo;
 use crate::foresight::Prospect;
+use crate::implied::Begun;
 use crate::link::SourceWalk;
 use crate::patch::{Base, Part, Patch};
 use crate::path::Path;
@@ -46,7 +47,7 @@ const UNASKED_BYTES: u64 = 2 << 20;
 pub struct Writer {
     client: Client,
     id: FileId,
-    begun: Time,
+    begun: Begun,
     secret: FileSecret,
     path: Path,
     mode: u16,
@@ -129,7 +130,7 @@ impl Client {
         Ok(Writer {
             client: self.clone(),
             id,
-            begun: id.born().max(self.seen()),
+            begun: Begun::at(id.born().max(self.seen())),
             secret,
             path,
             mode: DEFAULT_MODE,
@@ -160,7 +161,7 @@ impl Client {
         Some(Writer {
             client: self.clone(),
             id: file.id,
-            begun: file.id.born(),
+            begun: Begun::at(file.id.born()),
             secret: FileSecret { key: file.key?, salt: file.salt },
             path: Path::new((at.dir.id, &at.name)).ok()?,
             mode: file.mode,
@@ -269,9 +270,24 @@ impl Writer {
         self.id
     }
 
-    /// When it was begun. Unlike its id's birth, that is never before anything that the client had seen by then.
-    pub fn begun(&self) -> Time {
-        self.begun
+    /// When and where it was begun.
+    pub fn begun(&self) -> &Begun {
+        &self.begun
+    }
+
+    /// For a file that may stay open for longer than the retention period: notes which directories above it an S3 delete
+    /// may prune, so that [`Writer::close`] can make them again.
+    pub async fn note_implied_parents(&mut self) -> Result<()> {
+        self.begun.note_implied(&self.client, &self.path).await
+    }
+
+    /// The CRC32C of its bytes, once it is [finished](Writer::finish), unless it shares another file's.
+    pub fn crc32c(&self) -> Option<u32> {
+        match self.contents.as_ref()? {
+            NewContents::Inline { crc, .. } => Some(*crc),
+            NewContents::Stored(layout) => Some(layout.crc),
+            _ => None,
+        }
     }
 
     /// What the save expects of the name.
@@ -569,7 +585,7 @@ impl Writer {
             FsError::NotFound if self.onto.version().is_none() && self.link_of.is_none() => {
                 let path = (self.path.base, self.path.prefix(self.path.end() - 1));
                 reprieve.missed(&self.client, path).await;
-                Ok(implied::remake_parents(&self.client, path, self.begun).await.is_ok())
+                Ok(implied::remake_parents(&self.client, path, &self.begun).await.is_ok())
             }
             FsError::Outdated if self.onto == Onto::Append(None) => self.store_at_new_home().await,
             _ => Ok(false),
