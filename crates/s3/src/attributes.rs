@@ -128,6 +128,9 @@ pub struct Digests {
     /// Its length and time of modification, which a hard link or a `cp -a` has too.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stamp: Option<(u64, i64)>,
+    /// The CRC32C of its bytes, which tells a copy from another file of that length.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub crc: Option<u32>,
     /// Whether the shards already emptied digests at a write when these were saved, so that the time does not matter.
     #[serde(default)]
     pub is_watched: bool,
@@ -168,6 +171,7 @@ impl Digests {
             etag,
             version,
             stamp: None,
+            crc: None,
             is_watched: false,
             tags: None,
             checksum: None,
@@ -211,6 +215,13 @@ impl Digests {
             && file.tail.is_some()
             && kept.version != Digests::unknown(file.version()).version;
         (is_in_doubt && !kept.etag.contains('-')).then_some(kept.etag)
+    }
+
+    /// The CRC32C that the bytes of `file` have if its attributes describe them, unless those came with this very version.
+    /// `tar` sets them on an empty file and then writes the right bytes. After `cp --attributes-only` any bytes may follow.
+    pub fn crc_in_doubt(file: &File) -> Option<u32> {
+        let kept = Digests::kept_in(&file.xattrs)?;
+        kept.crc.filter(|_| kept.version != Digests::unknown(file.version()).version)
     }
 
     fn kept_in(xattrs: &Xattrs) -> Option<Digests> {

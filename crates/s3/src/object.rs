@@ -99,6 +99,14 @@ impl Object {
 
     pub async fn attributes(&self, session: &Session) -> S3Result<Attributes> {
         let attributes = self.file().map(Attributes::of_file).unwrap_or_default();
+        if let Some(crc) = self.file().and_then(Digests::crc_in_doubt)
+            && !attributes.is_empty()
+            && let Some(own) =
+                session.client.crc32c(self.excerpt(0..self.size).as_slice()).await.in_s3()?
+            && own != crc
+        {
+            return Ok(Attributes::default());
+        }
         if let Some(md5) = self.file().and_then(Digests::md5_in_doubt)
             && !attributes.is_empty()
             && self.size <= MAX_CONFIRMED_BYTES

@@ -88,7 +88,7 @@ async fn save_body(
         }
         let mut digests = saving.digests(size, etag, checksum);
         digests.invocation.clone_from(&session.invocation);
-        saving.finish(attributes.with(&digests)?).await?;
+        saving.finish(&attributes, &digests).await?;
         let mut race = Race::new(session);
         while !save_once(session, &mut saving, &digests, &race).await? {
             race.lost_at(session, address.path()).await?;
@@ -179,14 +179,14 @@ async fn save_copy(
         let (all, mode, premises) = (0..source.size, Some(source.access.mode), vec![unchanged]);
         let mut saving = Saving::begin(session, address, expected.clone(), mode, premises).await?;
         let (etag, checksum) = digests_of_copy(session, &source, all.clone(), algorithm).await?;
-        saving.writer.join(source.excerpt(all).as_slice()).await.in_s3()?;
+        saving.join(source.excerpt(all).as_slice()).await?;
         let mut digests = saving.digests(source.size, etag, checksum);
         digests.invocation.clone_from(&session.invocation);
         let attributes = match replaced.clone() {
             Some(replaced) => replaced,
             None => source.attributes(session).await?,
         };
-        saving.finish(attributes.with(&digests)?).await?;
+        saving.finish(&attributes, &digests).await?;
         if save_once(session, &mut saving, &digests, &race).await? {
             return Ok((digests.etag, digests.checksum));
         }

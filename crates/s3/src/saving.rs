@@ -4,11 +4,11 @@
 use s3s::dto::ETagCondition;
 use s3s::{S3Result, s3_error};
 use tidewater_client::{
-    Change, FsError, Onto, Premise, SetTime, Writer, Xattrs, bits_for_copy, implied,
+    Change, Excerpt, FsError, Onto, Premise, SetTime, Writer, bits_for_copy, implied,
 };
 
 use crate::address::Address;
-use crate::attributes::Digests;
+use crate::attributes::{Attributes, Digests};
 use crate::checksum::Checksum;
 use crate::directories;
 use crate::error::{InS3, conflict, translate, unsupported};
@@ -31,6 +31,8 @@ pub struct Saving<'a> {
     /// The permission bits that it may have.
     at_most: u16,
     mtime_ns: i64,
+    /// The CRC32C of the bytes that it has joined.
+    joined_crc: Option<u32>,
     /// What it relies on besides its key.
     premises: Vec<Premise>,
     pub writer: Writer,
@@ -84,12 +86,28 @@ impl<'a> Saving<'a> {
         writer.set_path(address.path()).in_s3()?.set_mode(0o666 & at_most & !session.umask);
         // With `If-Match` too, a put replaces the file whole, so a mount's truncating save may replace it in turn.
         writer.set_continues_overwrite(true);
-        let saving = Saving { session, address, expected, at_most, mtime_ns: 0, premises, writer };
+        let saving = Saving {
+            session,
+            address,
+            expected,
+            at_most,
+            mtime_ns: 0,
+            joined_crc: None,
+            premises,
+            writer,
+        };
         if saving.expected.if_match.is_some() {
             // This spares the caller an upload in vain.
             saving.look().await?;
         }
         Ok(saving)
+    }
+
+    /// Has it share the bytes of `excerpts`.
+    pub async fn join(&mut self, excerpts: &[Excerpt]) -> S3Result<()> {
+        self.writer.join(excerpts).await.in_s3()?;
+        self.joined_crc = self.session.client.crc32c(excerpts).await.in_s3()?;
+        Ok(())
     }
 
     /// The digests of the version that it will be. This fixes its time of modification.
@@ -123,8 +141,12 @@ impl<'a> Saving<'a> {
     }
 
     /// Waits until all the bytes are stored, so that little time passes between a look and a save.
-    pub async fn finish(&mut self, xattrs: Xattrs) -> S3Result<()> {
-        self.writer.set_xattrs(xattrs).finish().await.in_s3()
+    pub async fn finish(&mut self, attributes: &Attributes, digests: &Digests) -> S3Result<()> {
+        self.writer.finish().await.in_s3()?;
+        let mut digests = digests.clone();
+        digests.crc = self.writer.crc32c().or(self.joined_crc);
+        self.writer.set_xattrs(attributes.with(&digests)?);
+        Ok(())
     }
 
     /// Saves in place of what was `seen`. Returns false if the caller must look again.

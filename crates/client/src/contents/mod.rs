@@ -6,6 +6,7 @@
 
 mod block_io;
 mod body;
+mod checksum;
 mod confirming;
 mod disk_cache;
 mod download;

@@ -14,6 +14,7 @@ use tidewater_protocol::{Extent, File, FileId, FsError, Tail, Time, Timed};
 use tokio::sync::OnceCell;
 
 use super::body::Body;
+use super::checksum::Checksum;
 use super::download::mismatch;
 use super::zeros;
 use crate::{Client, Error, Result};
@@ -130,6 +131,28 @@ impl TailReader {
             range.start = page[last].covers.end;
         }
         Ok(())
+    }
+
+    /// Goes on with a `checksum` over the whole tail. Returns false if that runs out of requests.
+    pub async fn add_to(&self, checksum: &mut Checksum, seen: Time) -> Result<bool> {
+        let (tail, mut offset) = (self.longest.lock().value, 0);
+        while offset < tail.len {
+            if !checksum.may_ask() {
+                return Ok(false);
+            }
+            let page = self.page_at(offset, seen).await?;
+            let wanted = offset..tail.len;
+            for Placed { covers, extent, .. } in
+                page.iter().filter(|it| wanted.contains(&it.covers.start))
+            {
+                let key = SliceKey { tail, offset: covers.start, seen };
+                if !checksum.add_extent(&self.client, extent, key).await? {
+                    return Ok(false);
+                }
+            }
+            offset = page.last().expect("it covers an offset").covers.end;
+        }
+        Ok(true)
     }
 
     /// A page that covers `offset`.

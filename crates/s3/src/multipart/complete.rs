@@ -11,7 +11,6 @@ use tidewater_client::{Quotas, Time};
 
 use crate::address::Address;
 use crate::checksum::{Checksum, etag_of_parts};
-use crate::error::InS3;
 use crate::object::Object;
 use crate::race::Race;
 use crate::saving::{Expected, Saving};
@@ -89,10 +88,10 @@ async fn save(
     let mut saving =
         Saving::begin(session, address, expected, source_mode, vec![upload.still_open().await?])
             .await?;
-    saving.writer.join(&upload.excerpts(&parts).await?).await.in_s3()?;
+    saving.join(&upload.excerpts(&parts).await?).await?;
     let mut digests = saving.digests(size, etag, checksum);
     digests.upload = Some(upload.id.clone());
-    saving.finish(upload.manifest.attributes.with(&digests)?).await?;
+    saving.finish(&upload.manifest.attributes, &digests).await?;
     // The object takes the room of its parts.
     if Quotas::of(&session.client).are_in_use() {
         upload.stop_counting().await?;
