@@ -178,11 +178,11 @@ impl Groups {
         match request.group(self.map.shards) {
             _ if validate(&request, &self.map).is_err() => Ok(()),
             GroupId::Shard(id) => {
-                self.on_shard(id.0.into(), shard::Command::Mutate(request.into())).map(drop)
+                self.on_shard(id.0.into(), shard::Command::write(request.split().0)).map(drop)
             }
             _ => {
                 let (coordinator, Replica { state, now }) = &self.coordinator;
-                let txn = Txn::new(request, DirId(1));
+                let txn = Txn::new(request.split().0, DirId(1));
                 self.driver.handle_request(coordinator, state, *now, txn)
             }
         }

@@ -1,8 +1,7 @@
 //! Changing the owner, the permissions and the times of a file or directory.
 
-use tidewater_protocol::codec::Since;
-use tidewater_protocol::write::{Change, Op};
-use tidewater_protocol::{Entry, File, FsError, InodeNumber, Place, Resolved, Time, Version};
+use tidewater_protocol::write::{Change, Condition, Op};
+use tidewater_protocol::{FsError, InodeNumber, Place, Resolved, Time, Version};
 
 use crate::path::Path;
 use crate::read::{LastLink, Reached};
@@ -42,36 +41,25 @@ impl Client {
         inode: InodeNumber,
         change: Change,
     ) -> Result<Time> {
-        let op = |at| Op::ChangeFile {
-            at,
-            only: Some(inode),
-            change,
-            unless_symlink: None,
-            cut_short: None,
-        };
-        self.write_file_at(&Path::new(path)?, FsError::IsDirectory, op).await
+        let op = |at| Op::ChangeFile { at, change, cut_short: None };
+        let only = Some(Condition::SameFile(inode));
+        self.write_file_at(&Path::new(path)?, FsError::IsDirectory, only, op).await
     }
 
     /// Keeps the file at `path` from being moved or linked, since the rest of its `version` will never be saved. A file that
     /// has been overwritten since stays as it is.
     pub async fn mark_cut_short(&self, path: impl AsPath, version: Version) -> Result<Time> {
-        let cut_short = Some(Since::in_base(version.id));
-        let (only, change) = (Some(version.inode.number()), Change::default());
-        let op = |at| Op::ChangeFile { at, only, change, unless_symlink: None, cut_short };
-        self.write_file_at(&Path::new(path)?, FsError::IsDirectory, op).await
+        let cut_short = Some(version.id);
+        let (only, change) = (Some(Condition::SameFile(version.inode.number())), Change::default());
+        let op = |at| Op::ChangeFile { at, change, cut_short };
+        self.write_file_at(&Path::new(path)?, FsError::IsDirectory, only, op).await
     }
 
     async fn change_with(&self, path: &Path, last_link: LastLink, change: Change) -> Result<Time> {
         let of_dir = |dir| Op::ChangeDir { dir, change };
         // Tied to the file that was seen, the change of one that is often replaced could be overtaken at every try.
-        let unless_symlink = (!matches!(last_link, LastLink::Keep)).then(|| Since::in_base(()));
-        let of_file = |at, _: &File| Op::ChangeFile {
-            at,
-            only: None,
-            change,
-            unless_symlink,
-            cut_short: None,
-        };
+        let condition = (!matches!(last_link, LastLink::Keep)).then_some(Condition::NotSymlink);
+        let of_file = |at| (Op::ChangeFile { at, change, cut_short: None }, condition.clone());
         self.change_either(path, last_link, of_dir, of_file).await
     }
 
@@ -81,7 +69,7 @@ impl Client {
         path: &Path,
         last_link: LastLink,
         of_dir: impl Fn(Resolved) -> Op + Sync,
-        of_file: impl Fn(Place, &File) -> Op + Sync,
+        of_file: impl Fn(Place) -> (Op, Option<Condition>) + Sync,
     ) -> Result<Time> {
         let mut walk = self.walk_to_write(path)?;
         loop {
@@ -98,16 +86,14 @@ impl Walk<'_> {
         &mut self,
         last_link: LastLink,
         of_dir: impl Fn(Resolved) -> Op,
-        of_file: impl Fn(Place, &File) -> Op,
+        of_file: impl Fn(Place) -> (Op, Option<Condition>),
     ) -> Result<Time> {
-        let (at, found) = match self.reach_into(last_link).await? {
+        let at = match self.reach_into(last_link).await? {
             Reached::Directory(dir) => return Ok(self.mutate(of_dir(dir)).await?.time),
-            Reached::Entry(at, found) => (at, found),
+            Reached::Entry(at, _) => at,
         };
-        let Entry::File(file) = found.value.entry else {
-            unreachable!("the walk steps into a directory")
-        };
-        match self.mutate(of_file(at, &file)).await {
+        let (op, condition) = of_file(at);
+        match self.mutate_if(op, condition).await {
             // Whatever has the name now may be a link or a directory, so look at it first.
             Err(Error::FsError(FsError::NotFound | FsError::IsDirectory, time)) => {
                 Err(Error::FsError(FsError::StalePath, time))

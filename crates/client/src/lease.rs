@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_net::Task;
-use tidewater_protocol::codec::Since;
 use tidewater_protocol::lease::{
     LIST_CLAIM_AFTER, LastKnownLock, Lease, Leased, LockRequest, Ranges, TERM,
 };
@@ -161,15 +160,15 @@ impl Client {
     /// Has the saves of the file at `path` wait for a few seconds, so that an [`Onto::Carry`](crate::Onto::Carry) is not
     /// overtaken. Once it returns, this region shows all that came before. Nothing but progress depends on it.
     pub async fn pause(&self, path: impl AsPath) -> Result<Pause> {
-        self.pause_with(path, None).await
+        self.pause_with(path, false).await
     }
 
     /// Like [`Client::pause`], but whatever would replace the file waits too.
     pub async fn pause_for_link(&self, path: impl AsPath) -> Result<Pause> {
-        self.pause_with(path, Some(Since::in_base(()))).await
+        self.pause_with(path, true).await
     }
 
-    async fn pause_with(&self, path: impl AsPath, for_link: Option<Since<1, ()>>) -> Result<Pause> {
+    async fn pause_with(&self, path: impl AsPath, for_link: bool) -> Result<Pause> {
         let path = Path::new(path)?;
         let mut walk = self.walk_to_write(&path)?;
         loop {
@@ -211,7 +210,7 @@ impl Client {
 }
 
 impl Walk<'_> {
-    async fn pause(&mut self, for_link: Option<Since<1, ()>>) -> Result<Pause> {
+    async fn pause(&mut self, for_link: bool) -> Result<Pause> {
         let (at, id) =
             (self.file_place(FsError::IsDirectory).await?, LeaseId(self.client.env().random()));
         let held = Held::new(

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tidewater_net::Env;
 use tidewater_protocol::lease::LIST_CLAIM_AFTER;
-use tidewater_protocol::write::{Made, Mutate, Op, Outcome, RequestId};
+use tidewater_protocol::write::{Condition, Made, Mutate, Op, Outcome, RequestId};
 use tidewater_protocol::{FsError, Place, RpcError, Time, Timed};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
@@ -74,23 +74,34 @@ impl Occupant {
 impl Walk<'_> {
     /// Applies `op` exactly once. If it needs a name that is claimed, it waits for the claim to end.
     /// So it does if it would remove a directory with claims in it, unless their holder shows that it lives.
-    pub(crate) async fn mutate(&mut self, mut op: Op) -> Result<Timed<Option<Made>>> {
+    pub(crate) fn mutate(&mut self, op: Op) -> impl Future<Output = Result<Timed<Option<Made>>>> {
+        self.mutate_if(op, None)
+    }
+
+    /// The same, with a `condition` besides those of the path and of the view.
+    pub(crate) async fn mutate_if(
+        &mut self,
+        mut op: Op,
+        condition: Option<Condition>,
+    ) -> Result<Timed<Option<Made>>> {
         if self.client.hops.is_some() {
             Box::pin(self.retrace(&mut op)).await?;
         }
         if self.has_outlived_an_era() {
             Box::pin(self.rule_out_lost_appends(&mut op)).await?;
         }
-        let terms = match self.client.premises {
-            Some(_) => Box::pin(self.rely_on_premises(&op)).await?,
+        let restores_newest =
+            matches!(condition, Some(Condition::LastRemoved(_))) && self.may_starve();
+        let mut conditions = Vec::from_iter(condition);
+        let extras = match self.client.premises {
+            Some(_) => Box::pin(self.rely_on_premises(&op, &mut conditions)).await?,
             None => None,
         };
         let mut request = self.client.request(op, self.deadline).await?;
-        request.terms = terms;
+        conditions.extend(self.detours.iter().cloned().map(Condition::Path));
+        (request.conditions, request.extras) = (conditions, extras);
         request.spares_history = self.client.spares_history();
-        request.restores_newest =
-            matches!(request.op, Op::Restore { last_as_of: Some(_), .. }) && self.may_starve();
-        request.detours.clone_from(&self.detours);
+        request.restores_newest = restores_newest;
         request.bulk = self.client.bulk;
         self.client.mark_copy(&mut request);
         self.has_written = true;
@@ -187,7 +198,7 @@ impl Client {
         let is_upkeep = matches!(request.op, Op::Renew(_) | Op::Release(_) | Op::CheckPath { .. });
         let is_guarded = self.guards.is_some() && !is_upkeep;
         let is_walked = matches!(request.op, Op::Save { .. })
-            || !request.detours.is_empty()
+            || request.detours().next().is_some()
             || request.dirs().any(|dir| !dir.via.is_empty());
         loop {
             let era = self.era();

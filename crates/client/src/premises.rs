@@ -6,10 +6,8 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::codec::Since;
 use tidewater_protocol::read::Found;
-use tidewater_protocol::terms::{Condition, Terms};
-use tidewater_protocol::write::{Change, Detour, Op};
+use tidewater_protocol::write::{Change, Condition, Detour, DirCondition, Extras, Op};
 use tidewater_protocol::{
     DirId, FsError, LeaseId, Place, RpcError, Time, Timed, XattrChange, Xattrs,
 };
@@ -29,24 +27,24 @@ enum Term {
     Entry(Place, Time),
     /// The name that the write is to has been free since that time.
     FreeTarget(Time),
-    Condition(Condition),
+    Condition(DirCondition),
     OwnPause(LeaseId),
     Wanted(Arc<dyn Fn() -> bool + Send + Sync>),
     DirXattrs(Xattrs),
     DirChange(Change),
-    Interrupted(Since<1, Time>),
+    Interrupted(Time),
     FreeRoom,
 }
 
 impl Premise {
     /// The attributes of `dir` are as they were read at `time`. The write must remove it, or change an extended attribute.
     pub fn untouched(dir: DirId, time: Time) -> Premise {
-        Premise(Term::Condition(Condition::Untouched(dir, time)))
+        Premise(Term::Condition(DirCondition::Untouched(dir, time)))
     }
 
     /// The directory that the write removes has no quota.
     pub fn no_quota(dir: DirId) -> Premise {
-        Premise(Term::Condition(Condition::NoQuota(dir)))
+        Premise(Term::Condition(DirCondition::NoQuota(dir)))
     }
 
     /// The pause of the name is the writer's own, so the write does not wait for it.
@@ -115,7 +113,6 @@ impl Client {
     /// Says that a process was killed while it removed what it had listed of `dir` at the time `listed`. Should `dir` be
     /// removed later, its restore brings that back too.
     pub async fn note_interrupted_removal(&self, dir: DirId, listed: Time) -> Result<Time> {
-        let listed = Since::in_base(listed);
         self.provided([Premise(Term::Interrupted(listed))]).change(dir, Change::default()).await
     }
 
@@ -145,12 +142,13 @@ impl Client {
 }
 
 impl Walk<'_> {
-    /// Has `op` rely on the view's premises. Entries become detours, and the rest its terms.
+    /// Has `op` rely on the view's premises. Entries become detours, and the rest `conditions` or extras.
     pub(crate) async fn rely_on_premises(
         &mut self,
         op: &Op,
-    ) -> Result<Option<Since<1, Box<Terms>>>> {
-        let (client, mut terms) = (self.client, Terms::default());
+        conditions: &mut Vec<Condition>,
+    ) -> Result<Option<Box<Extras>>> {
+        let (client, mut extras) = (self.client, Extras::default());
         for Premise(term) in client.premises() {
             match term.clone() {
                 Term::Entry(at, since) => {
@@ -166,17 +164,20 @@ impl Walk<'_> {
                 }
                 Term::FreeTarget(time) => {
                     let at = op.places().last().ok_or(FsError::Invalid)?;
-                    terms.conditions.push(Condition::Vacant(at.dir.id, at.name.clone(), time));
+                    conditions.push(Condition::Dir(DirCondition::Vacant(
+                        at.dir.id,
+                        at.name.clone(),
+                        time,
+                    )));
                 }
-                Term::Condition(condition) => terms.conditions.push(condition),
-                Term::OwnPause(id) => terms.pause = Some(id),
-                Term::DirXattrs(xattrs) => terms.dir_xattrs = xattrs,
-                Term::DirChange(it) => terms.dir_change = Some(Since::in_base(it)),
-                Term::Interrupted(after) => terms.interrupted_after = Some(after),
+                Term::Condition(condition) => conditions.push(Condition::Dir(condition)),
+                Term::OwnPause(id) => extras.pause = Some(id),
+                Term::DirXattrs(xattrs) => extras.dir_xattrs = xattrs,
+                Term::DirChange(it) => extras.dir_change = Some(it),
+                Term::Interrupted(after) => extras.interrupted_after = Some(after),
                 Term::Wanted(_) | Term::FreeRoom => {}
             }
         }
-        let terms = (terms != Terms::default()).then(|| Box::new(terms));
-        Ok(terms.map(Since::in_base))
+        Ok((extras != Extras::default()).then(|| Box::new(extras)))
     }
 }

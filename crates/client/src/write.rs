@@ -2,7 +2,7 @@
 //!
 //! Each write returns the log time at which it took effect.
 
-use tidewater_protocol::write::{Detour, Made, Op};
+use tidewater_protocol::write::{Condition, Detour, Made, Op};
 use tidewater_protocol::{DirId, Entry, FsError, Place, RpcError, Time, Timed};
 
 use crate::error::IsNo;
@@ -75,7 +75,8 @@ impl Client {
 
     /// Removes anything but a directory.
     pub async fn remove(&self, path: impl AsPath) -> Result<Time> {
-        self.write_file_at(&Path::new(path)?, FsError::IsDirectory, |at| Op::Remove { at }).await
+        self.write_file_at(&Path::new(path)?, FsError::IsDirectory, None, |at| Op::Remove { at })
+            .await
     }
 
     /// Removes an empty directory.
@@ -101,12 +102,15 @@ impl Client {
         &self,
         path: &Path,
         if_directory: FsError,
+        condition: Option<Condition>,
         op: impl Fn(Place) -> Op + Sync,
     ) -> Result<Time> {
         let mut walk = self.walk_to_write(path)?;
         loop {
             let done = match walk.file_place(if_directory).await {
-                Ok(at) => walk.mutate(op(at)).await.map(|outcome| outcome.time),
+                Ok(at) => {
+                    walk.mutate_if(op(at), condition.clone()).await.map(|outcome| outcome.time)
+                }
                 Err(error) => Err(error),
             };
             if walk.stands(&done).await? {

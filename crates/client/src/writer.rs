@@ -5,13 +5,12 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use tidewater_protocol::codec::Since;
 use tidewater_protocol::lease::Lease;
 use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::slice::SliceKey;
 use tidewater_protocol::write::{
-    Change, Made, MoveTo, Mutate, NewContents, NewFile, Onto, Op, Opened,
+    Change, Condition, Made, MoveTo, Mutate, NewContents, NewFile, Onto, Op, Opened,
 };
 use tidewater_protocol::{
     DirId, Entry, FileId, FsError, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, Name, Place, Resolved,
@@ -54,7 +53,7 @@ pub struct Writer {
     change: Change,
     xattrs: Option<Xattrs>,
     has_own_xattrs: bool,
-    only_s3_xattrs: Option<Since<1, ()>>,
+    only_s3_xattrs: bool,
     opened: Option<Opened>,
     continues_overwrite: bool,
     lock: Option<Box<Lease>>,
@@ -63,7 +62,7 @@ pub struct Writer {
     /// See [`NewFile::sources`].
     sources: Vec<SliceKey>,
     link_of: Option<Box<(Path, Version)>>,
-    moves: Option<Since<1, Box<MoveTo>>>,
+    moves: Option<Box<MoveTo>>,
     /// What the upload came to, once it is finished.
     contents: Option<NewContents>,
     /// The request of a save whose outcome is unknown.
@@ -137,7 +136,7 @@ impl Client {
             change: Change::default(),
             xattrs: None,
             has_own_xattrs: false,
-            only_s3_xattrs: None,
+            only_s3_xattrs: false,
             opened: None,
             continues_overwrite: onto == Onto::Nothing,
             lock: None,
@@ -156,7 +155,7 @@ impl Client {
     /// Takes up a save that another client has left [in doubt](Writer::in_doubt), or has
     /// [recorded](Writer::save_recorded), for [`Writer::ask_again`] alone.
     pub fn resume(&self, request: Mutate) -> Option<Writer> {
-        let Op::Save { at, file, onto, lock } = request.op.clone() else { return None };
+        let Op::Save { at, file, onto } = request.op.clone() else { return None };
         Some(Writer {
             client: self.clone(),
             id: file.id,
@@ -167,11 +166,11 @@ impl Client {
             onto,
             change: file.change,
             xattrs: file.xattrs,
-            has_own_xattrs: file.has_own_xattrs.is_some(),
+            has_own_xattrs: file.has_own_xattrs,
             only_s3_xattrs: file.only_s3_xattrs,
             opened: file.opened,
             continues_overwrite: file.continues_overwrite,
-            lock,
+            lock: request.conditions.iter().find_map(Condition::lease).cloned().map(Box::new),
             upload: Upload::new(self.clone(), file.id, file.key?),
             patch: None,
             sources: file.sources,
@@ -355,7 +354,7 @@ impl Writer {
     /// Has the `mover`, which must be a view of the same client, make an append and move the file in one step.
     pub fn set_move(&mut self, mover: Client, (dir, name): (DirId, Name), replace: bool) {
         let moves = MoveTo { to: Place { dir: Resolved::handle(dir), name }, replace };
-        self.moves = Some(Since::in_base(moves.into()));
+        self.moves = Some(moves.into());
         self.client = mover;
     }
 
@@ -366,7 +365,7 @@ impl Writer {
 
     /// Has the file keep its extended attributes other than the gateway's.
     pub fn keep_other_xattrs(&mut self) {
-        self.only_s3_xattrs = Some(Since::in_base(()));
+        self.only_s3_xattrs = true;
     }
 
     /// Sets all the extended attributes, in the same step as the save.
@@ -755,7 +754,7 @@ impl Writer {
                 mode,
                 change,
                 xattrs,
-                has_own_xattrs: self.has_own_xattrs.then(|| Since::in_base(())),
+                has_own_xattrs: self.has_own_xattrs,
                 only_s3_xattrs: self.only_s3_xattrs,
                 opened,
                 continues_overwrite,
@@ -765,15 +764,18 @@ impl Writer {
                 link_of: None,
                 moves: self.moves.clone(),
                 epochs,
-                is_streaming: None,
-                abandoned: None,
+                is_streaming: false,
+                abandoned: Vec::new(),
             };
             let place = match &mut source {
                 Some(source) => Box::pin(source.with_target(&mut walk, &mut file)).await,
                 None => walk.file_place(FsError::IsDirectory).await,
             };
             let outcome = match place {
-                Ok(at) => walk.mutate(Op::Save { at, file, onto, lock: self.lock.clone() }).await,
+                Ok(at) => {
+                    let held = self.lock.clone().map(|lease| Condition::Holds(*lease));
+                    walk.mutate_if(Op::Save { at, file, onto }, held).await
+                }
                 Err(error) => Err(error),
             };
             self.in_doubt = walk.in_doubt.take();

@@ -1,6 +1,6 @@
 //! Reading and changing extended attributes. A symbolic link at the end of a path is not followed.
 
-use tidewater_protocol::write::Op;
+use tidewater_protocol::write::{Condition, Op};
 use tidewater_protocol::{Access, Entry, FsError, InodeNumber, Time, Timed, XattrChange, Xattrs};
 
 use crate::path::Path;
@@ -31,13 +31,14 @@ impl Client {
     ) -> Result<Time> {
         let path = Path::new(path)?;
         let of_dir = |dir| Op::ChangeDirXattr { dir, change: change.clone() };
-        let of_file = |at, only| Op::ChangeFileXattr { at, only, change: change.clone() };
+        let of_file = |at| Op::ChangeFileXattr { at, change: change.clone() };
         match only {
-            Some(_) => {
-                self.write_file_at(&path, FsError::IsDirectory, |at| of_file(at, only)).await
+            Some(inode) => {
+                let only = Some(Condition::SameFile(inode));
+                self.write_file_at(&path, FsError::IsDirectory, only, of_file).await
             }
             None => {
-                self.change_either(&path, LastLink::Keep, of_dir, |at, _| of_file(at, None)).await
+                self.change_either(&path, LastLink::Keep, of_dir, |at| (of_file(at), None)).await
             }
         }
     }

@@ -298,7 +298,7 @@ impl Node {
                 None => dir.id = dir.id.nonexistent_twin(),
             }
         }
-        if matches!(request.op, Op::Restore { .. }) || request.restoring.is_some() {
+        if matches!(request.op, Op::Restore { .. }) || request.copy_of.is_some() {
             Box::pin(self.confine_restore(user, request)).await?;
         }
         Ok(charges)

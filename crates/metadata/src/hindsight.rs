@@ -10,12 +10,12 @@
 use std::collections::BTreeSet;
 
 use tidewater_namespace::shard::Query;
-use tidewater_protocol::heirs::{Heir, Original, Restoring};
+use tidewater_protocol::heirs::{Heir, Original};
 use tidewater_protocol::read::{
     Answer, Found, List, ListRemoved, Listed, Locate, Lookup, Page, StatDir, When, Whereabouts,
 };
 use tidewater_protocol::unfinished::ListUnfinished;
-use tidewater_protocol::write::{Mutate, Op, Removed};
+use tidewater_protocol::write::{Condition, Mutate, Op, Removed};
 use tidewater_protocol::{
     Access, DirId, Directory, Entry, File, FsError, Kind, MAX_DEPTH, Name, RpcError, Time, Timed,
     User, Xattrs, is_closed_to,
@@ -153,15 +153,15 @@ impl Node {
     /// Has a step of a restore name an original that does not exist, if `user` may not restore the real one.
     pub async fn confine_restore(&self, user: &User, request: &mut Mutate) -> Result<(), RpcError> {
         let seen = request.seen;
-        if let Op::Restore { from, last_as_of, .. } = &mut request.op
+        if let Op::Restore { from, .. } = &mut request.op
             && self.would_reopen(user, from).await?
         {
-            // With `last_as_of` the answer would be to look again, and the client would find the same version.
-            (from.dir, *last_as_of) = (from.dir.nonexistent_twin(), None);
+            // With that condition the answer would be to look again, and the client would find the same version.
+            from.dir = from.dir.nonexistent_twin();
+            request.conditions.retain(|it| !matches!(it, Condition::LastRemoved(_)));
         }
         // An heir decides who reads the past. So anybody's copy is saved, but only the owner's is an heir.
-        if let Some(Restoring::CopyOf(original, _)) =
-            request.restoring.as_mut().map(|it| &mut ***it)
+        if let Some(original) = request.copy_of.as_deref_mut()
             && !(self.has_way_to(user, original, seen).await?
                 && self
                     .present_access(original, seen)

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_kv::{Room, Store};
 use tidewater_net::Router;
 use tidewater_protocol::snapshot::SnapshotOp;
-use tidewater_protocol::write::{Mutate, Op, Outcome};
+use tidewater_protocol::write::{Mutation, Op, Outcome};
 use tidewater_protocol::{FsError, NodeId, NodeKind, RpcError, Time, call};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -192,7 +192,7 @@ impl Reserve {
     /// A request may be a repeat of one that was applied, or have a copy on its way, so only its group can say no.
     /// One that there is no room for is therefore made too late, which the group answers without applying it.
     /// A move or a removal is never told "no space": it waits for room, until its client gives up.
-    pub async fn admit(&self, request: &mut Mutate) -> Result<Admission, RpcError> {
+    pub async fn admit(&self, request: &mut Mutation) -> Result<Admission, RpcError> {
         let level = self.level();
         let is_removal = matches!(request.op, Op::Remove { .. } | Op::RemoveDir { .. });
         let is_allowed = level.allows(&request.op) || (is_removal && self.allowance.write().take());

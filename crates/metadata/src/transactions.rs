@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_consensus::{MAX_COMMAND_BYTES, RoleState, Seats};
 use tidewater_namespace::coordinator::{Command, Driver, Output, Reply, Txn};
-use tidewater_protocol::write::{Mutate, Op, RequestId};
+use tidewater_protocol::write::{Mutation, Op, RequestId};
 use tidewater_protocol::{DirId, GroupId, HashMap, RpcError, codec};
 use tokio::sync::{Mutex, Notify, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
@@ -66,7 +66,7 @@ impl Requests {
 
 impl Node {
     /// Hands a request to the driver, and waits for its decision.
-    pub async fn transact(&self, request: Mutate, round: Option<Instant>) -> Reply {
+    pub async fn transact(&self, request: Mutation, round: Option<Instant>) -> Reply {
         self.require_leader(GroupId::Coordinator)?;
         let (bytes, needs) = codec::level_needed_by(|| codec::size(&request));
         // Its log entries are shared with other requests, so it must be refused before those are made.
@@ -239,7 +239,7 @@ impl<'a> CoordinatorLeader<'a> {
         let command =
             (is_wanted && self.window.is_open(now)).then(|| self.driver.poll_command())??;
         match &command {
-            Command::Advance { decide, .. } => self.window.handle_departure(decide.len(), now),
+            Command::Decide { decide, .. } => self.window.handle_departure(decide.len(), now),
             // This ends the reign.
             _ => tracing::warn!("changes to directories were lost, so run `tidewater check`"),
         }

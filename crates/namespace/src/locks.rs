@@ -7,12 +7,14 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::heirs::Original;
 use tidewater_protocol::lease::{Leased, LockRequest};
 use tidewater_protocol::txn::{Lock, Question};
-use tidewater_protocol::write::{Detour, Mutate, Op, Removed};
+use tidewater_protocol::write::{Mutation, Op, Removed};
 use tidewater_protocol::{DirId, Extent, FileId, HashMap, HashSet, Name, ShardCount, Time};
 
+use crate::rules::conditions::lock_for;
+
 /// The locks that a request needs whatever it finds. The coordinator adds those for directories.
-pub fn needed_by(request: &Mutate, shards: ShardCount) -> Vec<Lock> {
-    let Mutate { op, user, detours, .. } = request;
+pub fn needed_by(request: &Mutation, shards: ShardCount) -> Vec<Lock> {
+    let Mutation { op, user, conditions, .. } = request;
     let descendants = request.descendants().map(|(dir, name)| Lock::Name(dir, name.clone()));
     let original = request.original().map(|original| match original {
         Original::File(version) => Lock::Removed(version.clone()),
@@ -23,14 +25,8 @@ pub fn needed_by(request: &Mutate, shards: ShardCount) -> Vec<Lock> {
         Original::File(version) => on_history_of(version),
         Original::Directory(dir) => Lock::NewDirectory(*dir),
     });
-    let passed = detours.iter().filter_map(|detour| match detour {
-        Detour::Entry(at, since) => Some(Lock::Passed(at.dir.id, at.name.clone(), *since)),
-        Detour::Climb(_) => None,
-    });
+    let conditions = conditions.iter().filter_map(|it| lock_for(it, op));
     let question = match op {
-        Op::Restore { from, last_as_of, .. } => {
-            last_as_of.map(|time| Question::IsLastRemoved(from.clone(), time))
-        }
         Op::Lock(LockRequest { inode, turn: 0, .. }) => {
             Some(Question::HasRoomForLease(inode.home(), user.uid))
         }
@@ -60,10 +56,7 @@ pub fn needed_by(request: &Mutate, shards: ShardCount) -> Vec<Lock> {
         }),
         _ => None,
     };
-    let lease = op.leased().map(|on| match on {
-        Leased::File(inode) | Leased::Share(inode, _) => Lock::Lease(inode),
-        Leased::Name(dir, name) => Lock::Name(dir, name),
-    });
+    let lease = op.leased().map(on_lease);
     let shares = match (op, op.leased()) {
         (_, Some(Leased::Share(inode, id))) => [Some(Question::Share(inode, id)), None],
         (Op::Lock(LockRequest { inode, ranges, beside, .. }), _) => [
@@ -72,11 +65,8 @@ pub fn needed_by(request: &Mutate, shards: ShardCount) -> Vec<Lock> {
         ],
         _ => [None, None],
     };
-    let conditions = request.terms.iter().flat_map(|terms| {
-        terms.conditions.iter().map(|it| Question::Holds(terms.clone().map(|_| it.clone())))
-    });
-    let questions = question.into_iter().chain(shares.into_iter().flatten()).chain(conditions);
-    passed
+    let questions = question.into_iter().chain(shares.into_iter().flatten());
+    conditions
         .chain(questions.map(Lock::Ask))
         .chain(names)
         .chain(other)
@@ -86,6 +76,13 @@ pub fn needed_by(request: &Mutate, shards: ShardCount) -> Vec<Lock> {
         .chain(shared)
         .chain(lease)
         .collect()
+}
+
+pub fn on_lease(on: Leased) -> Lock {
+    match on {
+        Leased::File(inode) | Leased::Share(inode, _) => Lock::Lease(inode),
+        Leased::Name(dir, name) => Lock::Name(dir, name),
+    }
 }
 
 /// The lock under which any version of a name gets an heir. It yields no version that could pass for the one to restore.

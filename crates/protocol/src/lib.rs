@@ -54,7 +54,6 @@ pub mod relay;
 mod role;
 pub mod slice;
 pub mod snapshot;
-pub mod terms;
 mod time;
 pub mod transition;
 pub mod txn;

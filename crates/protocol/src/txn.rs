@@ -16,7 +16,7 @@ use crate::lease::{Grant, Leased, Ranges};
 use crate::link::{LinkId, LinkedNames};
 use crate::quota::QuotaChange;
 use crate::reconcile::LongJoin;
-use crate::terms::Condition;
+use crate::write::DirCondition;
 use crate::write::{Bulk, Change, Removed};
 use crate::{
     Access, CoordinatorEpoch, DateOffset, DirId, Entry, Extent, File, FileId, FsError, Inode,
@@ -119,7 +119,7 @@ pub enum Question {
     /// Which name the second directory has in the first.
     NameOf(DirId, DirId),
     /// Whether this is true.
-    Holds(Since<1, Condition>),
+    Holds(Since<1, DirCondition>),
     /// The [`LongJoin`] of this tail, whose file is in that directory or its history.
     LongJoin(DirId, Since<1, FileId>),
 }

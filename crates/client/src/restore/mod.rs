@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 use tidewater_protocol::heirs::Original;
 use tidewater_protocol::permissions::restored_by;
 use tidewater_protocol::read::{FileStat, ListRemoved, Listed, RemovedPage};
-use tidewater_protocol::write::{Op, Removed};
+use tidewater_protocol::write::{Condition, Op, Removed};
 use tidewater_protocol::{Date, DirId, Entry, FsError, Name, Resolved, Time, Timed};
 
 use self::survey::Survey;
@@ -227,8 +227,8 @@ impl Walk<'_> {
         let from = Removed { dir, name: to.name.clone(), until: *until };
         let access = self.client.restored_access(Original::File(from.clone()), file.access).await?;
         let file = FileStat { access: restored_by(self.client.user(), access), ..file };
-        let restore = Op::Restore { from, to, replace: true, last_as_of: Some(as_of) };
-        let time = match self.mutate(restore).await {
+        let restore = Op::Restore { from, to, replace: true };
+        let time = match self.mutate_if(restore, Some(Condition::LastRemoved(as_of))).await {
             // A version that has gone makes the path stale. One that is closed to the user is not found.
             Err(Error::FsError(FsError::NotFound, time)) if self.client.stat(dir).await.is_ok() => {
                 return Err(Error::FsError(FsError::AccessDenied, time));

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_protocol::codec::Since;
-use tidewater_protocol::heirs::{GetPresentAccess, Original, Restoring};
+use tidewater_protocol::heirs::{GetPresentAccess, Original};
 use tidewater_protocol::permissions::{of_new_file, under_another_group, within};
 use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::{FileStat, Found};
-use tidewater_protocol::write::{Change, Mutate, NewContents, Op, Removed, SetTime};
+use tidewater_protocol::write::{Change, Condition, Mutate, NewContents, Op, Removed, SetTime};
 use tidewater_protocol::{
     Access, Contents, DIGESTS_XATTR, DirId, Entry, File, FileId, FsError, Time, Timed, XattrChange,
     is_closed_to,
@@ -117,9 +116,14 @@ impl Client {
         let mode = Some(now.access.mode & then.access.mode).filter(|&it| it != now.access.mode);
         let change =
             Change { mode, mtime: Some(SetTime::To(then.times.mtime_ns)), ..Change::default() };
-        let change =
-            |at| Op::ChangeFile { at, only, change, unless_symlink: None, cut_short: None };
-        self.write_file_at(&Path::new(path)?, FsError::Invalid, change).await
+        let change = |at| Op::ChangeFile { at, change, cut_short: None };
+        self.write_file_at(
+            &Path::new(path)?,
+            FsError::Invalid,
+            only.map(Condition::SameFile),
+            change,
+        )
+        .await
     }
 
     /// Fails if this user can neither take the `old` version `from` its directory to another nor copy it, or if it would not fit.
@@ -156,8 +160,8 @@ impl Client {
         path: impl AsPath,
         replace: bool,
     ) -> Result<Option<Time>> {
-        let restore = |to| Op::Restore { from: from.clone(), to, replace, last_as_of: None };
-        match self.write_file_at(&Path::new(path)?, FsError::Invalid, restore).await {
+        let restore = |to| Op::Restore { from: from.clone(), to, replace };
+        match self.write_file_at(&Path::new(path)?, FsError::Invalid, None, restore).await {
             no if no.is_no(FsError::NotFound) || (no.is_no(FsError::NotPermitted) && !replace) => {
                 Ok(None)
             }
@@ -194,8 +198,7 @@ impl Client {
     /// Says in `request` what it is to a restore.
     pub(crate) fn mark_copy(&self, request: &mut Mutate) {
         let Some(Copying { original, sources }) = self.copying.as_deref() else { return };
-        let restoring = |it| Since::in_base(Box::new(Restoring::CopyOf(it, None)));
-        request.restoring = original.clone().map(restoring);
+        request.copy_of = original.clone().map(Box::new);
         if let Op::Save { .. } = request.op {
             request.sources.clone_from(sources);
         }

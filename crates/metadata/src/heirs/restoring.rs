@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use tidewater_net::Context;
-use tidewater_protocol::codec::Since;
 use tidewater_protocol::heirs::{GetPresentAccess, Original, Restoring, Succession};
 use tidewater_protocol::read::When;
-use tidewater_protocol::write::{Mutate, Op, Removed};
+use tidewater_protocol::write::{Advice, Condition, Mutation, Op, Removed};
 use tidewater_protocol::{Access, DirId, RpcError, Time};
 
 use super::{DirState, FileEnds};
@@ -42,28 +41,37 @@ impl Node {
         }
     }
 
-    /// On the leader that is about to log `request`, adds what the rules of a restore need from the history, in place of
-    /// anything that the client has put there.
-    pub async fn complete_restore(&self, request: &mut Mutate) -> Result<(), RpcError> {
-        if std::mem::take(&mut request.restores_newest) {
+    /// On the leader that is about to log `request`, adds what the rules of a restore need from the history.
+    pub async fn complete_restore(
+        &self,
+        request: &mut Mutation,
+        advice: &Advice,
+    ) -> Result<(), RpcError> {
+        if advice.restores_newest {
             Box::pin(self.aim_at_newest(request)).await?;
         }
         let restoring = match (&request.op, request.original()) {
             (Op::Restore { from, .. }, _) | (_, Some(Original::File(from))) => {
-                Box::pin(self.restoring_file(from.clone(), request)).await?
+                Box::pin(self.restoring_file(from.clone(), request, advice.seen)).await?
             }
             (_, Some(&Original::Directory(dir))) => {
-                Box::pin(self.restoring_dir(dir, request.seen)).await?
+                Box::pin(self.restoring_dir(dir, advice.seen)).await?
             }
             (_, None) => return Ok(()),
         };
-        request.restoring = Some(Since::in_base(Box::new(restoring)));
+        request.restoring = Some(Box::new(restoring));
         Ok(())
     }
 
     /// The shard still checks that the version is the last. Whatever is left alone here makes the client look again.
-    async fn aim_at_newest(&self, Mutate { op, user, .. }: &mut Mutate) -> Result<(), RpcError> {
-        let Op::Restore { from, last_as_of: Some(as_of), .. } = op else { return Ok(()) };
+    async fn aim_at_newest(
+        &self,
+        Mutation { op, user, conditions, .. }: &mut Mutation,
+    ) -> Result<(), RpcError> {
+        let is_last = conditions.iter_mut().find(|it| matches!(it, Condition::LastRemoved(_)));
+        let (Op::Restore { from, .. }, Some(Condition::LastRemoved(as_of))) = (op, is_last) else {
+            return Ok(());
+        };
         let shard = self.shards.of(from.dir);
         if !self.holds(shard) {
             return Ok(());
@@ -82,17 +90,18 @@ impl Node {
     async fn restoring_file(
         &self,
         version: Removed,
-        request: &mut Mutate,
+        request: &mut Mutation,
+        seen: Time,
     ) -> Result<Restoring, RpcError> {
         // A read of a time that has not come would wait for it.
-        let has_come = version.until.previous() <= self.now().max(request.seen);
+        let has_come = version.until.previous() <= self.now().max(seen);
         let Some(file) = (if has_come { self.file_of(&version).await? } else { None }) else {
             return Ok(match request.op {
                 Op::Restore { .. } => Restoring::Within(Vec::new(), None),
                 _ => Restoring::CopyOf(Original::File(version), None),
             });
         };
-        let ends = self.file_ends(&version, &file, request.seen).await?;
+        let ends = self.file_ends(&version, &file, seen).await?;
         let access = ends.restored_access(file.access);
         if let Op::Restore { .. } = request.op {
             let all = ends.in_force().map(|it| it.file.clone()).collect();

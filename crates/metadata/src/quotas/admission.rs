@@ -13,7 +13,7 @@ use tidewater_namespace::{Shard, charge, chargeable};
 use tidewater_net::Router;
 use tidewater_protocol::quota::{Amount, Charge};
 use tidewater_protocol::txn::{Fact, Lock};
-use tidewater_protocol::write::{Mutate, Onto, Op, Outcome, RequestId};
+use tidewater_protocol::write::{Advice, Mutation, Onto, Op, Outcome, RequestId};
 use tidewater_protocol::{DirId, Entry, FsError, Name, RpcError, Time, call};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -109,15 +109,17 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 }
 
 /// Gives `request` its grant, on the leader that is about to log it.
-pub async fn admit(node: &Node, request: &mut Mutate) -> Result<Admission, RpcError> {
-    request.grant = None;
-    let spares_history = std::mem::take(&mut request.spares_history);
+pub async fn admit(
+    node: &Node,
+    request: &mut Mutation,
+    advice: &Advice,
+) -> Result<Admission, RpcError> {
     match request.op {
         Op::Snapshot(_) => Ok(Admission::Exempt),
         Op::SetQuota { .. } => Ok(Admission::SetsQuota),
         _ if request.succession().is_some_and(|it| it.quota.is_some()) => Ok(Admission::SetsQuota),
         _ if node.quotas.has_met_any.load(Relaxed) && node.now() <= request.not_after => {
-            Box::pin(reserve(node, request, spares_history)).await
+            Box::pin(reserve(node, request, advice)).await
         }
         _ => Ok(Admission::NeedsNothing),
     }
@@ -125,8 +127,8 @@ pub async fn admit(node: &Node, request: &mut Mutate) -> Result<Admission, RpcEr
 
 async fn reserve(
     node: &Node,
-    request: &mut Mutate,
-    spares_history: bool,
+    request: &mut Mutation,
+    advice: &Advice,
 ) -> Result<Admission, RpcError> {
     let deadline = Instant::now() + PATIENCE;
     while node.quotas.unsettled.lock().contains(&request.id) {
@@ -146,7 +148,7 @@ async fn reserve(
     // A restore that needs no room may still take back a version whose room has been lent.
     let is_under_quota = found.iter().any(|it| matches!(it, Fact::Quotas(..)));
     let nothing = (restores.is_some() && is_under_quota).then(Charge::default);
-    let restoring = request.restoring.as_ref().map(|it| &***it);
+    let restoring = request.restoring.as_deref();
     let (Some(mut charge), Some(to)) =
         (charge(&request.op, restoring, &found).or(nothing), request.op.places().last())
     else {
@@ -162,7 +164,7 @@ async fn reserve(
     let (id, shard) = (node.env.random(), node.shards.of(to.dir.id));
     let is_subtree = charge.subtree.is_some();
     let purges_for = match &request.op {
-        _ if spares_history => None,
+        _ if advice.spares_history => None,
         Op::Save { onto: Onto::Unfinished, .. } => None,
         Op::Restore { .. } if charge.amounts.iter().all(|it| it.1.bytes == 0) => None,
         _ => Some(request.user.uid),
@@ -170,11 +172,11 @@ async fn reserve(
     let call = ReserveRoom {
         amounts: charge.amounts.clone(),
         purges_for,
-        asked: request.id.first_sent.max(request.seen).min(node.now()),
+        asked: request.id.first_sent.max(advice.seen).min(node.now()),
         reservation: Some((id, Reservation { shard, until: request.not_after, is_subtree })),
         onto: listed_at(&found, to.dir.id, &to.name),
         copies: restores.map(|it| it.veiled()),
-        sources: request.sources.clone(),
+        sources: advice.sources.clone(),
         restores,
         recounts: found.iter().any(|it| matches!(it, Fact::SharedBytes(_))).then_some(to.dir.id),
         bytes_onto: BTreeMap::new(),

@@ -1,7 +1,7 @@
 //! The third stage of a write: the leader waits until it may log the request, and finds room for it.
 
 use tidewater_net::Context;
-use tidewater_protocol::write::{HORIZON, Mutate, Op};
+use tidewater_protocol::write::{Advice, HORIZON, Mutation, Op};
 use tidewater_protocol::{GroupId, RegionState, Role, RpcError, ShardId, Time};
 use tokio::time::{Instant, sleep_until};
 
@@ -26,7 +26,8 @@ pub async fn admit(
     node: &Node,
     context: &Context,
     group: GroupId,
-    request: &mut Mutate,
+    request: &mut Mutation,
+    advice: &Advice,
 ) -> Result<Verdict, RpcError> {
     require_active_region(node, context)?;
     primary_lease::admit(node).await?;
@@ -39,13 +40,13 @@ pub async fn admit(
     }
     node.until_calendar_is_right(group).await;
     // The write must come after all that its client has seen.
-    node.wait_for_clock(request.seen).await?;
+    node.wait_for_clock(advice.seen).await?;
     let round = node.pace.admit(request.id.client).then(|| node.pace.next_round(node.now()));
     if let (Some(round), Op::Save { .. }) = (round, &request.op) {
         // The saves of a round share their question to the registry.
         Box::pin(sleep_until(round)).await;
     }
-    node.complete_restore(request).await?;
+    node.complete_restore(request, advice).await?;
     if let GroupId::Shard(shard) = group
         && request.restoring.is_some()
         && request.group(node.shards) != group
@@ -53,9 +54,9 @@ pub async fn admit(
         return Ok(Verdict::ExceedsShard(shard));
     }
     node.confirm_epochs(group, &mut request.op).await?;
-    expire_if_from_lost_history(node, group, request)?;
+    expire_if_from_lost_history(node, group, request, advice.leap)?;
     let reserve = node.reserve.admit(request).await?;
-    let quotas = quotas::admit(node, request).await?;
+    let quotas = quotas::admit(node, request, advice).await?;
     Ok(Verdict::Admitted(Admitted { round, reserve, quotas }))
 }
 
@@ -64,9 +65,10 @@ pub async fn admit(
 fn expire_if_from_lost_history(
     node: &Node,
     group: GroupId,
-    request: &mut Mutate,
+    request: &mut Mutation,
+    known_leap: Option<u64>,
 ) -> Result<(), RpcError> {
-    let Some(known) = request.leap.take() else { return Ok(()) };
+    let Some(known) = known_leap else { return Ok(()) };
     // Only a leader is sure to have applied its group's last leap.
     node.require_leader(group)?;
     if node.host.seats().borrow().get(&group).is_some_and(|seat| seat.leap > known) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_namespace::shard::{Command, Output};
 use tidewater_protocol::lease::{LockRequest, MAX_LEASES_ON_A_NODE};
-use tidewater_protocol::write::{Mutate, Op, Outcome, RequestId};
+use tidewater_protocol::write::{Mutation, Op, Outcome, RequestId};
 use tidewater_protocol::{FsError, GroupId, RpcError, ShardId};
 use tokio::time::Instant;
 
@@ -20,7 +20,7 @@ const MAX_TRIES: usize = 3;
 pub async fn log(
     node: &Node,
     group: GroupId,
-    request: Mutate,
+    request: Mutation,
     round: Option<Instant>,
 ) -> Result<Outcome, RpcError> {
     match group {
@@ -37,7 +37,7 @@ pub async fn log(
 async fn on_shard(
     node: &Node,
     shard: ShardId,
-    request: Mutate,
+    request: Mutation,
     round: Option<Instant>,
 ) -> Result<Outcome, RpcError> {
     let (id, arrived) = (request.id, node.now());
@@ -48,10 +48,10 @@ async fn on_shard(
     {
         return decline(node, shard, id, FsError::NoSpace).await;
     }
-    let mut command = Command::Mutate(Box::new(request));
+    let mut command = Command::write(request);
     for _ in 0..MAX_TRIES {
         node.require_leader(shard.into())?;
-        let (Command::Mutate(request) | Command::MutateAfterDecisions(request)) = &command else {
+        let Command::Write { mutation: request, is_after_decisions } = &mut command else {
             unreachable!("made here")
         };
         let way = node.read_until(shard, INTENT_PATIENCE, |shard, state, now| {
@@ -63,14 +63,14 @@ async fn on_shard(
                 false => (shard.oldest_intent() > Some(arrived)).then_some(Way::Overtaken),
             })
         });
-        command = match (way.await?, command) {
-            (Way::Overtaken, _) => break,
-            (Way::AmongIntents, Command::Mutate(request)) => {
+        match way.await? {
+            Way::Overtaken => break,
+            Way::AmongIntents if !*is_after_decisions => {
                 Box::pin(node.pass_decisions()).await?;
-                Command::MutateAfterDecisions(request)
+                *is_after_decisions = true;
             }
-            (_, command) => command,
-        };
+            Way::AmongIntents | Way::Clear => {}
+        }
         if let Output::Outcome(reply) = node.propose_by(round, shard, &command).await? {
             return reply;
         }

@@ -38,13 +38,14 @@ async fn write(
     if let Some(outcome) = route::route(&node, &context, group, &request).await? {
         return Ok(outcome);
     }
-    let admitted = match admit::admit(&node, &context, group, &mut request).await? {
+    let (mut mutation, advice) = request.split();
+    let admitted = match admit::admit(&node, &context, group, &mut mutation, &advice).await? {
         Verdict::Admitted(admitted) => admitted,
         Verdict::ExceedsShard(shard) => {
-            return Box::pin(log::decline(&node, shard, request.id, FsError::NeedsCoordinator))
+            return Box::pin(log::decline(&node, shard, mutation.id, FsError::NeedsCoordinator))
                 .await;
         }
     };
-    let outcome = log::log(&node, group, request, admitted.round).await?;
+    let outcome = log::log(&node, group, mutation, admitted.round).await?;
     confirm::confirm(&node, &context, admitted, outcome).await
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Change, DirId, Name, Opened, Timed, User, Version, Writer, Xattrs};
 use tidewater_protocol::codec::{Added, Required};
-use tidewater_protocol::write::Mutate;
+use tidewater_protocol::write::{Mutate, frozen};
 use tidewater_protocol::{Access, ClusterId};
 
 use super::backing::Lacking;
@@ -27,10 +27,13 @@ use crate::error::Error;
 use crate::inodes::Place;
 
 /// Rises with each change to [`Note`], or to what it holds.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
+
+/// The same, but for its request, which has the [`frozen`] layout.
+const OLD_FORMAT: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
-struct Note {
+struct Note<Request = Mutate> {
     format: u32,
     /// Only a mount that is alike in these takes it up.
     left_by: (ClusterId, User),
@@ -46,7 +49,7 @@ struct Note {
     saved_len: u64,
     unsaved: Option<Unsaved>,
     /// With what it takes of the draft: which changes, and which bytes.
-    in_doubt: Option<(Mutate, Unsaved, Range<u64>)>,
+    in_doubt: Option<(Request, Unsaved, Range<u64>)>,
     /// Bytes that must not be saved. Only earlier releases have noted any.
     refused: Vec<Range<u64>>,
     /// See [`Outline::doubt`].
@@ -65,17 +68,45 @@ struct Note {
 }
 
 impl Note {
+    fn convert(old: Note<frozen::Mutate>) -> Note {
+        Note {
+            format: FORMAT,
+            in_doubt: old
+                .in_doubt
+                .map(|(request, changes, bytes)| (request.into(), changes, bytes)),
+            left_by: old.left_by,
+            user: old.user,
+            place: old.place,
+            access: old.access,
+            opened: old.opened,
+            pending: old.pending,
+            origin: old.origin,
+            truncated: old.truncated,
+            spooled: old.spooled,
+            saved_len: old.saved_len,
+            unsaved: old.unsaved,
+            refused: old.refused,
+            doubt: old.doubt,
+            is_output: old.is_output,
+            route: old.route,
+            lacking: old.lacking,
+            is_private: old.is_private,
+        }
+    }
+
     /// Fails with the reason, unless this release can read it and a spool of `len` bytes has all that it names.
     fn read(bytes: &[u8], len: u64) -> Result<(Note, Option<Sums>), String> {
         // A note begins with its format, which is one byte so far.
-        if let Some(format) = bytes.first().filter(|&&it| u32::from(it) != FORMAT) {
-            return Err(format!("its note has format {format}"));
-        }
+        let note = match bytes.first().map(|&it| u32::from(it)) {
+            Some(FORMAT) | None => unseal(bytes),
+            Some(OLD_FORMAT) => unseal(bytes).map(|(old, sums)| (Note::convert(old), sums)),
+            Some(format) => return Err(format!("its note has format {format}")),
+        };
         let is_whole = |(Note { spooled, lacking, .. }, _): &(Note, _)| {
             lacking.fits(spooled)
                 && spooled.end.checked_sub(spooled.start).is_some_and(|it| it <= len)
         };
-        match unseal(bytes).filter(is_whole) {
+        match note.filter(is_whole) {
             Some(note) if note.0.refused.is_empty() => Ok(note),
             Some(_) => {
                 Err("it has refused lines, which the release that left it must take out".into())

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::txn::{Fact, Question};
-use tidewater_protocol::write::{Mutate, Op};
+use tidewater_protocol::write::{Mutation, Op};
 use tidewater_protocol::{DirId, Entry, MAX_DEPTH, Name, Time};
 
 use super::dirs;
@@ -27,7 +27,7 @@ const MAX_SEARCHED: usize = 2 * MAX_DEPTH;
 struct Mending<'a> {
     state: &'a mut dyn State,
     time: Time,
-    request: &'a Mutate,
+    request: &'a Mutation,
     /// The parent that each directory's own shard names, or `None` if it has no such directory.
     parents: BTreeMap<DirId, Option<DirId>>,
     /// The name that the second has in the first, if any.
@@ -47,7 +47,7 @@ enum Asked {
 pub fn mend(
     state: &mut dyn State,
     time: Time,
-    request: &Mutate,
+    request: &Mutation,
     facts: &[Fact],
 ) -> Result<Option<Vec<Question>>, KvError> {
     let (parents, names, wanted, has_changed) = Default::default();

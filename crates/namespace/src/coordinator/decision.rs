@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::format::Level;
 use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Vote};
-use tidewater_protocol::write::{Mutate, Op};
+use tidewater_protocol::write::{Mutation, Op};
 use tidewater_protocol::{Date, DateOffset, Entry, FsError, ShardId, Time, Timed, TxnId};
 
 use super::reach::{self, Participants};
-use super::{Coordinator, Reply, Txn, adoption, coverage, dirs, vacated};
+use super::{Coordinator, Prepared, Reply, Txn, adoption, coverage, dirs, vacated};
 use crate::rules::{OpContext, Plan, links};
 use crate::table::Table;
 use crate::{level, tally};
@@ -22,18 +22,6 @@ pub const UNSETTLED: Table<TxnId, Decision> = Table::new(b't');
 
 /// The [checksum](tally) of each shard, by its number.
 pub const TALLIES: Table<u64, u64> = Table::new(b's');
-
-/// A transaction that is ready for its decision.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Prepared {
-    pub(super) txn: Txn,
-    /// The shards that hold an intent for it.
-    pub(super) reach: Participants,
-    /// The votes of those shards, in one.
-    pub(super) vote: Vote,
-    /// Its locks on whole directories, and on the paths through them.
-    pub(super) on_dirs: Vec<Lock>,
-}
 
 /// What came of a [`Prepared`] transaction.
 #[derive(Debug)]
@@ -175,7 +163,7 @@ fn judge(
     txn: &Txn,
     vote: &Vote,
 ) -> Result<Result<Plan, FsError>, KvError> {
-    let Mutate { op, user, .. } = &txn.request;
+    let Mutation { op, user, .. } = &txn.request;
     if now > txn.request.not_after {
         return Ok(Err(FsError::TooLate));
     }
@@ -219,13 +207,10 @@ fn judge(
     }
     let (new_dir, fits_in_tree) = (Some(txn.new_dir), Some(fits_in_tree));
     let case = OpContext {
+        write: &txn.request,
         op,
         user,
-        bulk: txn.request.bulk,
-        terms: txn.request.terms.as_ref(),
-        restoring: txn.request.restoring.as_ref().map(|it| &***it),
         level: level::of(state)?,
-        grant: txn.request.grant.as_deref(),
         now,
         date,
         facts: &vote.facts,

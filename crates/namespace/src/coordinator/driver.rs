@@ -219,7 +219,8 @@ impl Driver {
             decide.push(prepared);
         }
         let (reign, finish) = (self.next_id.reign, std::mem::take(&mut self.to_finish));
-        (decide.len() + finish.len() > 0).then_some(Command::Advance { reign, decide, finish })
+        let has_work = decide.len() + finish.len() > 0;
+        has_work.then(|| Command::Decide { reign, decide: codec::Since::in_base(decide), finish })
     }
 
     /// Takes what came of a command, which may let the queue move up.

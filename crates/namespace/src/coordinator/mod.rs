@@ -24,29 +24,32 @@ mod decision;
 mod dirs;
 mod driver;
 mod forecast;
+mod frozen;
 mod outbox;
 mod queue;
 mod reach;
+mod txn;
 mod vacated;
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
-use tidewater_protocol::codec::Added;
-use tidewater_protocol::txn::{Lock, Sweep};
-use tidewater_protocol::write::{Mutate, Outcome};
+use tidewater_protocol::codec::Since;
+use tidewater_protocol::txn::Sweep;
+use tidewater_protocol::write::Outcome;
 use tidewater_protocol::{
-    CoordinatorEpoch, DateOffset, DirId, RpcError, ShardCount, ShardId, Time, TxnId,
+    CoordinatorEpoch, DateOffset, RpcError, ShardCount, ShardId, Time, TxnId,
 };
 
 use crate::outcomes::ReplyCache;
 use crate::table::{Cell, Table};
-pub use decision::{DecideResult, Decision, Prepared};
+pub use decision::{DecideResult, Decision};
 use decision::{TALLIES, UNSETTLED};
 pub use dirs::{
     are_unused, carry_out, child, children, first_children, inspect, place, resolve, trace,
 };
 pub use driver::Driver;
 pub(crate) use reach::shard_of_lock;
+pub use txn::{Prepared, Txn};
 
 const REIGN: Cell<CoordinatorEpoch> = Table::new(b'r');
 
@@ -59,16 +62,8 @@ pub enum Command {
         /// terms leap beyond all earlier indexes and terms.
         term: u64,
     },
-    /// Decides some transactions, and forgets others. It must not be logged twice, so a driver that
-    /// does not know whether it was logged gives up, and a new reign begins.
-    Advance {
-        /// The reign of the driver.
-        reign: CoordinatorEpoch,
-        /// Those that all of their shards have voted on.
-        decide: Vec<Prepared>,
-        /// Those that are settled on all of their shards.
-        finish: Vec<TxnId>,
-    },
+    /// A [`Command::Decide`] from before format level 2.
+    OldDecide(CoordinatorEpoch, Vec<frozen::Prepared>, Vec<TxnId>),
     /// Drops a batch of expired outcomes.
     Prune,
     /// Makes every path stale that has been resolved so far. The shards hear of it from the next reign.
@@ -79,6 +74,16 @@ pub enum Command {
         reign: CoordinatorEpoch,
         /// The shards whose checksums were more than the coordinator's, and by how much.
         differences: Vec<(ShardId, u64)>,
+    },
+    /// Decides some transactions, and forgets others. It must not be logged twice, so a driver that
+    /// does not know whether it was logged gives up, and a new reign begins.
+    Decide {
+        /// The reign of the driver.
+        reign: CoordinatorEpoch,
+        /// Those that all of their shards have voted on.
+        decide: Since<2, Vec<Prepared>>,
+        /// Those that are settled on all of their shards.
+        finish: Vec<TxnId>,
     },
 }
 
@@ -93,28 +98,6 @@ pub enum Output {
     Deposed,
     /// There is nothing to say.
     Done,
-}
-
-/// A request, and what else it takes to run it the same way on every replica.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Txn {
-    /// The request.
-    pub request: Mutate,
-    /// A random id, in case it makes a directory.
-    pub new_dir: DirId,
-    /// Whether it moves a directory, whose name is then `vacated`.
-    #[serde(default, with = "Added::<2700>")]
-    vacates: bool,
-    /// The locks that an earlier attempt has found it to need, because it meets linked files.
-    #[serde(default, with = "Added::<4102>")]
-    for_links: Vec<Lock>,
-}
-
-impl Txn {
-    /// A transaction that has yet to be queued.
-    pub fn new(request: Mutate, new_dir: DirId) -> Txn {
-        Txn { request, new_dir, vacates: false, for_links: Vec::new() }
-    }
 }
 
 /// The answer to a request.
@@ -163,10 +146,12 @@ impl Coordinator {
                 let sweeps = self.shards.all().map(sweep).collect::<Result<_, KvError>>()?;
                 Output::TookOver(Box::new(Driver::new(self.shards, self.reign, unsettled, sweeps)))
             }
-            Command::Advance { reign, .. } | Command::Doubt { reign, .. }
-                if reign != self.reign =>
-            {
+            Command::Decide { reign, .. } | Command::Doubt { reign, .. } if reign != self.reign => {
                 Output::Deposed
+            }
+            Command::OldDecide(reign, decide, finish) => {
+                let decide = Since::in_base(decide.into_iter().map(Prepared::from).collect());
+                self.apply(state, index, now, offset, Command::Decide { reign, decide, finish })?
             }
             Command::BreakAllPaths => {
                 *now = now.next();
@@ -180,12 +165,14 @@ impl Coordinator {
                 *now = now.next();
                 dirs::doubt(state, *now).map(|()| Output::Deposed)?
             }
-            Command::Advance { decide, finish, .. } => {
+            Command::Decide { decide, finish, .. } => {
                 finish.iter().for_each(|id| UNSETTLED.delete(state, id));
                 self.unsettled = self.unsettled.saturating_sub(finish.len());
                 let decide_one =
                     |it: Prepared| Ok((it.vote.txn, self.decide(state, now, offset, it)?));
-                Output::Advanced(decide.into_iter().map(decide_one).collect::<Result<_, _>>()?)
+                Output::Advanced(
+                    decide.into_inner().into_iter().map(decide_one).collect::<Result<_, _>>()?,
+                )
             }
             Command::Prune => {
                 self.outcomes.prune(state, *now)?;

@@ -8,7 +8,7 @@
 use tidewater_kv::{KvError, State};
 use tidewater_protocol::permissions::changed_access;
 use tidewater_protocol::txn::{Lock, Question};
-use tidewater_protocol::write::{Mutate, Op};
+use tidewater_protocol::write::{Mutation, Op};
 use tidewater_protocol::{Access, HashMap, Place, ShardCount};
 
 use super::{Txn, adoption, dirs, vacated};
@@ -120,7 +120,7 @@ impl Queue {
 /// places and on their permissions, which the same locks hold still until it is decided. Also gives
 /// it an unused id for a new directory.
 fn locks_for(state: &dyn State, shards: ShardCount, txn: &mut Txn) -> Result<Vec<Lock>, KvError> {
-    let Mutate { op, user, .. } = &txn.request;
+    let Mutation { op, user, .. } = &txn.request;
     let mut locks = locks::needed_by(&txn.request, shards);
     locks.extend_from_slice(&txn.for_links);
     let dir_at = |place: &Place| dirs::child(state, place.dir.id, &place.name);

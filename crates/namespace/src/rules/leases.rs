@@ -2,7 +2,6 @@
 
 use tidewater_protocol::codec::Since;
 use tidewater_protocol::lease::{Grant, Lease, Leased, LockRequest, MAX_PAUSE};
-use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::NewFile;
 use tidewater_protocol::{Access, Entry, File, FsError, Kind, LeaseId, Place, Time};
@@ -60,11 +59,13 @@ impl OpContext<'_> {
         Ok(vec![Effect::Lease(on, Some(Grant { unlisted, ..self.new_grant(id) }))])
     }
 
-    pub(super) fn pause(&self, at: &Place, id: LeaseId, for_link: Option<Since<1, ()>>) -> OpPlan {
-        let file = self.file(at, None)?;
+    pub(super) fn pause(&self, at: &Place, id: LeaseId, for_link: bool) -> OpPlan {
+        let file = self.file(at)?;
         // Only one who could both link and replace the file may keep others from replacing it.
-        let for_link = for_link.filter(|_| {
-            file.access.is_owned_by(self.user) && self.require(at.dir.id, Access::WRITE).is_ok()
+        let for_link = Since::new(self.level, ()).ok().filter(|_| {
+            for_link
+                && file.access.is_owned_by(self.user)
+                && self.require(at.dir.id, Access::WRITE).is_ok()
         });
         if for_link.is_none() {
             // All may write a symbolic link, by its mode.
@@ -103,14 +104,6 @@ impl OpContext<'_> {
         self.held(lease).map(|_| vec![Effect::Lease(lease.on.clone(), None)])
     }
 
-    /// Refuses the save of a holder whose lock has been given to another.
-    pub(super) fn require_held(&self, lock: Option<&Lease>) -> Result<(), FsError> {
-        match lock {
-            Some(lock) if !planted::is(Bug::SaveWithLostLock) => self.held(lock).map(drop),
-            _ => Ok(()),
-        }
-    }
-
     /// A claimed name is its holder's file to whoever would `replace` it, so a sticky directory guards it.
     pub(super) fn may_take_free_name(&self, at: &Place, replace: bool) -> Result<(), FsError> {
         let claim = self.claim_on(at).filter(|claim| claim.excludes_at(self.now));
@@ -121,7 +114,7 @@ impl OpContext<'_> {
     }
 
     pub(super) fn require_unclaimed(&self, at: &Place) -> Result<(), FsError> {
-        let own_pause = self.terms.and_then(|it| it.pause);
+        let own_pause = self.extras().and_then(|it| it.pause);
         match self.claim_on(at) {
             Some(Grant { id, unlisted: None, .. }) if Some(*id) == own_pause => Ok(()),
             Some(claim) if claim.excludes_at(self.now) => Err(FsError::Claimed),
@@ -139,7 +132,7 @@ impl OpContext<'_> {
 
     /// A lease that has outlasted its term is still held if nobody else has had it meanwhile. A shared lock is
     /// then not among the facts.
-    fn held(&self, lease: &Lease) -> Result<&Grant, FsError> {
+    pub(super) fn held(&self, lease: &Lease) -> Result<&Grant, FsError> {
         self.grant(|on| *on == lease.on)
             .filter(|grant| grant.id == lease.id)
             .ok_or(FsError::LeaseLost)

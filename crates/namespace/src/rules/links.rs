@@ -87,7 +87,7 @@ impl OpContext<'_> {
     }
 
     pub(super) fn are_linked(&self, one: &Place, other: &Place) -> bool {
-        let link = |at| self.file(at, None).ok()?.link;
+        let link = |at| self.file(at).ok()?.link;
         link(one).is_some_and(|it| Some(it) == link(other))
     }
 }

@@ -3,6 +3,7 @@
 //! A shard decides by these rules when it has all the facts itself, and the coordinator when it has
 //! gathered them from several. Where several errors apply, the order is that of Linux.
 
+pub mod conditions;
 mod join;
 mod leases;
 pub mod links;
@@ -18,15 +19,13 @@ use tidewater_protocol::heirs::Restoring;
 use tidewater_protocol::permissions::{
     changed_access, changed_times, check_sticky, check_xattr_change, of_new_dir,
 };
-use tidewater_protocol::quota::Charge;
-use tidewater_protocol::terms::Terms;
 use tidewater_protocol::txn::{Effect, Fact};
-use tidewater_protocol::write::{Bulk, Change, Made, MoveTo, Op};
+use tidewater_protocol::write::{Change, Extras, Made, MoveTo, Mutation, Op};
 use tidewater_protocol::{
-    Access, Date, DirId, Entry, File, FileId, FsError, InodeNumber, Kind, Place, Time, Times, User,
-    XattrChange,
+    Access, Date, DirId, Entry, File, FileId, FsError, Kind, Place, Time, Times, User, XattrChange,
 };
 
+use conditions::Stage;
 pub use validate::validate;
 
 /// The root's permissions until someone changes them. As in `/tmp`, anyone can make a start.
@@ -36,18 +35,12 @@ const ALL_SEARCH: u16 = 0o111;
 
 /// One operation, and everything that bears on it. All of it is true when it is decided.
 pub struct OpContext<'a> {
+    pub write: &'a Mutation,
+    /// Its operation and its user, which nearly every rule needs.
     pub op: &'a Op,
     pub user: &'a User,
-    /// What a removed entry is marked with.
-    pub bulk: Option<Bulk>,
-    /// What its request adds to it.
-    pub terms: Option<&'a Since<1, Box<Terms>>>,
-    /// What it is to a restore.
-    pub restoring: Option<&'a Restoring>,
     /// The format level of the group that decides it.
     pub level: Level,
-    /// The room in quotas that is reserved for it.
-    pub grant: Option<&'a Charge>,
     /// The date of the decision.
     pub date: Date,
     /// Its log time, by which leases run out.
@@ -76,10 +69,7 @@ pub struct Plan {
 impl OpContext<'_> {
     pub fn plan(&self) -> Result<Plan, FsError> {
         let mut effects = self.ruling()?;
-        // A false condition tells of a name, so only to one who may change that.
-        if self.facts.contains(&Fact::FsError(FsError::Outdated)) {
-            return Err(FsError::Outdated);
-        }
+        self.check_conditions(Stage::Last)?;
         effects.extend(self.take_over(&effects));
         if !effects.is_empty() {
             self.require_grant()?;
@@ -104,10 +94,7 @@ impl OpContext<'_> {
     }
 
     fn ruling(&self) -> OpPlan {
-        // Any other answer would be about a place that the caller's path no longer leads to.
-        if self.facts.contains(&Fact::FsError(FsError::StalePath)) {
-            return Err(FsError::StalePath);
-        }
+        self.check_conditions(Stage::Path)?;
         for fact in self.facts {
             if let Fact::FsError(no) = fact
                 && *no != FsError::Outdated
@@ -118,35 +105,27 @@ impl OpContext<'_> {
         for place in self.op.places() {
             self.require(place.dir.id, Access::SEARCH)?;
         }
+        self.check_conditions(Stage::Target)?;
         match self.op {
-            Op::Save { at, file, onto, lock } => {
-                self.require_held(lock.as_deref())?;
-                match &file.link_of {
-                    Some(source) => self.link(at, file, source),
-                    None => {
-                        let effects =
-                            self.unless_linked(file, *onto, self.save(at, file, *onto)?)?;
-                        match &file.moves {
-                            Some(moves) => self.move_appended(at, effects, moves),
-                            None => Ok(effects),
-                        }
+            Op::Save { at, file, onto } => match &file.link_of {
+                Some(source) => self.link(at, file, source),
+                None => {
+                    let effects = self.unless_linked(file, *onto, self.save(at, file, *onto)?)?;
+                    match &file.moves {
+                        Some(moves) => self.move_appended(at, effects, moves),
+                        None => Ok(effects),
                     }
                 }
-            }
+            },
             Op::Remove { at } => self.remove(at),
             Op::MakeDir { at, mode } => self.make_dir(at, *mode),
             Op::RemoveDir { at, emptied_after } => self.remove_dir(at, *emptied_after),
             Op::Move { from, to, replace, .. } => self.move_entry(from, to, *replace),
-            Op::ChangeFile { at, unless_symlink: Some(_), .. }
-                if self.file(at, None)?.contents.kind() == Kind::Symlink =>
-            {
-                Err(FsError::NotFound)
-            }
-            Op::ChangeFile { at, only, cut_short: Some(id), .. } => self.cut_short(at, *only, **id),
-            Op::ChangeFile { at, only, change, .. } => self.change_file(at, *only, change),
+            Op::ChangeFile { at, cut_short: Some(id), .. } => self.cut_short(at, *id),
+            Op::ChangeFile { at, change, .. } => self.change_file(at, change),
             Op::ChangeDir { dir, change } => self.change_dir(dir.id, change),
             Op::Restore { from, to, replace, .. } => self.restore(from, to, *replace),
-            Op::ChangeFileXattr { at, only, change } => self.change_file_xattr(at, *only, change),
+            Op::ChangeFileXattr { at, change } => self.change_file_xattr(at, change),
             Op::ChangeDirXattr { dir, change } => self.change_dir_xattr(dir.id, change),
             Op::Claim { at, file, id } => self.claim(at, file, *id),
             Op::ListClaim { at, met } => self.list_claim(at, *met),
@@ -164,7 +143,7 @@ impl OpContext<'_> {
     fn remove(&self, at: &Place) -> OpPlan {
         let entry = self.entry(at).ok_or(FsError::NotFound)?;
         self.may_remove_file(at, entry)?;
-        Ok(vec![Effect::Remove(at.dir.id, at.name.clone(), self.bulk)])
+        Ok(vec![Effect::Remove(at.dir.id, at.name.clone(), self.write.bulk)])
     }
 
     fn make_dir(&self, at: &Place, mode: u16) -> OpPlan {
@@ -175,12 +154,13 @@ impl OpContext<'_> {
         self.require_unclaimed(at)?;
         let dir = self.new_dir.ok_or(FsError::NeedsCoordinator)?;
         let mut access = of_new_dir(self.access(at.dir.id)?, self.user, mode);
-        if let Some(change) = self.terms.and_then(|it| it.dir_change) {
+        if let Some(change) = self.extras().and_then(|it| it.dir_change) {
             access = changed_access(access, self.user, &change, true)?;
         }
         let made = [Effect::MakeDir(dir, at.dir.id, access), put(at, Entry::Directory(dir))];
         let xattrs =
-            self.terms.map(|it| Effect::FirstXattrs(dir, it.clone().map(|it| it.dir_xattrs)));
+            self.extras().and_then(|it| Since::new(self.level, it.dir_xattrs.clone()).ok());
+        let xattrs = xattrs.map(|it| Effect::FirstXattrs(dir, it));
         Ok(made.into_iter().chain(xattrs).chain(self.label(dir, at)).collect())
     }
 
@@ -189,7 +169,7 @@ impl OpContext<'_> {
         let dir = self.may_remove_dir(at, entry)?;
         self.require_empty(dir)?;
         Ok(vec![
-            Effect::Remove(at.dir.id, at.name.clone(), self.bulk),
+            Effect::Remove(at.dir.id, at.name.clone(), self.write.bulk),
             Effect::RemoveDir(dir, emptied_after),
         ])
     }
@@ -258,13 +238,13 @@ impl OpContext<'_> {
         Ok(effects.into_iter().flatten().collect())
     }
 
-    fn change_file(&self, at: &Place, only: Option<InodeNumber>, change: &Change) -> OpPlan {
-        let file = self.changed_file(self.file(at, only)?.clone(), change)?;
+    fn change_file(&self, at: &Place, change: &Change) -> OpPlan {
+        let file = self.changed_file(self.file(at)?.clone(), change)?;
         Ok(vec![Effect::Amend(at.dir.id, at.name.clone(), Entry::File(file))])
     }
 
-    fn cut_short(&self, at: &Place, only: Option<InodeNumber>, id: FileId) -> OpPlan {
-        let file = self.file(at, only)?;
+    fn cut_short(&self, at: &Place, id: FileId) -> OpPlan {
+        let file = self.file(at)?;
         self.may_write(file)?;
         let is_overwritten = file.id.veiled() != id.veiled() && file.is_overwrite;
         if is_overwritten || file.contents.kind() != Kind::File {
@@ -274,13 +254,8 @@ impl OpContext<'_> {
         Ok(vec![Effect::Amend(at.dir.id, at.name.clone(), Entry::File(file))])
     }
 
-    fn change_file_xattr(
-        &self,
-        at: &Place,
-        only: Option<InodeNumber>,
-        change: &XattrChange,
-    ) -> OpPlan {
-        let mut file = self.file(at, only)?.clone();
+    fn change_file_xattr(&self, at: &Place, change: &XattrChange) -> OpPlan {
+        let mut file = self.file(at)?.clone();
         if file.contents.kind() != Kind::File {
             return Err(FsError::NotPermitted);
         }
@@ -304,7 +279,8 @@ impl OpContext<'_> {
     }
 
     fn change_dir(&self, dir: DirId, change: &Change) -> OpPlan {
-        if let Some(after) = self.terms.and_then(|it| it.interrupted_after) {
+        if let Some(after) = self.extras().and_then(|it| it.interrupted_after) {
+            let after = Since::new(self.level, after).or(Err(FsError::Invalid))?;
             return self.require(dir, Access::WRITE).map(|()| vec![Effect::Interrupt(dir, after)]);
         }
         let old = self.access(dir)?;
@@ -380,15 +356,20 @@ impl OpContext<'_> {
         known.map(|(_, access)| *access).ok_or(FsError::NeedsCoordinator)
     }
 
-    /// The file at `at`, unless it is another than `only`.
-    fn file(&self, at: &Place, only: Option<InodeNumber>) -> Result<&File, FsError> {
+    fn file(&self, at: &Place) -> Result<&File, FsError> {
         match self.entry(at) {
-            Some(Entry::File(file)) if only.is_none_or(|it| it == file.inode().number()) => {
-                Ok(file)
-            }
-            Some(Entry::Directory(_)) if only.is_none() => Err(FsError::IsDirectory),
-            _ => Err(FsError::NotFound),
+            Some(Entry::File(file)) => Ok(file),
+            Some(Entry::Directory(_)) => Err(FsError::IsDirectory),
+            None => Err(FsError::NotFound),
         }
+    }
+
+    fn extras(&self) -> Option<&Extras> {
+        self.write.extras.as_deref()
+    }
+
+    fn restoring(&self) -> Option<&Restoring> {
+        self.write.restoring.as_deref()
     }
 
     fn entry(&self, at: &Place) -> Option<&Entry> {

@@ -131,8 +131,9 @@ fn quotas_of(facts: &[Fact], dir: DirId) -> Option<&[DirId]> {
 
 impl OpContext<'_> {
     pub(super) fn require_grant(&self) -> Result<(), FsError> {
-        let is_covered = |needed| self.grant.is_some_and(|grant| grant.covers(&needed));
-        let may_go_on = charge(self.op, self.restoring, self.facts).is_none_or(is_covered);
+        let is_covered =
+            |needed| self.write.grant.as_deref().is_some_and(|grant| grant.covers(&needed));
+        let may_go_on = charge(self.op, self.restoring(), self.facts).is_none_or(is_covered);
         may_go_on.then_some(()).ok_or(FsError::QuotaExceeded)
     }
 

@@ -20,7 +20,7 @@ impl OpContext<'_> {
             Fact::Restorable(file) => Some(file),
             _ => None,
         });
-        let (file, current) = (restorable.ok_or(FsError::NotFound)?, self.file(to, None).ok());
+        let (file, current) = (restorable.ok_or(FsError::NotFound)?, self.file(to).ok());
         let access = self.restored_access(file)?;
         self.may_put_file(to, replace)?;
         // Whoever could have removed it may put it back. Only its owner may take it elsewhere.
@@ -48,7 +48,7 @@ impl OpContext<'_> {
             ..file.clone()
         };
         let mut effects = vec![Effect::Reclaim(from.clone())];
-        match kept_share(self.op, self.restoring, self.facts) {
+        match kept_share(self.op, self.restoring(), self.facts) {
             0 => effects.push(put(to, Entry::File(file))),
             shared => {
                 effects.push(Effect::Rewrite(
@@ -66,7 +66,7 @@ impl OpContext<'_> {
 
     /// The leader has found what the version belongs to. Those that are listed may have changed since.
     fn restored_access(&self, file: &File) -> Result<Access, FsError> {
-        let Some(Restoring::Within(found, succession)) = self.restoring else {
+        let Some(Restoring::Within(found, succession)) = self.restoring() else {
             return Ok(file.access);
         };
         let present = found.iter().map(|it| {
@@ -84,10 +84,10 @@ impl OpContext<'_> {
 
     /// If `effects` restore a file or a directory, makes it the heir of its original and of all else that it succeeds.
     pub(super) fn take_over(&self, effects: &[Effect]) -> Vec<Effect> {
-        if self.restoring.is_none() && !matches!(self.op, Op::Restore { .. }) {
+        if self.restoring().is_none() && !matches!(self.op, Op::Restore { .. }) {
             return Vec::new();
         }
-        let succession = self.restoring.and_then(Restoring::succession);
+        let succession = self.restoring().and_then(Restoring::succession);
         let given = effects.iter().find_map(|effect| match effect {
             Effect::Put(.., Entry::File(file)) => Some(file.access),
             Effect::ChangeDir(_, access, _) => Some(*access),
@@ -101,7 +101,7 @@ impl OpContext<'_> {
             }
             _ => it.meant.gid != it.given.gid,
         });
-        let original = match (self.op, self.restoring) {
+        let original = match (self.op, self.restoring()) {
             // A plain restore under the same name needs no pointer.
             (Op::Restore { from, to, .. }, _) => (regrouped.is_some()
                 || (from.dir, &from.name) != (to.dir.id, &to.name))
@@ -138,7 +138,7 @@ impl OpContext<'_> {
     /// The version that `effects` end, if its file is in the `succession` and does not simply go on.
     fn replaced(&self, succession: &Succession, effects: &[Effect]) -> Option<Original> {
         let (dir, name, new) = new_file_in(effects)?;
-        let old = self.file(self.op.places().next()?, None).ok()?.inode();
+        let old = self.file(self.op.places().next()?).ok()?.inode();
         (old != new.inode() && succession.listed.contains(&old.number()))
             .then(|| Original::File(Removed { dir, name: name.clone(), until: Time::MAX }))
     }
@@ -171,8 +171,8 @@ pub(super) fn hand_on(level: Level, version: Removed, heir: Heir) -> Option<Effe
 
 /// Only a new file, or another directory, can be a copy.
 pub(super) fn validate(request: &Mutate) -> Result<(), FsError> {
-    let fits = match (request.original(), &request.op) {
-        (None, op) => request.restoring.is_none() || matches!(op, Op::Restore { .. }),
+    let fits = match (request.copy_of.as_deref(), &request.op) {
+        (None, _) => true,
         (Some(Original::File(_)), Op::Save { file, onto, .. }) => {
             matches!(onto, Onto::Nothing | Onto::Replace) && file.link_of.is_none()
         }

@@ -69,8 +69,8 @@ impl OpContext<'_> {
         }
         if let Some(xattrs) = &new.xattrs {
             file.xattrs = match new.only_s3_xattrs {
-                Some(_) => with_s3_xattrs_of(xattrs, &file.xattrs)?,
-                None => xattrs.clone(),
+                true => with_s3_xattrs_of(xattrs, &file.xattrs)?,
+                false => xattrs.clone(),
             };
         }
         if let Some(old) = old.filter(|_| self.level > Level::FIRST) {
@@ -106,7 +106,7 @@ impl OpContext<'_> {
     fn keep_unfinished(&self, at: &Place, new: &NewFile) -> OpPlan {
         let is_writable =
             |it: &&File| it.contents.kind() == Kind::File && self.may_write(it).is_ok();
-        let writable = self.file(at, None).ok().filter(is_writable);
+        let writable = self.file(at).ok().filter(is_writable);
         if writable.is_none() {
             self.require(at.dir.id, Access::WRITE)?;
         }
@@ -374,8 +374,8 @@ fn with_s3_xattrs_of(new: &Xattrs, old: &Xattrs) -> Result<Xattrs, FsError> {
 fn outdate_digests(old: &File, new: &NewFile, file: &mut File) -> Result<(), FsError> {
     let digests = |file: &File| file.xattrs.get(DIGESTS_XATTR.as_bytes());
     // As by a second `cp -a` of one original, or a restore of the same version.
-    let is_same_again = new.xattrs.is_some()
-        && (old.times.mtime_ns == file.times.mtime_ns || new.has_own_xattrs.is_some());
+    let is_same_again =
+        new.xattrs.is_some() && (old.times.mtime_ns == file.times.mtime_ns || new.has_own_xattrs);
     if digests(file).is_none()
         || digests(file) != digests(old)
         || is_same_again

@@ -1,9 +1,8 @@
 //! What is wrong with an operation whatever the tree holds.
 
 use tidewater_protocol::block::MAX_SPAN_BYTES;
-use tidewater_protocol::lease::{Leased, MAX_RANGES};
-use tidewater_protocol::terms::{Condition, Terms};
-use tidewater_protocol::write::{Detour, Mutate, NewContents, NewFile, Onto, Op};
+use tidewater_protocol::lease::MAX_RANGES;
+use tidewater_protocol::write::{Condition, Detour, Mutate, NewContents, NewFile, Onto, Op};
 use tidewater_protocol::{
     ClusterMap, FsError, MAX_DEPTH, MAX_INLINE_BYTES, MAX_SPANS, MAX_SYMLINK_BYTES, Xattrs,
 };
@@ -18,24 +17,23 @@ const MAX_DETOURS: usize = 256;
 /// keeps the work of checking them bounded.
 const MAX_RELIED_ON: usize = 8 * MAX_DEPTH;
 
-/// No operation has a use for more.
-const MAX_CONDITIONS: usize = 2;
-
 /// Checks a request before it is logged. A repeat gets the same answer, so none need be stored.
 pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
-    let Mutate { op, detours, .. } = request;
+    let Mutate { op, conditions, .. } = request;
     if request.dirs().any(|dir| dir.via.len() > MAX_DEPTH)
-        || detours.len() > MAX_DETOURS
-        || detours.iter().filter(|it| matches!(it, Detour::Entry(..))).count() > MAX_PASSED
+        || request.detours().count() > MAX_DETOURS
+        || request.detours().filter(|it| matches!(it, Detour::Entry(..))).count() > MAX_PASSED
         || request.dirs().map(|dir| dir.via.len()).sum::<usize>() > MAX_RELIED_ON
     {
         return Err(FsError::NameTooLong);
     }
-    if op.leased().is_some_and(|on| !map.shards.contains(on.shard(map.shards))) {
+    let held = conditions.iter().filter_map(Condition::lease).map(|it| it.on.clone());
+    if held.chain(op.leased()).any(|on| !map.shards.contains(on.shard(map.shards))) {
         return Err(FsError::Invalid);
     }
     super::snapshots::validate(op)?;
-    request.terms.iter().try_for_each(|terms| validate_terms(op, terms))?;
+    require(super::conditions::are_valid(conditions, op))?;
+    request.extras.iter().try_for_each(|it| it.dir_xattrs.validate())?;
     super::restore::validate(request)?;
     match op {
         Op::Save { file, onto, .. } if file.link_of.is_some() && *onto != Onto::Nothing => {
@@ -51,15 +49,14 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
         {
             Err(FsError::Invalid)
         }
-        Op::Save { at, file, onto: Onto::Unfinished, lock } => {
+        Op::Save { at, file, onto: Onto::Unfinished } => {
             let is_at_home = file.id.home() == map.shards.of(at.dir.id);
-            require(file.contents.size().is_some() && is_at_home && lock.is_none())?;
+            require(file.contents.size().is_some() && is_at_home)?;
             validate_file(file, map)
         }
-        Op::Save { file, onto, lock, .. } => {
+        Op::Save { file, onto, .. } => {
             let is_bytes = file.contents.size().is_some();
-            let is_lock = lock.as_ref().is_none_or(|lock| matches!(lock.on, Leased::File(_)));
-            require((is_bytes || onto.is_new_file()) && is_lock)?;
+            require(is_bytes || onto.is_new_file())?;
             validate_file(file, map)
         }
         Op::Lock(request) => require(request.ranges.as_slice().len() <= MAX_RANGES),
@@ -74,19 +71,6 @@ pub fn validate(request: &Mutate, map: &ClusterMap) -> Result<(), FsError> {
 
 fn require(is_valid: bool) -> Result<(), FsError> {
     if is_valid { Ok(()) } else { Err(FsError::Invalid) }
-}
-
-fn validate_terms(op: &Op, terms: &Terms) -> Result<(), FsError> {
-    let is_locked = |condition: &Condition| match (condition, op) {
-        (Condition::Vacant(dir, name, _), Op::Save { at, .. } | Op::MakeDir { at, .. }) => {
-            (at.dir.id, &at.name) == (*dir, name)
-        }
-        (Condition::Untouched(id, _), Op::ChangeDirXattr { dir, .. }) => dir.id == *id,
-        (Condition::Untouched(..) | Condition::NoQuota(_), Op::RemoveDir { .. }) => true,
-        _ => false,
-    };
-    require(terms.conditions.len() <= MAX_CONDITIONS && terms.conditions.iter().all(is_locked))?;
-    terms.dir_xattrs.validate()
 }
 
 fn validate_file(file: &NewFile, map: &ClusterMap) -> Result<(), FsError> {

@@ -1,14 +1,14 @@
 //! Whether what a client has read is still true.
 
 use tidewater_kv::{KvError, State};
-use tidewater_protocol::terms::Condition;
+use tidewater_protocol::write::DirCondition;
 
 use super::{dirs, history, usage};
 
 /// It is false too if the history no longer tells.
-pub fn holds(state: &dyn State, condition: &Condition) -> Result<bool, KvError> {
+pub fn holds(state: &dyn State, condition: &DirCondition) -> Result<bool, KvError> {
     Ok(match condition {
-        Condition::Vacant(dir, name, since) => {
+        DirCondition::Vacant(dir, name, since) => {
             // A change of any name moves the directory's time, so most saves are spared a search of the history.
             let is_idle =
                 dirs::get(state, *dir)?.is_some_and(|it| it.version.value.changed <= *since);
@@ -20,9 +20,9 @@ pub fn holds(state: &dyn State, condition: &Condition) -> Result<bool, KvError> 
             dirs::entry(state, *dir, name)?.is_none()
                 && (is_idle || (history::begins(state)? <= *since && first_ended()?.is_none()))
         }
-        Condition::Untouched(dir, since) => {
+        DirCondition::Untouched(dir, since) => {
             dirs::get(state, *dir)?.is_some_and(|it| it.version.time <= *since)
         }
-        Condition::NoQuota(dir) => !usage::account(state, *dir)?.quotas.contains(dir),
+        DirCondition::NoQuota(dir) => !usage::account(state, *dir)?.quotas.contains(dir),
     })
 }

@@ -6,7 +6,7 @@ use tidewater_protocol::inspect::Row;
 use tidewater_protocol::link::{LinkId, LinkedNames};
 use tidewater_protocol::read::Found;
 use tidewater_protocol::txn::{Fact, Lock};
-use tidewater_protocol::write::Mutate;
+use tidewater_protocol::write::Mutation;
 use tidewater_protocol::{Date, Entry, FileId, Time, Timed};
 
 use super::{Shard, dirs};
@@ -51,7 +51,7 @@ impl Shard {
     pub(super) fn has_link_among_intents(
         &self,
         state: &dyn State,
-        request: &Mutate,
+        request: &Mutation,
     ) -> Result<bool, KvError> {
         for at in request.op.places().filter(|_| self.intents.len() > 0) {
             if let Some(Found { entry: Entry::File(file), .. }) =

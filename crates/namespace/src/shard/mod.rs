@@ -43,11 +43,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::lease::{LastKnownLock, Ranges};
 use tidewater_protocol::reconcile::{Progress, Step};
 use tidewater_protocol::txn::{Steps, Vote};
 use tidewater_protocol::upkeep::Task;
-use tidewater_protocol::write::{Mutate, Op, Outcome, Removed, RequestId};
+use tidewater_protocol::write::{Mutation, Op, Outcome, Removed, RequestId, frozen};
 use tidewater_protocol::{
     ClusterMap, DateOffset, Entry, FileId, FsError, MAX_DEPTH, RegionId, Resolved, RpcError,
     ShardCount, ShardId, SnapshotId, Time,
@@ -75,8 +76,8 @@ const REPORTED_LEAP: Cell<u64> = Table::new(b'R');
 /// An entry in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// An operation that touches no other shard.
-    Mutate(Box<Mutate>),
+    /// A [`Command::Write`] from before format level 2.
+    OldWrite(Box<frozen::Mutate>),
     /// This shard's part in transactions.
     Steps(Steps),
     /// Background work on files.
@@ -91,9 +92,8 @@ pub enum Command {
     ExpireChores(Time),
     /// The map says that this region is retired.
     RetireRegion(RegionId),
-    /// Like [`Command::Mutate`], from a leader whose clock has passed every decision that was made
-    /// before the request came. See [`Shard::is_among_intents`].
-    MutateAfterDecisions(Box<Mutate>),
+    /// The same as [`Command::OldWrite`], with `is_after_decisions` set.
+    OldWriteAfterDecisions(Box<frozen::Mutate>),
     /// Gives a request this outcome unless it has one, for a reason that only the leader can see.
     Decline(RequestId, FsError),
     /// Adds to the shard's [`Uptime`].
@@ -116,7 +116,22 @@ pub enum Command {
     /// Work on usage and quotas.
     Usage(usage::UsageStep),
     /// Shows that the shard serves, so that its leases age.
-    Tick(tidewater_protocol::codec::Since<1, ()>),
+    Tick(Since<1, ()>),
+    /// An operation that touches no other shard.
+    Write {
+        /// The operation, and all that goes with it.
+        mutation: Since<2, Box<Mutation>>,
+        /// Whether the leader's clock has passed every decision that was made before the request came. See
+        /// [`Shard::is_among_intents`].
+        is_after_decisions: bool,
+    },
+}
+
+impl Command {
+    /// A [`Command::Write`] from a leader that has not waited for decisions.
+    pub fn write(mutation: Mutation) -> Command {
+        Command::Write { mutation: Since::in_base(Box::new(mutation)), is_after_decisions: false }
+    }
 }
 
 /// What applying a [`Command`] gives back to whoever proposed it.
@@ -189,9 +204,12 @@ impl Shard {
                 self.leases.tick(state, level.map(|()| *now));
                 Output::Done
             }
-            Command::Mutate(request) => self.mutate(state, *now, offset, &request, false)?,
-            Command::MutateAfterDecisions(request) => {
-                self.mutate(state, *now, offset, &request, true)?
+            Command::Write { mutation, is_after_decisions } => {
+                self.mutate(state, *now, offset, &mutation, is_after_decisions)?
+            }
+            Command::OldWrite(old) => self.mutate(state, *now, offset, &(*old).into(), false)?,
+            Command::OldWriteAfterDecisions(old) => {
+                self.mutate(state, *now, offset, &(*old).into(), true)?
             }
             Command::Decline(id, no) => self.decline(state, *now, &id, no)?,
             Command::Steps(steps) => Output::Votes(self.take_steps(state, now, steps)?),
@@ -244,7 +262,7 @@ impl Shard {
     }
 
     /// Whether `request` would meet an intent now.
-    pub fn meets_intent(&self, request: &Mutate) -> bool {
+    pub fn meets_intent(&self, request: &Mutation) -> bool {
         self.intents.len() > 0
             && (self.intents.locks().excludes(&locks::needed_by(request, self.shards))
                 || request.dirs().any(|dir| self.intents.on_path(dir).is_some()))
@@ -252,7 +270,7 @@ impl Shard {
 
     /// Whether the leader must hold `request` back. A change of a quota would not meet the intent of an earlier one,
     /// which may have been answered already, and whose settle would then undo it.
-    pub fn must_wait(&self, request: &Mutate) -> bool {
+    pub fn must_wait(&self, request: &Mutation) -> bool {
         self.meets_intent(request)
             || matches!(&request.op, Op::SetQuota { dir, .. }
                 if self.intents.locks().on_dir(dir.id).is_some())
@@ -262,11 +280,11 @@ impl Shard {
     /// have been answered already, at a time that this shard has yet to reach. A listing shows the
     /// directory as of one time, so the request must not be given an earlier one.
     /// A change of a linked file can change the directories of its other names too.
-    pub fn is_among_intents(&self, state: &dyn State, request: &Mutate) -> Result<bool, KvError> {
+    pub fn is_among_intents(&self, state: &dyn State, request: &Mutation) -> Result<bool, KvError> {
         Ok(self.has_place_among_intents(request) || self.has_link_among_intents(state, request)?)
     }
 
-    fn has_place_among_intents(&self, request: &Mutate) -> bool {
+    fn has_place_among_intents(&self, request: &Mutation) -> bool {
         request.op.places().any(|at| self.intents.locks().any_name_in(at.dir.id))
     }
 

@@ -9,7 +9,7 @@ use tidewater_protocol::format::Level;
 use tidewater_protocol::lease::Leased;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact, Lock, Question, Steps, Sweep, Vote};
-use tidewater_protocol::write::{Mutate, Op, Removed, RequestId};
+use tidewater_protocol::write::{Mutation, Op, Removed, RequestId};
 use tidewater_protocol::{Date, DateOffset, DirId, Entry, FsError, Time, Timed, TxnId, codec};
 
 use super::{
@@ -30,7 +30,7 @@ impl Shard {
         state: &mut dyn State,
         now: Time,
         offset: DateOffset,
-        request: &Mutate,
+        request: &Mutation,
         is_after_decisions: bool,
     ) -> Result<Output, KvError> {
         if let Some(reply) = self.outcomes.recall(state, &request.id, now)? {
@@ -91,9 +91,9 @@ impl Shard {
         state: &dyn State,
         now: Time,
         date: Date,
-        request: &Mutate,
+        request: &Mutation,
     ) -> Result<Result<Plan, FsError>, KvError> {
-        let Mutate { op, user, .. } = request;
+        let Mutation { op, user, .. } = request;
         if !request.dirs().all(|dir| self.breaks.holds(dir, Time::MAX)) {
             return Ok(Err(FsError::StalePath));
         }
@@ -107,13 +107,10 @@ impl Shard {
         let mut facts = self.facts(state, now, &locks::needed_by(request, self.shards))?;
         let level = level::of(state)?;
         let plan = OpContext {
+            write: request,
             op,
             user,
-            bulk: request.bulk,
-            terms: request.terms.as_ref(),
-            restoring: request.restoring.as_ref().map(|it| &***it),
             level,
-            grant: request.grant.as_deref(),
             now,
             date,
             facts: &facts,

@@ -7,7 +7,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use tidewater_namespace::shard::Command;
 use tidewater_protocol::read::{List, ListRemoved, Listed, When};
-use tidewater_protocol::write::{Change, NewContents, NewFile, Op, Removed};
+use tidewater_protocol::write::{Change, Condition, NewContents, NewFile, Op, Removed};
 use tidewater_protocol::{DirId, FsError, MAX_DEPTH, MAX_SPANS, Resolved, Time};
 
 use crate::world::*;
@@ -35,7 +35,7 @@ fn list_removed(dir: DirId) -> ListRemoved {
 
 fn chmod(entry: &str) -> Op {
     let change = Change { mode: Some(0o600), ..Change::default() };
-    Op::ChangeFile { at: at(A, entry), only: None, change, unless_symlink: None, cut_short: None }
+    Op::ChangeFile { at: at(A, entry), change, cut_short: None }
 }
 
 /// Saves and removes `/a/0`, `/a/1` and so on, one every `period`.
@@ -164,13 +164,17 @@ fn a_restore_reads_only_what_its_name_has_seen_since_the_client_looked() {
     let page = world.read(&ListRemoved { only: Some(name("x")), ..list_removed(A) });
     let removed: Vec<_> = page.unwrap().unwrap().entries.iter().map(|it| it.0).collect();
     assert_eq!(removed, [until]);
-    let restore = |time| {
+    let restore = |world: &mut World, time| {
         let from = Removed { dir: A, name: name("x"), until };
-        Op::Restore { from, to: at(A, "x"), replace: true, last_as_of: Some(time) }
+        world.run_if(
+            Op::Restore { from, to: at(A, "x"), replace: true },
+            [Condition::LastRemoved(time)],
+        )
     };
-    assert_eq!(world.run(restore(until)), Err(FsError::StalePath));
+    assert_eq!(restore(&mut world, until), Err(FsError::StalePath));
     assert!(world.rows_read().most <= STEP_ROWS);
-    world.run(restore(world.shards[0].now)).unwrap();
+    let now = world.shards[0].now;
+    restore(&mut world, now).unwrap();
     assert!(world.rows_read().most <= FEW_ROWS);
 }
 

@@ -8,7 +8,7 @@ use crate::world::*;
 
 fn appending(at: Place, text: &'static str) -> Op {
     let new = NewFile::new(file(1), NewContents::Inline { bytes: text.into(), crc: 0 });
-    Op::Save { at, file: new, onto: Onto::Append(None), lock: None }
+    Op::Save { at, file: new, onto: Onto::Append(None) }
 }
 
 fn append(world: &mut World, dir: DirId, text: &'static str) -> Time {
@@ -95,7 +95,7 @@ fn a_name_that_came_back_may_be_moved_or_undeleted_before_it_is_appended_to() {
         let leave = if is_undeleted {
             let until = world.run(Op::Remove { at: at(B, "f") }).unwrap();
             let from = Removed { dir: B, name: name("f"), until };
-            Op::Restore { from, to, replace: false, last_as_of: None }
+            Op::Restore { from, to, replace: false }
         } else {
             mv(at(B, "f"), to)
         };

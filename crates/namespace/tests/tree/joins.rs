@@ -14,7 +14,7 @@ fn join_sized(dir: DirId, name: &str, number: u64, parts: &[u64], size: u64) -> 
     let extents =
         parts.iter().map(|&part| Extent::Stored(file(part), Stored { size, layout: None }));
     let file = NewFile::new(file(number), NewContents::Joined(extents.collect()));
-    Op::Save { at: at(dir, name), file, onto: Onto::Nothing, lock: None }
+    Op::Save { at: at(dir, name), file, onto: Onto::Nothing }
 }
 
 fn join(dir: DirId, name: &str, number: u64, parts: &[u64]) -> Op {

@@ -17,7 +17,7 @@ fn a_user_who_holds_too_many_locks_gets_no_more_and_others_do() {
         let request = Mutate { user: User { uid, ..User::ROOT }, ..world.request(op) };
         let replica = &mut world.shards[0];
         replica.now = replica.now.next();
-        let command = Command::Mutate(Box::new(request));
+        let command = Command::write(request.split().0);
         match shard.apply(&mut replica.state, &mut replica.now, DateOffset::default(), command) {
             Ok(Output::Outcome(Ok(outcome))) => outcome.value.map(drop),
             other => panic!("{other:?}"),
@@ -37,7 +37,7 @@ fn a_lock_that_nobody_wants_outlasts_a_long_outage_unless_its_shard_is_crowded()
         let (mut world, id) = (World::new(), LeaseId(1));
         let inodes = || (0..count).map(|number| Inode::of(file(number)));
         let run = |world: &mut World, op| {
-            let command = Command::Mutate(Box::new(world.request(op)));
+            let command = Command::write(world.request(op).split().0);
             matches!(world.on_shard(0, command), Output::Outcome(Ok(it)) if it.value.is_ok())
         };
         assert!(inodes().all(|it| run(&mut world, Op::Lock(LockRequest::whole(it, id)))));

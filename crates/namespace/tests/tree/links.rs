@@ -19,7 +19,7 @@ fn file_at(world: &World, place: Place) -> File {
 
 fn empty(number: u64, at: Place, link_of: Option<Box<LinkSource>>) -> Op {
     let file = NewFile { link_of, ..NewFile::new(file(number), NewContents::EMPTY) };
-    Op::Save { at, file, onto: Onto::Nothing, lock: None }
+    Op::Save { at, file, onto: Onto::Nothing }
 }
 
 fn link(world: &World, from: Place, to: Place) -> Op {
@@ -30,8 +30,6 @@ fn link(world: &World, from: Place, to: Place) -> Op {
 fn chmod(at: Place) -> Op {
     Op::ChangeFile {
         at,
-        only: None,
-        unless_symlink: None,
         cut_short: None,
         change: Change { mode: Some(0o600), ..Change::default() },
     }

@@ -2,11 +2,13 @@
 
 mod bounded;
 mod branches;
+mod conditions;
 mod history;
 mod joins;
 mod leases;
 mod links;
 mod lost_writes;
+mod old_logs;
 mod reaping;
 mod reconciling;
 mod transactions;

@@ -34,12 +34,7 @@ fn fence(world: &mut World, shard: usize, file: FileId) -> bool {
 fn remove_one(world: &mut World, dir: DirId) -> Op {
     world.run(save(at(dir, "f"), file(1))).unwrap();
     let until = world.run(Op::Remove { at: at(dir, "f") }).unwrap();
-    Op::Restore {
-        from: Removed { dir, name: name("f"), until },
-        to: at(A, "back"),
-        replace: false,
-        last_as_of: None,
-    }
+    Op::Restore { from: Removed { dir, name: name("f"), until }, to: at(A, "back"), replace: false }
 }
 
 #[test]
@@ -119,12 +114,7 @@ fn a_restore_that_overtakes_a_release_keeps_the_versions_that_wait_for_it() {
         (1..=3).for_each(|number| _ = world.run(save(at(A, "f"), file(number))).unwrap());
         world.on_shard(0, Command::Prune(Time::MAX));
         let chain = held(&world);
-        let restore = Op::Restore {
-            from: chain[0].clone(),
-            to: at(B, "back"),
-            replace: false,
-            last_as_of: None,
-        };
+        let restore = Op::Restore { from: chain[0].clone(), to: at(B, "back"), replace: false };
         let request = world.request(restore);
         world.begin(&request);
         if is_finished {
@@ -225,7 +215,7 @@ fn a_shard_that_keeps_running_has_the_same_chores_as_its_store_and_reads_the_new
             399 => Command::Upkeep(Task::Purge(vec![file(1), file(397)])),
             _ => done(chore(number / 7 * 5), Time::ZERO),
         };
-        for command in [Command::Mutate(Box::new(request)), and_then] {
+        for command in [Command::write(request.split().0), and_then] {
             let replica = &mut world.shards[0];
             replica.now = replica.now.next();
             running

@@ -84,7 +84,7 @@ fn a_file_that_leaves_for_a_shard_that_has_been_read_is_found_in_the_history() {
         assert_eq!(suspects(&world, 0, began).unwrap(), []);
         let leave = removal.map_or(mv(at(B, "f"), at(A, "f")), |until| {
             let from = Removed { dir: B, name: name("f"), until };
-            Op::Restore { from, to: at(A, "f"), replace: false, last_as_of: None }
+            Op::Restore { from, to: at(A, "f"), replace: false }
         });
         world.run(leave).unwrap();
         world.on_shard(1, Command::Prune(Time::MAX));

@@ -8,7 +8,7 @@ use tidewater_protocol::quota::QuotaChange;
 use tidewater_protocol::read::{List, When};
 use tidewater_protocol::txn::Steps;
 use tidewater_protocol::write::{
-    Change, Detour, HORIZON, Made, Mutate, NewContents, NewFile, Onto, Op,
+    Change, Condition, Detour, HORIZON, Made, Mutate, NewContents, NewFile, Onto, Op,
 };
 use tidewater_protocol::{DirId, FsError, Place, Resolved, RpcError, Time, User};
 
@@ -43,7 +43,7 @@ fn a_write_that_meets_an_intent_changes_nothing_and_can_come_again() {
     let mut world = moving();
     world.advance();
     let remove = world.request(Op::Remove { at: at(B, "f") });
-    assert_eq!(world.on_shard(1, Command::Mutate(Box::new(remove.clone()))), Output::MetIntent);
+    assert_eq!(world.on_shard(1, Command::write(remove.clone().split().0)), Output::MetIntent);
     world.finish();
     assert_eq!(world.send(&remove).unwrap().value, Ok(None));
 }
@@ -414,7 +414,7 @@ fn a_listing_never_shows_a_save_without_a_move_that_was_answered_before_it() {
 
     // Only then is `y` saved, ahead of the settles.
     let bytes = NewFile::new(file(3), NewContents::EMPTY);
-    world.run(Op::Save { at: at(B, "y"), file: bytes, onto: Onto::Nothing, lock: None }).unwrap();
+    world.run(Op::Save { at: at(B, "y"), file: bytes, onto: Onto::Nothing }).unwrap();
 
     // The settles reach the shard in two batches, and the listing is polled between them.
     let settles = world.steps().into_iter().find(|steps| steps.shard.0 == 1).unwrap();
@@ -448,7 +448,7 @@ fn writes_share_a_link_and_keep_it_as_it_is_until_they_are_settled() {
     let mut world = World::new();
     let since = world.run(save(at(A, "link"), file(1))).unwrap();
     let through = |world: &mut World, name, id| Mutate {
-        detours: vec![Detour::Entry(at(A, "link"), since)],
+        conditions: vec![Condition::Path(Detour::Entry(at(A, "link"), since))],
         ..world.request(save(at(B, name), file(id)))
     };
     let (first, second) = (through(&mut world, "x", 2), through(&mut world, "y", 3));
@@ -457,7 +457,7 @@ fn writes_share_a_link_and_keep_it_as_it_is_until_they_are_settled() {
     world.begin(&second);
     world.advance();
     assert_eq!(world.shard(0).intents(), 2);
-    assert!(world.shard(0).meets_intent(&switch));
+    assert!(world.shard(0).meets_intent(&switch.clone().split().0));
     assert!(world.read(&lookup(at(A, "link"), LATEST)).is_some());
     world.finish();
 
@@ -526,10 +526,10 @@ fn a_quota_that_the_coordinator_sets_locks_its_directory_until_it_is_settled() {
     world.begin(&Mutate { to_coordinator: true, ..set });
     world.advance();
     let next = world.request(change(QuotaChange::Remove));
-    assert!(world.shard(1).must_wait(&next));
+    assert!(world.shard(1).must_wait(&next.clone().split().0));
     world.finish();
     assert_eq!(usage::account(&world.shards[1].state, B).unwrap().quotas, [B]);
-    assert!(!world.shard(1).must_wait(&next));
+    assert!(!world.shard(1).must_wait(&next.clone().split().0));
 }
 
 #[test]
@@ -542,7 +542,7 @@ fn no_quota_is_set_on_a_directory_whose_removal_has_been_voted_on() {
     world.advance();
     let change = QuotaChange::Set { bytes: None, files: Some(7) };
     let set = world.request(Op::SetQuota { dir: Resolved::handle(B), change });
-    assert_eq!(world.on_shard(1, Command::Mutate(Box::new(set.clone()))), Output::MetIntent);
+    assert_eq!(world.on_shard(1, Command::write(set.clone().split().0)), Output::MetIntent);
     world.finish();
     assert_eq!(world.send(&set).unwrap().value, Err(FsError::NotFound));
 }

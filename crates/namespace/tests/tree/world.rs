@@ -10,10 +10,13 @@ use tidewater_kv::{KvError, MemoryState, Scan, State, Write};
 use tidewater_namespace::coordinator::{self, Driver, Reply, Txn};
 use tidewater_namespace::shard::{self, Polled, Query, Reading};
 use tidewater_namespace::{Coordinator, Shard};
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::read::{Answer, List, Lookup, Scope, When};
 use tidewater_protocol::registry::StoragePolicy;
 use tidewater_protocol::txn::{Steps, Vote};
-use tidewater_protocol::write::{Mutate, NewContents, NewFile, Onto, Op, Outcome, RequestId};
+use tidewater_protocol::write::{
+    Condition, Mutate, NewContents, NewFile, Onto, Op, Outcome, RequestId,
+};
 use tidewater_protocol::{
     ClientId, ClusterId, ClusterMap, DateOffset, DirId, FileId, FsError, Layout, Name, Place,
     Region, RegionId, Resolved, RpcError, ShardId, Span, Time, User, VolumeId,
@@ -197,7 +200,7 @@ impl World {
     pub fn begin_with(&mut self, request: &Mutate, new_dir: DirId) -> Option<Reply> {
         let (coordinator, driver) = (self.load_coordinator(), self.leader.driver());
         while driver.poll_answer().is_some() {}
-        let (Replica { state, now }, request) = (&self.coordinator, request.clone());
+        let (Replica { state, now }, request) = (&self.coordinator, request.clone().split().0);
         driver.handle_request(&coordinator, state, *now, Txn::new(request, new_dir)).unwrap();
         driver.poll_answer().map(|(_, reply)| reply)
     }
@@ -252,14 +255,16 @@ impl World {
     /// Sends `request` where it belongs, and sees it through.
     pub fn send(&mut self, request: &Mutate) -> Result<Outcome, RpcError> {
         if let tidewater_protocol::GroupId::Shard(id) = request.group(self.map.shards) {
-            let (id, request) = (usize::from(id.0), Box::new(request.clone()));
-            let mut output = self.on_shard(id, shard::Command::Mutate(request.clone()));
+            let (id, request) = (usize::from(id.0), request.clone().split().0);
+            let mut output = self.on_shard(id, shard::Command::write(request.clone()));
             // As the shard's leader does.
             if output == shard::Output::MetIntent
                 && self.shard(id).is_among_intents(&self.shards[id].state, &request).unwrap()
             {
                 self.shards[id].now = self.shards[id].now.max(self.coordinator.now);
-                output = self.on_shard(id, shard::Command::MutateAfterDecisions(request));
+                let mutation = Since::in_base(Box::new(request));
+                output =
+                    self.on_shard(id, shard::Command::Write { mutation, is_after_decisions: true });
             }
             let shard::Output::Outcome(reply) = output else { panic!("{output:?}") };
             return reply;
@@ -270,7 +275,15 @@ impl World {
     }
 
     pub fn run(&mut self, op: Op) -> Result<Time, FsError> {
-        let request = self.request(op);
+        self.run_if(op, [])
+    }
+
+    pub fn run_if(
+        &mut self,
+        op: Op,
+        conditions: impl Into<Vec<Condition>>,
+    ) -> Result<Time, FsError> {
+        let request = Mutate { conditions: conditions.into(), ..self.request(op) };
         let outcome = self.send(&request).unwrap();
         outcome.value.map(|_| outcome.time)
     }
@@ -371,7 +384,7 @@ pub fn file(number: u64) -> FileId {
 pub fn save(at: Place, id: FileId) -> Op {
     let spans = vec![Span { volume: VolumeId(1), len: 5000, crc: 0, digest: Default::default() }];
     let contents = NewContents::Stored(Layout { origin: RegionId::FIRST, crc: 0, spans });
-    Op::Save { at, file: NewFile::new(id, contents), onto: Onto::Replace, lock: None }
+    Op::Save { at, file: NewFile::new(id, contents), onto: Onto::Replace }
 }
 
 pub fn mv(from: Place, to: Place) -> Op {

@@ -51,7 +51,7 @@ async fn save_contents(
     let at = Place { dir: Resolved::handle(DirId::ROOT), name: Name::new("bad").unwrap() };
     let sender = ClientId(client.env().random());
     let request = RequestId { first_sent: client.now(), client: sender, sequence: 0 };
-    let op = Op::Save { at, file, onto: Onto::Nothing, lock: None };
+    let op = Op::Save { at, file, onto: Onto::Nothing };
     let save = Mutate::new(request, MALLORY, op);
     client.call_leader(id.home().into(), &save).await.map(drop).map_err(violation)
 }
@@ -327,7 +327,7 @@ fn a_short_file_whose_id_names_no_shard_does_not_keep_what_it_replaces_for_ever(
         let file = NewFile { key: Some(key), ..NewFile::new(id, NewContents::EMPTY) };
         let at = Place { dir: Resolved::handle(DirId::ROOT), name: Name::new("bad").unwrap() };
         let request = RequestId { first_sent: client.now(), client: ClientId(1), sequence: 0 };
-        let op = Op::Save { at, file, onto: Onto::Replace, lock: None };
+        let op = Op::Save { at, file, onto: Onto::Replace };
         let save = Mutate::new(request, MALLORY, op);
         let shard = client.map().shards.of(DirId::ROOT);
         client.call_leader(shard.into(), &save).await.map_err(violation)?;

@@ -73,7 +73,7 @@ async fn save_a_bad_span_in_every_volume(shelf: &Shelf<'_>) -> Outcome {
     let file = NewFile { key: Some(key), ..NewFile::new(id, contents) };
     let at = Place { dir: Resolved::handle(DirId::ROOT), name: Name::new("bad").unwrap() };
     let request = RequestId { first_sent: client.now(), client: ClientId(1), sequence: 0 };
-    let op = Op::Save { at, file, onto: Onto::Nothing, lock: None };
+    let op = Op::Save { at, file, onto: Onto::Nothing };
     let save = Mutate::new(request, User::ROOT, op);
     let saved = client.call_leader(id.home().into(), &save).await.map_err(violation)?;
     saved.value.map(drop).map_err(violation)

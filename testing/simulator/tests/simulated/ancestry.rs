@@ -7,7 +7,7 @@ use clap::ValueEnum;
 use futures::FutureExt;
 use futures::future::{join_all, try_join, try_join_all};
 use tidewater_client::Error;
-use tidewater_protocol::write::{Detour, Mutate, Op, RequestId};
+use tidewater_protocol::write::{Condition, Detour, Mutate, Op, RequestId};
 use tidewater_protocol::{ClientId, DirId, FsError, GroupId, Resolved, Role, RpcError};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Shape};
@@ -114,7 +114,7 @@ fn the_ancestors_that_are_added_to_a_users_writes_count_against_her_share() {
         let call = |sequence| {
             let id = RequestId { first_sent: alice.now(), client: ClientId(1), sequence };
             let mut call = Mutate::new(id, ALICE, Op::CheckPath { dir: deep.clone() });
-            call.detours = vec![Detour::Climb(deep.clone()); 31];
+            call.conditions = vec![Condition::Path(Detour::Climb(deep.clone())); 31];
             (call.to_coordinator, call.seen) = (true, alice.now() + Duration::from_millis(200));
             node.call(&call)
         };

@@ -7,7 +7,7 @@ use tidewater_protocol::lease::{Lease, Leased, LockRequest};
 use tidewater_protocol::quota::QuotaChange;
 use tidewater_protocol::snapshot::SnapshotOp;
 use tidewater_protocol::write::{
-    Change, Detour, Mutate, NewContents, NewFile, Onto, Op, Removed, RequestId,
+    Change, Condition, Detour, Mutate, NewContents, NewFile, Onto, Op, Removed, RequestId,
 };
 use tidewater_protocol::{
     ClientId, DirId, FileId, FsError, GroupId, Inode, LeaseId, Name, Place, Resolved, ShardId,
@@ -33,8 +33,9 @@ impl Sender<'_> {
         self.kinds.extend(shown.split([' ', '(']).next().map(String::from));
         let sequence = client.env().random();
         let id = RequestId { first_sent: client.now(), client: ClientId(1), sequence };
-        let (detours, to_coordinator) = (self.detours.clone(), self.detours.is_empty());
-        let request = Mutate { detours, to_coordinator, ..Mutate::new(id, User::ROOT, op) };
+        let conditions = self.detours.iter().cloned().map(Condition::Path).collect();
+        let to_coordinator = self.detours.is_empty();
+        let request = Mutate { conditions, to_coordinator, ..Mutate::new(id, User::ROOT, op) };
         assert_eq!(request.group(client.map().shards), GroupId::Coordinator, "{shown}");
         let outcome = client.call_leader(GroupId::Coordinator, &request).await.expect(&shown);
         outcome.value.map(|_| outcome.time)
@@ -54,23 +55,16 @@ impl Sender<'_> {
         let xattr = || XattrChange { name: "user.a".into(), value: Some("b".into()), expect: None };
         let on_name = |entry| Lease { on: Leased::Name(id, name(entry)), id: LeaseId(1) };
 
-        self.send(Op::Save { at: at("f"), file: file(), onto: Onto::Nothing, lock: None }).await;
-        self.send(Op::ChangeFile {
-            at: at("f"),
-            only: None,
-            change,
-            unless_symlink: None,
-            cut_short: None,
-        })
-        .await;
-        self.send(Op::ChangeFileXattr { at: at("f"), only: None, change: xattr() }).await;
-        self.send(Op::Pause { at: at("f"), id: LeaseId(1), for_link: None }).await;
+        self.send(Op::Save { at: at("f"), file: file(), onto: Onto::Nothing }).await;
+        self.send(Op::ChangeFile { at: at("f"), change, cut_short: None }).await;
+        self.send(Op::ChangeFileXattr { at: at("f"), change: xattr() }).await;
+        self.send(Op::Pause { at: at("f"), id: LeaseId(1), for_link: false }).await;
         self.send(Op::Release(on_name("f"))).await;
         self.send(Op::Move { from: at("f"), to: at("g"), replace: false, maybe_directory: false })
             .await;
         let until = self.send(Op::Remove { at: at("g") }).await;
         let from = Removed { dir: id, name: name("g"), until };
-        self.send(Op::Restore { from, to: at("g"), replace: false, last_as_of: None }).await;
+        self.send(Op::Restore { from, to: at("g"), replace: false }).await;
         self.send(Op::MakeDir { at: at("d"), mode: 0o755 }).await;
         self.send(Op::RemoveDir { at: at("d"), emptied_after: None }).await;
         self.send(Op::ChangeDir { dir: dir(), change }).await;

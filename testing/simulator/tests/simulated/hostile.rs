@@ -50,7 +50,7 @@ fn a_span_that_cannot_exist_is_not_saved() {
         let file = NewFile::new(id, contents);
         let at = Place { dir: Resolved::handle(DirId::ROOT), name: Name::new("f").unwrap() };
         let id = RequestId { first_sent: client.now(), client: ClientId(1), sequence: 1 };
-        let op = Op::Save { at, file, onto: Onto::Nothing, lock: None };
+        let op = Op::Save { at, file, onto: Onto::Nothing };
         let save = Mutate::new(id, User::ROOT, op);
         let outcome = client.call_leader(ShardId(0).into(), &save).await;
         assert_eq!(outcome.unwrap().value, Err(FsError::Invalid));

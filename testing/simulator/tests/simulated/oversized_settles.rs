@@ -6,7 +6,7 @@ use futures::future::{join_all, join3};
 use tidewater_client::Client;
 use tidewater_protocol::block::{MAX_SPAN_BYTES, WriteKey};
 use tidewater_protocol::lease::{Lease, Leased, LockRequest};
-use tidewater_protocol::write::{Mutate, NewContents, NewFile, Onto, Op, RequestId};
+use tidewater_protocol::write::{Condition, Mutate, NewContents, NewFile, Onto, Op, RequestId};
 use tidewater_protocol::{
     ClientId, DirId, FileId, GroupId, Inode, Layout, LeaseId, MAX_SPANS, Name, NodeKind, Place,
     Resolved, Role, ShardId, Span, Time, User, VolumeId, XattrChange, Xattrs,
@@ -22,10 +22,12 @@ use crate::{ALICE, EAST};
 const SHORT: usize = 60;
 const ROUNDS: u64 = 20;
 
-async fn send(client: &Client, op: Op) -> bool {
-    let (group, sequence) = (op.group(client.map().shards), client.env().random());
+async fn send(client: &Client, op: Op, lock: Option<Lease>) -> bool {
+    let sequence = client.env().random();
     let id = RequestId { first_sent: client.now(), client: ClientId(1), sequence };
-    let request = Mutate::new(id, ALICE, op);
+    let conditions = lock.map(Condition::Holds).into_iter().collect();
+    let request = Mutate { conditions, ..Mutate::new(id, ALICE, op) };
+    let group = request.group(client.map().shards);
     client.with_timeout(Duration::from_secs(1)).call_leader(group, &request).await.is_ok()
 }
 
@@ -45,7 +47,7 @@ fn lease(number: usize) -> (Inode, LeaseId) {
     (Inode::of(FileId::new(ShardId(1), Time::ZERO, number as u64)), LeaseId(1))
 }
 
-fn save(client: &Client, number: usize, spans: usize, xattrs: &Xattrs) -> Op {
+fn save(client: &Client, number: usize, spans: usize, xattrs: &Xattrs) -> (Op, Option<Lease>) {
     let (volume, len) = (VolumeId(u32::MAX), MAX_SPAN_BYTES as u32);
     let spans = vec![Span { volume, len, crc: u32::MAX, digest: Default::default() }; spans];
     let key = WriteKey([client.env().random(), 0]);
@@ -54,8 +56,7 @@ fn save(client: &Client, number: usize, spans: usize, xattrs: &Xattrs) -> Op {
     let file = NewFile { key: Some(key), xattrs: Some(xattrs.clone()), ..file };
     let at = Place { dir: Resolved::handle(DirId::ROOT), name: Name::new(id.to_string()).unwrap() };
     let (inode, id) = lease(number);
-    let lock = Some(Box::new(Lease { on: Leased::File(inode), id }));
-    Op::Save { at, file, onto: Onto::Nothing, lock }
+    (Op::Save { at, file, onto: Onto::Nothing }, Some(Lease { on: Leased::File(inode), id }))
 }
 
 #[test]
@@ -70,7 +71,7 @@ fn no_saves_make_a_batch_of_steps_that_is_too_long_to_log() {
         };
         other.must("put /taken 1").await?;
         for (inode, id) in (0..SHORT + 2).map(lease) {
-            assert!(send(&alice, Op::Lock(LockRequest::whole(inode, id))).await);
+            assert!(send(&alice, Op::Lock(LockRequest::whole(inode, id)), None).await);
         }
         for round in 0..ROUNDS {
             // Together the first weigh 235, so a batch that has them all also takes the last.
@@ -80,10 +81,10 @@ fn no_saves_make_a_batch_of_steps_that_is_too_long_to_log() {
             // Saves that are logged and then told no fill the shard's log for a moment. A batch that meets
             // that is sent again after a pause, in which the settles pile up.
             let filler = async |_| {
-                let mut op = save(&alice, 0, MAX_SPANS, &xattrs);
-                let Op::Save { at, lock, .. } = &mut op else { unreachable!() };
-                (at.name, *lock) = (Name::new("taken").unwrap(), None);
-                send(&alice, op).await
+                let (mut op, _) = save(&alice, 0, MAX_SPANS, &xattrs);
+                let Op::Save { at, .. } = &mut op else { unreachable!() };
+                at.name = Name::new("taken").unwrap();
+                send(&alice, op, None).await
             };
             let fill = async {
                 sleep(Duration::from_millis(2 + round)).await;
@@ -99,11 +100,16 @@ fn no_saves_make_a_batch_of_steps_that_is_too_long_to_log() {
                         at: Place { dir: Resolved::handle(DirId::ROOT), name },
                         emptied_after: None,
                     },
+                    None,
                 )
                 .await
             };
-            join3(join_all(saves.map(|op| send(&alice, op))), fill, join_all((0..30).map(idle)))
-                .await;
+            join3(
+                join_all(saves.map(|(op, lock)| send(&alice, op, lock))),
+                fill,
+                join_all((0..30).map(idle)),
+            )
+            .await;
             if mkdir(format!("/{round}")).await.is_applied() {
                 continue;
             }

@@ -95,8 +95,7 @@ fn what_was_hidden_stays_so(opens: impl AsyncFn(&Client)) {
             assert_eq!((only, file.id), (&name("h"), h.veiled()));
 
             let from = Removed { dir, name: name("f"), until: f_until };
-            let restore =
-                Op::Restore { from, to: place(dir, "f"), replace: true, last_as_of: None };
+            let restore = Op::Restore { from, to: place(dir, "f"), replace: true };
             assert_eq!(mallory.attempt(restore).await, Err(FsError::NotFound));
         });
     }

@@ -64,7 +64,7 @@ fn nothing_is_restored_out_of_a_directory_that_has_been_closed() {
     });
     for mallory in Mallory::in_each_region(&cluster) {
         let (from, to) = (from.clone(), place(DirId::ROOT, "loot"));
-        let restore = Op::Restore { from, to, replace: false, last_as_of: None };
+        let restore = Op::Restore { from, to, replace: false };
         assert_eq!(cluster.block_on(mallory.attempt(restore)), Err(FsError::NotFound));
     }
     cluster.block_on(alice.restore("/inbox/f")).unwrap();

@@ -54,12 +54,7 @@ fn under_load_nothing_is_served_once_the_command_has_returned() {
         let id = FileId::new(ShardId(0), now, key.id_part());
         let contents = NewContents::Symlink("loot".into());
         let file = NewFile { key: Some(key), mode: 0, ..NewFile::new(id, contents) };
-        let save = Op::Save {
-            at: place(DirId::ROOT, &id.to_string()),
-            file,
-            onto: Onto::Nothing,
-            lock: None,
-        };
+        let save = Op::Save { at: place(DirId::ROOT, &id.to_string()), file, onto: Onto::Nothing };
         node.call(&request(now, thief.role().unwrap().user().unwrap().clone(), save)).await.is_ok()
     };
     let work = async {

@@ -71,7 +71,7 @@ pub async fn put(client: &Client, path: &str, mode: u16, len: usize) -> FileId {
 fn save(at: Place, id: FileId, key: Option<WriteKey>) -> Op {
     let contents = NewContents::Inline { bytes: Default::default(), crc: 0 };
     let file = NewFile { key, ..NewFile::new(id, contents) };
-    Op::Save { at, file, onto: Onto::Replace, lock: None }
+    Op::Save { at, file, onto: Onto::Replace }
 }
 
 #[test]
@@ -222,7 +222,7 @@ fn to_know_the_id_of_a_closed_directory_opens_nothing() {
                 ] {
                     answers.push(mallory.attempt(op).await);
                 }
-                let restore = Op::Restore { from, to: loot, replace, last_as_of: None };
+                let restore = Op::Restore { from, to: loot, replace };
                 assert_eq!(mallory.attempt(restore).await, Err(FsError::NotFound));
                 let refusals =
                     [FsError::AccessDenied, FsError::NotPermitted, FsError::StalePath].map(Err);

@@ -55,7 +55,7 @@ fn two_texts_with_one_crc_cannot_be_put_in_two_regions() {
     let (origin, spans) = (RegionId::FIRST, vec![span.id().span()]);
     let contents = NewContents::Stored(Layout { origin, crc: crc32c(&shown), spans });
     let file = NewFile { key: Some(key), ..NewFile::new(id, contents) };
-    let op = Op::Save { at: place(DirId::ROOT, "f"), file, onto: Onto::Nothing, lock: None };
+    let op = Op::Save { at: place(DirId::ROOT, "f"), file, onto: Onto::Nothing };
     let save = request(mallory.now(), mallory.user().clone(), op);
     cluster.block_on(mallory.call_leader(id.home().into(), &save)).unwrap().value.unwrap();
     cluster.ok("--region west sync --contents");
