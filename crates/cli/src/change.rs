@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use tidewater_client::{Bulk, Change, Client, Error, FsError, Id, SetTime, umask};
+use tidewater_client::{Bulk, Change, Client, Error, FsError, Id, SetTime, WriteOptions, umask};
 
 use crate::options::Options;
 use crate::paths::{self, Refusals, destination, destinations, sources_and_target};
@@ -122,7 +122,7 @@ impl Rm {
                 let is_inner = from_root(path).parent().is_some_and(|it| inner.contains(it));
                 let bulk = is_inner.then_some(Bulk::Surely);
                 let removed = match self.recursive {
-                    true => client.in_bulk(bulk).remove_all(path).await,
+                    true => client.with(WriteOptions::in_bulk(bulk)).remove_all(path).await,
                     false => client.remove(path).await,
                 };
                 unless(self.force.then_some(FsError::NotFound), removed)

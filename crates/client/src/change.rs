@@ -6,7 +6,7 @@ use tidewater_protocol::{FsError, InodeNumber, Place, Resolved, Time, Version};
 use crate::path::Path;
 use crate::read::{LastLink, Reached};
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Result};
+use crate::{AsPath, Client, Error, Result, Writing};
 
 impl Client {
     /// Sets the permission bits.
@@ -26,12 +26,12 @@ impl Client {
 
     /// Sets several attributes of a file or directory at once.
     pub async fn change(&self, path: impl AsPath, change: Change) -> Result<Time> {
-        self.change_with(&Path::new(path)?, LastLink::Follow, change).await
+        self.plain().change(path, change).await
     }
 
     /// Like [`Client::change`], but of a symbolic link itself.
     pub async fn lchange(&self, path: impl AsPath, change: Change) -> Result<Time> {
-        self.change_with(&Path::new(path)?, LastLink::Keep, change).await
+        self.plain().change_with(&Path::new(path)?, LastLink::Keep, change).await
     }
 
     /// Changes the file `inode` if it is at `path`, and never another that has taken its name.
@@ -41,9 +41,7 @@ impl Client {
         inode: InodeNumber,
         change: Change,
     ) -> Result<Time> {
-        let op = |at| Op::ChangeFile { at, change, cut_short: None };
-        let only = Some(Condition::SameFile(inode));
-        self.write_file_at(&Path::new(path)?, FsError::IsDirectory, only, op).await
+        self.plain().change_file(path, inode, change).await
     }
 
     /// Keeps the file at `path` from being moved or linked, since the rest of its `version` will never be saved. A file that
@@ -52,6 +50,24 @@ impl Client {
         let cut_short = Some(version.id);
         let (only, change) = (Some(Condition::SameFile(version.inode.number())), Change::default());
         let op = |at| Op::ChangeFile { at, change, cut_short };
+        self.plain().write_file_at(&Path::new(path)?, FsError::IsDirectory, only, op).await
+    }
+}
+
+#[allow(missing_docs, reason = "as in Client")]
+impl Writing<'_> {
+    pub async fn change(&self, path: impl AsPath, change: Change) -> Result<Time> {
+        self.change_with(&Path::new(path)?, LastLink::Follow, change).await
+    }
+
+    pub async fn change_file(
+        &self,
+        path: impl AsPath,
+        inode: InodeNumber,
+        change: Change,
+    ) -> Result<Time> {
+        let op = |at| Op::ChangeFile { at, change, cut_short: None };
+        let only = Some(Condition::SameFile(inode));
         self.write_file_at(&Path::new(path)?, FsError::IsDirectory, only, op).await
     }
 

@@ -8,7 +8,6 @@ use tidewater_buffers::prefetch;
 use tidewater_net::{Env, Peers};
 use tidewater_protocol::node::{CatchUp, Instant};
 use tidewater_protocol::read::When;
-use tidewater_protocol::write::Bulk;
 use tidewater_protocol::{ClientId, ClusterMap, GroupId, RegionId, Time, User};
 
 use crate::Result;
@@ -18,12 +17,8 @@ use crate::cache::PathCache;
 use crate::clock::Clock;
 use crate::contents::Contents;
 use crate::detector::Detector;
-use crate::guard::Guard;
-use crate::mutate::Recorder;
 use crate::outlook::Posted;
 use crate::pins::{Hold, Pins};
-use crate::restore::Copying;
-use crate::retrace::Hop;
 use crate::routing::Routing;
 use crate::snapshots::SnapshotCache;
 use crate::spread::{BUSY_REQUESTS, Spread};
@@ -45,20 +40,8 @@ pub struct Client {
     /// Whether its reads take the connection, as writes do, and so pass those that queue for a crowded port.
     pub(crate) overtakes_reads: bool,
     pub(crate) tally: Option<Arc<Tally>>,
-    /// How its caller has come to the directories that its writes name by id.
-    pub(crate) hops: Option<Arc<[Hop]>>,
-    /// What else its writes rely on.
-    pub(crate) premises: Option<Arc<Vec<crate::Premise>>>,
-    /// The leases that its writes depend on.
-    pub(crate) guards: Option<Arc<[Guard]>>,
-    /// Who must be shown each request that saves a file, before it is sent.
-    pub(crate) recorder: Option<Recorder>,
     /// How many names at the end of a path are not followed if they are links.
     pub(crate) plain_names: usize,
-    /// What its removals are marked with.
-    pub(crate) bulk: Option<Bulk>,
-    /// What its writes are to a restore.
-    pub(crate) copying: Option<Arc<Copying>>,
     /// Whether its paths can go through `/.snapshots`.
     pub(crate) shows_snapshots: bool,
 }
@@ -105,11 +88,6 @@ impl Client {
     /// So work that far below a directory cannot be led out of it.
     pub fn without_links_in_last(&self, names: usize) -> Client {
         Client { plain_names: names, ..self.clone() }
-    }
-
-    /// A view whose removals say whether they are meant to empty their directory. A restore of that goes by it.
-    pub fn in_bulk(&self, bulk: Option<Bulk>) -> Client {
-        Client { bulk, ..self.clone() }
     }
 
     /// A view whose calls give up after `timeout`.

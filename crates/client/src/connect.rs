@@ -112,13 +112,7 @@ impl Client {
         let client = Client {
             shared: Arc::new(shared),
             user: Arc::new(user),
-            hops: None,
-            premises: None,
-            guards: None,
-            recorder: None,
             plain_names: 0,
-            bulk: None,
-            copying: None,
             shows_snapshots: true,
             past: None,
             tally: None,

@@ -22,7 +22,7 @@ use crate::error::IsNo;
 use crate::mutate::MIN_LIFETIME;
 use crate::retrace::without_doubt;
 use crate::rewind::Era;
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Result, Writing};
 
 /// A guarded write is logged at least this long before the term ends, so that it has been committed by the time
 /// that the next holder reads. A guess, far above a commit's time and the skew between leaders.
@@ -115,7 +115,8 @@ impl Guard {
     }
 
     async fn renew(&self, client: &Client, deadline: Instant) -> Result<()> {
-        let renewal = client.mutate(Op::Renew(self.0.lease.clone()), deadline);
+        let renewal =
+            client.mutate(Op::Renew(self.0.lease.clone()), &crate::options::NO_OPTIONS, deadline);
         let renewed = self.note_renewal(client, renewal.map_ok(|it| it.time)).await;
         let renewed = renewed.map_err(without_doubt);
         if let (Leased::Name(dir, name), Some(file)) = (&self.0.lease.on, self.0.unlisted)
@@ -133,24 +134,27 @@ impl Guard {
 }
 
 impl Client {
-    /// A view whose writes say [`FsError::LeaseLost`] if any of those leases has gone to another.
-    pub fn guarded_by(&self, guards: Vec<Guard>) -> Client {
-        Client { guards: (!guards.is_empty()).then(|| guards.into()), ..self.clone() }
-    }
-
-    /// Renews those of the view's guards that are near the end of their terms, or says [`FsError::LeaseLost`].
-    pub async fn require_guards(&self) -> Result<()> {
-        self.renew_guards(crate::retry::deadline_after(self.timeout)).await.map(drop)
-    }
-
-    /// The same. It returns the last time at which a write may take effect.
-    pub(crate) fn renew_guards(&self, deadline: Instant) -> BoxFuture<'_, Result<Time>> {
+    /// Does [`Writing::require_guards`], and returns the last time at which a write may take effect.
+    pub(crate) fn renew_guards<'a>(
+        &'a self,
+        guards: &'a [Guard],
+        deadline: Instant,
+    ) -> BoxFuture<'a, Result<Time>> {
         Box::pin(async move {
-            let guards = self.guards.as_deref().unwrap_or_default();
             for guard in guards.iter().filter(|it| it.not_after(self) < self.now() + MIN_LIFETIME) {
                 guard.renew(self, deadline).await?;
             }
             Ok(guards.iter().map(|it| it.not_after(self)).fold(Time::MAX, Time::min))
         })
+    }
+}
+
+impl Writing<'_> {
+    /// Renews those of its guards that are near the end of their terms, or says [`FsError::LeaseLost`].
+    pub async fn require_guards(&self) -> Result<()> {
+        self.client
+            .renew_guards(&self.options.guards, crate::retry::deadline_after(self.client.timeout))
+            .await
+            .map(drop)
     }
 }

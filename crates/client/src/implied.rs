@@ -12,7 +12,7 @@ use tidewater_protocol::{
 
 use crate::error::IsNo;
 use crate::path::Path;
-use crate::{AsPath, Change, Client, Error, FileLock, History, Id, Result};
+use crate::{AsPath, Change, Client, Error, FileLock, History, Id, Result, Writing};
 
 /// The extended attribute in which the gateway says why a directory is there.
 pub const MARK: &str = "user.s3.directory";
@@ -81,9 +81,14 @@ pub fn is_only_implied(xattrs: &Xattrs, access: Access) -> bool {
 
 /// Makes an implied directory, unless the name is taken or its parent has gone.
 pub async fn make_dir(client: &Client, path: impl AsPath, mode: u16) -> Result<()> {
+    make_dir_by(&client.plain(), path, mode).await
+}
+
+async fn make_dir_by(writing: &Writing<'_>, path: impl AsPath, mode: u16) -> Result<()> {
+    let client = writing.client;
     let making = async {
         let new = of_new_dir(client.access_above(&path).await?, client.user(), mode);
-        client.make_dir_with(&path, mode, marking(new)).await
+        writing.make_dir_with(&path, mode, marking(new)).await
     };
     unless_overtaken(making.await)
 }
@@ -108,6 +113,15 @@ pub(crate) async fn mark_anew(client: &Client, dir: DirId) -> Result<()> {
 /// Makes the missing directories above `path` again, for a file that was `begun` at that time. It says [`FsError::NotFound`] unless
 /// all of them may have been pruned since, and otherwise whether any was missing.
 pub async fn remake_parents(client: &Client, path: impl AsPath, begun: Time) -> Result<bool> {
+    remake_parents_by(&client.plain(), path, begun).await
+}
+
+pub(crate) async fn remake_parents_by(
+    writing: &Writing<'_>,
+    path: impl AsPath,
+    begun: Time,
+) -> Result<bool> {
+    let client = writing.client;
     let (path, mut missing) = (Path::new(path)?, Vec::new());
     for component in path.components(0..path.last().start) {
         let at = (path.base, path.prefix(component.end - 1));
@@ -116,7 +130,7 @@ pub async fn remake_parents(client: &Client, path: impl AsPath, begun: Time) -> 
         }
     }
     for &(at, old) in &missing {
-        unless_overtaken(remake(client, at, old).await)?;
+        unless_overtaken(remake(writing, at, old).await)?;
     }
     Ok(!missing.is_empty())
 }
@@ -145,16 +159,16 @@ async fn if_prunable(client: &Client, dir: &Timed<DirId>) -> Result<Option<Acces
 }
 
 /// Makes an implied directory with as much of the `old` permissions as this user can give it, and open to nobody else.
-async fn remake(client: &Client, at: (DirId, &[u8]), old: Access) -> Result<()> {
-    let user = client.user();
+async fn remake(writing: &Writing<'_>, at: (DirId, &[u8]), old: Access) -> Result<()> {
+    let (client, user) = (writing.client, writing.client.user());
     let plain = of_new_dir(client.access_above(at).await?, user, old.mode);
     let uid = Some(old.uid).filter(|&it| it != plain.uid && user.is_root());
     let gid = Some(old.gid).filter(|&it| it != plain.gid && (user.is_root() || user.is_in(it)));
     let mode = if plain.gid == old.gid { old.mode } else { under_another_group(old.mode) };
     if (uid, gid) == (None, None) {
-        return make_dir(client, at, mode).await;
+        return make_dir_by(writing, at, mode).await;
     }
     let change = Change { mode: Some(old.mode), uid, gid, ..Change::default() };
     let mark = marking(changed_access(plain, user, &change, true)?);
-    client.with_dir_change(change).make_dir_with(at, mode, mark).await
+    writing.with_dir_change(change).make_dir_with(at, mode, mark).await
 }

@@ -16,11 +16,12 @@ use tokio::time::{Instant, sleep};
 
 use crate::error::IsNo;
 use crate::mutate::pause_since;
+use crate::options::NO_OPTIONS;
 use crate::path::Path;
 use crate::retrace::without_doubt;
 use crate::retry::deadline_after;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, FileSecret, Guard, Result};
+use crate::{AsPath, Client, Error, FileSecret, Guard, Result, Writing};
 
 /// A lock is renewed so often that its holder can lose most of a term to faults.
 const RENEWALS_IN_A_TERM: u32 = 6;
@@ -128,7 +129,7 @@ impl Client {
     /// holder shows that it lives, as it does each second, this lists that file, empty, and says
     /// [`FsError::Exists`]. The claim of one that is silent is waited out.
     pub async fn claim(&self, path: impl AsPath, mode: u16) -> Result<Claim> {
-        self.claim_with(path, mode, self.new_secret()).await
+        self.plain().claim(path, mode).await
     }
 
     /// Like [`Client::claim`], for a file that is to have the inode number of `secret`.
@@ -138,14 +139,7 @@ impl Client {
         mode: u16,
         secret: FileSecret,
     ) -> Result<Claim> {
-        let path = Path::new(path)?;
-        let mut walk = self.walk_to_write(&path)?;
-        loop {
-            let claim = walk.claim(mode, secret).await;
-            if walk.stands(&claim).await? {
-                return claim;
-            }
-        }
+        self.plain().claim_with(path, mode, secret).await
     }
 
     /// Keeps `dir` from being removed, by claiming a name in it that nobody else knows. Unlike other claims this is
@@ -160,23 +154,12 @@ impl Client {
     /// Has the saves of the file at `path` wait for a few seconds, so that an [`Onto::Carry`](crate::Onto::Carry) is not
     /// overtaken. Once it returns, this region shows all that came before. Nothing but progress depends on it.
     pub async fn pause(&self, path: impl AsPath) -> Result<Pause> {
-        self.pause_with(path, false).await
+        self.plain().pause_with(path, false).await
     }
 
     /// Like [`Client::pause`], but whatever would replace the file waits too.
     pub async fn pause_for_link(&self, path: impl AsPath) -> Result<Pause> {
-        self.pause_with(path, true).await
-    }
-
-    async fn pause_with(&self, path: impl AsPath, for_link: bool) -> Result<Pause> {
-        let path = Path::new(path)?;
-        let mut walk = self.walk_to_write(&path)?;
-        loop {
-            let pause = walk.pause(for_link).await;
-            if walk.stands(&pause).await? {
-                return pause;
-            }
-        }
+        self.plain().pause_for_link(path).await
     }
 
     /// Gives the refusal that a write in `dir` would get, if there is a sign of an outage. Only then does it ask
@@ -205,7 +188,45 @@ impl Client {
         if self.past.is_some() {
             return Err(FsError::NotPermitted.into());
         }
-        Ok(self.mutate(op, deadline_after(self.timeout)).await?.time)
+        Ok(self.mutate(op, &NO_OPTIONS, deadline_after(self.timeout)).await?.time)
+    }
+}
+
+#[allow(missing_docs, reason = "as in Client")]
+impl Writing<'_> {
+    pub async fn claim(&self, path: impl AsPath, mode: u16) -> Result<Claim> {
+        self.claim_with(path, mode, self.client.new_secret()).await
+    }
+
+    pub async fn claim_with(
+        &self,
+        path: impl AsPath,
+        mode: u16,
+        secret: FileSecret,
+    ) -> Result<Claim> {
+        let path = Path::new(path)?;
+        let mut walk = self.walk_to_write(&path)?;
+        loop {
+            let claim = walk.claim(mode, secret).await;
+            if walk.stands(&claim).await? {
+                return claim;
+            }
+        }
+    }
+
+    pub async fn pause_for_link(&self, path: impl AsPath) -> Result<Pause> {
+        self.pause_with(path, true).await
+    }
+
+    async fn pause_with(&self, path: impl AsPath, for_link: bool) -> Result<Pause> {
+        let path = Path::new(path)?;
+        let mut walk = self.walk_to_write(&path)?;
+        loop {
+            let pause = walk.pause(for_link).await;
+            if walk.stands(&pause).await? {
+                return pause;
+            }
+        }
     }
 }
 

@@ -15,7 +15,7 @@ use crate::path::Path;
 use crate::read::{LastLink, Reached};
 use crate::retry::deadline_after;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Excerpt, Pause, Result};
+use crate::{AsPath, Client, Error, Excerpt, Pause, Result, Writing};
 
 /// Says whether a file may be taken for the source of a link.
 type Wanted<'a> = &'a (dyn Fn(&File) -> bool + Sync);
@@ -28,6 +28,23 @@ impl Client {
     }
 
     /// Like [`Client::link`]. It says [`FsError::NotFound`] if the name holds a file that is not `only`.
+    pub async fn link_file(
+        &self,
+        from: impl AsPath,
+        only: Wanted<'_>,
+        to: impl AsPath,
+    ) -> Result<Time> {
+        self.plain().link_file(from, only, to).await
+    }
+
+    /// How many names a linked file has, and when that last changed. Nothing once only one is left, or none.
+    pub async fn count_links(&self, link: LinkId) -> Result<Option<(u32, Date)>> {
+        self.call_replica(link.home().into(), &CountLinks { link, seen: self.seen() }).await
+    }
+}
+
+#[allow(missing_docs, reason = "as in Client")]
+impl Writing<'_> {
     pub async fn link_file(
         &self,
         from: impl AsPath,
@@ -49,7 +66,8 @@ impl Client {
         to: impl AsPath,
         pause: &mut Option<Pause>,
     ) -> Result<Time> {
-        let (named, from, deadline) = (&from, Path::new(&from)?, deadline_after(self.timeout));
+        let (named, from, deadline) =
+            (&from, Path::new(&from)?, deadline_after(self.client.timeout));
         let mut source = find_source(self, &from, only).await?;
         loop {
             let (file, mut writer) = (source.file()?, self.create(&to).await?);
@@ -81,18 +99,13 @@ impl Client {
             }
         }
     }
-
-    /// How many names a linked file has, and when that last changed. Nothing once only one is left, or none.
-    pub async fn count_links(&self, link: LinkId) -> Result<Option<(u32, Date)>> {
-        self.call_replica(link.home().into(), &CountLinks { link, seen: self.seen() }).await
-    }
 }
 
-async fn find_source(client: &Client, path: &Path, only: Wanted<'_>) -> Result<Excerpt> {
-    let mut walk = client.walk_to_write(path)?;
+async fn find_source(writing: &Writing<'_>, path: &Path, only: Wanted<'_>) -> Result<Excerpt> {
+    let mut walk = writing.walk_to_write(path)?;
     loop {
         let found = walk.reach(LastLink::Keep).await.and_then(|reached| match reached {
-            Reached::Entry(_, found) => require_linkable(client, found, only),
+            Reached::Entry(_, found) => require_linkable(writing.client, found, only),
             Reached::Directory(_) => Err(FsError::NotPermitted.into()),
         });
         if walk.stands(&found).await? {

@@ -21,7 +21,7 @@ use crate::error::answered;
 use crate::retry::Purpose;
 use crate::rewind::Era;
 use crate::walk::Walk;
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Result, WriteOptions};
 
 /// The least and the most that a client pauses before it asks again for a name or a lock that another
 /// holds. Guesses: the first is a quick publish, and at the second a long wait costs four writes a second.
@@ -78,13 +78,14 @@ impl Walk<'_> {
         self.mutate_if(op, None)
     }
 
-    /// The same, with a `condition` besides those of the path and of the view.
+    /// The same, with a `condition` besides those of the path and of the options.
     pub(crate) async fn mutate_if(
         &mut self,
         mut op: Op,
         condition: Option<Condition>,
     ) -> Result<Timed<Option<Made>>> {
-        if self.client.hops.is_some() {
+        let options = self.options;
+        if options.hops.is_some() {
             Box::pin(self.retrace(&mut op)).await?;
         }
         if self.has_outlived_an_era() {
@@ -93,21 +94,24 @@ impl Walk<'_> {
         let restores_newest =
             matches!(condition, Some(Condition::LastRemoved(_))) && self.may_starve();
         let mut conditions = Vec::from_iter(condition);
-        let extras = match self.client.premises {
-            Some(_) => Box::pin(self.rely_on_premises(&op, &mut conditions)).await?,
-            None => None,
+        let extras = match options.premises.is_empty() {
+            false => Box::pin(self.rely_on_premises(&op, &mut conditions)).await?,
+            true => None,
         };
         let mut request = self.client.request(op, self.deadline).await?;
         conditions.extend(self.detours.iter().cloned().map(Condition::Path));
         (request.conditions, request.extras) = (conditions, extras);
-        request.spares_history = self.client.spares_history();
+        request.spares_history = options.spares_history();
         request.restores_newest = restores_newest;
-        request.bulk = self.client.bulk;
-        self.client.mark_copy(&mut request);
+        (request.bulk, request.receipt) = (options.bulk, options.receipt);
+        request.copy_of.clone_from(&options.copy_of);
+        if let (Op::Save { .. }, Some(sources)) = (&request.op, options.sources.as_deref()) {
+            request.sources.clone_from(sources);
+        }
         self.has_written = true;
         let mut occupant = None;
         loop {
-            let sending = self.client.send_request(&mut request, self.era, self.deadline);
+            let sending = self.client.send_request(&mut request, options, self.era, self.deadline);
             let outcome = self.client.counted(sending).await;
             if outcome.as_ref().is_err_and(Error::may_have_applied) {
                 self.in_doubt = Some(Box::new(request));
@@ -142,7 +146,8 @@ impl Walk<'_> {
         let began = Instant::now();
         while Instant::now() < self.deadline {
             sleep(pause_since(self.client.env(), began)).await;
-            match self.client.mutate(Op::ListClaim { at: at.clone(), met }, self.deadline).await {
+            let list = Op::ListClaim { at: at.clone(), met };
+            match self.client.mutate(list, self.options, self.deadline).await {
                 Err(Error::FsError(FsError::Claimed, _)) => {}
                 // Whatever became of this request, the caller's own has done nothing.
                 Err(Error::OutcomeUnknown(failure)) => return Err(Error::Refused(failure)),
@@ -154,14 +159,15 @@ impl Walk<'_> {
 }
 
 impl Client {
-    /// Applies `op` exactly once.
-    pub(crate) async fn mutate(&self, op: Op, deadline: Instant) -> Result<Timed<Option<Made>>> {
-        self.send_request(&mut self.request(op, deadline).await?, self.era(), deadline).await
-    }
-
-    /// A view that shows `recorder` each write before it is sent, so that its outcome can be [asked for](Client::resend) later.
-    pub fn recording(&self, recorder: Recorder) -> Client {
-        Client { recorder: Some(recorder), ..self.clone() }
+    /// Applies `op` exactly once. Of the `options` it heeds only those that decide whether a request may be sent.
+    pub(crate) async fn mutate(
+        &self,
+        op: Op,
+        options: &WriteOptions,
+        deadline: Instant,
+    ) -> Result<Timed<Option<Made>>> {
+        self.send_request(&mut self.request(op, deadline).await?, options, self.era(), deadline)
+            .await
     }
 
     /// Sends a request again whose outcome was unknown. Nothing but its outcome ends that doubt.
@@ -191,12 +197,13 @@ impl Client {
     async fn send_request(
         &self,
         request: &mut Mutate,
+        options: &WriteOptions,
         made_in: Era,
         deadline: Instant,
     ) -> Result<Timed<Option<Made>>> {
         let (began, mut retry) = (Instant::now(), self.retry(Purpose::Write, deadline));
         let is_upkeep = matches!(request.op, Op::Renew(_) | Op::Release(_) | Op::CheckPath { .. });
-        let is_guarded = self.guards.is_some() && !is_upkeep;
+        let is_guarded = !options.guards.is_empty() && !is_upkeep;
         let is_walked = matches!(request.op, Op::Save { .. })
             || request.detours().next().is_some()
             || request.dirs().any(|dir| !dir.via.is_empty());
@@ -206,19 +213,22 @@ impl Client {
                 return Err(FsError::StalePath.into());
             }
             request.leap = Some(era.leap);
-            let held_until =
-                if is_guarded { self.renew_guards(deadline).await? } else { Time::MAX };
+            let held_until = if is_guarded {
+                self.renew_guards(&options.guards, deadline).await?
+            } else {
+                Time::MAX
+            };
             request.seen = self.fence_abandoned(&request.op, deadline).await?;
             let slowest =
                 self.shared.detector.expected(Purpose::Write, Instant::now()).max(began.elapsed());
             let left = deadline.saturating_duration_since(Instant::now());
             request.not_after = self.now().max(request.seen) + left.min(MIN_LIFETIME + 2 * slowest);
             request.not_after = request.not_after.min(held_until);
-            if let Some(recorder) = self.recorder.as_ref().filter(|_| !is_upkeep) {
+            if let Some(recorder) = options.recorder.as_ref().filter(|_| !is_upkeep) {
                 Box::pin(record(recorder, request)).await?;
             }
 
-            self.require_wanted()?;
+            options.require_wanted()?;
             let under_way = UnderWay::new(self, request);
             let outcome = self.call_once(request, deadline).await;
             under_way.end(outcome.as_ref().is_err_and(Error::may_have_applied));
@@ -243,7 +253,8 @@ impl Client {
                 }
                 // It was logged in time, but may have been committed only after the next holder had read.
                 Ok(Timed { value: Ok(_), .. })
-                    if is_guarded && self.renew_guards(deadline).await.is_err() =>
+                    if is_guarded
+                        && self.renew_guards(&options.guards, deadline).await.is_err() =>
                 {
                     return Err(Error::OutcomeUnknown(RpcError::Expired));
                 }

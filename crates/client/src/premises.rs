@@ -15,9 +15,9 @@ use tidewater_protocol::{
 use crate::path::Path;
 use crate::retry::Purpose;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Pause, Result};
+use crate::{AsPath, Client, Error, Pause, Result, WriteOptions, Writing};
 
-/// Something that a write relies on. See [`Client::provided`].
+/// Something that a write relies on. See [`WriteOptions::premises`].
 #[derive(Clone)]
 pub struct Premise(Term);
 
@@ -90,13 +90,25 @@ impl Client {
         }
     }
 
-    /// A view whose writes take effect only if the `premises` hold. They say [`FsError::Outdated`] if one may not, and the
-    /// caller then reads again.
-    pub fn provided(&self, premises: impl IntoIterator<Item = Premise>) -> Client {
-        Client { premises: Some(Arc::new(Vec::from_iter(premises))), ..self.clone() }
+    /// Makes a directory with one extended attribute.
+    pub async fn make_dir_with(
+        &self,
+        path: impl AsPath,
+        mode: u16,
+        xattr: XattrChange,
+    ) -> Result<()> {
+        self.plain().make_dir_with(path, mode, xattr).await
     }
 
-    /// Makes a directory with one extended attribute.
+    /// Says that a process was killed while it removed what it had listed of `dir` at the time `listed`. Should `dir` be
+    /// removed later, its restore brings that back too.
+    pub async fn note_interrupted_removal(&self, dir: DirId, listed: Time) -> Result<Time> {
+        self.plain().and(Term::Interrupted(listed)).change(dir, Change::default()).await
+    }
+}
+
+#[allow(missing_docs, reason = "as in Client")]
+impl Writing<'_> {
     pub async fn make_dir_with(
         &self,
         path: impl AsPath,
@@ -105,36 +117,32 @@ impl Client {
     ) -> Result<()> {
         let mut xattrs = Xattrs::default();
         xattrs.apply(&xattr)?;
-        let all = self.terms().cloned().chain([Term::DirXattrs(xattrs)]);
-        let client = self.provided(all.map(Premise));
-        client.make_dir(path, mode).await.map(drop)
+        self.and(Term::DirXattrs(xattrs)).make_dir(path, mode).await.map(drop)
     }
 
-    /// Says that a process was killed while it removed what it had listed of `dir` at the time `listed`. Should `dir` be
-    /// removed later, its restore brings that back too.
-    pub async fn note_interrupted_removal(&self, dir: DirId, listed: Time) -> Result<Time> {
-        self.provided([Premise(Term::Interrupted(listed))]).change(dir, Change::default()).await
+    /// Has its new directories get that owner, group and mode at once.
+    pub(crate) fn with_dir_change(&self, change: Change) -> Self {
+        self.and(Term::DirChange(change))
     }
 
-    /// A view whose new directories get that owner, group and mode at once.
-    pub(crate) fn with_dir_change(&self, change: Change) -> Client {
-        self.provided(self.terms().cloned().chain([Term::DirChange(change)]).map(Premise))
+    fn and(&self, term: Term) -> Self {
+        let mut more = self.clone();
+        more.options.premises.push(Premise(term));
+        more
     }
+}
 
-    fn terms(&self) -> impl Iterator<Item = &Term> {
-        self.premises().iter().map(|it| &it.0)
-    }
-
-    fn premises(&self) -> &[Premise] {
-        self.premises.as_deref().map_or(&[], Vec::as_slice)
-    }
-
+impl WriteOptions {
     pub(crate) fn spares_history(&self) -> bool {
-        self.terms().any(|it| matches!(it, Term::FreeRoom))
+        self.premises.iter().any(|it| matches!(it.0, Term::FreeRoom))
     }
 
     pub(crate) fn require_wanted(&self) -> Result<()> {
-        match self.terms().any(|it| matches!(it, Term::Wanted(is_wanted) if !is_wanted())) {
+        match self
+            .premises
+            .iter()
+            .any(|it| matches!(&it.0, Term::Wanted(is_wanted) if !is_wanted()))
+        {
             true => Err(Error::Refused(RpcError::Expired)),
             false => Ok(()),
         }
@@ -142,14 +150,14 @@ impl Client {
 }
 
 impl Walk<'_> {
-    /// Has `op` rely on the view's premises. Entries become detours, and the rest `conditions` or extras.
+    /// Has `op` rely on the premises among its options. Entries become detours, and the rest `conditions` or extras.
     pub(crate) async fn rely_on_premises(
         &mut self,
         op: &Op,
         conditions: &mut Vec<Condition>,
     ) -> Result<Option<Box<Extras>>> {
-        let (client, mut extras) = (self.client, Extras::default());
-        for Premise(term) in client.premises() {
+        let (options, mut extras) = (self.options, Extras::default());
+        for Premise(term) in &options.premises {
             match term.clone() {
                 Term::Entry(at, since) => {
                     // A shard tells of a changed entry as it does of a stale path.

@@ -16,7 +16,7 @@ use crate::path::{Ending, Path};
 use crate::read::{LastLink, Reached};
 use crate::retry::deadline_after;
 use crate::walk::{TRIES_WITH_SHORTCUTS, Walk};
-use crate::{AsPath, Client, Result, run_steps};
+use crate::{AsPath, Client, Result, Writing, run_steps};
 
 /// [`Client::remove_all`] empties so many directories at once, and removes so many entries of each.
 const PARALLEL_DIRECTORIES: usize = 32;
@@ -43,8 +43,19 @@ type FirstListed = Mutex<HashMap<DirId, Time>>;
 impl Client {
     /// Removes a file, or a directory with all that is in it. Links are removed, never followed.
     pub async fn remove_all(&self, path: impl AsPath) -> Result<Time> {
-        let steps = self.in_steps();
-        steps.remove_tree(path).await.map_err(|error| steps.after_steps(error))
+        self.plain().remove_all(path).await
+    }
+}
+
+#[allow(missing_docs, reason = "as in Client")]
+impl Writing<'_> {
+    pub async fn remove_all(&self, path: impl AsPath) -> Result<Time> {
+        let steps = self.client.in_steps();
+        steps
+            .with(self.options.clone())
+            .remove_tree(path)
+            .await
+            .map_err(|error| steps.after_steps(error))
     }
 
     async fn remove_tree(&self, path: impl AsPath) -> Result<Time> {
@@ -52,7 +63,7 @@ impl Client {
         if parsed.ending == Ending::Dot {
             return Err(FsError::Invalid.into());
         }
-        let emptier = self.in_bulk(Some(Bulk::Surely));
+        let emptier = self.clone().in_bulk(Some(Bulk::Surely));
         let mut walk = emptier.walk_to_write(&parsed)?;
         walk.catch_up().await?;
         let (mut begun, first_listed) = (None, FirstListed::default());

@@ -8,15 +8,26 @@ use tidewater_protocol::{FsError, Time};
 
 use crate::path::{Ending, Path};
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Result};
+use crate::{AsPath, Client, Error, Result, Writing};
 
 impl Client {
     /// Renames or moves a file or a directory, atomically replacing what is at `to`.
     pub async fn rename(&self, from: impl AsPath, to: impl AsPath) -> Result<Time> {
-        self.move_entry(&Path::new(from)?, &Path::new(to)?, true).await
+        self.plain().rename(from, to).await
     }
 
     /// Like [`Client::rename`], but says [`FsError::Exists`] if there is something at `to`.
+    pub async fn rename_no_replace(&self, from: impl AsPath, to: impl AsPath) -> Result<Time> {
+        self.plain().rename_no_replace(from, to).await
+    }
+}
+
+#[allow(missing_docs, reason = "as in Client")]
+impl Writing<'_> {
+    pub async fn rename(&self, from: impl AsPath, to: impl AsPath) -> Result<Time> {
+        self.move_entry(&Path::new(from)?, &Path::new(to)?, true).await
+    }
+
     pub async fn rename_no_replace(&self, from: impl AsPath, to: impl AsPath) -> Result<Time> {
         self.move_entry(&Path::new(from)?, &Path::new(to)?, false).await
     }
@@ -26,7 +37,7 @@ impl Client {
         // A move to another directory is likely to need the coordinator anyway. And in the primary
         // a shard takes a second round trip to confirm a lookup, where the coordinator answers at
         // once.
-        target.prefers_coordinator = self.is_in_primary();
+        target.prefers_coordinator = self.client.is_in_primary();
         loop {
             let moved = source.move_to(&mut target, replace).await;
             if source.stands(&moved).await? {

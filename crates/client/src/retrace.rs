@@ -4,15 +4,13 @@
 //! a move. So it also gives the [`Hop`]s that it made. The client goes the same way, mostly from its cache,
 //! and the write then relies on the whole of it, as if it had been given the path.
 
-use std::sync::Arc;
-
 use tidewater_protocol::write::{Detour, Op};
 use tidewater_protocol::{DirId, FsError, Name, Place, Resolved, Time};
 
 use crate::path::{Ending, Path};
 use crate::retry::Purpose;
 use crate::walk::{TRIES_WITH_SHORTCUTS, Target, Walk};
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Result, Writing};
 
 /// A name that a walk has gone through.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -35,13 +33,14 @@ pub enum Passed {
 }
 
 impl Client {
-    /// A view whose writes take effect only if `hops` still lead to their directories, through the same
-    /// links. Otherwise they say [`FsError::Outdated`], and this client then shows what the primary has.
-    pub fn after_hops(&self, hops: Arc<[Hop]>) -> Client {
-        Client { hops: (!hops.is_empty()).then_some(hops), ..self.clone() }
-    }
-
     /// Has the primary check the path to `dir` as it would for a write there, and changes nothing.
+    pub async fn check_path(&self, dir: DirId) -> Result<Time> {
+        self.plain().check_path(dir).await
+    }
+}
+
+#[allow(missing_docs, reason = "as in Client")]
+impl Writing<'_> {
     pub async fn check_path(&self, dir: DirId) -> Result<Time> {
         let path = Path::new(dir)?;
         let mut walk = self.walk_to_write(&path)?;
@@ -64,7 +63,7 @@ pub(crate) fn without_doubt(error: Error) -> Error {
 }
 
 impl Walk<'_> {
-    /// Has `op` rely on the view's hops.
+    /// Has `op` rely on the hops among its options.
     pub(crate) async fn retrace(&mut self, op: &mut Op) -> Result<()> {
         match self.rely_on_hops(op).await {
             // The cache may be wrong rather than the caller, and the next try does without it.
@@ -73,7 +72,7 @@ impl Walk<'_> {
             }
             Err(Error::FsError(..)) => {
                 let catch_up = Op::CheckPath { dir: Resolved::handle(DirId::ROOT) };
-                let outcome = self.client.mutate(catch_up, self.deadline).await;
+                let outcome = self.client.mutate(catch_up, self.options, self.deadline).await;
                 Err(Error::FsError(FsError::Outdated, outcome.map_err(without_doubt)?.time))
             }
             result => result,
@@ -81,7 +80,7 @@ impl Walk<'_> {
     }
 
     async fn rely_on_hops(&mut self, op: &mut Op) -> Result<()> {
-        let hops = self.client.hops.as_deref().unwrap_or_default();
+        let hops = self.options.hops.as_deref().unwrap_or_default();
         for (position, Hop { dir, name, to }) in hops.iter().enumerate() {
             let Passed::Link(since) = *to else { continue };
             // A link that the operation is on was not followed.

@@ -23,6 +23,7 @@ use tidewater_protocol::{
 use tokio::time::Instant;
 
 use crate::error::{IsNo, answered};
+use crate::options::{NO_OPTIONS, WriteOptions};
 use crate::path::{Ending, Path};
 use crate::retry::{Purpose, deadline_after};
 use crate::rewind::Era;
@@ -42,6 +43,8 @@ const REDATE_AFTER: Duration = Duration::from_secs(1);
 pub(crate) struct Walk<'a> {
     pub client: &'a Client,
     pub deadline: Instant,
+    /// Those of its write, if it makes one.
+    pub options: &'a WriteOptions,
     purpose: Purpose,
     given: &'a Path,
     /// The given path, with the links and `..` that have been passed taken out.
@@ -87,6 +90,7 @@ impl<'a> Walk<'a> {
         Walk {
             client,
             deadline: deadline_after(client.timeout),
+            options: &NO_OPTIONS,
             purpose,
             given,
             path: Cow::Borrowed(given),
@@ -112,6 +116,7 @@ impl<'a> Walk<'a> {
         Walk {
             detours: self.detours.clone(),
             era: self.era,
+            options: self.options,
             ..Walk::new(self.client, self.given, self.purpose)
         }
     }
@@ -383,7 +388,7 @@ impl<'a> Walk<'a> {
                 if self.purpose == Purpose::Write
                     && !self.has_caught_up
                     && !self.client.is_in_primary()
-                    && self.client.hops.is_none()
+                    && self.options.hops.is_none()
                     && *time != Time::ZERO =>
             {
                 Box::pin(self.catch_up()).await.map(|()| false)?

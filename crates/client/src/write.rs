@@ -10,19 +10,12 @@ use crate::path::{Ending, Path};
 use crate::read::LastLink;
 use crate::retry::Purpose;
 use crate::walk::{Target, Walk};
-use crate::{AsPath, Client, Error, Result};
+use crate::{AsPath, Client, Error, Result, Writing};
 
 impl Client {
     /// Makes a directory with the permission bits `mode`.
     pub async fn make_dir(&self, path: impl AsPath, mode: u16) -> Result<Timed<DirId>> {
-        let path = Path::new(path)?;
-        let mut walk = self.walk_to_write(&path)?;
-        loop {
-            let made = walk.make_dir(mode).await;
-            if walk.stands(&made).await? {
-                return made;
-            }
-        }
+        self.plain().make_dir(path, mode).await
     }
 
     /// Makes a directory and those above it, as far as they are missing.
@@ -75,17 +68,50 @@ impl Client {
 
     /// Removes anything but a directory.
     pub async fn remove(&self, path: impl AsPath) -> Result<Time> {
-        self.write_file_at(&Path::new(path)?, FsError::IsDirectory, None, |at| Op::Remove { at })
-            .await
+        self.plain().remove(path).await
     }
 
     /// Removes an empty directory.
     pub async fn remove_dir(&self, path: impl AsPath) -> Result<Time> {
-        self.remove_emptied_dir(path, None).await
+        self.plain().remove_dir(path).await
     }
 
     /// Like [`Client::remove_dir`], for a caller that listed it at the time `after` and has emptied it since. A
-    /// restore leaves out what had been removed before, unless that went [in bulk](Client::in_bulk).
+    /// restore leaves out what had been removed before, unless that went [in bulk](crate::WriteOptions::bulk).
+    pub async fn remove_emptied_dir(&self, path: impl AsPath, after: Option<Time>) -> Result<Time> {
+        self.plain().remove_emptied_dir(path, after).await
+    }
+
+    pub(crate) fn walk_to_write<'a>(&'a self, path: &'a Path) -> Result<Walk<'a>> {
+        match self.past {
+            None => Ok(Walk::new(self, path, Purpose::Write)),
+            Some(_) => Err(FsError::NotPermitted.into()),
+        }
+    }
+}
+
+#[allow(missing_docs, reason = "as in Client")]
+impl Writing<'_> {
+    pub async fn make_dir(&self, path: impl AsPath, mode: u16) -> Result<Timed<DirId>> {
+        let path = Path::new(path)?;
+        let mut walk = self.walk_to_write(&path)?;
+        loop {
+            let made = walk.make_dir(mode).await;
+            if walk.stands(&made).await? {
+                return made;
+            }
+        }
+    }
+
+    pub async fn remove(&self, path: impl AsPath) -> Result<Time> {
+        self.write_file_at(&Path::new(path)?, FsError::IsDirectory, None, |at| Op::Remove { at })
+            .await
+    }
+
+    pub async fn remove_dir(&self, path: impl AsPath) -> Result<Time> {
+        self.remove_emptied_dir(path, None).await
+    }
+
     pub async fn remove_emptied_dir(&self, path: impl AsPath, after: Option<Time>) -> Result<Time> {
         let path = Path::new(path)?;
         let mut walk = self.walk_to_write(&path)?;
@@ -116,13 +142,6 @@ impl Client {
             if walk.stands(&done).await? {
                 return done;
             }
-        }
-    }
-
-    pub(crate) fn walk_to_write<'a>(&'a self, path: &'a Path) -> Result<Walk<'a>> {
-        match self.past {
-            None => Ok(Walk::new(self, path, Purpose::Write)),
-            Some(_) => Err(FsError::NotPermitted.into()),
         }
     }
 }

@@ -27,8 +27,8 @@ use crate::path::Path;
 use crate::read::LastLink;
 use crate::retry::{Purpose, deadline_after};
 use crate::{
-    AsPath, Client, Error, Excerpt, FileLock, FileSecret, Guard, Premise, Quotas, Result, implied,
-    join,
+    AsPath, Client, Error, Excerpt, FileLock, FileSecret, Guard, Premise, Quotas, Result,
+    WriteOptions, Writing, implied, join,
 };
 
 const DEFAULT_MODE: u16 = 0o644;
@@ -44,6 +44,7 @@ const UNASKED_BYTES: u64 = 2 << 20;
 #[must_use = "a file is saved only by `close`"]
 pub struct Writer {
     client: Client,
+    options: WriteOptions,
     id: FileId,
     begun: Time,
     secret: FileSecret,
@@ -76,12 +77,12 @@ impl Client {
     /// Begins a file. Whether its name is free is decided only when it is closed. A symbolic link
     /// of that name is an entry like any other, and is not followed.
     pub async fn create(&self, path: impl AsPath) -> Result<Writer> {
-        self.writer(path, Onto::Nothing).await
+        self.plain().create(path).await
     }
 
     /// Like [`Client::create`], for bytes that may also be the next version of a file.
     pub async fn writer(&self, path: impl AsPath, onto: Onto) -> Result<Writer> {
-        self.begin_writer(path, onto, self.new_secret(), Time::ZERO).await
+        self.plain().writer(path, onto).await
     }
 
     /// Like [`Client::writer`], for a file that may be begun several times before it is saved. With the
@@ -94,62 +95,8 @@ impl Client {
         secret: FileSecret,
         not_before: Time,
     ) -> Result<Writer> {
-        let writer = self.begin_writer(path, onto, secret, not_before).await?;
+        let writer = self.plain().begin_writer(path, onto, secret, not_before).await?;
         Ok(Writer { asks_quotas_of: None, ..writer })
-    }
-
-    async fn begin_writer(
-        &self,
-        path: impl AsPath,
-        onto: Onto,
-        secret: FileSecret,
-        not_before: Time,
-    ) -> Result<Writer> {
-        let path = Path::new(path)?;
-        let mut walk = self.walk_to_write(&path)?;
-        let place = loop {
-            let place = walk.file_place(FsError::IsDirectory).await;
-            if walk.stands(&place).await? {
-                break place?;
-            }
-        };
-        // An extent is kept at its file's home.
-        let home = match onto {
-            Onto::Extend(version) | Onto::Append(Some(version)) => Some(version.home),
-            Onto::Append(None) => Box::pin(self.home_at(&path)).await?,
-            _ => None,
-        };
-        let home = home.unwrap_or(self.shared.routing.shards.of(place.dir.id));
-        let id = FileId::new(
-            home,
-            self.checked_now(walk.deadline).await?.max(not_before),
-            secret.key.id_part(),
-        );
-        Ok(Writer {
-            client: self.clone(),
-            id,
-            begun: id.born().max(self.seen()),
-            secret,
-            path,
-            mode: DEFAULT_MODE,
-            onto,
-            change: Change::default(),
-            xattrs: None,
-            has_own_xattrs: false,
-            only_s3_xattrs: false,
-            opened: None,
-            continues_overwrite: onto == Onto::Nothing,
-            lock: None,
-            upload: Upload::new(self.clone(), id, secret.key),
-            patch: None,
-            sources: Vec::new(),
-            link_of: None,
-            moves: None,
-            contents: None,
-            in_doubt: None,
-            asks_quotas_of: Some((place.dir.id, place.name.clone())),
-            is_over_quota: false,
-        })
     }
 
     /// Takes up a save that another client has left [in doubt](Writer::in_doubt), or has
@@ -158,6 +105,7 @@ impl Client {
         let Op::Save { at, file, onto } = request.op.clone() else { return None };
         Some(Writer {
             client: self.clone(),
+            options: WriteOptions::default(),
             id: file.id,
             begun: file.id.born(),
             secret: FileSecret { key: file.key?, salt: file.salt },
@@ -198,12 +146,122 @@ impl Client {
         path: impl AsPath,
         contents: impl Into<Bytes>,
     ) -> Result<Timed<FileId>> {
+        self.plain().put(path, contents).await
+    }
+
+    /// Like [`Client::put`], but atomically replaces a file that is there.
+    pub async fn replace(
+        &self,
+        path: impl AsPath,
+        contents: impl Into<Bytes>,
+    ) -> Result<Timed<FileId>> {
+        self.plain().replace(path, contents).await
+    }
+
+    /// Makes a symbolic link at `path` that leads to `target`.
+    pub async fn symlink(
+        &self,
+        target: impl AsRef<[u8]>,
+        path: impl AsPath,
+    ) -> Result<Timed<FileId>> {
+        self.plain().symlink(target, path).await
+    }
+
+    /// Like [`Client::symlink`], but atomically replaces a file or link that is there.
+    pub async fn replace_with_symlink(
+        &self,
+        target: impl AsRef<[u8]>,
+        path: impl AsPath,
+    ) -> Result<Timed<FileId>> {
+        self.plain().make_node(path, link_to(target.as_ref())?, SYMLINK_MODE, Onto::Replace).await
+    }
+
+    /// Makes a pipe, socket or device node.
+    pub async fn make_special(
+        &self,
+        path: impl AsPath,
+        special: Special,
+        mode: u16,
+    ) -> Result<Timed<FileId>> {
+        self.plain().make_special(path, special, mode).await
+    }
+}
+
+#[allow(missing_docs, reason = "as in Client")]
+impl Writing<'_> {
+    pub async fn create(&self, path: impl AsPath) -> Result<Writer> {
+        self.writer(path, Onto::Nothing).await
+    }
+
+    pub async fn writer(&self, path: impl AsPath, onto: Onto) -> Result<Writer> {
+        self.begin_writer(path, onto, self.client.new_secret(), Time::ZERO).await
+    }
+
+    async fn begin_writer(
+        &self,
+        path: impl AsPath,
+        onto: Onto,
+        secret: FileSecret,
+        not_before: Time,
+    ) -> Result<Writer> {
+        let path = Path::new(path)?;
+        let mut walk = self.walk_to_write(&path)?;
+        let place = loop {
+            let place = walk.file_place(FsError::IsDirectory).await;
+            if walk.stands(&place).await? {
+                break place?;
+            }
+        };
+        // An extent is kept at its file's home.
+        let home = match onto {
+            Onto::Extend(version) | Onto::Append(Some(version)) => Some(version.home),
+            Onto::Append(None) => Box::pin(self.client.home_at(&path)).await?,
+            _ => None,
+        };
+        let home = home.unwrap_or(self.client.shared.routing.shards.of(place.dir.id));
+        let id = FileId::new(
+            home,
+            self.client.checked_now(walk.deadline).await?.max(not_before),
+            secret.key.id_part(),
+        );
+        Ok(Writer {
+            client: self.client.clone(),
+            options: self.options.clone(),
+            id,
+            begun: id.born().max(self.client.seen()),
+            secret,
+            path,
+            mode: DEFAULT_MODE,
+            onto,
+            change: Change::default(),
+            xattrs: None,
+            has_own_xattrs: false,
+            only_s3_xattrs: false,
+            opened: None,
+            continues_overwrite: onto == Onto::Nothing,
+            lock: None,
+            upload: Upload::new(self.client.clone(), id, secret.key),
+            patch: None,
+            sources: Vec::new(),
+            link_of: None,
+            moves: None,
+            contents: None,
+            in_doubt: None,
+            asks_quotas_of: Some((place.dir.id, place.name.clone())),
+            is_over_quota: false,
+        })
+    }
+
+    pub async fn put(
+        &self,
+        path: impl AsPath,
+        contents: impl Into<Bytes>,
+    ) -> Result<Timed<FileId>> {
         let mut writer = self.create(path).await?;
         writer.write(contents).await?;
         writer.close().await
     }
 
-    /// Like [`Client::put`], but atomically replaces a file that is there.
     pub async fn replace(
         &self,
         path: impl AsPath,
@@ -214,7 +272,6 @@ impl Client {
         writer.close().await
     }
 
-    /// Makes a symbolic link at `path` that leads to `target`.
     pub async fn symlink(
         &self,
         target: impl AsRef<[u8]>,
@@ -223,16 +280,6 @@ impl Client {
         self.make_node(path, link_to(target.as_ref())?, SYMLINK_MODE, Onto::Nothing).await
     }
 
-    /// Like [`Client::symlink`], but atomically replaces a file or link that is there.
-    pub async fn replace_with_symlink(
-        &self,
-        target: impl AsRef<[u8]>,
-        path: impl AsPath,
-    ) -> Result<Timed<FileId>> {
-        self.make_node(path, link_to(target.as_ref())?, SYMLINK_MODE, Onto::Replace).await
-    }
-
-    /// Makes a pipe, socket or device node.
     pub async fn make_special(
         &self,
         path: impl AsPath,
@@ -351,11 +398,11 @@ impl Writer {
         self.link_of = Some(Box::new((path, version)));
     }
 
-    /// Has the `mover`, which must be a view of the same client, make an append and move the file in one step.
-    pub fn set_move(&mut self, mover: Client, (dir, name): (DirId, Name), replace: bool) {
+    /// Has the `mover`, whose client must be a view of its own, make an append and move the file in one step.
+    pub fn set_move(&mut self, mover: Writing<'_>, (dir, name): (DirId, Name), replace: bool) {
         let moves = MoveTo { to: Place { dir: Resolved::handle(dir), name }, replace };
         self.moves = Some(moves.into());
-        self.client = mover;
+        (self.client, self.options) = (mover.client.clone(), mover.options);
     }
 
     /// Where its save moves the file, if it does.
@@ -398,15 +445,15 @@ impl Writer {
         self
     }
 
-    /// The same for leases on other files. See [`Client::guarded_by`].
+    /// The same for leases on other files. See [`WriteOptions::guards`].
     pub fn set_guards(&mut self, guards: Vec<Guard>) -> &mut Writer {
-        self.client = self.client.guarded_by(guards);
+        self.options.guards = guards;
         self
     }
 
-    /// Has it saved only if the `premises` hold. See [`Client::provided`].
+    /// Has it saved only if the `premises` hold. See [`WriteOptions::premises`].
     pub fn set_premises(&mut self, premises: impl IntoIterator<Item = Premise>) -> &mut Writer {
-        self.client = self.client.provided(premises);
+        self.options.premises = Vec::from_iter(premises);
         self
     }
 
@@ -568,7 +615,8 @@ impl Writer {
             FsError::NotFound if self.onto.version().is_none() && self.link_of.is_none() => {
                 let path = (self.path.base, self.path.prefix(self.path.end() - 1));
                 reprieve.missed(&self.client, path).await;
-                Ok(implied::remake_parents(&self.client, path, self.begun).await.is_ok())
+                let writing = self.client.with(self.options.clone());
+                Ok(implied::remake_parents_by(&writing, path, self.begun).await.is_ok())
             }
             FsError::Outdated if self.onto == Onto::Append(None) => self.store_at_new_home().await,
             _ => Ok(false),
@@ -620,10 +668,10 @@ impl Writer {
         record: impl Fn(Mutate) -> F,
     ) -> Result<Timed<Version>> {
         let (recorder, mut requests) = tokio::sync::mpsc::channel(1);
-        self.client.recorder = Some(recorder);
+        self.options.recorder = Some(recorder);
         let saving = async {
             let saved = self.save().await;
-            self.client.recorder = None;
+            self.options.recorder = None;
             saved
         };
         let mut saving = std::pin::pin!(saving);
@@ -738,6 +786,7 @@ impl Writer {
 
     async fn send(&mut self, contents: &NewContents) -> Result<Timed<Option<Made>>> {
         let mut walk = self.client.walk_to_write(&self.path)?;
+        walk.options = &self.options;
         let source = self
             .link_of
             .as_deref()

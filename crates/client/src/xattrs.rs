@@ -7,7 +7,7 @@ use crate::path::Path;
 use crate::read::{LastLink, Reached};
 use crate::retry::Purpose;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Result};
+use crate::{AsPath, Client, Error, Result, Writing};
 
 impl Client {
     /// The extended attributes of a file or directory that the user may read.
@@ -23,6 +23,18 @@ impl Client {
     }
 
     /// Sets or removes an extended attribute. With `only`, of no other file than that.
+    pub async fn change_xattr(
+        &self,
+        path: impl AsPath,
+        only: Option<InodeNumber>,
+        change: XattrChange,
+    ) -> Result<Time> {
+        self.plain().change_xattr(path, only, change).await
+    }
+}
+
+#[allow(missing_docs, reason = "as in Client")]
+impl Writing<'_> {
     pub async fn change_xattr(
         &self,
         path: impl AsPath,

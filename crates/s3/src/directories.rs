@@ -10,7 +10,8 @@ use futures::future::BoxFuture;
 use s3s::{S3Result, s3_error};
 use tidewater_client::implied::{self, MARK, Reprieve, is_only_implied};
 use tidewater_client::{
-    AsPath, Client, DirId, Entry, Error, FsError, Listed, Premise, Quotas, XattrChange, Xattrs,
+    AsPath, Client, DirId, Entry, Error, FsError, Listed, Premise, Quotas, WriteOptions,
+    XattrChange, Xattrs,
 };
 use tidewater_protocol::Access;
 use tidewater_protocol::permissions::check_xattr_change;
@@ -244,7 +245,7 @@ async fn prune(client: &Client, path: &str) -> Result<bool, Error> {
         return Ok(false);
     }
     let premises = seen.premises.into_iter().chain([Premise::no_quota(seen.id)]);
-    match client.provided(premises).remove_dir(path).await {
+    match client.with(WriteOptions::provided(premises)).remove_dir(path).await {
         Err(Error::FsError(FsError::Outdated | FsError::NotEmpty, _)) => Ok(false),
         removed => removed.map(|_| true),
     }

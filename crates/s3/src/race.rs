@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use s3s::{S3Result, s3_error};
-use tidewater_client::{Client, Error, Pause, Premise, User};
+use tidewater_client::{Client, Error, Pause, Premise, User, WriteOptions};
 use tokio::time::{Instant, sleep};
 
 use crate::error::InS3;
@@ -87,8 +87,8 @@ async fn renew(pause: &mut Option<Pause>, client: &Client, path: &str) -> S3Resu
     // A pause takes the right to write the file, and a put only the right to replace it.
     let pausing = async {
         client.check_save(path, true).await?;
-        let root = client.as_user(User::ROOT).provided(pause.iter().map(Premise::own_pause));
-        root.pause_for_link(path).await
+        let options = WriteOptions::provided(pause.iter().map(Premise::own_pause));
+        client.as_user(User::ROOT).with(options).pause_for_link(path).await
     };
     match pausing.await {
         Err(Error::FsError(..)) => {}

@@ -2,7 +2,7 @@
 
 use s3s::dto::Owner;
 use s3s::{S3Error, S3Result, s3_error};
-use tidewater_client::{Client, DirId, Premise};
+use tidewater_client::{Client, DirId, Premise, WriteOptions, Writing};
 use tidewater_protocol::Entry;
 
 use crate::address::Address;
@@ -33,9 +33,9 @@ impl Session {
         premises.into_iter().chain([Premise::wanted(move || caller.is_waiting())]).collect()
     }
 
-    /// The client for a write that relies on those.
-    pub fn provided(&self, premises: impl IntoIterator<Item = Premise>) -> Client {
-        self.client.provided(self.while_awaited(premises))
+    /// For a write that relies on those.
+    pub fn provided(&self, premises: impl IntoIterator<Item = Premise>) -> Writing<'_> {
+        self.client.with(WriteOptions::provided(self.while_awaited(premises)))
     }
 
     pub async fn require_bucket(&self, address: &Address) -> S3Result<DirId> {

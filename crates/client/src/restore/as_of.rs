@@ -88,7 +88,7 @@ impl Client {
                     .extend(former?.into_iter().filter(|it| it.1.access.is_owned_by(self.user()))),
             }
         }
-        self.put_back((origin, old), &removed, path, onto).await
+        self.put_back((origin, old), &removed, path, onto, None).await
     }
 
     /// The directory that `path` leads into, and its last name.

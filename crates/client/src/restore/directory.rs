@@ -4,8 +4,10 @@
 //! so a second run can tell that it is unfinished, and goes on filling it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tidewater_protocol::heirs::Original;
+use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::{FileStat, Listed};
 use tidewater_protocol::{Access, DirId, FsError, Name, RpcError, Timed};
 
@@ -40,13 +42,19 @@ impl Client {
             return Err(Error::FsError(FsError::Exists, self.seen()));
         }
         let dir = target.dir;
-        let mut differences = self.fill(target, survey).await?;
+        let sources = Arc::new(Sources::of(survey.files()));
+        let mut differences = self.fill(target, survey, &sources).await?;
         differences.sort_by(|a, b| a.0.cmp(&b.0));
         Ok((Timed { time: self.seen(), value: dir }, differences))
     }
 
     /// A directory that an earlier run has finished is gone through too, so that the last run names all that differs.
-    async fn fill(&self, target: Target, survey: Survey) -> Result<Differences> {
+    async fn fill(
+        &self,
+        target: Target,
+        survey: Survey,
+        sources: &Arc<Sources>,
+    ) -> Result<Differences> {
         let Target { dir, is_new, is_unfinished } = target;
         let entries = if is_new { Vec::new() } else { self.list(dir).await?.entries };
         let mut entries = BTreeMap::from_iter(entries);
@@ -64,7 +72,8 @@ impl Client {
                     differences.extend(compare(there, &wanted.stat).map(|it| (path, it)));
                 }
                 (Part::File(wanted), None) => files.push(async move {
-                    let difference = match Box::pin(self.restore_into(dir, *wanted)).await {
+                    let difference = match Box::pin(self.restore_into(dir, *wanted, sources)).await
+                    {
                         Err(Error::FsError(no, _)) => Some(Difference::Missing(no)),
                         restored => restored?,
                     };
@@ -73,12 +82,14 @@ impl Client {
                 (Part::Directory(_), Some(Listed::File(_))) => {
                     differences.push((path, Difference::Other))
                 }
-                (Part::Directory(child), _) => match Box::pin(self.fill_child(dir, &path, child))
-                    .await
-                {
-                    Err(Error::FsError(no, _)) => differences.push((path, Difference::Missing(no))),
-                    below => differences.extend(below?),
-                },
+                (Part::Directory(child), _) => {
+                    match Box::pin(self.fill_child(dir, &path, child, sources)).await {
+                        Err(Error::FsError(no, _)) => {
+                            differences.push((path, Difference::Missing(no)))
+                        }
+                        below => differences.extend(below?),
+                    }
+                }
                 (Part::Missing(_), Some(Listed::Directory(_))) => {}
                 (Part::Missing(difference), _) => differences.push((path, difference)),
             }
@@ -98,8 +109,14 @@ impl Client {
     }
 
     /// The paths of the differences begin with `name`.
-    async fn fill_child(&self, dir: DirId, name: &[u8], child: Survey) -> Result<Differences> {
-        let mut differences = self.fill(self.target_at((dir, name)).await?, child).await?;
+    async fn fill_child(
+        &self,
+        dir: DirId,
+        name: &[u8],
+        child: Survey,
+        sources: &Arc<Sources>,
+    ) -> Result<Differences> {
+        let mut differences = self.fill(self.target_at((dir, name)).await?, child, sources).await?;
         for (path, _) in &mut differences {
             *path = if path.is_empty() { name.to_vec() } else { [name, b"/", path].concat() };
         }
@@ -118,9 +135,14 @@ impl Client {
         Ok(Target { dir: made?.value, is_new: true, is_unfinished: true })
     }
 
-    async fn restore_into(&self, dir: DirId, wanted: Wanted) -> Result<Option<Difference>> {
+    async fn restore_into(
+        &self,
+        dir: DirId,
+        wanted: Wanted,
+        sources: &Arc<Sources>,
+    ) -> Result<Option<Difference>> {
         let to = (dir, &wanted.origin.name);
-        match self.restore_unless_moved(&wanted, to).await {
+        match self.restore_unless_moved(&wanted, to, sources).await {
             // Another run has got there first.
             Err(error) if error.is(FsError::Exists) => {
                 Ok(compare(Listed::from(&self.lookup(to).await?.value), &wanted.stat))
@@ -134,6 +156,7 @@ impl Client {
         &self,
         Wanted { origin, removed, stat }: &Wanted,
         to: (DirId, &Name),
+        sources: &Arc<Sources>,
     ) -> Result<Option<Difference>> {
         let old = self.just_before(origin).await?;
         if removed.is_none() {
@@ -153,7 +176,8 @@ impl Client {
                 .filter(|it| it.is(FsError::Purged))
                 .map_or(Ok(()), Err)?;
         }
-        self.put_back((origin.clone(), old), removed.as_slice(), to, Onto::Nothing).await?;
+        self.put_back((origin.clone(), old), removed.as_slice(), to, Onto::Nothing, Some(sources))
+            .await?;
         self.regrouping(to, Original::File(origin.clone()), stat.access).await
     }
 

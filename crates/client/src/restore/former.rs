@@ -38,7 +38,7 @@ impl Client {
                 let own = stat.access.is_owned_by(self.user()).then(|| (from.clone(), *stat));
                 let steps = async {
                     self.remake_way(path, history.way_to(from.dir), owner, displaces).await?;
-                    self.put_back((from.clone(), old), own.as_slice(), path, onto).await
+                    self.put_back((from.clone(), old), own.as_slice(), path, onto, None).await
                 };
                 let time = steps.await.map_err(|error| self.after_steps_of_one_write(error))?;
                 let value = Listed::from(&self.at(time).lookup(path).await?.value);

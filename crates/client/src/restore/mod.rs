@@ -16,8 +16,8 @@ use tidewater_protocol::write::{Condition, Op, Removed};
 use tidewater_protocol::{Date, DirId, Entry, FsError, Name, Resolved, Time, Timed};
 
 use self::survey::Survey;
-pub(crate) use self::version::Copying;
 use crate::error::IsNo;
+use crate::options::{NO_OPTIONS, WriteOptions, Writing};
 use crate::path::Path;
 use crate::retry::Purpose;
 use crate::walk::Walk;
@@ -101,13 +101,12 @@ impl Client {
     /// If the path's directory has no version, it is the last in those that were removed from that path, which are made again.
     /// If some of that is past its retention or purged, the rest is restored and the answer is [`FsError::PartlyPruned`].
     pub async fn restore(&self, path: impl AsPath) -> Result<Timed<Listed>> {
-        let (restored, report) = self.restore_and_report(path).await?;
-        report.map(|it| it.unless_partial()).transpose().map(|_| restored)
+        self.plain().restore(path).await
     }
 
     /// Like [`Client::restore`], but only from the directory that the path leads into now. So a file comes back in one step.
     pub async fn restore_in_place(&self, path: impl AsPath) -> Result<Timed<Listed>> {
-        let (restored, report) = self.restore_from_present_dir(path).await?;
+        let (restored, report) = self.restore_from_present_dir(path, &NO_OPTIONS).await?;
         report.map(|it| it.unless_partial()).transpose().map(|_| restored)
     }
 
@@ -117,8 +116,12 @@ impl Client {
         &self,
         path: impl AsPath,
     ) -> Result<(Timed<Listed>, Option<RestoredDir>)> {
+        self.restore_with(path, &NO_OPTIONS).await
+    }
+
+    async fn restore_with(&self, path: impl AsPath, options: &WriteOptions) -> Result<Restored> {
         let steps = self.in_steps();
-        let restored = steps.restore_from_present_dir(&path).await;
+        let restored = steps.restore_from_present_dir(&path, options).await;
         if !restored.is_no(FsError::NotFound) {
             return restored;
         }
@@ -126,9 +129,14 @@ impl Client {
         former.map_err(|error| steps.after_steps(error.before_write()))?.map_or(restored, Ok)
     }
 
-    async fn restore_from_present_dir(&self, path: impl AsPath) -> Result<Restored> {
+    async fn restore_from_present_dir(
+        &self,
+        path: impl AsPath,
+        options: &WriteOptions,
+    ) -> Result<Restored> {
         let parsed = Path::new(&path)?;
         let mut walk = self.walk_to_write(&parsed)?;
+        walk.options = options;
         walk.catch_up().await?;
         let removed = loop {
             let last = walk.restore_file().await;
@@ -178,7 +186,7 @@ impl Client {
         let (as_of, mut left_out) = (survey.began.previous(), Vec::new());
         survey.list_left_out(b"", &mut left_out);
         left_out.sort_by_key(|(began, _)| Reverse(*began));
-        let remade = self.sparing(survey.files()).remake(at, survey).await;
+        let remade = self.remake(at, survey).await;
         let (dir, differences) = remade.map_err(|error| self.after_steps(error.before_write()))?;
         Ok(RestoredDir { dir, as_of, left_out, differences })
     }
@@ -200,6 +208,14 @@ impl Client {
             with_moved: false,
         };
         Ok(walk.ask(&call.scope, &call).await?.value)
+    }
+}
+
+impl Writing<'_> {
+    /// See [`Client::restore`]. The options apply only where that is one write: to a file whose directory is still there.
+    pub async fn restore(&self, path: impl AsPath) -> Result<Timed<Listed>> {
+        let (restored, report) = self.client.restore_with(path, &self.options).await?;
+        report.map(|it| it.unless_partial()).transpose().map(|_| restored)
     }
 }
 

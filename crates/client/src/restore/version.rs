@@ -1,40 +1,34 @@
 //! Bringing back one version, alone or as a part of a directory, with no right that has been taken since.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tidewater_protocol::heirs::{GetPresentAccess, Original};
 use tidewater_protocol::permissions::{of_new_file, under_another_group, within};
 use tidewater_protocol::quota::Sources;
 use tidewater_protocol::read::{FileStat, Found};
-use tidewater_protocol::write::{Change, Condition, Mutate, NewContents, Op, Removed, SetTime};
+use tidewater_protocol::write::{Change, Condition, NewContents, Op, Removed, SetTime};
 use tidewater_protocol::{
-    Access, Contents, DIGESTS_XATTR, DirId, Entry, File, FileId, FsError, Time, Timed, XattrChange,
+    Access, Contents, DIGESTS_XATTR, DirId, Entry, File, FsError, Time, Timed, XattrChange,
     is_closed_to,
 };
 
 use crate::error::IsNo;
 use crate::path::Path;
-use crate::{AsPath, Client, Error, Onto, Result, Writer};
-
-/// What the writes of a view are to a restore.
-#[derive(Clone, Default)]
-pub(crate) struct Copying {
-    /// What its one write makes an heir of.
-    original: Option<Original>,
-    sources: Sources,
-}
+use crate::{AsPath, Client, Error, Onto, Result, WriteOptions, Writer};
 
 impl Client {
     /// Gives `to` the `old` version, which had the name of `origin` just before that time.
     ///
     /// If one of the `removed` versions is the same, its file is handed over. Otherwise the file has grown or changed, or been
-    /// moved or restored, and this saves a copy.
+    /// moved or restored, and this saves a copy. `sources` are those of the whole restore, if this is a part of one.
     pub(super) async fn put_back(
         &self,
         (origin, mut old): (Removed, Timed<Found>),
         removed: &[(Removed, FileStat)],
         to: impl AsPath,
         onto: Onto,
+        sources: Option<&Arc<Sources>>,
     ) -> Result<Time> {
         let file = file_of(&old)?;
         let has_its_bytes = |it: &FileStat| it.id.is_like(file.id) && it.size >= file.size();
@@ -45,17 +39,22 @@ impl Client {
             if (will_do || (onto.is_new_file() && self.beats_a_copy(file, last, &to).await?))
                 && let Some(time) = self.reclaim(from, &to, onto != Onto::Nothing).await?
             {
-                return if will_do { Ok(time) } else { Box::pin(self.turn_back(to, old)).await };
+                return if will_do {
+                    Ok(time)
+                } else {
+                    Box::pin(self.turn_back(to, old, sources)).await
+                };
             }
         }
-        let mut writer = self.clone();
+        let mut options = WriteOptions::default();
         if let Entry::File(file) = &mut old.value.entry
             && onto.is_new_file()
         {
-            (writer, file.access) = self.copying(Original::File(origin), file.access).await?;
+            (options, file.access) = self.copying(Original::File(origin), file.access).await?;
         }
         let xattrs = file_of(&old)?.xattrs.clone();
-        let mut copy = writer.begin_copy(old, to, onto).await?;
+        options.sources = sources.cloned();
+        let mut copy = self.begin_copy(old, to, onto, options).await?;
         copy.set_own_xattrs(xattrs);
         Ok(copy.close().await?.time)
     }
@@ -92,13 +91,22 @@ impl Client {
     }
 
     /// Undoes what was done to the file at `path` since it was the `old` version, and gives no permission back.
-    async fn turn_back(&self, path: impl AsPath, old: Timed<Found>) -> Result<Time> {
+    async fn turn_back(
+        &self,
+        path: impl AsPath,
+        old: Timed<Found>,
+        sources: Option<&Arc<Sources>>,
+    ) -> Result<Time> {
         let (then, found) = (file_of(&old)?.clone(), self.lookup(&path).await?);
         let now = file_of(&found)?;
         if !now.id.is_like(then.id) {
             return Err(Error::FsError(FsError::Outdated, found.time));
         } else if now.size() != then.size() {
-            self.copy_version(old, &path, Onto::Follow(now.version())).await?;
+            let options = WriteOptions { sources: sources.cloned(), ..WriteOptions::default() };
+            self.begin_copy(old, &path, Onto::Follow(now.version()), options)
+                .await?
+                .close()
+                .await?;
         }
         let only = Some(now.inode().number());
         let (all, mut has) = (
@@ -117,13 +125,14 @@ impl Client {
         let change =
             Change { mode, mtime: Some(SetTime::To(then.times.mtime_ns)), ..Change::default() };
         let change = |at| Op::ChangeFile { at, change, cut_short: None };
-        self.write_file_at(
-            &Path::new(path)?,
-            FsError::Invalid,
-            only.map(Condition::SameFile),
-            change,
-        )
-        .await
+        self.plain()
+            .write_file_at(
+                &Path::new(path)?,
+                FsError::Invalid,
+                only.map(Condition::SameFile),
+                change,
+            )
+            .await
     }
 
     /// Fails if this user can neither take the `old` version `from` its directory to another nor copy it, or if it would not fit.
@@ -161,7 +170,7 @@ impl Client {
         replace: bool,
     ) -> Result<Option<Time>> {
         let restore = |to| Op::Restore { from: from.clone(), to, replace };
-        match self.write_file_at(&Path::new(path)?, FsError::Invalid, None, restore).await {
+        match self.plain().write_file_at(&Path::new(path)?, FsError::Invalid, None, restore).await {
             no if no.is_no(FsError::NotFound) || (no.is_no(FsError::NotPermitted) && !replace) => {
                 Ok(None)
             }
@@ -178,30 +187,11 @@ impl Client {
         Ok(within(old, present, is_dir))
     }
 
-    /// The view that writes a copy of `original`, and the copy's permissions. Only its owner's copy is its heir.
-    async fn copying(&self, original: Original, old: Access) -> Result<(Client, Access)> {
+    /// The options for a write of a copy of `original`, and the copy's permissions. Only its owner's copy is its heir.
+    async fn copying(&self, original: Original, old: Access) -> Result<(WriteOptions, Access)> {
         let access = self.restored_access(original.clone(), old).await?;
-        let original = access.is_owned_by(self.user()).then_some(original);
-        let copying = Copying { original, ..self.copying.as_deref().cloned().unwrap_or_default() };
-        Ok((Client { copying: Some(copying.into()), ..self.clone() }, access))
-    }
-
-    /// The view for a restore that reads from these `files`, unless it is a part of one that has named more.
-    pub(super) fn sparing(&self, files: impl IntoIterator<Item = FileId>) -> Client {
-        let mut copying = self.copying.as_deref().cloned().unwrap_or_default();
-        if copying.sources == Sources::None {
-            copying.sources = Sources::of(files);
-        }
-        Client { copying: Some(copying.into()), ..self.clone() }
-    }
-
-    /// Says in `request` what it is to a restore.
-    pub(crate) fn mark_copy(&self, request: &mut Mutate) {
-        let Some(Copying { original, sources }) = self.copying.as_deref() else { return };
-        request.copy_of = original.clone().map(Box::new);
-        if let Op::Save { .. } = request.op {
-            request.sources.clone_from(sources);
-        }
+        let copy_of = access.is_owned_by(self.user()).then(|| Box::new(original));
+        Ok((WriteOptions { copy_of, ..WriteOptions::default() }, access))
     }
 
     /// Saves a copy of a version that was found in the past, with its attributes unless it follows another.
@@ -211,14 +201,21 @@ impl Client {
         to: impl AsPath,
         onto: Onto,
     ) -> Result<Time> {
-        Ok(self.begin_copy(old, to, onto).await?.close().await?.time)
+        Ok(self.begin_copy(old, to, onto, WriteOptions::default()).await?.close().await?.time)
     }
 
-    async fn begin_copy(&self, old: Timed<Found>, to: impl AsPath, onto: Onto) -> Result<Writer> {
+    async fn begin_copy(
+        &self,
+        old: Timed<Found>,
+        to: impl AsPath,
+        onto: Onto,
+        mut options: WriteOptions,
+    ) -> Result<Writer> {
         let Entry::File(file) = old.value.entry.clone() else {
             return Err(Error::FsError(FsError::IsDirectory, old.time));
         };
-        let mut writer = self.sparing([file.id]).writer(&to, onto).await?;
+        options.sources.get_or_insert_with(|| Arc::new(Sources::of([file.id])));
+        let mut writer = self.with(options).writer(&to, onto).await?;
         // It is a whole file and no update, so a writer that has truncated the file may replace it.
         writer.set_continues_overwrite(true);
         if onto.is_new_file() {
@@ -270,14 +267,14 @@ impl Client {
         old: Access,
         at_least: u16,
     ) -> Result<Time> {
-        let (writer, access) = self.copying(Original::Directory(original), old).await?;
+        let (options, access) = self.copying(Original::Directory(original), old).await?;
         let (Access { mut mode, uid, gid }, is_root) = (access, self.user().is_root());
         let may_set_group = is_root || self.user().is_in(gid);
         if !may_set_group && self.stat(dir).await.map_err(Error::before_write)?.access.gid != gid {
             mode = under_another_group(mode);
         }
         let (uid, gid) = (is_root.then_some(uid), may_set_group.then_some(gid));
-        writer
+        self.with(options)
             .change(dir, Change { mode: Some(mode | at_least), uid, gid, ..Change::default() })
             .await
     }

@@ -142,6 +142,6 @@ impl<'a> Snapshots<'a> {
     }
 
     async fn apply(self, op: SnapshotOp, deadline: Instant) -> Result<Time> {
-        Ok(self.0.mutate(Op::Snapshot(op), deadline).await?.time)
+        Ok(self.0.mutate(Op::Snapshot(op), &crate::options::NO_OPTIONS, deadline).await?.time)
     }
 }

@@ -80,8 +80,9 @@ impl Draft {
         let guards = self.guards_of(work, thread);
         let doubtful: Vec<_> = guards.iter().filter(|it| it.may_be_lost()).cloned().collect();
         if !doubtful.is_empty() {
-            let client = self.outline.lock().client.guarded_by(doubtful);
-            if client.require_guards().await.is_err_and(|error| error.is(FsError::LeaseLost)) {
+            let client = self.outline.lock().client.clone();
+            let guarded = client.with(tidewater_client::WriteOptions::guarded_by(doubtful));
+            if guarded.require_guards().await.is_err_and(|error| error.is(FsError::LeaseLost)) {
                 let is_log = self.writers.lock().is_log();
                 return Err(if is_log {
                     Error::CONFLICT

@@ -3,7 +3,7 @@
 //! A move out of a full quota must work, and must not publish the log without those lines. They fit only after the move, so
 //! one request appends them and moves the file.
 
-use tidewater_client::{Client, Error as ClientError, FsError, Quotas, Time};
+use tidewater_client::{Error as ClientError, FsError, Quotas, Time, Writing};
 use tidewater_protocol::quota::Amount;
 
 use super::Frozen;
@@ -46,7 +46,7 @@ impl Frozen<'_> {
     /// Saves them and renames the file, in one step and with the rights of the `mover`. [`Frozen::after_move`] must follow.
     pub async fn save_and_move(
         &mut self,
-        mover: Client,
+        mover: Writing<'_>,
         to: &Place,
         replace: bool,
     ) -> tidewater_client::Result<Time> {

@@ -130,7 +130,7 @@ impl FileSystem {
         let checked = if walked.hops.is_empty() || !self.may_lag(walked) {
             Some(Ok(()))
         } else {
-            let on_path = caller.client().after_hops(walked.hops.clone());
+            let on_path = caller.client().with(Default::default()).after_hops(&walked.hops);
             self.desk.unless_out_of_reach(dir, on_path.check_path(dir)).await.map(|it| it.map(drop))
         };
         match checked {

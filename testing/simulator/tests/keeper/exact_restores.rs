@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidewater_client::{Bulk, Client, Difference, FsError, Listed, Onto, Quotas, Time};
+use tidewater_client::{
+    Bulk, Client, Difference, FsError, Listed, Onto, Quotas, Time, WriteOptions,
+};
 use tidewater_protocol::quota::PurgeScope;
 
 use crate::heirs::save;
@@ -184,7 +186,11 @@ fn what_an_earlier_run_on_a_mount_may_have_taken_is_named_as_a_difference() {
             save(client, path, Onto::Nothing, "text").await;
         }
         client.remove("/d/single").await.unwrap();
-        client.in_bulk(Some(Bulk::Maybe)).remove("/d/sub/listed").await.unwrap();
+        client
+            .with(WriteOptions::in_bulk(Some(Bulk::Maybe)))
+            .remove("/d/sub/listed")
+            .await
+            .unwrap();
         pass_s(40).await;
         client.remove_all("/d").await.unwrap();
         let report = client.restore_and_report("/d").await.unwrap().1.unwrap();

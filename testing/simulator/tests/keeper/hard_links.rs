@@ -11,7 +11,8 @@ use clap::ValueEnum;
 use futures::future::{try_join, try_join_all};
 use tidewater_check::{Depth, Problem};
 use tidewater_client::{
-    Client, Entry, Error, Excerpt, FsError, Listed, Onto, Part, Snapshots, Time, XattrChange,
+    Client, Entry, Error, Excerpt, FsError, Listed, Onto, Part, Snapshots, Time, WriteOptions,
+    Writing, XattrChange,
 };
 use tidewater_protocol::link::MAX_LINKS;
 use tidewater_protocol::planted::Bug;
@@ -228,10 +229,10 @@ impl Race<'_> {
     }
 
     async fn send(&self, client: &Client, call: Call) -> Result<bool, Violation> {
-        let answer = async |client: &Client| {
+        let answer = async |writing: &Writing<'_>| {
             match &call {
                 &Call::Save(ref path, onto, (value, len)) => loop {
-                    let mut writer = client.writer(path, onto).await?;
+                    let mut writer = writing.writer(path, onto).await?;
                     writer.write(vec![value; len]).await?;
                     match writer.close().await {
                         // An append goes to the home of the file that it has seen.
@@ -239,11 +240,18 @@ impl Race<'_> {
                         saved => break Ok(saved?.time),
                     }
                 },
-                Call::Link(from, to) => client.link(from, to).await,
-                Call::Chmod(path, mode) => client.chmod(path, *mode).await,
-                Call::Remove(path) => client.remove(path).await,
-                Call::Restore(path) => Ok(client.restore(path).await?.time),
-                Call::Move(from, to) => client.rename(from, to).await,
+                Call::Link(from, to) => writing.link_file(from, &|_| true, to).await,
+                Call::Chmod(path, mode) => {
+                    writing
+                        .change(
+                            path,
+                            tidewater_client::Change { mode: Some(*mode), ..Default::default() },
+                        )
+                        .await
+                }
+                Call::Remove(path) => writing.remove(path).await,
+                Call::Restore(path) => Ok(writing.restore(path).await?.time),
+                Call::Move(from, to) => writing.rename(from, to).await,
                 Call::Find(..) | Call::Copy(..) => unreachable!("a copy has two answers"),
             }
         };
@@ -256,8 +264,8 @@ impl Race<'_> {
         self.note(Call::Find(from, number), Ok(found.time))?;
         // Some outwait the retention.
         sleep(self.shelf.world.pick(&[0, 0, 1, 2, 3].map(Duration::from_secs))).await;
-        let copied = async |client: &Client| {
-            let mut writer = client.writer(&to, Onto::Replace).await?;
+        let copied = async |writing: &Writing<'_>| {
+            let mut writer = writing.writer(&to, Onto::Replace).await?;
             writer.join(&[Excerpt::whole(found)]).await?;
             Ok(writer.close().await?.time)
         };
@@ -309,10 +317,10 @@ impl Race<'_> {
 /// Makes a `write`. If a cut leaves that in doubt, asks until the cluster tells whether it took effect.
 async fn settled(
     client: &Client,
-    write: impl AsyncFnOnce(&Client) -> tidewater_client::Result<Time>,
+    write: impl AsyncFnOnce(&Writing<'_>) -> tidewater_client::Result<Time>,
 ) -> tidewater_client::Result<Time> {
     let (recorder, mut requests) = mpsc::channel(1);
-    let (recording, mut last) = (client.recording(recorder), None);
+    let (recording, mut last) = (client.with(WriteOptions::recording(recorder)), None);
     let mut writing = Box::pin(write(&recording));
     let answer = loop {
         tokio::select! {

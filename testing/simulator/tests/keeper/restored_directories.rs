@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Bulk, Client, Error, FsError};
+use tidewater_client::{Bulk, Client, Error, FsError, WriteOptions};
 use tidewater_protocol::{Access, Role, Special, User, XattrChange};
 use tidewater_simulator::cluster::Shape;
 
@@ -194,7 +194,7 @@ fn a_restore_says_so_if_part_of_the_removal_has_been_pruned_and_only_then() {
             let client = shelf.client(EAST);
             make(client).await;
             if is_cut_short {
-                let first_run = client.in_bulk(Some(Bulk::Surely));
+                let first_run = client.with(WriteOptions::in_bulk(Some(Bulk::Surely)));
                 first_run.remove_all("/top/a").await.map_err(violation)?;
                 first_run.remove("/top/b/1").await.map_err(violation)?;
             }

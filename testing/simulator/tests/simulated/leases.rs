@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join;
-use tidewater_client::{Client, Error, FileLock, FsError, Onto, Result, User, Version, Wanted};
+use tidewater_client::{
+    Client, Error, FileLock, FsError, Onto, Result, User, Version, Wanted, WriteOptions,
+};
 use tidewater_protocol::lease::{LIST_CLAIM_AFTER, Ranges, TERM};
 use tidewater_protocol::{Entry, Role};
 use tidewater_simulator::sim::Death;
@@ -277,7 +279,8 @@ fn a_guarded_write_that_is_held_up_until_its_lease_is_lost_does_nothing() {
         east.put("/b/data", "0").await?;
         let holder = cluster.caller(EAST).await.unwrap();
         let lock = holder.client.try_lock(inode).await?;
-        let guarded = holder.client.with_timeout(10 * TERM).guarded_by(vec![lock.guard()]);
+        let patient = holder.client.with_timeout(10 * TERM);
+        let guarded = patient.with(WriteOptions::guarded_by(vec![lock.guard()]));
         holder.machine.set_paused(true);
         sleep(2 * TERM).await;
         holder.machine.set_paused(false);
@@ -308,7 +311,8 @@ fn a_lease_that_has_ended_without_being_lost_guards_nothing() {
         let inode = save(east, "/a/f", Onto::Nothing, "").await?.inode;
         let (lock, claim) = (east.try_lock(inode).await?, east.claim("/a/lock", 0o644).await?);
         let dropped = east.claim("/a/other", 0o644).await?;
-        let guarded = east.guarded_by(vec![lock.guard(), claim.guard(), dropped.guard()]);
+        let guarded =
+            east.with(WriteOptions::guarded_by(vec![lock.guard(), claim.guard(), dropped.guard()]));
         drop(dropped);
         lock.unlock().await?;
         assert_no(west.claim("/a/lock", 0o644).await, FsError::Exists);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
+use tidewater_client::WriteOptions;
 use tidewater_protocol::node::Status;
 use tidewater_protocol::write::HORIZON;
 use tidewater_protocol::{NodeKind, ShardId};
@@ -130,12 +131,13 @@ fn the_outcome_of_a_write_does_not_expire_while_its_set_is_down() {
         let caller = cluster.caller(EAST).await?;
         caller.mkdir_on("/a", ShardId(1)).await?;
         let (recorder, mut requests) = tokio::sync::mpsc::channel(1);
-        let client = caller.client.recording(recorder);
+        let (client, recording) =
+            (&caller.client, caller.client.with(WriteOptions::recording(recorder)));
         let record = async {
             let (request, go_on) = requests.recv().await.unwrap();
             go_on.send(true).map(|()| request).unwrap()
         };
-        let (saved, request) = tokio::join!(client.put("/a/f", "x"), record);
+        let (saved, request) = tokio::join!(recording.put("/a/f", "x"), record);
         saved.unwrap();
         let ask = async || client.resend(&request, Instant::now() + Duration::from_secs(30)).await;
         let (outcome, set) = (ask().await.unwrap(), cluster.voters(ShardId(1).into()));

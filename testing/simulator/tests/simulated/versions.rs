@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use futures::future::join;
-use tidewater_client::{Client, Error, FsError, Onto, Result, User, Version, XattrChange};
+use tidewater_client::{
+    Client, Error, FsError, Onto, Result, User, Version, WriteOptions, XattrChange,
+};
 use tidewater_protocol::lease::MAX_PAUSE;
 use tidewater_protocol::read::{GetExtents, GetTailAt};
 use tidewater_protocol::write::{HORIZON, Op};
@@ -371,7 +373,7 @@ fn a_forgotten_save_is_found_in_anothers_file_that_had_the_name_only_for_a_momen
     check(async |_, east, _| {
         for (path, is_moved) in [("/a/moved", true), ("/a/removed", false)] {
             let (recorder, mut requests) = tokio::sync::mpsc::channel(1);
-            let recording = east.recording(recorder);
+            let recording = east.with(WriteOptions::recording(recorder));
             let mut writer = recording.writer(path, Onto::Append(None)).await?;
             writer.write("line").await?;
             let overtake = async {

@@ -1,6 +1,6 @@
 //! The conditions by which a request of the gateway is one step. Each race is played out in its worst order.
 
-use tidewater_client::{Client, FsError, Onto, Premise, Quotas, Result, XattrChange};
+use tidewater_client::{Client, FsError, Onto, Premise, Quotas, Result, WriteOptions, XattrChange};
 use tidewater_protocol::quota::QuotaChange;
 
 use super::ONE_REGION;
@@ -24,14 +24,20 @@ fn mark(value: &'static str) -> XattrChange {
 fn a_late_write_is_refused_though_its_name_is_free_again() {
     play(async |client| {
         client.make_dir("/d", 0o755).await?;
-        let while_free = client.provided([client.observe("/d/f").await?.1]);
+        let while_free = client.with(WriteOptions::provided([client.observe("/d/f").await?.1]));
         client.put("/d/neighbour", "").await?;
         while_free.put("/d/f", "first").await?;
-        let while_first = client.provided([client.observe("/d/f").await?.1]);
+        let while_first = client.with(WriteOptions::provided([client.observe("/d/f").await?.1]));
         while_first.replace("/d/f", "second").await?;
         assert!(is_outdated(while_first.replace("/d/f", "late").await));
         assert!(is_outdated(while_first.remove("/d/f").await));
-        assert!(client.provided([Premise::wanted(|| false)]).remove("/d/f").await.is_err());
+        assert!(
+            client
+                .with(WriteOptions::provided([Premise::wanted(|| false)]))
+                .remove("/d/f")
+                .await
+                .is_err()
+        );
         client.remove("/d/f").await?;
         assert!(is_outdated(while_free.put("/d/f", "late").await));
         assert!(is_outdated(while_free.make_dir("/d/f", 0o755).await));
@@ -47,11 +53,16 @@ fn a_directory_is_not_pruned_once_it_has_another_mark_or_a_quota() {
         assert_eq!(client.at(made).xattrs("/d").await?.value.get(b"user.mark").unwrap(), "implied");
 
         let dir = client.make_dir_all("/d", 0o755).await?.value;
-        let as_of = |time| client.provided([Premise::untouched(dir, time), Premise::no_quota(dir)]);
+        let as_of = |time| {
+            client.with(WriteOptions::provided([
+                Premise::untouched(dir, time),
+                Premise::no_quota(dir),
+            ]))
+        };
         let before = client.xattrs(dir).await?.time;
         client.change_xattr(dir, None, mark("put")).await?;
         assert!(is_outdated(as_of(before).remove_dir("/d").await));
-        let late = client.provided([Premise::untouched(dir, before)]);
+        let late = client.with(WriteOptions::provided([Premise::untouched(dir, before)]));
         assert!(is_outdated(late.change_xattr(dir, None, mark("late")).await));
 
         let after = client.xattrs(dir).await?.time;

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use tidewater_client::{Client, Onto};
+use tidewater_client::{Client, Onto, WriteOptions};
 use tidewater_protocol::node::Vouch;
 use tidewater_protocol::{Entry, FsError, User, Version};
 use tidewater_simulator::sim::{Detail, World};
@@ -104,7 +104,10 @@ fn a_lock_from_a_lost_history_guards_no_write() {
         let new = new_client(cluster).await;
         let _rival = new.try_lock(inode).await.unwrap();
         for _ in 0..2 {
-            let answer = old.guarded_by(vec![lock.guard()]).put("/data", &b"late"[..]).await;
+            let answer = old
+                .with(WriteOptions::guarded_by(vec![lock.guard()]))
+                .put("/data", &b"late"[..])
+                .await;
             assert!(answer.as_ref().is_err_and(|it| it.is(FsError::LeaseLost)), "{answer:?}");
             sleep(10 * SECOND).await;
         }
