@@ -28,8 +28,8 @@ pub type Added<const N: u16> = Field<N, false, true>;
 /// Like [`Added`], but an older peer refuses a message in which the field differs from its default.
 pub type Required<const N: u16> = Field<N, true, true>;
 
-/// Like [`Added`], but only messages carry the field. So a request that is also a log entry, as
-/// [`Mutate`](crate::write::Mutate) is, can grow while the logs stay readable to older replicas.
+/// Like [`Added`], but only messages carry the field. So a type that is also stored, as
+/// [`Version`](crate::Version) is, can grow while rows and logs stay as they are.
 pub type Unstored<const N: u16> = Field<N, false, false>;
 
 /// How an added field is encoded. Use [`Added`], [`Required`] or [`Unstored`].
