@@ -38,7 +38,8 @@ class Files(Ring):
         super().__init__(setup_flags)
         given(libc.syscall(427, self.fd, self.REGISTER_FILES, struct.pack("2i", -1, -1), 2) == 0, "no table of direct descriptors")
 
-    def open(self, path, flags=os.O_WRONLY, number=0):
+    def open(self, path, flags=os.O_WRONLY | os.O_DSYNC, number=0):
+        """A mount gives a direct descriptor that can write only with `O_DSYNC`."""
         given(self.call(self.OPENAT, -100, 0, bytes(path), 0o644, flags, slot=number + 1) == 0, "the open failed")
 
     def write(self, data, number=0):

@@ -42,6 +42,9 @@ impl Error {
     /// The mount cannot look at the writer, and so could not tell its close from its death.
     pub const WRITER_UNSEEN: Error = Error(libc::ESRCH);
 
+    /// The writer may have only a direct descriptor of an `io_uring`, whose close could not save the file.
+    pub const NO_FLUSH: Error = Error(libc::EOPNOTSUPP);
+
     /// For a call that needs the bytes of the version that a draft follows. If those are purged, no wait brings them back.
     pub fn of_base(error: tidewater_client::Error) -> Error {
         use tidewater_client::Error::{Refused, RetryLater};

@@ -21,7 +21,7 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8) as c:
             try:
                 ring = Ring()
                 assert libc.syscall(427, ring.fd, REGISTER_FILES, struct.pack("i", -1), 1) == 0
-                assert ring.call(OPENAT, -100, 0, bytes(path), 0o644, os.O_WRONLY, slot=1) == 0
+                assert ring.call(OPENAT, -100, 0, bytes(path), 0o644, os.O_WRONLY | os.O_DSYNC, slot=1) == 0
                 ring.call(WRITE, 0, 0, b"new", 3, flags=FIXED_FILE)
                 os.kill(os.getpid(), 9)
             finally:

@@ -30,11 +30,11 @@ def registers_an_earlier_open(files, path):
     files.open(path), files.write(b"new"), close_with_a_request_under_way(files)
     register(files, earlier)
 
-def empties_it_beside_a_local_namesake(files, path):
-    files.open(path, os.O_WRONLY | os.O_TRUNC), files.open(c.root / path.name, os.O_WRONLY | os.O_CREAT, 1)
+def writes_beside_a_local_namesake(files, path):
+    files.open(path), files.write(b"new"), files.open(c.root / path.name, os.O_WRONLY | os.O_CREAT, 1)
     close_with_a_request_under_way(files)
 
-CASES = {registers_a_later_open: b"new", registers_an_earlier_open: b"new", empties_it_beside_a_local_namesake: b""}
+CASES = {registers_a_later_open: b"new", registers_an_earlier_open: b"new", writes_beside_a_local_namesake: b"new"}
 
 with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8) as c:
     mount, lost = c.mount(), []

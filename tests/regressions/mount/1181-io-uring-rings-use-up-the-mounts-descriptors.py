@@ -17,7 +17,7 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 8) as c:
                     rings = [Files() for _ in range(64)]
                     # Each mapping has a descriptor of its own.
                     [(it.ring.close(), it.sqes.close()) for it in rings[1:]]
-                    rings[0].open(mount / str(number), os.O_WRONLY | os.O_CREAT)
+                    (mount / str(number)).touch(), rings[0].open(mount / str(number))
                     os.kill(os.getpid(), signal.SIGSTOP)
                 finally:
                     os._exit(3)

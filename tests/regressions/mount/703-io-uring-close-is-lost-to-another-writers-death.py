@@ -12,7 +12,7 @@ OPENAT, CLOSE, WRITE, FIXED_FILE, REGISTER_FILES = 18, 19, 23, 1, 2
 def ring_with(path):
     ring = Ring()
     given(libc.syscall(427, ring.fd, REGISTER_FILES, struct.pack("i", -1), 1) == 0, "no table of direct descriptors")
-    given(ring.call(OPENAT, -100, 0, bytes(path), 0o644, os.O_WRONLY, slot=1) == 0, "the open failed")
+    given(ring.call(OPENAT, -100, 0, bytes(path), 0o644, os.O_WRONLY | os.O_DSYNC, slot=1) == 0, "the open failed")
     return ring
 
 FSYNC = 3

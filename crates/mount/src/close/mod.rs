@@ -7,6 +7,8 @@
 //!
 //! `docs/semantics.md` states the rules for users, and `tests.rs` as a table.
 
+mod direct;
+mod mappers;
 mod rules;
 #[cfg(test)]
 mod tests;
@@ -15,6 +17,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+pub use direct::require_flushable;
+use mappers::Mappers;
 pub use rules::{Decision, Rules};
 
 use crate::error::{Error, Result};
@@ -47,6 +51,7 @@ pub struct Writers {
     pub rules: Rules,
     /// The processes of the threads that have written since the last save. It saves reading `/proc` for each write.
     known_threads: HashMap<Pid, Pid>,
+    mappers: Mappers,
     /// See [`Writers::is_log`].
     is_log: bool,
 }
@@ -65,7 +70,8 @@ impl Writers {
     pub fn new(processes: Arc<dyn Processes>, file: Numbers, opener: Pid) -> Writers {
         let mut rules = Rules::default();
         processes.thread(opener).inspect(|it| rules.begun_by(it.process));
-        Writers { processes, file, rules, known_threads: HashMap::new(), is_log: false }
+        let (known_threads, mappers) = Default::default();
+        Writers { processes, file, rules, known_threads, mappers, is_log: false }
     }
 
     /// A thread that is about to change the draft. A private file's is refused unless its close and its death can be told
@@ -126,6 +132,7 @@ impl Writers {
     /// Notes that the draft has been saved.
     pub fn start_afresh(&mut self) {
         self.known_threads.clear();
+        self.forget_mappers();
         self.rules.saved();
     }
 
@@ -193,7 +200,15 @@ impl Writers {
 
     /// A process that closes the file and ends later sends no flush, and its id may be used again.
     pub fn forget_ended(&mut self) {
-        self.rules.forget(|it| self.processes.has_ended(it));
+        // In this order no mapper is forgotten before its death has been noted.
+        let ended: Vec<_> = self
+            .rules
+            .writers()
+            .map(|it| it.0)
+            .filter(|&it| self.processes.has_ended(it))
+            .collect();
+        self.note_killed_mappers();
+        self.rules.forget(|it| ended.contains(&it));
     }
 
     /// Whether the thread's process may have another descriptor that can write to the draft.

@@ -49,9 +49,11 @@ struct Open {
     kind: Kind,
     /// Whether it has created, truncated or written the draft since the last save.
     has_unsaved_changes: bool,
-    /// Whether it has changed the draft since its latest flush. A direct descriptor of an `io_uring` never gets one.
+    /// Whether it has changed the draft since its latest flush. A write can overtake the close of its descriptor.
     has_unflushed_changes: bool,
     was_flushed: bool,
+    /// Whether it has been seen to have a descriptor since its latest flush.
+    is_flush_due: bool,
     /// Whether it is known to have had a shared mapping that can write.
     is_mapped: bool,
     /// Whether any of the unsaved changes may have come through a mapping of it.
@@ -170,6 +172,7 @@ impl Rules {
             has_unsaved_changes,
             has_unflushed_changes,
             was_flushed,
+            is_flush_due: false,
             is_mapped: false,
             has_mapped_changes: false,
             is_behind: false,
@@ -191,6 +194,15 @@ impl Rules {
         if let Some(open) = self.opens.get_mut(&handle) {
             (open.has_unsaved_changes, open.has_unflushed_changes) = (true, true);
         }
+    }
+
+    /// The open file has a descriptor, whose close will send a flush.
+    pub fn expect_flush(&mut self, handle: Handle) {
+        self.opens.entry(handle).and_modify(|it| it.is_flush_due = true);
+    }
+
+    pub fn is_flush_due(&self, handle: Handle) -> bool {
+        self.opens.get(&handle).is_some_and(|it| it.is_flush_due)
     }
 
     /// Whether a write by the process through `handle` would be a stream's.
@@ -235,6 +247,11 @@ impl Rules {
             self.writers.remove(&process);
             self.unfinished = Some(Unfinished::ByOpener);
         }
+    }
+
+    /// A process that has inherited a mapping, and has outlived its opener, is being killed.
+    pub fn last_mapper_killed(&mut self) {
+        self.unfinished.get_or_insert(Unfinished::ByHeir);
     }
 
     /// The process has changed the length. That decides nothing about an open.
@@ -319,7 +336,7 @@ impl Rules {
             Life::Exited | Life::Killed => self.writers.remove(&process),
         };
         let (writer, is_opener) = (writer.unwrap_or_default(), open.opener == process);
-        (open.has_unflushed_changes, open.was_flushed) = (false, true);
+        (open.has_unflushed_changes, open.was_flushed, open.is_flush_due) = (false, true, false);
         let (kind, mode, has_changes) = (open.kind, open.mode, open.has_unsaved_changes);
         if kind == Kind::Undecided && is_opener && life == Life::Running {
             open.kind = Kind::Stream;

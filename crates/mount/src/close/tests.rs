@@ -183,7 +183,7 @@ fn a_death_disturbs_no_other_writer() {
 
 #[test]
 fn what_no_flush_has_decided_is_saved_at_the_release() {
-    // A direct descriptor of an io_uring.
+    // An asynchronous write has come after the close.
     check("a opens, a writes, a releases = Save");
     check("a opens, a writes, b opens, b is killed, a writes, a releases = Save");
     check(

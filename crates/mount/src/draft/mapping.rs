@@ -4,7 +4,6 @@
 //! it pleases. Such a write comes from no thread, and the kernel does not repeat one that fails.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use tidewater_client::{Client, FsError, Inode};
@@ -111,7 +110,6 @@ impl Draft {
         let (processes, end) = (&*self.desk.processes, offset + bytes.len() as u64);
         self.note_mapped(handle);
         let mappers = self.writers.lock().rules.mappers();
-        let killed: Vec<_> = mappers.iter().filter(|&&it| processes.is_being_killed(it)).collect();
         let work = &mut *self.work.lock().await;
         work.require_sound()?;
         if self.has_left_behind(handle) {
@@ -130,8 +128,8 @@ impl Draft {
             let guards = work.guards.of(locks, process, || locks.guards_of(processes, process));
             work.guards.add(guards);
         }
-        self.writers.lock().rules.written_back(Instant::now());
-        killed.into_iter().for_each(|&it| self.writers.lock().rules.mapper_killed(it));
+        let uid = self.outline.lock().client.user().uid;
+        self.writers.lock().written_back(uid);
         let (size, written) = (self.size(), self.put(work, 0, offset, bytes).await);
         self.outline.lock().modified(
             kernel,

@@ -336,9 +336,17 @@ impl Draft {
         let is_change = flags & libc::O_TRUNC != 0 || !self.is_listed();
         let rules = &mut self.writers.lock().rules;
         rules.opened(handle, opener.map_or(0, |it| it.process), flags, is_change);
-        // A direct descriptor of an `io_uring` is closed without a flush.
-        if is_change && opener.is_some_and(|it| it.is_ring_worker) {
-            rules.used(handle);
+        if opener.is_some_and(|it| !it.is_ring_worker) {
+            rules.expect_flush(handle);
+        }
+    }
+
+    /// See [`Writers::require_descriptor`].
+    pub async fn require_descriptor(&self, thread: Pid, handle: Handle) -> Result<()> {
+        let checked = self.writers.lock().require_descriptor(thread, handle);
+        match checked {
+            Ok(()) => Ok(()),
+            Err(error) => Err(self.note_refused_write(error).await),
         }
     }
 

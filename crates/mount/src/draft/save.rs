@@ -155,6 +155,7 @@ impl Draft {
     /// An open file has been released. Nobody is told if a save fails now.
     pub async fn note_release(&self, handle: Handle) {
         self.readers.lock().forget(handle);
+        self.writers.lock().note_killed_mappers();
         let decision = self.writers.lock().rules.released(handle);
         if decision == Decision::Save {
             let mut work = self.work.lock().await;
@@ -505,6 +506,7 @@ impl Draft {
             self.desk.inodes.lock().retire(self.ino, place, stat);
         }
         work.fate.note_finished();
+        self.writers.lock().forget_mappers();
         work.demand.clear();
         self.leave_table();
         let lent = self.outline.lock().lent_inode.take();

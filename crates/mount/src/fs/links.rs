@@ -136,7 +136,7 @@ impl Linking<'_> {
         handle: Handle,
         range: Range<u64>,
     ) -> Result<u32> {
-        let draft = self.0.written(handle).await?;
+        let draft = self.0.written(handle, Some(caller.thread)).await?;
         let copied = draft.share(caller, handle, original, range).await?;
         self.0.show_change(&draft).await;
         if self.0.files.get(handle)?.is_synchronous {

@@ -27,11 +27,20 @@ impl Ending {
     }
 
     /// Whether a signal has ended it. Nothing while it runs, or if that cannot be told.
-    #[allow(unsafe_code, reason = "no crate that we use wraps `PIDFD_GET_INFO`")]
     pub fn was_killed(&self) -> Option<bool> {
+        self.status().map(|it| libc::WIFSIGNALED(it))
+    }
+
+    /// Whether it is known to have ended as [`Life::Killed`](super::Life::Killed).
+    pub fn was_cut_short(&self) -> bool {
+        self.status().is_some_and(|it| libc::WIFSIGNALED(it) && libc::WTERMSIG(it) != libc::SIGPIPE)
+    }
+
+    #[allow(unsafe_code, reason = "no crate that we use wraps `PIDFD_GET_INFO`")]
+    fn status(&self) -> Option<i32> {
         let mut info = Info { mask: INFO_EXIT, others: [0; 13], status: 0 };
         // SAFETY: the kernel reads and writes only the 64 bytes that the request names, which is the size of `info`.
         let result = unsafe { libc::ioctl(self.0.as_raw_fd(), GET_INFO as _, &raw mut info) };
-        (result == 0 && info.mask & INFO_EXIT != 0).then(|| libc::WIFSIGNALED(info.status))
+        (result == 0 && info.mask & INFO_EXIT != 0).then_some(info.status)
     }
 }

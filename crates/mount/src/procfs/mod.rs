@@ -2,7 +2,7 @@
 //!
 //! A FUSE request names only the calling thread. [`Processes`] answers the other questions: whose thread
 //! it is, whether it is dying, which descriptors it has, and which system call it is in. Only a process
-//! that has made a request, and its ancestors, are ever looked at.
+//! that has made a request, and its ancestors, are looked at, but for [`Processes::is_any_killed_unmapping`].
 
 mod descriptor;
 mod ending;
@@ -12,7 +12,9 @@ mod lineage;
 mod maps;
 mod readers;
 mod real;
+mod rings;
 mod system_call;
+mod unmapping;
 mod writing_call;
 
 use std::path::Path;
@@ -138,8 +140,14 @@ pub trait Processes: Send + Sync {
     /// Whether a signal is seen to be ending the process. That shows from when it lets go of its memory until it is reaped.
     fn is_being_killed(&self, process: Pid) -> bool;
 
+    /// Whether any process of that user has been killed, and waits for a mapping to be written back. This looks at all processes.
+    fn is_any_killed_unmapping(&self, uid: u32) -> bool;
+
     /// Whether the thread has a shared mapping that can write to the draft. Nothing if that cannot be seen.
     fn maps_to_write(&self, thread: Pid, file: Numbers) -> BoxFuture<'static, Option<bool>>;
+
+    /// False if the process of this worker is seen to have `io_uring`s, and none of them a table of direct descriptors.
+    fn may_open_directly(&self, worker: Pid) -> BoxFuture<'static, bool>;
 
     /// Whether the thread or process is seen to be gone.
     fn has_ended(&self, id: Pid) -> bool {

@@ -105,9 +105,17 @@ impl Processes for Procfs {
         status.is_some_and(|it| self.end_of(process, &it) == Some(Life::Killed))
     }
 
+    fn is_any_killed_unmapping(&self, uid: u32) -> bool {
+        super::unmapping::any(uid, |it| self.is_being_killed(it))
+    }
+
     fn maps_to_write(&self, thread: Pid, file: Numbers) -> BoxFuture<'static, Option<bool>> {
         let device = self.device.get().cloned();
         Box::pin(async move { super::maps::can_write(thread, &device?, file).await })
+    }
+
+    fn may_open_directly(&self, worker: Pid) -> BoxFuture<'static, bool> {
+        Box::pin(super::rings::may_have_table(worker))
     }
 
     fn is_in_exec(&self, id: Pid) -> bool {
@@ -291,7 +299,7 @@ fn groups(status: &str) -> Option<Vec<u32>> {
     field(status, "Groups:")?.split_ascii_whitespace().map(|it| it.parse().ok()).collect()
 }
 
-fn wchan(thread: Pid) -> Option<String> {
+pub(super) fn wchan(thread: Pid) -> Option<String> {
     read_text(&format!("/proc/{thread}/wchan")).ok()
 }
 

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """Owed (M2): a killed writer never leaves half of a private file under the name.
 
-Instead: it does after the unlock of another file, by a direct descriptor of an io_uring, and by a mapping whose
-descriptor it had closed.
+Instead: it does after the unlock of another file.
 """
 
 import subprocess
@@ -10,21 +9,11 @@ import sys
 
 from rig import Cluster, given, promise, within
 
-BEGINS = "import ctypes, fcntl, os, pathlib, ring"
+BEGINS = "import fcntl, os"
 WRITERS = {
     "an unlock": """
 fd, lock = os.open('f', os.O_WRONLY | os.O_TRUNC), os.open('lock', os.O_RDWR | os.O_CREAT)
 fcntl.flock(lock, fcntl.LOCK_EX), os.write(fd, b'new'), fcntl.flock(lock, fcntl.LOCK_UN), os.write(fd, b'er')""",
-    "an io_uring": """
-files = ring.Files()
-files.open(pathlib.Path('f').resolve(), os.O_WRONLY | os.O_TRUNC), files.write(b'new')""",
-    "a mapping": """
-libc, fd = ctypes.CDLL(None), os.open('f', os.O_RDWR)
-libc.mmap.restype = ctypes.c_void_p
-pages = (ctypes.c_char * 3).from_address(libc.mmap(None, ctypes.c_size_t(3), 3, 1, fd, ctypes.c_long(0)))
-os.close(fd)
-pages[:] = b'new'
-os.waitpid(os.fork() or os._exit(0), 0)""",
 }
 
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 4) as c:
