@@ -17,6 +17,10 @@ pub const MAX_SYMLINK_BYTES: usize = 4095;
 /// The most spans in one file.
 pub const MAX_SPANS: usize = 1 << 16;
 
+/// The most bytes in all the holes of one file. They cost nothing to make, but are read like any bytes. This is the longest
+/// file at 4+2.
+pub const MAX_ALL_HOLE_BYTES: u64 = 1 << 40;
+
 /// An entry repeats its file's spans if there are at most this many, so that one lookup opens it.
 pub const MAX_REPEATED_SPANS: usize = 4;
 

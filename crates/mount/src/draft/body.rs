@@ -27,7 +27,7 @@ use crate::inodes::Place;
 pub const PIECE_BYTES: u64 = 4 << 20;
 
 /// A shorter file is rewritten whole. It fits in memory, and its readers then need only one span.
-const MIN_PATCHED_BYTES: u64 = 4 << 20;
+pub const MIN_PATCHED_BYTES: u64 = 4 << 20;
 
 /// A saved version, and where and when it was seen. It is opened only if its bytes are needed.
 pub struct Base {

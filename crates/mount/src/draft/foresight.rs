@@ -5,7 +5,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_client::Quotas;
+use tidewater_client::{FsError, Quotas};
+use tidewater_protocol::MAX_ALL_HOLE_BYTES;
 use tidewater_protocol::quota::{Amount, UnsavedAmount};
 use tokio::time::{sleep, timeout};
 
@@ -89,6 +90,17 @@ impl Draft {
         self.note_forecast(work, outcome, room_bytes, charge)
     }
 
+    /// The same before it grows to `size` by a hole. A refusal leaves the draft sound, since no byte is missing from it.
+    pub(super) async fn foresee_growth(&self, work: &mut Work, size: u64) -> Result<()> {
+        if self.place().is_none() {
+            return Ok(());
+        } else if size - self.size() > MAX_ALL_HOLE_BYTES {
+            return Err(FsError::TooLarge.into());
+        }
+        let (room_bytes, charge) = (self.bytes_to_store(work, size, 0), self.charge(work, size, 0));
+        self.require_room(&mut work.demand, room_bytes, charge).await
+    }
+
     /// The same before it becomes a copy of `size` shared bytes. Those take no room, but count against quotas.
     pub(super) async fn foresee_copy(&self, work: &mut Work, size: u64) -> Result<()> {
         let charge = Amount { bytes: size, files: (!self.is_listed()).into() };
@@ -151,14 +163,18 @@ impl Draft {
 
     /// How much the next save has yet to send, once that write is made.
     fn bytes_to_store(&self, work: &Work, offset: u64, len: u64) -> u64 {
-        let outline = self.outline.lock();
+        let (is_log, outline) = (self.is_log(), self.outline.lock());
         let kept = outline.plan().map_or(outline.saved_len, |(_, from)| from);
         let stored = work.upload.sent().unwrap_or(kept);
         let write = offset..offset.saturating_add(len);
         let size = outline.stat.size.max(write.end);
         let unsent = size.saturating_sub(if offset < stored { 0 } else { stored });
         // The rewrite of a large file stores neither its holes nor its unchanged spans.
-        let is_patch = (kept == 0 || offset < kept) && work.body.is_patched(size);
+        let extends = outline.is_listed()
+            && outline.plan().is_none_or(|(onto, _)| onto.appends())
+            && offset >= kept
+            && !outline.is_sparse_with(outline.hole_before(offset, is_log));
+        let is_patch = !extends && work.body.is_patched(size);
         if is_patch { unsent.min(work.demand.written_with(&write)) } else { unsent }
     }
 }

@@ -408,6 +408,7 @@ impl Draft {
         {
             return Err(self.refuse_write(&mut work, error));
         }
+        self.outline.lock().note_hole(offset, is_log);
         asked.inspect(|&it| self.outline.lock().note_position(it, len, is_log));
         self.outline.lock().modified(
             caller,

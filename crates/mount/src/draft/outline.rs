@@ -12,7 +12,7 @@ use tidewater_client::{
 use tidewater_protocol::permissions::{after_write, changed_access, changed_times};
 use tidewater_protocol::{Access, File, ShardId, Times};
 
-use super::body::{Base, may_read};
+use super::body::{Base, MIN_PATCHED_BYTES, may_read};
 use crate::caller::Caller;
 use crate::error::Result;
 use crate::inodes::{Ino, Place};
@@ -108,6 +108,8 @@ pub struct Outline {
     pub longer: Option<Arc<Base>>,
     /// How long the draft was when it was opened, or last saved.
     pub saved_len: u64,
+    /// How much of its growth since then was by holes that a rewrite could leave out.
+    pub hole_bytes: u64,
     pub unsaved: Option<Unsaved>,
     /// The changes that a save has taken, until its outcome is known.
     pub being_saved: Option<Unsaved>,
@@ -184,6 +186,7 @@ impl Outline {
             is_overtaken: false,
             longer: None,
             saved_len: 0,
+            hole_bytes: 0,
             unsaved: None,
             being_saved: None,
             unshown: None,
@@ -247,6 +250,9 @@ impl Outline {
         let file = |it: &Outline| it.version().map(|version| version.inode.number());
         let before = file(self);
         (self.origin, self.longer) = (origin, None);
+        if !self.is_dirty() {
+            self.hole_bytes = 0;
+        }
         self.is_write_only &= file(self) == before;
         self.seen = self.version();
         if let Some(version) = self.version() {
@@ -392,7 +398,7 @@ impl Outline {
 
     /// Has what is unsaved go on the end of whatever version there is by then.
     pub fn append_instead(&mut self) {
-        self.unsaved = Some(Unsaved::new(self.saved_len, true));
+        (self.unsaved, self.hole_bytes) = (Some(Unsaved::new(self.saved_len, true)), 0);
     }
 
     /// Whether its unsaved changes begin with a truncation that may be given up.
@@ -525,6 +531,23 @@ impl Outline {
         };
     }
 
+    /// The hole that a change at `offset` makes, if a rewrite could leave that out. A log is never rewritten, since others
+    /// append to it. Nor is a file whose writer may not read the bytes that it would keep.
+    pub fn hole_before(&self, offset: u64, is_log: bool) -> u64 {
+        let must_extend = is_log || (self.is_write_only && self.saved_len > 0);
+        if must_extend { 0 } else { offset.saturating_sub(self.stat.size) }
+    }
+
+    /// Whether it is saved as a rewrite for the sake of its holes, once it has a further `hole`. An extension stores zeros.
+    pub fn is_sparse_with(&self, hole: u64) -> bool {
+        self.hole_bytes.saturating_add(hole) >= MIN_PATCHED_BYTES
+    }
+
+    /// Comes before a change at `offset`.
+    pub fn note_hole(&mut self, offset: u64, is_log: bool) {
+        self.hole_bytes = self.hole_bytes.saturating_add(self.hole_before(offset, is_log));
+    }
+
     /// What the next save goes onto, and from which offset on it takes the draft's bytes.
     pub fn plan(&self) -> Option<(Onto, u64)> {
         let (unsaved, saved_len) = (self.unsaved?, self.saved_len);
@@ -539,7 +562,9 @@ impl Outline {
             Origin::Free if unsaved.only_appends => (Onto::Append(None), 0),
             Origin::Free => (Onto::Nothing, 0),
             Origin::Saved(last) if unsaved.only_appends => (Onto::Append(Some(last)), saved_len),
-            Origin::Saved(last) if unsaved.from >= saved_len => (Onto::Extend(last), saved_len),
+            Origin::Saved(last) if unsaved.from >= saved_len && !self.is_sparse_with(0) => {
+                (Onto::Extend(last), saved_len)
+            }
             Origin::Saved(last) => (Onto::Follow(last), 0),
         })
     }

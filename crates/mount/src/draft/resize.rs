@@ -119,6 +119,9 @@ impl Draft {
 
     async fn set_size(&self, caller: &Caller, work: &mut Work, size: u64) -> Result<()> {
         let (thread, old) = (caller.thread, self.size());
+        if size > old {
+            self.foresee_growth(work, size).await?;
+        }
         // The size that it asks for may be another's unsaved change, which its close must then save.
         if size != old || self.is_dirty() {
             let is_streamed = self.is_log() && !self.is_private_rewrite();
@@ -136,7 +139,9 @@ impl Draft {
             work.upload.resized(size);
             // Those zeros are right now. And the kernel could not drop a changed page before this call has returned.
             self.readers.lock().keep_zeros_from(old);
-            self.outline.lock().modified(caller, size.min(old), size, false);
+            let (is_log, mut outline) = (self.is_log(), self.outline.lock());
+            outline.note_hole(size, is_log);
+            outline.modified(caller, size.min(old), size, false);
         }
         Ok(())
     }

@@ -22,9 +22,6 @@ use super::OpContext;
 /// It keeps the request far below the limit of a log entry.
 const MAX_ALL_INLINE_BYTES: u64 = 256 << 10;
 
-/// Holes cost nothing to make, but are read like any bytes. This is the longest file at 4+2.
-const MAX_ALL_HOLE_BYTES: u64 = 1 << 40;
-
 /// An entry repeats as many extents as spans.
 const MAX_REPEATED_EXTENTS: usize = MAX_REPEATED_SPANS;
 
@@ -54,7 +51,7 @@ pub(super) fn validate(file: &NewFile) -> Result<(), FsError> {
         Err(FsError::Invalid)
     } else if extents.len() > NewContents::MAX_EXTENTS
         || inline_bytes(extents) > MAX_ALL_INLINE_BYTES
-        || holes.map(Extent::size).fold(0, u64::saturating_add) > MAX_ALL_HOLE_BYTES
+        || holes.map(Extent::size).fold(0, u64::saturating_add) > tidewater_protocol::MAX_ALL_HOLE_BYTES
     {
         Err(FsError::TooLarge)
     } else {
