@@ -76,8 +76,9 @@ pub use date::{Date, DateOffset};
 pub use descent::Descent;
 pub use entries::Entries;
 pub use entry::{
-    Contents, Directory, Entry, File, Kind, Layout, MAX_EARLIER_BRANCHES, MAX_INLINE_BYTES,
-    MAX_ALL_HOLE_BYTES, MAX_REPEATED_SPANS, MAX_SPANS, MAX_SYMLINK_BYTES, Span, SpanDigest, Special, Stored, Times,
+    Contents, Directory, Entry, File, Kind, Layout, MAX_ALL_HOLE_BYTES, MAX_EARLIER_BRANCHES,
+    MAX_INLINE_BYTES, MAX_REPEATED_SPANS, MAX_SPANS, MAX_SYMLINK_BYTES, Span, SpanDigest, Special,
+    Stored, Times,
 };
 pub use epoch::PrimaryEpoch;
 pub use error::{FsError, RpcError};

@@ -1,6 +1,7 @@
 //! Keeps a save from coming between the pieces of one append, where another machine's could then land.
 //!
-//! The kernel sends a long write in pieces, and does not say which is the last. The writer's system call does.
+//! The kernel sends a long write in pieces, and does not say which is the last. The writer's system call does. If the mount
+//! may not see that, any piece of 256 bytes may have a sequel, and a save waits until the call has returned.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -28,20 +29,62 @@ const MAX_WRITE_BYTES: u64 = (2 << 30) - (64 << 10);
 /// A write whose next piece has not come for this long has ended early. A guess.
 const ENDED_AFTER: Duration = Duration::from_secs(5);
 
+/// If nothing can be seen of a writer, short pieces are taken for one write until they pause for the first of these, and
+/// for no longer than the second. Guesses: each close of the file may have to wait so long.
+const BLIND_PAUSE: Duration = Duration::from_millis(100);
+const BLIND_FOR: Duration = Duration::from_secs(2);
+
+/// How often a call that waits for the end of a write looks at the writer. A guess.
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+
 #[derive(Default)]
 pub struct LongWrites {
     /// Held from the first piece to the last. It is fair, so a save gets in before the next write.
     turn: Arc<tokio::sync::Mutex<()>>,
-    paused: Mutex<Option<(LongWrite, Instant)>>,
+    paused: Mutex<Option<LongWrite>>,
 }
 
 pub struct LongWrite {
     thread: Pid,
     left: u64,
-    is_seen: bool,
-    /// Whether any piece may be short. Otherwise one that is shows that the kernel has cut the write short.
-    is_scattered: bool,
+    sight: Sight,
+    began: Instant,
+    /// When its last piece was written, and whether that was as long as a piece can be.
+    paused_at: Instant,
+    was_full: bool,
     _turn: OwnedMutexGuard<()>,
+}
+
+/// What the mount can see of a write's system call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sight {
+    /// Its length, and that it has one buffer. A short piece then shows that the kernel has cut the write short.
+    OneBuffer,
+    /// Its length, and that any piece may be short.
+    Buffers,
+    /// Only how many calls to write its thread had returned from.
+    Count(u64),
+    Nothing,
+}
+
+impl LongWrite {
+    /// Whether more pieces are known or likely to come.
+    fn is_expected(&self) -> bool {
+        self.is_seen() || self.was_full
+    }
+
+    fn is_seen(&self) -> bool {
+        matches!(self.sight, Sight::OneBuffer | Sight::Buffers)
+    }
+
+    fn is_overdue(&self) -> bool {
+        match self.sight {
+            Sight::Nothing if !self.was_full => {
+                self.paused_at.elapsed() >= BLIND_PAUSE || self.began.elapsed() >= BLIND_FOR
+            }
+            _ => self.paused_at.elapsed() >= ENDED_AFTER,
+        }
+    }
 }
 
 impl LongWrites {
@@ -53,30 +96,77 @@ impl LongWrites {
         len: u64,
     ) -> Option<LongWrite> {
         // The kernel lets one append run at a time, so another thread's has ended.
-        let paused = self.paused.lock().take().filter(|(it, _)| it.thread == thread);
-        if paused.is_some() || len < MAY_BE_PIECE_BYTES {
-            return paused.map(|(it, _)| it);
+        let paused = self.paused.lock().take().filter(|it| it.thread == thread);
+        if let Some(write) = paused
+            && !(write.sight == Sight::Nothing && write.is_overdue())
+            && !has_returned(processes, thread, write.sight).await
+        {
+            return Some(write);
+        } else if len < MAY_BE_PIECE_BYTES {
+            return None;
         }
         let seen = match processes.window(thread) {
             Some(window) => window.write_len().await,
             None => None,
         };
-        let is_scattered = matches!(seen, Some((_, false)));
-        let left = seen.map_or(UNSEEN_BYTES, |(it, _)| it.min(MAX_WRITE_BYTES));
-        if left <= len || (len < FULL_PIECE_BYTES && !is_scattered) {
+        let (left, sight) = match seen {
+            Some((all, true)) if len >= FULL_PIECE_BYTES => (all, Sight::OneBuffer),
+            Some((_, true)) => return None,
+            Some((all, false)) => (all, Sight::Buffers),
+            None => (
+                UNSEEN_BYTES,
+                processes.count_writes(thread).await.map_or(Sight::Nothing, Sight::Count),
+            ),
+        };
+        let left = left.min(MAX_WRITE_BYTES);
+        if left <= len {
             return None;
         }
-        let _turn = self.turn.clone().lock_owned().await;
-        Some(LongWrite { thread, left, is_seen: seen.is_some(), is_scattered, _turn })
+        let (_turn, now) = (self.turn.clone().lock_owned().await, Instant::now());
+        Some(LongWrite { thread, left, sight, began: now, paused_at: now, was_full: false, _turn })
     }
 
     /// A piece of `len` bytes has been written.
     pub fn pause(&self, write: Option<LongWrite>, len: u64) {
-        let goes_on =
-            |it: &LongWrite| it.left > len && (it.is_scattered || len >= FULL_PIECE_BYTES);
-        let rest = |it: LongWrite| (LongWrite { left: it.left - len, ..it }, Instant::now());
+        let was_full = len >= FULL_PIECE_BYTES;
+        let goes_on = |it: &LongWrite| match it.sight {
+            _ if it.left <= len => false,
+            Sight::OneBuffer => was_full,
+            Sight::Buffers => true,
+            Sight::Count(_) | Sight::Nothing => len >= MAY_BE_PIECE_BYTES,
+        };
+        let rest = |it: LongWrite| LongWrite {
+            left: it.left - len,
+            paused_at: Instant::now(),
+            was_full,
+            ..it
+        };
         *self.paused.lock() = write.filter(goes_on).map(rest);
     }
+
+    /// Ends the paused write if it has ended, or if the caller `cannot_wait` for it.
+    async fn end_if_over(
+        &self,
+        processes: &dyn Processes,
+        cannot_wait: impl Fn(&LongWrite) -> bool,
+    ) {
+        self.paused.lock().take_if(|it| cannot_wait(it) || it.is_overdue());
+        let paused = self.paused.lock().as_ref().map(|it| (it.thread, it.sight));
+        if let Some((thread, sight)) = paused
+            && has_returned(processes, thread, sight).await
+        {
+            self.paused.lock().take_if(|it| (it.thread, it.sight) == (thread, sight));
+        }
+    }
+}
+
+/// Whether the thread is seen to have left the call of which the mount has that `sight`.
+async fn has_returned(processes: &dyn Processes, thread: Pid, sight: Sight) -> bool {
+    let Sight::Count(before) = sight else { return false };
+    processes
+        .count_writes(thread)
+        .await
+        .map_or_else(|| processes.has_ended(thread), |now| now != before)
 }
 
 impl Draft {
@@ -86,21 +176,34 @@ impl Draft {
             .paused
             .lock()
             .as_ref()
-            .is_some_and(|(it, _)| it.thread == thread && it.is_seen)
+            .is_some_and(|it| it.thread == thread && it.is_seen())
     }
 
-    /// Whether any append may have more pieces to come.
+    /// Whether any append is likely to have more pieces to come.
     pub fn is_amid_write(&self) -> bool {
-        self.long_writes.paused.lock().as_ref().is_some_and(|it| it.1.elapsed() < ENDED_AFTER)
+        self.long_writes
+            .paused
+            .lock()
+            .as_ref()
+            .is_some_and(|it| it.is_expected() && !it.is_overdue())
     }
 
     /// Takes `work` for a call by `thread` that may save.
     pub(super) async fn between_writes(&self, thread: Pid) -> MutexGuard<'_, Work> {
-        let LongWrites { turn, paused } = &self.long_writes;
-        let mut turn = pin!(turn.lock());
+        self.between(|it| it.thread == thread).await
+    }
+
+    /// The same for a read that has a page locked. Unless the draft [is amid a write](Draft::is_amid_write), the answer
+    /// to a piece waits for that page.
+    pub(super) async fn between_writes_with_page(&self, thread: Pid) -> MutexGuard<'_, Work> {
+        self.between(|it| it.thread == thread || !it.is_expected()).await
+    }
+
+    async fn between(&self, cannot_wait: impl Fn(&LongWrite) -> bool) -> MutexGuard<'_, Work> {
+        let mut turn = pin!(self.long_writes.turn.lock());
         loop {
-            paused.lock().take_if(|(it, at)| it.thread == thread || at.elapsed() >= ENDED_AFTER);
-            if let Ok(_turn) = timeout(ENDED_AFTER / 4, &mut turn).await {
+            self.long_writes.end_if_over(&*self.desk.processes, &cannot_wait).await;
+            if let Ok(_turn) = timeout(LOOK_EVERY, &mut turn).await {
                 return self.work.lock().await;
             }
         }

@@ -166,7 +166,10 @@ impl Draft {
             self.follow_for(is_direct.then_some(thread)).await?;
         }
         // The kernel lets a read run beside a truncation.
-        let mut work = self.between_writes(thread).await;
+        let mut work = match is_direct {
+            true => self.between_writes(thread).await,
+            false => self.between_writes_with_page(thread).await,
+        };
         if self.reaches_lines(&work, end) && work.fate.last_failure().is_none() {
             let _ = self.save(&mut work).await;
         }

@@ -15,6 +15,7 @@ mod real;
 mod rings;
 mod system_call;
 mod unmapping;
+mod writes;
 mod writing_call;
 
 use std::path::Path;
@@ -133,6 +134,9 @@ pub trait Processes: Send + Sync {
 
     /// Shows which system call the thread is in, if the mount may trace it.
     fn window(&self, thread: Pid) -> Option<Window>;
+
+    /// How many calls to write the thread has returned from. Nothing if that cannot be seen, or if it writes by no call.
+    fn count_writes(&self, thread: Pid) -> BoxFuture<'static, Option<u64>>;
 
     /// Whether the thread has ended, or will as soon as its call returns.
     fn is_doomed(&self, thread: Pid) -> bool;

@@ -93,6 +93,11 @@ impl Processes for Procfs {
         })
     }
 
+    fn count_writes(&self, thread: Pid) -> BoxFuture<'static, Option<u64>> {
+        let makes_calls = self.thread(thread).is_some_and(|it| !it.is_ring_worker);
+        Box::pin(async move { if makes_calls { super::writes::count(thread).await } else { None } })
+    }
+
     fn is_doomed(&self, thread: Pid) -> bool {
         match self.read(thread) {
             Some(found) => found.life != Life::Running,

@@ -51,7 +51,8 @@ pub(super) fn validate(file: &NewFile) -> Result<(), FsError> {
         Err(FsError::Invalid)
     } else if extents.len() > NewContents::MAX_EXTENTS
         || inline_bytes(extents) > MAX_ALL_INLINE_BYTES
-        || holes.map(Extent::size).fold(0, u64::saturating_add) > tidewater_protocol::MAX_ALL_HOLE_BYTES
+        || holes.map(Extent::size).fold(0, u64::saturating_add)
+            > tidewater_protocol::MAX_ALL_HOLE_BYTES
     {
         Err(FsError::TooLarge)
     } else {
