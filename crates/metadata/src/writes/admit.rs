@@ -54,8 +54,7 @@ pub async fn admit(
     }
     node.confirm_epochs(group, &mut request.op).await?;
     expire_if_from_lost_history(node, group, request)?;
-    let retention = || node.map().retention;
-    let reserve = node.reserve.admit(request, node.now(), retention).await?;
+    let reserve = node.reserve.admit(request).await?;
     let quotas = quotas::admit(node, request).await?;
     Ok(Verdict::Admitted(Admitted { round, reserve, quotas }))
 }
