@@ -28,7 +28,10 @@ threading.Thread(target=work).start() if how == 'thread' else work()
 with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 4) as c:
     mount, other = c.mount(), c.mount()
     names = {
-        f"{how}{n}{end}": (how, end) for how in ("plain", "thread", "clean") for n in range(30) for end in ("killed", "exits")
+        f"{how}{n}{end}": (how, end)
+        for how in ("plain", "thread", "clean")
+        for n in range(30)
+        for end in ("killed", "exits")
     }
     for name, steps in names.items():
         (mount / name).write_text("old")

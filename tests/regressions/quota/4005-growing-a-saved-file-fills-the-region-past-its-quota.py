@@ -41,7 +41,9 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 6, "--disk-si
             os.write(end := os.open(path, os.O_WRONLY | os.O_APPEND), b"end")
             os.close(end), os.close(descriptor)
             with (other / path.name).open("rb") as file:
-                found = [os.pread(file.fileno(), *it) for it in ((len(start) + 9, 0), (7, 512 * MIB), (9, 1024 * MIB - 1))]
+                found = [
+                    os.pread(file.fileno(), *it) for it in ((len(start) + 9, 0), (7, 512 * MIB), (9, 1024 * MIB - 1))
+                ]
             promise(found == [start + bytes(9), b"middle\0", b"\0end"], f"{path.name} has other bytes")
 
     # The file stays as it was, and can be written. A log stores its zeros, so it needs room for them.
