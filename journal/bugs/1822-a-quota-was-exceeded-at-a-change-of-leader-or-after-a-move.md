@@ -12,6 +12,6 @@ The first version passed the script and failed in the simulator: the client sent
 
 **Options that lost.** A new ledger could wait for the 10 s that a grant lasts. Every election would then stop writes near a limit for that long. It was not built.
 
-**Cost.** A move of a directory into a quota takes as long as the spreading, up to 10 s. A node that still leads a shard but cannot be reached from the new ledger can still exceed a quota by the writes that it was logging.
+**Cost.** A move of a directory into a quota takes as long as the spreading ([4261](4261-a-slow-move-into-a-quota-was-confirmed-uncounted.md)). A node that still leads a shard but cannot be reached from the new ledger can still exceed a quota by the writes that it was logging.
 
 **Test.** Both scripts `quota-is-exceeded-*.py`; `a_new_ledger_gives_out_no_room_that_the_last_one_has_reserved` and the test after it in `keeper/quotas.rs`.

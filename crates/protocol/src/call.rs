@@ -183,6 +183,7 @@ methods! {
     221 SumAccounts: Meta,
     222 ListSubdirectories: Meta,
     223 FindOpen: Meta,
+    225 GetLabel: Meta,
     226 FindOpenAt: Meta,
     159 NoteLoan: Meta,
     151 ListHistory: Meta,

@@ -4,9 +4,11 @@
 //! `admission` asks it. For a write that does not fit, the ledger does the `planning` of what history may give way, and
 //! its `loans` have that purged once the write has taken effect. `vetting` says what may be purged, and asks about
 //! `readers`. Each shard's leader does the `labelling` of directories and the `purging`, and is the `collector` of what
-//! purges leave. `subtrees` walks directories, and `listing` answers users. See journal/quotas.md.
+//! purges leave. `subtrees` walks directories, `arrivals` waits for those that are moved in, and `listing` answers users.
+//! See journal/quotas.md.
 
 mod admission;
+mod arrivals;
 mod collector;
 mod forecast;
 mod handover;
@@ -27,6 +29,7 @@ mod vetting;
 use std::sync::Arc;
 
 pub use admission::{Admission, QuotaNews, admit};
+pub use arrivals::Arrival;
 pub use readers::MAX_LAG;
 use tidewater_net::{Router, Task};
 use tidewater_protocol::{Call, GroupId, RpcError, ShardId};
@@ -53,6 +56,7 @@ pub fn start(node: &Arc<Node>, router: &mut Router) -> Vec<Task> {
     if !node.is_primary() {
         return Vec::new();
     }
+    arrivals::routes(node, router);
     handover::routes(node, router);
     labelling::routes(node, router);
     vetting::routes(node, router);

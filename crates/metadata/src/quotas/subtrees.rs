@@ -38,7 +38,22 @@ pub struct Subdirectory {
 /// answer from a shard that has rows left to count.
 #[derive(Serialize, Deserialize)]
 struct SumAccounts(ShardId, Vec<DirId>);
-call!(SumAccounts => Option<(Amount, Vec<DirId>)>);
+call!(SumAccounts => Option<(Survey, Vec<DirId>)>);
+
+/// What some directories have.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Survey {
+    amount: Amount,
+    /// Whether one of them has yet to pass its label on.
+    pub is_spreading: bool,
+}
+
+impl Survey {
+    fn add(&mut self, other: Survey) {
+        self.amount = self.amount.plus(other.amount);
+        self.is_spreading |= other.is_spreading;
+    }
+}
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, async |node: Arc<Node>, _, ListSubdirectories(parents, mut after)| {
@@ -61,11 +76,11 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         if !node.read(shard, |_, state, _| usage::is_counted(state))? {
             return Ok(None);
         }
-        let (mut sum, mut parents) = (Amount::default(), Vec::new());
+        let (mut sum, mut parents) = (Survey::default(), Vec::new());
         for dir in dirs {
             let account = node.read_or_fetch(shard, |_, state, _| usage::account(state, dir));
-            let usage = account.await?.usage;
-            sum = sum.plus(usage.charged());
+            let usage::Account { usage, is_unspread, .. } = account.await?;
+            sum.add(Survey { amount: usage.charged(), is_spreading: is_unspread });
             parents.extend((usage.directories > 0).then_some(dir));
         }
         Ok(Some((sum, parents)))
@@ -100,7 +115,12 @@ impl Subdirectories {
 
 /// What is below `top`, unless that cannot be added up quickly.
 pub async fn measure(node: &Node, top: DirId) -> Result<Option<Amount>, RpcError> {
-    let (mut sum, mut level, mut count) = (Amount::default(), vec![top], 1);
+    Ok(survey(node, top).await?.map(|it| it.amount))
+}
+
+/// The same, and whether labels are on their way down. It goes down as they do, so it cannot miss one.
+pub async fn survey(node: &Node, top: DirId) -> Result<Option<Survey>, RpcError> {
+    let (mut sum, mut level, mut count) = (Survey::default(), vec![top], 1);
     while !level.is_empty() {
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         level.drain(..).for_each(|dir| by_shard.entry(node.shards.of(dir)).or_default().push(dir));
@@ -108,8 +128,8 @@ pub async fn measure(node: &Node, top: DirId) -> Result<Option<Amount>, RpcError
             async |(shard, dirs)| ask(node, GroupId::Shard(shard), &SumAccounts(shard, dirs)).await;
         let mut parents = Vec::new();
         for part in try_join_all(by_shard.into_iter().map(add_up)).await? {
-            let Some((amount, more)) = part else { return Ok(None) };
-            sum = sum.plus(amount);
+            let Some((part, more)) = part else { return Ok(None) };
+            sum.add(part);
             parents.extend(more);
         }
         let mut subdirectories = Subdirectories::of(parents);

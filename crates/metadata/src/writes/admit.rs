@@ -20,6 +20,7 @@ pub struct Admitted {
     pub round: Option<Instant>,
     pub reserve: reserve::Admission,
     pub quotas: quotas::Admission,
+    pub arrival: Option<Box<quotas::Arrival>>,
 }
 
 pub async fn admit(
@@ -56,7 +57,8 @@ pub async fn admit(
     expire_if_from_lost_history(node, group, request)?;
     let reserve = node.reserve.admit(request).await?;
     let quotas = quotas::admit(node, request).await?;
-    Ok(Verdict::Admitted(Admitted { round, reserve, quotas }))
+    let arrival = quotas::Arrival::of(node, &request.op, &quotas);
+    Ok(Verdict::Admitted(Admitted { round, reserve, quotas, arrival }))
 }
 
 /// Leaves a request no time if its group may have lost writes that its client has not heard of. Its paths, versions

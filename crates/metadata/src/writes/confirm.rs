@@ -11,7 +11,7 @@ use crate::primary_lease;
 pub async fn confirm(
     node: &Node,
     context: &Context,
-    Admitted { reserve, quotas, .. }: Admitted,
+    Admitted { reserve, quotas, arrival, .. }: Admitted,
     outcome: Outcome,
 ) -> Result<Outcome, RpcError> {
     if matches!(*context.role, Role::Meta(_)) {
@@ -20,6 +20,11 @@ pub async fn confirm(
     }
     let outcome = reserve.explain(quotas.conclude(node, outcome).await);
     if outcome.value.is_ok() {
+        if let Some(arrival) = arrival
+            && !Box::pin(arrival.is_counted(node, outcome.time)).await
+        {
+            return Err(RpcError::Lost);
+        }
         Box::pin(node.witnessing.until_heard()).await;
     }
     // Another region may have been promoted since the request came in.

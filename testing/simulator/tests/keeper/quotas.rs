@@ -422,6 +422,23 @@ fn a_tree_counts_as_soon_as_its_move_into_a_quota_has_returned() {
 }
 
 #[test]
+fn a_move_into_a_quota_is_not_confirmed_however_long_its_tree_takes_to_count() {
+    check(0..2, Shape { sets: 2, ..shape(1, 3) }, async |shelf| {
+        let (root, deep) = (shelf.client(EAST), "/d".repeat(100));
+        limit(root, "/q", 500, 1000).await;
+        root.make_dir_all(&deep, 0o755).await.unwrap();
+        let sets = [0, 1].map(|shard| shelf.cluster.voters(ShardId(shard).into()));
+        sets.iter().flatten().for_each(|it| it.machine.set_disk_latency(150..=150));
+        let began = tokio::time::Instant::now();
+        root.with_timeout(Duration::from_secs(120)).rename("/d", "/q/d").await.unwrap();
+        let took = began.elapsed();
+        refused(put(root, &format!("/q{deep}/f"), 501).await);
+        assert!(took > Duration::from_secs(12), "the labels spread in only {took:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn every_new_client_hears_that_there_are_quotas() {
     check(0..1, shape(1, 3), async |shelf| {
         limit(shelf.client(EAST), "/q", 1000, 100).await;

@@ -56,7 +56,7 @@ pub struct Account {
     /// How often the label has changed.
     generation: u64,
     /// Whether its subdirectories may still have an earlier label.
-    is_unspread: bool,
+    pub is_unspread: bool,
 }
 
 /// One shard's part of a quota.
