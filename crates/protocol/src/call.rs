@@ -185,7 +185,6 @@ methods! {
     223 FindOpen: Meta,
     225 GetLabel: Meta,
     226 FindOpenAt: Meta,
-    159 NoteLoan: Meta,
     151 ListHistory: Meta,
     152 GetLineage: Meta,
     153 GetWhereabouts: Meta,
