@@ -11,7 +11,8 @@ use crate::Client;
 pub struct FileSecret {
     /// The proof that an id is the writer's own.
     pub key: WriteKey,
-    pub(crate) salt: Option<InodeSalt>,
+    /// What goes into its inode number. Files of release 0.2.0 have none.
+    pub salt: Option<InodeSalt>,
 }
 
 impl FileSecret {
@@ -32,9 +33,9 @@ impl Client {
         self.secret_with(self.new_key())
     }
 
-    /// The secret of a new file that has this `key`. Its inode number depends on the cluster's format level now.
+    /// The secret of a new file that has this `key`.
     pub fn secret_with(&self, key: WriteKey) -> FileSecret {
-        FileSecret { key, salt: Since::new(self.map().level, key.salt()).ok() }
+        FileSecret { key, salt: Some(Since::in_base(key.salt())) }
     }
 }
 
