@@ -93,6 +93,11 @@ impl Processes for Procfs {
         })
     }
 
+    fn count_writes(&self, thread: Pid) -> BoxFuture<'static, Option<u64>> {
+        let makes_calls = self.thread(thread).is_some_and(|it| !it.is_ring_worker);
+        Box::pin(async move { if makes_calls { super::writes::count(thread).await } else { None } })
+    }
+
     fn is_doomed(&self, thread: Pid) -> bool {
         match self.read(thread) {
             Some(found) => found.life != Life::Running,
@@ -105,9 +110,17 @@ impl Processes for Procfs {
         status.is_some_and(|it| self.end_of(process, &it) == Some(Life::Killed))
     }
 
+    fn is_any_killed_unmapping(&self, uid: u32) -> bool {
+        super::unmapping::any(uid, |it| self.is_being_killed(it))
+    }
+
     fn maps_to_write(&self, thread: Pid, file: Numbers) -> BoxFuture<'static, Option<bool>> {
         let device = self.device.get().cloned();
         Box::pin(async move { super::maps::can_write(thread, &device?, file).await })
+    }
+
+    fn may_open_directly(&self, worker: Pid) -> BoxFuture<'static, bool> {
+        Box::pin(super::rings::may_have_table(worker))
     }
 
     fn is_in_exec(&self, id: Pid) -> bool {
@@ -291,7 +304,7 @@ fn groups(status: &str) -> Option<Vec<u32>> {
     field(status, "Groups:")?.split_ascii_whitespace().map(|it| it.parse().ok()).collect()
 }
 
-fn wchan(thread: Pid) -> Option<String> {
+pub(super) fn wchan(thread: Pid) -> Option<String> {
     read_text(&format!("/proc/{thread}/wchan")).ok()
 }
 
