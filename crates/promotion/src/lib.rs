@@ -19,8 +19,8 @@
 //!
 //! # Why the old primary has stopped
 //!
-//! With three regions or more it confirms writes only under a lease that other regions renew (`metadata/primary_lease.rs`).
-//! No survivor is told that a promotion was chosen until every grant of a fenced node has run out, or the old primary knows.
+//! No survivor is told that a promotion was chosen until the old primary's lease has run out, or the old primary knows, or
+//! the operator has said that it is switched off. If none of those can be had, `stopping` refuses before any node is fenced.
 //!
 //! # Why a planned move loses nothing
 //!
@@ -41,6 +41,7 @@
 mod cut;
 mod depose;
 mod paxos;
+mod stopping;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -77,6 +78,11 @@ pub enum Refusal {
         "{0}, so a move may be half done or a saved file missing; --accept-damage goes on even so"
     )]
     WouldDamage(String),
+    #[error(
+        "{0} may go on confirming writes, which would be lost: it cannot be stopped from here, and too few regions survive to end its lease. \
+         Switch its metadata nodes off, keep them off until they can reach the survivors, and add --switched-off {0}"
+    )]
+    MayRunOn(String),
     #[error("{0} has not caught up with the primary")]
     Behind(String),
     #[error("some groups have no leader that {0} hears")]
@@ -90,6 +96,8 @@ pub struct Promotion {
     pub region: RegionId,
     /// The regions that are given up, the primary among them.
     pub lost: Vec<RegionId>,
+    /// The regions whose metadata nodes are off, on the operator's word, and stay off until they can reach the survivors.
+    pub switched_off: Vec<RegionId>,
     /// Whether to go on though no consistent cut has all that the survivors showed.
     pub accepts_damage: bool,
 }
@@ -143,7 +151,7 @@ impl Operator {
                 ending.set(Some(it.map.epoch));
                 let (survivors, keep) = (it.survivors(promotion), async |_: &_, _: &_| Ok(None));
                 return it
-                    .end_epoch(&nodes, &survivors, &promotion.lost, keep)
+                    .end_epoch(&nodes, &survivors, &promotion.lost, &[], keep)
                     .await
                     .map(|()| true);
             } else if ending.get() == Some(it.map.epoch) {
@@ -152,7 +160,8 @@ impl Operator {
             }
             let Some((standings, _)) = it.prepare(promotion).await? else { return Ok(false) };
             let choose = async |it: &Operator, fenced: &_| it.choose_cut(promotion, fenced).await;
-            it.end_epoch(&standings, &it.survivors(promotion), &[], choose).await.map(|()| true)
+            let (survivors, to_depose) = (it.survivors(promotion), it.to_depose(promotion));
+            it.end_epoch(&standings, &survivors, &[], &to_depose, choose).await.map(|()| true)
         };
         // An attempt can turn out to finish an earlier command's work, and leave this one's to do.
         while self.insist(&attempt).await? {}
@@ -197,7 +206,7 @@ impl Operator {
             let nodes = self.within(&all, &regions);
             cut::require_quorum(&self.map, &regions, &nodes)?;
             return self
-                .end_epoch(&nodes, &regions, &[], async |_, _| Ok(None))
+                .end_epoch(&nodes, &regions, &[], &[], async |_, _| Ok(None))
                 .await
                 .map(|()| true);
         }
@@ -215,7 +224,7 @@ impl Operator {
         self.until_caught_up(region, &paused).await?;
         let choose =
             async |it: &Operator, fenced: &_| cut::at_ends(&it.map, fenced, region).map(Some);
-        self.end_epoch(&nodes, &regions, &[], choose).await.map(|()| true)
+        self.end_epoch(&nodes, &regions, &[], &[], choose).await.map(|()| true)
     }
 
     /// Waits until most replicas in `region` have all that the primary had `earlier`.
@@ -248,6 +257,9 @@ impl Operator {
         let is_stranded = !promotion.lost.contains(&self.map.primary)
             && next
                 .is_some_and(|it| paxos::is_move(it) && promotion.lost.contains(&it.map.primary));
+        if is_stranded {
+            self.require_stoppable(promotion).await?;
+        }
         Ok(is_stranded.then_some(nodes))
     }
 
@@ -260,6 +272,14 @@ impl Operator {
             return Err(Refusal::Invalid("a region that is lost cannot be promoted".into()));
         }
         let standings = self.hear(&self.survivors(promotion)).await?;
+        if let Some(&it) =
+            self.survivors(promotion).iter().find(|it| promotion.switched_off.contains(it))
+        {
+            let name = self.map.region_name(it);
+            return Err(Refusal::Invalid(format!(
+                "{name} is said to be switched off, but not to be lost"
+            )));
+        }
         if self.map.region_state(promotion.region) != RegionState::Retiring {
             self.require_active(promotion.region)?;
         }
@@ -280,7 +300,9 @@ impl Operator {
         {
             return Err(Refusal::PrimaryIsAlive(map.region_name(led).into()));
         }
-        Ok(self.choose_cut(promotion, &standings).await?.map(|record| (standings, record)))
+        let record = self.choose_cut(promotion, &standings).await?;
+        self.require_stoppable(promotion).await?;
+        Ok(record.map(|record| (standings, record)))
     }
 
     async fn choose_cut(

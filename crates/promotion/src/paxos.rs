@@ -3,13 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{join_all, pending};
+use futures::future::join_all;
 use tidewater_protocol::planted::{self, Bug};
-use tidewater_protocol::transition::{
-    Ballot, Conclude, EpochRecord, Fence, GetStanding, Propose, Resolution,
-};
-use tidewater_protocol::{Call, NodeId, NodeKind, RegionId, Time};
-use tokio::time::timeout;
+use tidewater_protocol::transition::{Ballot, Conclude, EpochRecord, Fence, Propose, Resolution};
+use tidewater_protocol::{Call, NodeId, NodeKind, RegionId};
 
 use crate::{Operator, Refusal, Standings, cut};
 
@@ -32,11 +29,13 @@ impl Operator {
     /// Fences `nodes`, which must be most of every set in `regions`. If an earlier attempt may have been chosen, this
     /// finishes that one. Otherwise it is up to `choose`, and if that gives no epoch or fails, the fence is lifted.
     /// A move to a region that is `given_up` is finished without that region.
+    /// No survivor hears that a promotion was chosen until the regions `to_depose` have.
     pub(crate) async fn end_epoch(
         &mut self,
         nodes: &Standings,
         regions: &[RegionId],
         given_up: &[RegionId],
+        to_depose: &[RegionId],
         choose: impl AsyncFnOnce(&Operator, &Standings) -> Result<Option<EpochRecord>, Refusal>,
     ) -> Result<(), Refusal> {
         let round = nodes.values().map(|it| it.promises.promised.round).max().unwrap_or(0) + 1;
@@ -71,31 +70,21 @@ impl Operator {
             cut::require_most(&self.map, &regions, has_accepted).map_err(Refusal::NoQuorum)?;
         }
 
-        let ending = resolution.next.as_ref().and_then(|it| it.endings.last());
-        if let Some(ending) = ending.filter(|it| !it.lost.is_empty()) {
+        if let Some(EpochRecord { endings, map }) = &resolution.next
+            && let Some(ending) = endings.last().filter(|it| !it.lost.is_empty())
+        {
+            // An earlier attempt that is being finished may have given up fewer regions.
+            for &region in to_depose.iter().filter(|&&it| !map.region_state(it).takes_part()) {
+                self.stop(region, &resolution).await?;
+            }
             let lease_left = fenced.values().map(|it| it.lease_left).max().unwrap_or_default();
-            self.until_stopped(ending.primary, &resolution, lease_left).await;
+            self.outwait(ending.primary, &resolution, lease_left).await;
         }
 
         // A lost region is told too, so that it takes no more writes if it is only cut off from the others.
         let all = self.map.nodes.iter().filter(|(_, it)| it.kind == NodeKind::Meta);
         self.ask(all.map(|(id, _)| id), &Conclude(resolution)).await;
         choice.map(drop)
-    }
-
-    /// Waits until the `old` primary confirms no more writes: its lease has run out, or all its nodes have heard the news.
-    async fn until_stopped(&self, old: RegionId, news: &Resolution, lease_left: Duration) {
-        let nodes = Vec::from_iter(self.map.nodes_in(old, NodeKind::Meta).map(|(id, _)| id));
-        let tell = async {
-            self.ask(nodes.iter(), &Conclude(news.clone())).await;
-            let mut told = self.ask(nodes.iter(), &GetStanding(Time::MAX)).await;
-            // A map that the survivors have not seen may have more nodes.
-            told.retain(|_, it| it.is_deposed && it.map.version <= self.map.version);
-            if told.len() < nodes.len() {
-                pending().await
-            }
-        };
-        _ = timeout(lease_left, tell).await;
     }
 
     /// The replies of those that answer.

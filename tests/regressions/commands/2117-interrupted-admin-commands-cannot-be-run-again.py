@@ -49,7 +49,7 @@ with Cluster("--regions", 2, "--storage-nodes", 4, "--shards", 4) as c:
     east = [f"east-meta-{n}" for n in (1, 2, 3)]
     c.run("sync", region="west")
     c.kill(*east)
-    admin("promote", "west", "--lost", "east", "--yes")
+    admin("promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     c.start(*east)
     admin("rejoin", "east", "--export", c.root / "out", "--yes")
     c.kill(*(it["name"] for it in c.nodes(region="east")))

@@ -26,7 +26,12 @@ with Cluster("--regions", 2, "--meta-nodes", 6, "--replicas", 3, "--storage-node
     given(within(30, lambda: c.attempt("admin", "vouch", "--accept-loss", *second_set).returncode == 0), "cannot vouch")
     given(within(60, lambda: c.attempt("stat", "/b/a/b/a").returncode == 0), "there is no loop")
 
-    promote = lambda: c.attempt("admin", "promote", "west", "--lost", "east", "--yes", region="west").returncode == 0
+    promote = lambda: (
+        c.attempt(
+            "admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes", region="west"
+        ).returncode
+        == 0
+    )
     given(within(40, promote), "no promotion")
     c.dev("heal")
     done = c.attempt("admin", "rejoin", "east", "--export", c.root / "out", "--yes", region="west")

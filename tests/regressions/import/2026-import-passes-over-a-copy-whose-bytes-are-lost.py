@@ -19,7 +19,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 4) as c:
     c.run("sync", *([] if stopped else ["--contents"]), region="west")
     c.kill(*(f"east-{kind}-{n}" for kind in ("meta", "storage") for n in (1, 2, 3)))
     time.sleep(3)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes", region="west")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes", region="west")
     c.start(*stopped)
     c.run("import", source, "/copy", "--timeout", "20s", region="west")
     promise(

@@ -20,7 +20,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 4, "--rtt", 10, "
     c.run("import", source, "/projects")
     c.run("sync", region="west")
     c.kill(*EAST)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     for name in EAST:
         shutil.rmtree(c.dir / "data" / name)
     c.start(*WEST_STORAGE, *EAST[:3])

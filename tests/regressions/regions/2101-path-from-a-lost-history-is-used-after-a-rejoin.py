@@ -30,7 +30,7 @@ with Cluster("--regions", 2, "--storage-nodes", 4, "--shards", 16) as c:
     c.run("put", "--replace", "-", "/live/file", data=b"precious", region="west")
     time.sleep(20)
     c.dev("heal")
-    c.run("admin", "rejoin", "east", "--yes", region="west")
+    c.run("admin", "rejoin", "east", "--export", c.root / "out", "--yes", region="west")
     c.run("admin", "wait-healthy", "--timeout", "90s", region="west")
     given(c.attempt("stat", "/trash").returncode == 1, "east still has its own history")
     if CONTROL:

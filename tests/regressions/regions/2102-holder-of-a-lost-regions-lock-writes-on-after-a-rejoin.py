@@ -41,7 +41,7 @@ with Cluster("--regions", 2, "--storage-nodes", 4, "--shards", 16) as c:
         given(rival.stdout.readline(), "west did not get the lock")
         c.dev("heal")
         if not CONTROL:
-            c.run("admin", "rejoin", "east", "--yes", region="west")
+            c.run("admin", "rejoin", "east", "--export", c.root / "out", "--yes", region="west")
         c.run("admin", "wait-healthy", "--timeout", "60s", region="west")
         time.sleep(12)
         with contextlib.suppress(OSError):

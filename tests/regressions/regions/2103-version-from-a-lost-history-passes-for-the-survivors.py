@@ -36,7 +36,7 @@ with Cluster("--regions", 2, "--storage-nodes", 4, "--shards", 16) as c:
     )
     append(west / "table", KEPT)
     c.dev("heal")
-    c.run("admin", "rejoin", "east", "--yes", region="west")
+    c.run("admin", "rejoin", "east", "--export", c.root / "out", "--yes", region="west")
     c.run("admin", "wait-healthy", "--timeout", "60s", region="west")
     time.sleep(5)
     with contextlib.suppress(OSError):

@@ -39,7 +39,7 @@ with Cluster("--regions", 2, "--storage-nodes", 4, "--shards", 16) as c:
     for name, line in KEPT.items():
         append(west / name, line)
     c.dev("heal")
-    c.run("admin", "rejoin", "east", "--yes", region="west")
+    c.run("admin", "rejoin", "east", "--export", c.root / "out", "--yes", region="west")
     c.run("admin", "wait-healthy", "--timeout", "60s", region="west")
     time.sleep(5)
     shown = {}

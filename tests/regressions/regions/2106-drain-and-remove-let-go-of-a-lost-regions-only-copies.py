@@ -20,7 +20,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 4) as c:
     c.run("sync", region="west")
     c.kill(*metadata, *east)
     time.sleep(3)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes", region="west")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes", region="west")
     c.start(*west)
     given(b"/only-in-east" in c.attempt("admin", "lost-files", region="west").stdout, "west has the file")
     released = {}

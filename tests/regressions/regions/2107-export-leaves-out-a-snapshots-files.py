@@ -24,7 +24,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8) as c:
         c.run("put", "--replace", "-", "/run/f", data=R(5000))
     given(c.run("cat", "/.snapshots/kept/f") == data, "the snapshot lacks the file")
     c.kill(*EAST)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     c.dev("heal")
     c.start(*EAST)
     said = c.run("admin", "rejoin", "east", "--export", c.root / "out", "--yes", region="west").decode()

@@ -29,7 +29,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8) as c:
     subprocess.run([sys.executable, "-c", KILLED], cwd=east)
     given(within(30, lambda: b"unfinished" in c.attempt("history", "/draft").stdout), "no unfinished version")
     c.kill(*EAST)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     c.run("put", "-", "/d/western", region="west")
     c.dev("heal")
 

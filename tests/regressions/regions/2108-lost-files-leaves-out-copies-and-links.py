@@ -19,7 +19,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8) as c:
         c.run("put", "-", new, data=data) if CONTROL else c.run(verb, old, new)
     c.run("sync", region="west")
     c.kill(*EAST)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     c.start(*WEST_DISKS)
     lost = {it["path"]: it for it in c.json("admin", "lost-files", region="west")}
     for path in paths:

@@ -26,7 +26,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8) as c:
     c.run("rm", "/s/copy")
     c.run("sync", region="west")
     c.kill(*EAST)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     c.start(*WEST_DISKS)
 
     exact = lambda it: bytes(it.get("path_bytes") or it["path"].encode())

@@ -19,7 +19,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8) as c:
     c.run("put", "-", "/f", data=data)
     c.run("sync", region="west")
     c.kill(*EAST)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     if not CONTROL:  # west tries to copy the file while east is lost
         c.start(*WEST_DISKS)
         c.run("admin", "lost-files", region="west")

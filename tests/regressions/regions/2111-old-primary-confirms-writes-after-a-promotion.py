@@ -26,7 +26,7 @@ with Cluster("--regions", 3, "--storage-nodes", 0, "--shards", 2) as c:
     time.sleep(20)
     wrote = c.attempt("--cluster", c.root / "east.toml", "put", "--timeout", "10s", "-", "/d/result", data=b"42")
     c.dev("heal")
-    c.run("admin", "rejoin", "east", "--yes", region="west")
+    c.run("admin", "rejoin", "east", "--export", c.root / "out", "--yes", region="west")
     read = c.attempt("cat", "/d/result", region="west")
     promise(
         wrote.returncode != 0 or read.stdout == b"42",

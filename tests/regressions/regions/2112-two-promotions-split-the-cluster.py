@@ -26,7 +26,21 @@ with Cluster("--regions", 3, "--storage-nodes", 0, "--shards", 2) as c:
         (c.dir / "cluster.toml").write_bytes(old)
         [os.kill(it["pid"], signal.SIGSTOP) for it in voters if it["region"] == other]
         if region == "west" or not CONTROL:
-            c.attempt("admin", "promote", region, "--lost", "east", "--lost", other, "--yes", region=region)
+            c.attempt(
+                "admin",
+                "promote",
+                region,
+                "--lost",
+                "east",
+                "--lost",
+                other,
+                "--switched-off",
+                "east",
+                "--switched-off",
+                other,
+                "--yes",
+                region=region,
+            )
         [os.kill(it["pid"], signal.SIGCONT) for it in voters if it["region"] == other]
         shutil.copy(c.dir / "cluster.toml", c.root / f"{region}.toml")
     c.dev("heal"), time.sleep(20)

@@ -27,7 +27,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8) as c:
         c.run("mv", "/run", "/done")
     c.run("sync", region="west")
     c.kill(*EAST)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     c.start(*WEST_DISKS)
     lost = {it["path"]: it for it in c.json("admin", "lost-files", region="west")}
     given(c.run("cat", "--at", then, "/run/f", region="west") == good, "the old version is gone")

@@ -21,7 +21,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8) as c:
     time.sleep(1)
     c.run("mv", "/staging/f" if CONTROL else "/staging", "/published")
     c.kill(*EAST)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     c.dev("heal")
     c.start(*EAST)
     said = c.run("admin", "rejoin", "east", "--export", c.root / "out", "--yes", region="west").decode()

@@ -16,7 +16,19 @@ with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 2) as c:
     c.dev("cut", "east"), time.sleep(1)
     c.run(*["put", "--replace", "-"] if CONTROL else ["rm"], "/withdrawn")
     c.kill(*EAST)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes", "--timeout", "90s", region="west")
+    c.run(
+        "admin",
+        "promote",
+        "west",
+        "--lost",
+        "east",
+        "--switched-off",
+        "east",
+        "--yes",
+        "--timeout",
+        "90s",
+        region="west",
+    )
     c.dev("heal"), c.start(*EAST)
     said = c.run("admin", "rejoin", "east", "--export", c.root / "out", "--yes", region="west")
     exported = [bytes(it) + (it.read_bytes() if it.is_file() else b"") for it in (c.root / "out").rglob("*")]

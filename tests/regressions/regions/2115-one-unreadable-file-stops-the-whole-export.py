@@ -23,7 +23,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 8) as c:
         c.run("chmod", "600", "/a")
     c.run("put", "-", "/z", data=data)
     c.kill(*EAST)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     c.kill(*WEST_DISKS)  # the only bytes of /a
     c.dev("heal")
     c.start(*EAST)

@@ -29,7 +29,18 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 4) as c:
         time.sleep(2)
     c.kill(*metadata)
     time.sleep(3)
-    promote = lambda: c.attempt("admin", "promote", "west", "--lost", "east", "--yes", "--accept-damage", region="west")
+    promote = lambda: c.attempt(
+        "admin",
+        "promote",
+        "west",
+        "--lost",
+        "east",
+        "--switched-off",
+        "east",
+        "--yes",
+        "--accept-damage",
+        region="west",
+    )
     first = promote()
     cancel = c.attempt("admin", "retire-region", "west", "--cancel", "--timeout", "10s", region="west")
     promote()

@@ -17,7 +17,12 @@ with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 2) as c:
     c.run("put", "-", "/f", data=b"saved")
     c.run("sync", region="west")
     c.power_off(*EAST)
-    given(within(30, lambda: admin("promote", "west", "--lost", "east", "--yes").returncode == 0), "no promotion")
+    given(
+        within(
+            30, lambda: admin("promote", "west", "--lost", "east", "--switched-off", "east", "--yes").returncode == 0
+        ),
+        "no promotion",
+    )
     for name in () if CONTROL else EAST:
         for key in ("data_dir", "mark_dir"):
             shutil.rmtree(path := c.nodes(name=name)[0][key])

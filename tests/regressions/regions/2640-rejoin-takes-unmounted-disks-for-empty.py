@@ -16,7 +16,12 @@ with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 2) as c:
     c.run("put", "-", "/f", data=b"saved")
     c.run("sync", region="west")
     c.power_off(*EAST)
-    given(within(60, lambda: admin("promote", "west", "--lost", "east", "--yes").returncode == 0), "no promotion")
+    given(
+        within(
+            60, lambda: admin("promote", "west", "--lost", "east", "--switched-off", "east", "--yes").returncode == 0
+        ),
+        "no promotion",
+    )
     for name in EAST:
         shutil.rmtree(path := c.nodes(name=name)[0]["data_dir"])
         os.mkdir(path, 0o700)

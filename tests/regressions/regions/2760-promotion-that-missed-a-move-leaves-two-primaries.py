@@ -21,7 +21,21 @@ with Cluster("--regions", 3, "--storage-nodes", 3, "--shards", 4, "--rtt", 10) a
     if os.environ.get("CONTROL") != "1":
         c.run("admin", "move-primary", "north")
     c.start(*WEST)
-    promote = lambda: c.attempt("admin", "promote", "west", "--lost", "east", "--lost", "north", "--yes", region="west")
+    promote = lambda: c.attempt(
+        "admin",
+        "promote",
+        "west",
+        "--lost",
+        "east",
+        "--lost",
+        "north",
+        "--switched-off",
+        "east",
+        "--switched-off",
+        "north",
+        "--yes",
+        region="west",
+    )
     given(within(30, lambda: promote().returncode == 0), "no promotion")
     c.dev("heal")
     time.sleep(15)
@@ -30,7 +44,7 @@ with Cluster("--regions", 3, "--storage-nodes", 3, "--shards", 4, "--rtt", 10) a
         c.attempt("put", "-", "/one", "--timeout", "8s", region=region, data=region.encode()).returncode
     )
     codes = {it: put(it) for it in ("west", "north")}
-    rejoin = c.attempt("admin", "rejoin", "north", "--yes", region="west")
+    rejoin = c.attempt("admin", "rejoin", "north", "--export", c.root / "out", "--yes", region="west")
     promise(
         codes["north"] != 0 and rejoin.returncode == 0,
         f"15 s after the cut ended, creates of /one exit with {codes}; rejoin exits with {rejoin.returncode}: {rejoin.stderr}; status: {said}",

@@ -28,7 +28,20 @@ with Cluster("--regions", 3, "--storage-nodes", 3, "--shards", 4, "--rtt", 10) a
         c.kill(*EAST)
         if os.environ.get("CONTROL") == "1":
             retire.kill()
-        c.run("admin", "promote", "west", "--lost", "east", "--lost", "north", "--yes")
+        c.run(
+            "admin",
+            "promote",
+            "west",
+            "--lost",
+            "east",
+            "--lost",
+            "north",
+            "--switched-off",
+            "east",
+            "--switched-off",
+            "north",
+            "--yes",
+        )
         given(within(60, lambda: retire.poll() is not None), "the retirement has not ended")
     finally:
         retire.kill()

@@ -26,7 +26,7 @@ with Cluster("--regions", 2, "--storage-nodes", 4, "--shards", 4, "--rtt", 10, "
             os.kill(pid, 9)
         given(b"left to move" in first, f"the drain did not begin: {first}")
         if os.environ.get("CONTROL") != "1":
-            c.run("admin", "promote", "west", "--lost", "east", "--yes")
+            c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
         within(20, lambda: drain.poll() is not None)
     finally:
         drain.kill()

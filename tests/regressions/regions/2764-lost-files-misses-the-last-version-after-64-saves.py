@@ -23,7 +23,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 4, "--rtt", 10, "
         c.run("put", "--replace", "-", "/state", data=os.urandom(5000))
     c.run("sync", region="west")
     c.kill(*EAST)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     c.start(*WEST_STORAGE)
     given(c.run("cat", "--at", then, "/state", region="west") == kept, "the old version is gone")
     lost = c.json("admin", "lost-files", "--timeout", "10s", region="west")

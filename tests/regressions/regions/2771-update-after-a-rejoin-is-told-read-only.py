@@ -24,7 +24,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 4, "--rtt", 10) a
     promote = lambda: c.attempt("admin", "promote", "west", "--lost", "east", "--yes", region="west").returncode == 0
     given(within(40, promote), "no promotion")
     c.dev("heal")
-    c.run("admin", "rejoin", "east", "--yes", region="west")
+    c.run("admin", "rejoin", "east", "--export", c.root / "out", "--yes", region="west")
     c.run("admin", "wait-healthy", "--timeout", "40s", region="west")
     (east / "other").write_bytes(b"writes work")
     try:

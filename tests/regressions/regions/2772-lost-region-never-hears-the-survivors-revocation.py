@@ -12,7 +12,7 @@ with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 2) as c:
     code = lambda region: c.attempt("--cluster", stolen, "ls", "/", "--timeout", "5s", region=region).returncode
     c.run("sync", region="west")
     c.kill(*EAST)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     c.run("admin", "revoke", stolen, region="west")
     # A node that starts asks the others, so these start in a cut.
     c.dev("cut", "east")

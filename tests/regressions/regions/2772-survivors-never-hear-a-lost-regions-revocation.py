@@ -18,7 +18,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 4, "--rtt", 10) a
     c.kill(*EAST)
     c.start(*WEST)
     if os.environ.get("CONTROL") != "1":
-        c.run("admin", "promote", "west", "--lost", "east", "--yes")
+        c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     c.start(*EAST)
     given(within(20, lambda: code("east") == 2), "east serves it")
     promise(within(30, lambda: code("west") == 2), f"30 s after east is back, `ls` in west exits with {code('west')}")

@@ -7,7 +7,7 @@ from rig import BINARY, Cluster, given, promise, within
 with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 2) as c:
     c.run("sync", region="west")
     c.kill(*(f"east-meta-{n}" for n in (1, 2, 3)))
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     words = [BINARY, "admin", "rejoin", "east", "--yes", "--lose-files", "--timeout", "10s"]
     rejoin = subprocess.Popen(words, env=c.env("west"), stderr=subprocess.PIPE)
     try:

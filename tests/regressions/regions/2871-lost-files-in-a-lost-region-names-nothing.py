@@ -16,7 +16,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 4, "--rtt", 10) a
     c.run("sync", region="west")
     c.dev("cut", "east")
     c.kill(*EAST)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     c.start(*EAST)
     c.start(*WEST_STORAGE)
     lost = lambda region: c.attempt("admin", "lost-files", "--timeout", "10s", region=region)

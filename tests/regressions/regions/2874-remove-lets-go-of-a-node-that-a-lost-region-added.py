@@ -13,7 +13,7 @@ with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 2) as c:
     c.dev("cut", "east")
     c.run("admin", "add", NEW, address, "--disk", f"../data/{NEW}/disk-1:1GiB")
     c.kill(*(f"east-meta-{n}" for n in (1, 2, 3)))
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     done = c.attempt("admin", "remove", NEW, region="west")
     has_file = (c.dir / "nodes" / f"{NEW}.toml").exists()
     promise(b"is lost" in done.stderr and has_file, f"it says {done.stdout + done.stderr}; file kept: {has_file}")

@@ -23,7 +23,12 @@ with Cluster("--regions", 2, "--storage-nodes", 0, "--shards", 2) as c:
     c.run("put", "-", "/only", data=b"saved")
     c.power_off(*EAST)
     c.dev("heal")
-    given(within(60, lambda: admin("promote", "west", "--lost", "east", "--yes").returncode == 0), "no promotion")
+    given(
+        within(
+            60, lambda: admin("promote", "west", "--lost", "east", "--switched-off", "east", "--yes").returncode == 0
+        ),
+        "no promotion",
+    )
     for path in dirs:
         os.rename(path, f"{path}.unmounted"), os.mkdir(path, 0o700)
     c.start(*EAST), time.sleep(3)

@@ -29,7 +29,7 @@ with Cluster("--regions", 3, "--storage-nodes", 0, "--shards", 2, "--retention",
     given(in_east("mkdir", "/x").returncode != 0, "the east has not stopped")
     done = in_east("admin", "set", "--retention", "30d")
     c.dev("heal")
-    listed = c.run("admin", "rejoin", "east", "--yes", region="west")
+    listed = c.run("admin", "rejoin", "east", "--export", c.root / "out", "--yes", region="west")
     print(f"admin set exits with {done.returncode}, and rejoin lists {listed}")
     if done.returncode == 0:
         c.run("put", "-", "/d/f", data=b"42", region="west"), c.run("rm", "/d/f", region="west")

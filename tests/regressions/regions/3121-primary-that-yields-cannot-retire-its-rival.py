@@ -19,7 +19,21 @@ with Cluster("--regions", 3, "--storage-nodes", 3, "--shards", 2) as c:
         # Each operator has a cluster file of their own. `dev cut` does not hold for commands, so the other region is paused meanwhile.
         (c.dir / "cluster.toml").write_bytes(old)
         [c.signal(it, signal.SIGSTOP) for it in names(other)]
-        c.run("admin", "promote", region, "--lost", "east", "--lost", other, "--yes", region=region)
+        c.run(
+            "admin",
+            "promote",
+            region,
+            "--lost",
+            "east",
+            "--lost",
+            other,
+            "--switched-off",
+            "east",
+            "--switched-off",
+            other,
+            "--yes",
+            region=region,
+        )
         [c.signal(it, signal.SIGCONT) for it in names(other)]
     shutil.copy(c.dir / "cluster.toml", c.root / "north.toml")
     in_north = lambda *words: c.attempt("--cluster", c.root / "north.toml", "--timeout", "10s", *words, region="north")

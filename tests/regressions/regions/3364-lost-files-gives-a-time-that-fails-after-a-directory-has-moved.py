@@ -28,7 +28,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 1, "--rtt", 10, "
     c.run("sync", region="west")
     c.kill(*[it["name"] for it in c.nodes() if it["name"].startswith("east-")])
     c.start(*WEST_STORAGE)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes", region="west")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes", region="west")
     is_pruned = lambda: c.attempt("cat", "--at", before, "/marker", region="west").returncode == 1
     given(within(60, is_pruned), "the retention does not pass")
 

@@ -49,7 +49,7 @@ with Cluster("--regions", 2, "--storage-nodes", 0) as c:
             time.sleep(0.005)
         move.kill(), move.wait()
     c.kill(*west)
-    done = c.attempt("admin", "promote", "east", "--lost", "west", "--yes")
+    done = c.attempt("admin", "promote", "east", "--lost", "west", "--switched-off", "west", "--yes")
     writes = within(
         10, lambda: c.attempt("put", "--replace", "-", "/g", "--timeout", "3s", data=b"new").returncode == 0
     )

@@ -27,7 +27,7 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 4, "--retention",
     given(within(60, lambda: c.attempt("cat", "--at", before, "/log").returncode == 1), "the history is not pruned")
     c.run("sync", region="west")
     c.kill(*EAST)
-    c.run("admin", "promote", "west", "--lost", "east", "--yes")
+    c.run("admin", "promote", "west", "--lost", "east", "--switched-off", "east", "--yes")
     c.start(*WEST_DISKS)
 
     [lost] = c.json("admin", "lost-files", region="west")

@@ -43,10 +43,14 @@ impl MovePrimary {
 /// Make another region the primary, when the primary is gone for good
 ///
 /// All that a surviving region has shown or acknowledged is kept. What only the lost regions have is given up.
-/// Without --yes, this only says from when that is. If it is interrupted, run it again. With three regions or more, it
-/// waits until the primary's lease has run out, up to 33 seconds after the others last heard from it.
+/// Without --yes, this only says from when that is. If it is interrupted, run it again.
+///
+/// The old primary must have stopped first. If most regions survive, this waits until its lease has run out, up to 33
+/// seconds after they last heard from it. Otherwise all metadata nodes of each other region must answer, or be switched off.
 #[derive(Clone, clap::Args)]
-#[command(after_help = "Example:\n  tidewater admin promote west --lost east --yes")]
+#[command(
+    after_help = "Example:\n  tidewater admin promote west --lost east --switched-off east --yes"
+)]
 pub struct Promote {
     /// The new primary
     #[arg(value_name = "REGION")]
@@ -54,6 +58,9 @@ pub struct Promote {
     /// The primary, and once more for each other region that is gone. Never name one in which somebody else may promote
     #[arg(long, value_name = "REGION", required = true)]
     lost: Vec<String>,
+    /// Your word that this region's metadata nodes are off, and stay off until they can reach the survivors. If one runs on, the writes that it confirms are lost
+    #[arg(long, value_name = "REGION")]
+    switched_off: Vec<String>,
     /// Do it
     #[arg(long)]
     yes: bool,
@@ -66,9 +73,13 @@ impl Promote {
     pub async fn run(self, options: &Options) -> Result<()> {
         let (mut operator, offset) = operator_in(options, &self.name).await?;
         let named = |name: &String| region_named(operator.map(), name);
-        let (region, lost) =
-            (named(&self.name)?, self.lost.iter().map(named).collect::<Result<_, _>>()?);
-        let promotion = Promotion { region, lost, accepts_damage: self.accept_damage };
+        let all_named = |names: &[String]| names.iter().map(named).collect::<Result<_, _>>();
+        let promotion = Promotion {
+            region: named(&self.name)?,
+            lost: all_named(&self.lost)?,
+            switched_off: all_named(&self.switched_off)?,
+            accepts_damage: self.accept_damage,
+        };
         let before = operator.map().clone();
         let patience = FORESIGHT_PATIENCE.min(options.timeout);
         let foreseen = operator.foresee(&promotion, patience).await.map_err(Exit::no)?;
@@ -141,9 +152,10 @@ impl GoAlone {
 
 fn exit(refusal: Refusal) -> Exit {
     match refusal {
-        Refusal::Invalid(_) | Refusal::PrimaryIsAlive(_) | Refusal::WouldDamage(_) => {
-            Exit::no(refusal)
-        }
+        Refusal::Invalid(_)
+        | Refusal::PrimaryIsAlive(_)
+        | Refusal::WouldDamage(_)
+        | Refusal::MayRunOn(_) => Exit::no(refusal),
         _ => Exit::no(format!("{refusal}. Mend that, and run this again")),
     }
 }

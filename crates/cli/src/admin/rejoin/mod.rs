@@ -27,7 +27,7 @@ use crate::times::rfc3339;
 /// Bring back a region that `promote` gave up, as an ordinary one
 ///
 /// It keeps its blocks, so the lost files can be read again. The writes that it alone acknowledged are listed, and then
-/// given up for good. Until then its own tree can still be read with --region, and --export copies those files out.
+/// given up for good. If there are any, that takes --export or --lose-files. Until then its own tree can still be read with --region.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin rejoin east --export ./only-in-east --yes")]
 pub struct Rejoin {
@@ -37,7 +37,7 @@ pub struct Rejoin {
     /// First copy all that was made, moved or changed there after the cut into this directory: snapshots, and replaced and unfinished versions too
     #[arg(long, value_name = "DIR")]
     export: Option<PathBuf>,
-    /// Go on even if some of that, or the region's whole tree, cannot be read
+    /// Give up whatever is not exported: all of that without --export, or else what cannot be read, be it the region's whole tree
     #[arg(long)]
     lose_files: bool,
     /// Do it
@@ -123,8 +123,9 @@ impl Rejoin {
         cut: Time,
     ) -> Result<()> {
         let export = self.export.as_deref().map(|it| Export::new(it, cut)).transpose()?;
-        let (unread, unwritten) = (Cell::new(0), Cell::new(0));
+        let (listed, unread, unwritten) = (Cell::new(0), Cell::new(0), Cell::new(0));
         let take = async |change: Change| {
+            listed.update(|it| it + usize::from(change.is_listed()));
             output::lines(change.is_listed().then(|| change.line()))?;
             if let Some(export) = &export
                 && let Err(error) = export.copy(&change).await
@@ -181,6 +182,12 @@ impl Rejoin {
             Some(what) => bail!(Exit::no(format!(
                 "{what}. Mend that and run this again, or give that up with --lose-files"
             ))),
+            None if self.yes && self.export.is_none() && !self.lose_files && listed.get() > 0 => {
+                bail!(Exit::no(format!(
+                    "this would give up {}, as listed. Save that with --export DIR, or give it up with --lose-files",
+                    count(listed.get(), "confirmed change")
+                )))
+            }
             None => {}
         }
         Ok(())

@@ -45,9 +45,9 @@ fn a_mount_writes_again_after_a_promotion_and_so_does_one_of_the_lost_region_onc
         $TIDEWATER admin promote west --lost east --yes
         mv b/d/f b/d/g
         holds b/d/g kept
-        fails "" timeout 3 $TIDEWATER admin rejoin east --yes
+        fails "" timeout 3 $TIDEWATER admin rejoin east --export only-in-east --yes
         $TIDEWATER dev heal tw
-        $TIDEWATER admin rejoin east --yes
+        $TIDEWATER admin rejoin east --export only-in-east --yes
         echo again > a/d/h
         holds a/d/g kept
         absent a/given-up

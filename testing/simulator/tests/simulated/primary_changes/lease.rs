@@ -2,10 +2,12 @@
 
 use futures::future::join;
 use tidewater_client::Client;
+use tidewater_promotion::Refusal;
 use tidewater_protocol::GroupId;
 use tidewater_protocol::node::SetMap;
 use tidewater_protocol::registry::{AcceptDisks, Drain};
-use tidewater_protocol::transition::GoAlone;
+use tidewater_protocol::transition::{GetStanding, GoAlone};
+use tidewater_protocol::{Method, Time};
 use tidewater_simulator::sim::{Detail, World};
 
 use super::*;
@@ -255,7 +257,7 @@ fn the_lower_of_two_primaries_takes_no_write_after_a_restart() {
         power_off(&cluster, EAST);
         let cut = cut_off(&cluster, NORTH);
         for (region, other) in [(WEST, NORTH), (NORTH, WEST)] {
-            let promotion = Promotion { lost: vec![EAST, other], ..without_east(region) };
+            let promotion = on_the_word(region, &[EAST, other]);
             operator(&cluster, region).promote(&promotion).await.map_err(Violation::of)?;
         }
         north.make_dir("/apart", 0o755).await.map_err(Violation::of)?;
@@ -292,7 +294,7 @@ fn a_region_that_has_missed_moves_is_promoted_and_the_others_rejoin() {
                 move_primary(&cluster, region).await?;
             }
             north.make_dir("/lost", 0o755).await.map_err(Violation::of)?;
-            let promotion = Promotion { lost: vec![EAST, NORTH], ..without_east(WEST) };
+            let promotion = on_the_word(WEST, &[EAST, NORTH]);
             operator.promote(&promotion).await.map_err(Violation::of)?;
             cluster.world.mend(cut);
             sleep(10 * SECOND).await;
@@ -316,7 +318,7 @@ fn a_last_survivor_without_a_witness_lets_a_region_rejoin_and_changes_nothing_el
     check(0..2, two_regions(), async |cluster| {
         power_off(cluster, EAST);
         cluster.nodes(WEST, NodeKind::Storage).iter().for_each(|it| it.machine.stop(Death::Kill));
-        promote(cluster, without_east(WEST)).await?;
+        promote(cluster, on_the_word(WEST, &[EAST])).await?;
         let admin = cluster.caller_as(WEST, Role::Admin).await?.client.with_timeout(5 * SECOND);
         sleep(10 * SECOND).await;
         let mut map = cluster.map().successor().unwrap();
@@ -330,7 +332,6 @@ fn a_last_survivor_without_a_witness_lets_a_region_rejoin_and_changes_nothing_el
 }
 
 #[test]
-#[should_panic = "bug 3486"]
 fn a_lost_primary_of_two_regions_keeps_the_only_copy_of_a_file_that_the_survivor_lists() {
     let mut shape = Shape { retention: 2 * SECOND, ..two_regions() };
     shape.care.region_grace = 40 * SECOND;
@@ -342,12 +343,83 @@ fn a_lost_primary_of_two_regions_keeps_the_only_copy_of_a_file_that_the_survivor
         cluster.caller(WEST).await?.client.sync().await.map_err(Violation::of)?;
         cut_off(&cluster, EAST);
         east.remove("/file").await.map_err(Violation::of)?;
-        promote(&cluster, without_east(WEST)).await?;
+        expect_may_run_on(&cluster, without_east(WEST), "east").await;
+        power_off(&cluster, EAST);
+        promote(&cluster, on_the_word(WEST, &[EAST])).await?;
         cluster.caller(WEST).await?.client.lookup("/file").await.map_err(Violation::of)?;
         sleep(200 * SECOND).await;
         let disk = cluster.storage_disks(cluster.nodes(EAST, NodeKind::Storage)[0].id).remove(0);
-        assert!(!disk.blocks().is_empty(), "bug 3486: a rejoin cannot bring the file back");
+        assert!(!disk.blocks().is_empty(), "a rejoin cannot bring the file back");
         Ok::<_, Violation>(())
     });
     report.assert_passed();
+}
+
+/// The promotion is refused for the sake of the region of that `name`, and has fenced no survivor.
+async fn expect_may_run_on(cluster: &Cluster, promotion: Promotion, name: &str) {
+    let refusal = operator(cluster, promotion.region).promote(&promotion).await;
+    assert_eq!(refusal, Err(Refusal::MayRunOn(name.into())));
+    for node in cluster.nodes(promotion.region, NodeKind::Meta) {
+        let standing = cluster.observer.call(node.machine.name(), &GetStanding(Time::MAX)).await;
+        assert_eq!(standing.unwrap().promises, Default::default());
+    }
+}
+
+#[test]
+fn a_minority_is_not_promoted_while_any_other_region_may_run_on() {
+    check(0..2, Shape { sets: 1, ..shape() }, async |cluster| {
+        let cut = cut_off(cluster, WEST);
+        let mut promotion = Promotion { lost: vec![EAST, NORTH], ..without_east(WEST) };
+        expect_may_run_on(cluster, promotion.clone(), "east").await;
+        promotion.switched_off = vec![EAST];
+        expect_may_run_on(cluster, promotion, "north").await;
+        cluster.caller(EAST).await?.must("mkdir /kept").await?;
+        cluster.world.mend(cut);
+        cluster.caller(WEST).await?.insist("rmdir /kept").await.map(drop)
+    });
+}
+
+/// Cuts the nodes of the two regions off from each other, but not from the operator.
+fn cut_between_nodes(cluster: &Cluster) -> TroubleId {
+    let side = |it| Side::of(cluster.nodes(it, NodeKind::Meta).iter().map(|it| &it.machine));
+    cluster.world.afflict(Route::between(side(EAST), side(WEST)), Trouble::Cut)
+}
+
+#[test]
+fn a_primary_of_two_regions_that_the_command_reaches_is_deposed_before_the_other_begins() {
+    check(0..3, two_regions(), async |cluster| {
+        let (east, cut) = (cluster.caller(EAST).await?.client, cut_between_nodes(cluster));
+        let deaf = &cluster.nodes(EAST, NodeKind::Meta)[0].machine;
+        deaf.tamper(|frame| frame.method *= u8::from(frame.method != Method::Conclude as u8));
+        let refusal = operator(cluster, WEST).promote(&without_east(WEST)).await;
+        assert_eq!(refusal, Err(Refusal::MayRunOn("east".into())));
+        for node in cluster.nodes(WEST, NodeKind::Meta) {
+            let standing = cluster.observer.call(node.machine.name(), &GetStanding(Time::MAX));
+            assert_eq!(standing.await.unwrap().map.primary, EAST);
+        }
+        deaf.tamper(|_| {});
+        promote(cluster, without_east(WEST)).await?;
+        assert!(east.with_timeout(5 * SECOND).make_dir("/lost", 0o755).await.is_err());
+        cluster.world.mend(cut);
+        rejoin(cluster, EAST).await
+    });
+}
+
+#[test]
+fn a_primary_of_two_regions_that_is_switched_on_again_confirms_nothing_before_it_hears_the_news() {
+    check(0..4, two_regions(), async |cluster| {
+        let east = cluster.caller(EAST).await?.client;
+        let route = Route::between(Side::Region(EAST), Side::Region(WEST));
+        cluster.world.afflict(route, Trouble::Lag(Duration::from_millis(150)));
+        let voters = cluster.nodes(EAST, NodeKind::Meta);
+        voters.iter().for_each(|it| it.machine.stop(Death::Kill));
+        promote(cluster, on_the_word(WEST, &[EAST])).await?;
+        voters.iter().for_each(Node::start);
+        for number in 0..30 {
+            let made = east.with_timeout(SECOND).make_dir(format!("/{number}"), 0o755).await;
+            assert!(made.is_err(), "the old primary has confirmed write {number}");
+            sleep(SECOND / 20).await;
+        }
+        rejoin(cluster, EAST).await
+    });
 }

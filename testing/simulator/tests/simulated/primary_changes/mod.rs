@@ -55,7 +55,12 @@ fn power_off(cluster: &Cluster, region: RegionId) {
 }
 
 fn without_east(region: RegionId) -> Promotion {
-    Promotion { region, lost: vec![EAST], accepts_damage: false }
+    Promotion { region, lost: vec![EAST], switched_off: Vec::new(), accepts_damage: false }
+}
+
+/// The operator says that the `lost` regions are switched off, which it takes unless most regions survive.
+fn on_the_word(region: RegionId, lost: &[RegionId]) -> Promotion {
+    Promotion { lost: lost.into(), switched_off: lost.into(), ..without_east(region) }
 }
 
 async fn promote(cluster: &Cluster, promotion: Promotion) -> Result<(), Violation> {

@@ -24,7 +24,7 @@ async fn lose<T>(cluster: &Cluster, lost: impl Future<Output = T>) -> T {
     if cluster.map().regions.len() > 1 {
         let cut = cut_off(cluster, EAST);
         learnt = lost.await;
-        promote(cluster, without_east(WEST)).await.unwrap();
+        promote(cluster, on_the_word(WEST, &[EAST])).await.unwrap();
         cluster.world.mend(cut);
         rejoin(cluster, EAST).await.unwrap();
     } else {

@@ -74,7 +74,7 @@ fn a_promotion_is_refused_beside_a_live_primary_or_without_most_of_every_survivi
         assert_eq!(refusal().await, Some(Refusal::NoQuorum("north".into())), "its disk may be old");
 
         cluster.nodes(WEST, NodeKind::Meta)[0].machine.stop(Death::Kill);
-        promote(cluster, Promotion { lost: vec![EAST, NORTH], ..without_east(WEST) }).await?;
+        promote(cluster, on_the_word(WEST, &[EAST, NORTH])).await?;
         cluster.caller(WEST).await?.must("mkdir /b").await?;
         cluster.nodes(WEST, NodeKind::Meta)[0].start();
         Ok(())
@@ -93,7 +93,7 @@ fn survivors_that_have_all_rebooted_are_promoted_and_so_is_the_last_one_after_th
         promote(cluster, without_east(WEST)).await?;
         cluster.caller(NORTH).await?.insist("mv /b/a /a").await?;
         power_off(cluster, WEST);
-        promote(cluster, Promotion { lost: vec![WEST], ..without_east(NORTH) }).await
+        promote(cluster, on_the_word(NORTH, &[EAST, WEST])).await
     });
 }
 
@@ -202,7 +202,7 @@ fn a_file_that_was_called_lost_is_waited_for_as_soon_as_its_region_has_rejoined(
         let west = cluster.caller(WEST).await?.client;
         west.sync().await.unwrap();
         power_off(cluster, EAST);
-        promote(cluster, without_east(WEST)).await?;
+        promote(cluster, on_the_word(WEST, &[EAST])).await?;
         west.sync_contents().await.unwrap();
         assert_eq!(west.status().await.unwrap().lost_files(WEST), 1);
 

@@ -161,7 +161,7 @@ fn a_second_command_finishes_what_the_first_may_have_told_one_node() {
 
         // It would give up the north too.
         let mut second = operator(cluster, WEST);
-        _ = second.promote(&Promotion { lost: vec![EAST, NORTH], ..without_east(WEST) }).await;
+        _ = second.promote(&on_the_word(WEST, &[EAST, NORTH])).await;
         if second.record().await.map_err(Violation::of)? != chosen.next {
             return Err(Violation("two epochs have the same number".into()));
         }
@@ -275,7 +275,7 @@ fn a_primary_whose_successor_is_lost_in_an_accepted_move_can_be_promoted_and_los
             let east = ready_to_move(cluster).await?;
             east.must("mkdir /before").await?;
             strand_a_move(cluster).await;
-            let promotion = Promotion { lost: vec![WEST], ..without_east(EAST) };
+            let promotion = on_the_word(EAST, &[WEST]);
             operator(cluster, EAST).foresee(&promotion, 3 * SECOND).await.map_err(Violation::of)?;
             promote(cluster, promotion).await?;
             cluster.caller(EAST).await?.script(&["rmdir /before", "mkdir /after"]).await?;
@@ -315,7 +315,7 @@ fn so_can_one_whose_successor_has_begun_its_epoch_behind_a_cut() {
             let standing = cluster.observer.call(east[0].machine.name(), &GetStanding(Time::MAX));
             assert_eq!(standing.await.unwrap().map.primary, EAST);
 
-            promote(cluster, Promotion { lost: vec![WEST], ..without_east(EAST) }).await?;
+            promote(cluster, on_the_word(EAST, &[WEST])).await?;
             cluster.caller(EAST).await?.script(&["rmdir /before", "mkdir /after"]).await?;
             [apart, cut].into_iter().for_each(|it| cluster.world.mend(it));
             rejoin(cluster, WEST).await?;
