@@ -39,17 +39,11 @@ impl Init {
     pub fn run(self) -> Result<()> {
         let deployment = Deployment::at(&self.dir);
         let hosts = Hosts::load(&self.hosts)?;
+        hosts.require_mark_dirs()?;
         let map = deployment.found(&hosts, |_| {})?;
         if map.sets(map.primary).iter().any(|set| set.len() < AMPLE_VOTERS) {
             eprintln!(
                 "With fewer than {AMPLE_VOTERS} nodes in a replica set, it waits if one is dead while another reboots."
-            );
-        }
-        let mut nodes = hosts.regions.iter().flat_map(|region| &region.nodes);
-        if let Some(bare) = nodes.find(|it| it.data_dir.is_some() && it.mark_dir.is_none()) {
-            eprintln!(
-                "Without a `mark_dir`, {} cannot tell after a reboot that its disk is old.",
-                bare.name
             );
         }
         output::lines([

@@ -312,9 +312,10 @@ impl<M: Machine> Host<M> {
         extents.await.map_err(|_| RpcError::Unreachable)
     }
 
-    /// Passes on the latest entries that the other nodes in reach know to be committed.
-    pub async fn hear_witnesses(&self, said: Committed) {
-        self.tell(Request::HearWitnesses(said)).await;
+    /// Passes on the latest entries that the other nodes in reach know to be committed. Unless most voters are sure of
+    /// their logs, a survey waits until those nodes are a quorum.
+    pub async fn hear_witnesses(&self, said: Committed, is_quorum: bool) {
+        self.tell(Request::HearWitnesses { said, is_quorum }).await;
     }
 
     /// Whether [`Host::vouch`] would count a replica that is known to lack writes.

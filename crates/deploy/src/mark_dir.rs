@@ -6,6 +6,23 @@ use std::path::Path;
 
 use tidewater_net::ConfigError;
 
+use crate::Hosts;
+
+impl Hosts {
+    /// Refuses a metadata node without a `mark_dir`. After a reboot it would take a restored data disk for the current one.
+    pub fn require_mark_dirs(&self) -> Result<(), ConfigError> {
+        let mut nodes = self.regions.iter().flat_map(|region| &region.nodes);
+        let Some(bare) = nodes.find(|it| it.data_dir.is_some() && it.mark_dir.is_none()) else {
+            return Ok(());
+        };
+        let problem = format!(
+            "{} has none, and could not tell after a reboot that its disk is old; name a directory on another device than `data_dir`",
+            bare.name
+        );
+        Err(ConfigError::key("mark_dir", problem))
+    }
+}
+
 /// Checks what can be told from any machine.
 pub fn check_paths(
     node: &str,

@@ -2,9 +2,10 @@
 //!
 //! Voters that were all restored from images cannot tell. So when a node of the primary starts, it asks every
 //! other metadata node in reach how far the groups have come, and its region's storage nodes, one of which it tells
-//! each second. Its surveys wait for a log that has come as far, but for no number of answers.
+//! each second. Its surveys wait until half of those storage nodes have answered, and for a log that has come as far.
 //! An operator's `vouch` ends any such wait, but gives up known writes only if it says so.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use tidewater_net::Router;
 use tidewater_protocol::node::{AskCommitted, Committed, KnownLoss, Vouch};
 use tidewater_protocol::witness::{AskWitness, Milestones, TellWitness, Testimony};
 use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RpcError};
-use tokio::sync::SetOnce;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
@@ -25,6 +26,9 @@ const TELL_PERIOD: Duration = Duration::from_secs(1);
 /// So many storage nodes hear from each node of the last entry before a rest. A guess.
 const WITNESSES: usize = 3;
 
+/// How soon storage nodes that have not answered are asked again, while they are needed. A guess.
+const ASK_PERIOD: Duration = Duration::from_millis(250);
+
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, async |node, _, AskCommitted| node.host.committed().await);
     router.on(node, async |node, _, word| vouch(&node, word).await);
@@ -32,7 +36,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
 
 async fn vouch(node: &Arc<Node>, word: Vouch) -> Result<Result<(), KnownLoss>, RpcError> {
     if node.is_primary() {
-        node.known_commits.0.wait().await;
+        _ = node.known_commits.0.subscribe().wait_for(Option::is_some).await;
     }
     if !word.accepts_loss && node.host.knows_of_loss().await? {
         return Ok(Err(KnownLoss));
@@ -103,41 +107,65 @@ pub async fn testimony(node: &Node) -> Result<TellWitness, RpcError> {
     Ok(TellWitness(Testimony { groups: groups.collect(), ..Testimony::default() }))
 }
 
-/// What each of the other nodes knew to be committed when this process started.
+/// What each of the other nodes knew to be committed when this process first reached it. Nothing until all have been tried.
 #[derive(Default)]
-pub struct KnownCommits(SetOnce<Vec<(NodeId, Committed)>>);
+pub struct KnownCommits(watch::Sender<Option<BTreeMap<NodeId, Committed>>>);
 
 impl KnownCommits {
+    /// Asks all nodes once, and the storage nodes until half have answered. They may take longer to boot than this node.
     /// A node starts with the map that it was given at first, so `stored` may name other nodes.
     pub async fn ask(node: Arc<Node>, stored: Option<ClusterMap>) {
-        let given = node.map();
-        let map = stored.as_ref().filter(|it| it.version > given.version).unwrap_or(&given);
-        let others = map.members().filter(|(id, _)| **id != node.id);
-        let asks = others.map(async |(&id, other)| {
-            let peer = || node.peers.node(id, &other.address);
-            let committed = match other.kind {
-                NodeKind::Meta => node.call_peer(peer(), &AskCommitted).await.ok()?,
-                NodeKind::Storage if other.region == node.region => {
-                    let groups = node.call_peer(peer(), &AskWitness).await.ok()?.groups;
-                    groups.into_iter().map(|(group, it)| (group, it.committed)).collect()
-                }
-                // It is told nothing, so it could only lie.
-                NodeKind::Storage => return None,
-            };
-            Some((id, committed))
-        });
-        let said: Vec<_> = join_all(asks).await.into_iter().flatten().collect();
-        let mut latest = Committed::new();
-        for (&group, &entry) in said.iter().flat_map(|(_, committed)| committed) {
-            latest.entry(group).and_modify(|it| *it = entry.max(*it)).or_insert(entry);
+        let (node, mut said) = (&*node, BTreeMap::new());
+        for round in 0u64.. {
+            let given = node.map();
+            let map = stored.as_ref().filter(|it| it.version > given.version).unwrap_or(&given);
+            let others = map.members().filter(|&(id, other)| match other.kind {
+                NodeKind::Meta => round == 0 && *id != node.id,
+                // One of another region is told nothing, so it could only lie.
+                NodeKind::Storage => other.region == node.region && !said.contains_key(id),
+            });
+            let asks = others.map(async |(&id, it)| Some((id, ask_one(node, id, it).await.ok()?)));
+            let answers = join_all(asks).await;
+            said.extend(answers.into_iter().flatten());
+
+            let mut latest = Committed::new();
+            for (&group, &entry) in said.values().flatten() {
+                latest.entry(group).and_modify(|it| *it = entry.max(*it)).or_insert(entry);
+            }
+            let storage = || map.nodes_in(node.region, NodeKind::Storage);
+            let heard = storage().filter(|(id, _)| said.contains_key(id)).count();
+            let is_quorum = 2 * heard >= storage().count();
+            // Telling the host wakes every replica.
+            if is_quorum || node.known_commits.0.borrow().as_ref() != Some(&said) {
+                node.host.hear_witnesses(latest, is_quorum).await;
+                node.known_commits.0.send_replace(Some(said.clone()));
+            }
+            if is_quorum {
+                return;
+            }
+            sleep(ASK_PERIOD).await;
         }
-        node.host.hear_witnesses(latest).await;
-        drop(node.known_commits.0.set(said));
     }
 
     /// Those that knew of an entry of `group` after the one with this term and index.
     pub fn ahead_of(&self, group: GroupId, entry: (u64, u64)) -> Vec<NodeId> {
-        let said = self.0.get().into_iter().flatten();
-        said.filter(|(_, it)| it.get(&group) > Some(&entry)).map(|&(node, _)| node).collect()
+        let said = self.0.borrow();
+        let ahead = said.iter().flatten().filter(|(_, it)| it.get(&group) > Some(&entry));
+        ahead.map(|(&node, _)| node).collect()
+    }
+}
+
+async fn ask_one(
+    node: &Node,
+    id: NodeId,
+    other: &tidewater_protocol::Node,
+) -> Result<Committed, RpcError> {
+    let peer = node.peers.node(id, &other.address);
+    match other.kind {
+        NodeKind::Meta => node.call_peer(peer, &AskCommitted).await,
+        NodeKind::Storage => {
+            let groups = node.call_peer(peer, &AskWitness).await?.groups;
+            Ok(groups.into_iter().map(|(group, it)| (group, it.committed)).collect())
+        }
     }
 }

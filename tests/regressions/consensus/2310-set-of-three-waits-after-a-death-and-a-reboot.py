@@ -1,21 +1,18 @@
-#!/usr/bin/env python3
-"""Owed (P6b, O4): with default settings a majority serves with no operator, also after a reboot.
+"""P6, and a limit of O4: with one of three voters dead, another's reboot makes the set say "retry" until `admin vouch`.
 
-Instead: with one of three voters dead, another's reboot makes the set wait for the dead one or for `admin vouch`.
+The rebooted voter may be an image that lacks a write which only it and the dead one had.
 """
-
-import os
-import time
 
 from rig import Cluster, promise, within
 
 with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4) as c:
     c.run("put", "-", "/f", data=b"saved")
     c.kill("east-meta-1")
-    time.sleep(60)
-    (c.kill if os.environ.get("CONTROL") == "1" else c.power_off)("east-meta-2")
+    c.power_off("east-meta-2")
     c.start("east-meta-2")
-    promise(
-        within(30, lambda: c.attempt("cat", "--timeout", "5s", "/f").stdout == b"saved"),
-        "two sound voters of three serve no read",
-    )
+    advice = b"tidewater admin vouch east-meta-2"
+    promise(within(60, lambda: advice in c.attempt("status").stdout), "`status` does not name the way out")
+    read = lambda: c.attempt("cat", "--timeout", "5s", "/f")
+    promise((done := read()).returncode == 75, f"a voter that may be old has served: {done}")
+    c.run("admin", "vouch", "east-meta-2", "east-meta-3")
+    promise(within(60, lambda: read().stdout == b"saved"), "two voters that are vouched for serve no read")

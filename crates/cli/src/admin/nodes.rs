@@ -192,8 +192,8 @@ impl Remove {
 
 /// Swear that a metadata node's disk is not old, so that it votes without hearing from every other voter
 ///
-/// After a power cut of a majority, the voters wait to hear from all of the others. If one is gone for
-/// good, vouch for the rest. If a machine was in truth restored from an image, saved files may be lost. A node
+/// After a power cut of a majority, the voters wait to hear from all of the others, and from half of their
+/// region's storage nodes. If those are gone for good, vouch for the rest. If a machine was in truth restored from an image, saved files may be lost. A node
 /// that knows that it has lost writes is refused, unless you accept their loss.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  tidewater admin vouch m1 m2")]
@@ -209,6 +209,12 @@ pub struct Vouch {
     #[arg(long)]
     found_empty: bool,
 }
+
+const AFTER_A_LOSS: &str = "\
+If writes were lost, see docs/operations.md#a-diverged-region, and note:
+* `admin` commands of the lost time may be undone. Repeat each `admin revoke`, or its credential may get in again.
+* Start every storage node now. Files in a volume that was opened in the lost time are lost if none of its disks answers.
+* A file that was moved in the lost time may have two names. Its room is then never freed.";
 
 impl Vouch {
     pub async fn run(self, cluster: &Cluster<'_>) -> Result<()> {
@@ -229,6 +235,9 @@ impl Vouch {
                 false => peer.call(&node::Vouch { accepts_loss: self.accept_loss }).await,
             };
             told.map_err(|it| failed(name, it))?.map_err(|loss| refused(name, loss))?;
+        }
+        if self.accept_loss {
+            eprintln!("{AFTER_A_LOSS}");
         }
         Ok(())
     }

@@ -316,7 +316,11 @@ impl Doctor<'_> {
             );
         }
         if absent.is_empty() {
-            return "After a reboot they must all hear from each other. If this lasts, look at the network between their nodes.".into();
+            return format!(
+                "After a reboot they must all hear from each other, and from half of the storage nodes of {}. Start those, and look at the network between them. If you cannot, and no machine was restored from an image, run `tidewater admin vouch {}`.",
+                self.name(self.status.map.primary),
+                waiting(&intact)
+            );
         }
         let why = match self.status.trust().is_on {
             true => "A mark was missing, old or not yet trusted when its node started.",

@@ -40,6 +40,7 @@ fn a_mistake_in_the_hosts_file_is_named_with_its_key_and_its_fix() {
         ("name = \"east\"", "name = \"east\"\nshards = 8", "`shards`", "Settings come first"),
         ("data_dir = ", "datadir = ", "`datadir`", "`data_dir`"),
         ("\"/var/lib/tidewater\"", "\"/srv/tidewater/meta/mark\"", "`mark_dir`", "another device"),
+        ("mark_dir = ", "# mark_dir = ", "`mark_dir`", "has none"),
         ("disks = [\n", "mark_dir = \"/a\"\ndisks = [\n", "`mark_dir`", "remove it"),
         ("m2.east.example:7100", "m2.east.example", "`address`", "host:port"),
         ("m2.east.example", "http://m2", "`address`", "host:port"),

@@ -50,7 +50,7 @@ fn the_directory_of_another_cluster_or_node_is_refused_and_left_alone() {
     cluster.put("/file", "kept");
     cluster.ok("dev down tw");
     let hosts = "[[regions]]\nname = 'far'\nnodes = [
-        { name = 'meta', address = '127.0.0.1:0', data_dir = '../../tw/data/east-meta-1' },
+        { name = 'meta', address = '127.0.0.1:0', data_dir = '../../tw/data/east-meta-1', mark_dir = 'marks' },
         { name = 'storage', address = 'localhost:0', disks = [
             { path = '../../tw/data/east-storage-1/disk-1', size = '1GiB' },
         ] },
@@ -58,6 +58,9 @@ fn the_directory_of_another_cluster_or_node_is_refused_and_left_alone() {
     fs::write(cluster.local("hosts.toml"), hosts).unwrap();
     cluster.ok("init hosts.toml other");
     cluster.fails("init hosts.toml other", 2, "holds a cluster already");
+    let config = cluster.local("other/nodes/meta.toml");
+    let text = fs::read_to_string(&config).unwrap();
+    fs::write(config, format!("mark_shares_device = true\n{text}")).unwrap();
     cluster.fails("node other/nodes/meta.toml", 2, "belongs to node 1 of cluster");
     cluster.fails("node other/nodes/storage.toml", 2, "cluster");
 

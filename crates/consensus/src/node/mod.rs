@@ -49,7 +49,10 @@ pub enum Request<M: Machine> {
     Place(GroupId, Placement),
     Status(oneshot::Sender<Vec<Status>>),
     Committed(oneshot::Sender<Committed>),
-    HearWitnesses(Committed),
+    HearWitnesses {
+        said: Committed,
+        is_quorum: bool,
+    },
     KnowsOfLoss(oneshot::Sender<bool>),
     Vouch,
     SetTrust(Trust),
@@ -140,8 +143,8 @@ impl<M: Machine> Node<M> {
                     self.replicas.values().map(|it| Some((it.group, it.committed_entry()?)));
                 drop(reply.send(entries.flatten().collect()));
             }
-            Request::HearWitnesses(said) => {
-                self.cx.witnessed = Some(said);
+            Request::HearWitnesses { said, is_quorum } => {
+                (self.cx.witnessed, self.cx.has_witness_quorum) = (Some(said), is_quorum);
                 self.wake_all(Replica::seek_proof);
             }
             Request::KnowsOfLoss(reply) => {

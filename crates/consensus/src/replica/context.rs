@@ -46,6 +46,8 @@ pub struct Context<M> {
     pub highest_term: u64,
     /// What the witnesses know to be committed, once those in reach have answered.
     pub witnessed: Option<Committed>,
+    /// Whether so many have answered that voters which may all be old can go by their word.
+    pub has_witness_quorum: bool,
     pub shared: Arc<Shared<M>>,
     pub load: Loader<M>,
     /// Only to be read, by machines and snapshots.
@@ -115,6 +117,7 @@ impl<M> Context<M> {
             marked_term: 0,
             highest_term: 0,
             witnessed: (!config.has_witnesses).then(Committed::new),
+            has_witness_quorum: !config.has_witnesses,
             shared,
             load,
             writes: store.writes(),

@@ -16,8 +16,8 @@
 //!
 //! Unless most voters are sure of their logs, they may all have lost the same entries without knowing
 //! it. So such a survey ends with a leap to terms that those entries cannot have had (`history.rs`).
-//! It also waits until some log has the last entry that a *witness* knows to be committed. Witnesses are the
-//! other nodes in reach, such as learners and storage nodes. Their word can only refuse a proof.
+//! It also waits for a quorum of *witnesses*, and until some log has the last entry that any of them knows to be
+//! committed. Witnesses are the other nodes in reach, such as learners and storage nodes. Their word can only refuse a proof.
 //! A proof that rests on trusted marks takes it as its floor, since the marks may have been restored with the log.
 
 use std::collections::BTreeSet;
@@ -293,7 +293,7 @@ impl<M: Machine> Replica<M> {
         // An empty disk counts as lost until its group is founded. So if most have lost nothing and yet
         // there is no past, the power went between the founding and its first entry.
         let (are_sure, is_behind) = (self.most_are_sure(), self.lacks_what_was_witnessed(cx));
-        let is_unopposed = are_sure || (cx.witnessed.is_some() && !is_behind);
+        let is_unopposed = are_sure || (cx.has_witness_quorum && !is_behind);
         if (is_unopposed && !self.most_have_lost()) || (cx.may_found && self.finds_no_past()) {
             let must_leap =
                 self.proof.is_none() && !are_sure && (is_behind || !self.finds_no_past());

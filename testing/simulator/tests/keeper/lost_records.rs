@@ -347,6 +347,21 @@ fn a_file_that_a_restore_has_left_with_two_names_outlives_either() {
 }
 
 #[test]
+#[should_panic = "bug 4145"]
+fn the_room_of_a_file_with_two_names_comes_back_once_both_are_removed() {
+    check(0..1, forgetful(two_sets(1, 3)), async |shelf| {
+        leave_two_names(shelf, SECOND, &[]).await;
+        pass_s(40).await;
+        for path in ["/home/log", "/away/log"] {
+            shelf.client(EAST).remove(path).await.unwrap();
+        }
+        pass_s(120).await;
+        assert!(shelf.blocks(EAST).is_empty(), "bug 4145");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_file_with_two_names_outlives_the_same_move_and_a_power_cut() {
     check(0..2, forgetful(two_sets(1, 3)), async |shelf| {
         let bytes = leave_two_names(shelf, SECOND, &[]).await;

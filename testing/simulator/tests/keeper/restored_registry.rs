@@ -86,6 +86,23 @@ fn they_are_called_lost_if_no_disk_could_say_so_before_the_numbers_were_given_ou
     });
 }
 
+#[test]
+#[should_panic = "bug 4144"]
+fn they_can_be_read_once_the_disks_do_say_so() {
+    run(0..1, two_sets(1, 5), async |shelf| {
+        let backup = back_up_registry(shelf).await;
+        save_in_new_volumes(shelf).await?;
+        let silence = Trouble::Censorship(Method::ListVolumes);
+        let silence = shelf.world.afflict(Route::everywhere(), silence);
+        restore(shelf.cluster, backup).await;
+        pass_s(90).await;
+        shelf.world.mend(silence);
+        pass_s(60).await;
+        read_files(shelf).await.expect("bug 4144");
+        Ok(())
+    });
+}
+
 /// Where the disks cannot tell, a span that has moved since it was stored may be out of reach. The close must then fail.
 #[test]
 fn a_file_that_was_open_in_a_forgotten_volume_can_be_read_as_soon_as_it_is_saved() {

@@ -317,6 +317,23 @@ fn storage_nodes_notice_when_all_metadata_machines_are_restored_whole() {
     }
 }
 
+#[test]
+#[should_panic = "the west denies a saved file"] // bug 4142
+fn a_rollback_of_all_metadata_machines_is_noticed_without_storage_nodes() {
+    check(0..1, shape(2, 3), async |cluster| {
+        cluster.caller(WEST).await?.must("mkdir /earlier").await?;
+        let images = save_in_the_west(cluster).await?;
+        cut_off(cluster);
+        cluster
+            .nodes(WEST, NodeKind::Storage)
+            .iter()
+            .for_each(|it| it.machine.stop(Death::PowerCut));
+        reboot_from(cluster, &cluster.nodes(WEST, NodeKind::Meta), images);
+        sleep(A_WHILE).await;
+        reads_within(cluster, A_WHILE).await.map(drop)
+    });
+}
+
 /// One node of each set lags, and another is restored whole.
 #[test]
 fn one_current_disk_is_enough_for_a_write_that_no_storage_node_has_heard_of() {

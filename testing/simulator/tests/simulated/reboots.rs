@@ -437,29 +437,71 @@ fn after_a_lonely_power_cut(regions: usize, then: impl AsyncFn(&Cluster, &Caller
     });
 }
 
-#[test]
-fn a_power_cut_of_all_voters_needs_no_witness() {
-    after_a_lonely_power_cut(1, async |_, east| _ = east.must("mkdir /a/b").await.unwrap());
+/// The voters cannot tell that from having been restored from images.
+async fn expect_no_service(east: &Caller<'_>) {
+    let read = east.call_as(User::ROOT, "ls /a".into(), A_WHILE).await;
+    assert_eq!(read.outcome, Outcome::RetryLater);
+}
+
+async fn vouch_for_all(cluster: &Cluster) {
+    for node in voters(cluster) {
+        tell(cluster, &node, false).await.unwrap();
+    }
 }
 
 #[test]
-#[should_panic = "bug 3120"]
-fn a_power_cut_of_all_voters_needs_no_witness_with_two_regions_either() {
-    after_a_lonely_power_cut(2, async |_, east| {
-        _ = east.must("mkdir /a/b").await.expect("bug 3120")
+fn a_power_cut_of_all_voters_waits_for_half_of_the_storage_nodes() {
+    for regions in [1, 2] {
+        after_a_lonely_power_cut(regions, async |cluster, east| {
+            for node in &cluster.nodes(EAST, NodeKind::Storage)[..2] {
+                expect_no_service(east).await;
+                node.start();
+            }
+            east.insist("mkdir /a/b").await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn or_for_the_operators_word() {
+    after_a_lonely_power_cut(1, async |cluster, east| {
+        expect_no_service(east).await;
+        vouch_for_all(cluster).await;
+        east.must("mkdir /a/b").await.unwrap();
     });
 }
 
-/// They may be images of a former primary.
+/// They may be images of a former primary, which `vouch` says nothing of.
 #[test]
 fn after_a_power_cut_with_no_witness_a_primary_of_two_regions_reads_and_can_go_alone() {
     after_a_lonely_power_cut(2, async |cluster, east| {
+        expect_no_service(east).await;
+        vouch_for_all(cluster).await;
         east.must("ls /a").await.unwrap();
         assert!(!east.call("mkdir /a/refused").await.is_applied());
         for node in voters(cluster) {
             cluster.observer.call(node.machine.name(), &GoAlone).await.unwrap();
         }
         east.must("mkdir /a/b").await.unwrap();
+    });
+}
+
+#[test]
+fn voters_that_are_restored_whole_and_start_before_the_storage_nodes_deny_no_saved_file() {
+    check(0..4, shape(1, 3), async |cluster| {
+        let (nodes, storage) = (voters(cluster), cluster.nodes(EAST, NodeKind::Storage));
+        let (old, east) =
+            (nodes.each_ref().map(|it| image(cluster, it)), cluster.caller(EAST).await?);
+        // This is kept out of the history, in which nothing is ever given up.
+        east.client.make_dir("/a", 0o755).await.unwrap();
+        sleep(A_WHILE).await;
+        storage.iter().for_each(|node| node.machine.stop(Death::PowerCut));
+        reboot_with(cluster, &nodes, old);
+        expect_no_service(&east).await;
+        storage.iter().for_each(Node::start);
+        expect_no_service(&east).await;
+        accept_loss(cluster, &nodes).await;
+        Ok(())
     });
 }
 
