@@ -33,7 +33,7 @@ pub struct Quota {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Give a directory a quota, or change a limit. Only root may. It returns once all that is there is counted
+    /// Give a directory a quota, or change a limit. Only an admin may. It returns once all that is there is counted
     #[command(
         after_help = "Example:\n  tidewater quota set /teams/vision --bytes 10TB --files 5000000"
     )]
@@ -46,7 +46,7 @@ enum Action {
         #[arg(long, value_name = "N", value_parser = parse_files)]
         files: Option<u64>,
     },
-    /// Take a directory's quota away. Only root may
+    /// Take a directory's quota away. Only an admin may
     #[command(after_help = "Example:\n  tidewater quota remove /teams/vision")]
     Remove { path: PathBuf },
     /// List the quotas whose directories you could find, with what each holds
@@ -68,15 +68,17 @@ enum Action {
         sizes: Sizes,
     },
     /// Erase for good the removed, replaced and unfinished versions of your files, to have their room now
+    ///
+    /// That takes your own `user` credential, or an admin's. A `host` credential, or one for root, could name anybody, and is refused.
     #[command(after_help = "Examples:\n  tidewater quota purge /teams/vision\n  \
                             tidewater quota purge / --user alice")]
     Purge {
         /// A directory that has a quota, or / for the whole tree
         path: PathBuf,
-        /// Those of this user's files instead. Only root may
+        /// Those of this user's files instead. Only an admin may
         #[arg(long, value_parser = crate::accounts::uid)]
         user: Option<u32>,
-        /// Those of everybody's files. Only root may
+        /// Those of everybody's files. Only an admin may
         #[arg(long, conflicts_with = "user")]
         all_users: bool,
     },

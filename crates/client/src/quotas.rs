@@ -94,7 +94,7 @@ impl<'a> Quotas<'a> {
         self.0.shared.outlook.has_quotas()
     }
 
-    /// Changes the quota of a directory, which only root may, and returns that directory. What it holds already is counted
+    /// Changes the quota of a directory, which only root may, with an admin's credential, and returns that directory. What it holds already is counted
     /// in the background: see [`Quota::is_counting`].
     pub async fn change(self, path: impl AsPath, change: QuotaChange) -> Result<DirId> {
         let path = Path::new(path)?;
@@ -257,7 +257,7 @@ impl<'a> Quotas<'a> {
     }
 
     /// Purges for good the history of the files of `owner`, or of everybody, that had ended by that time. Returns how many
-    /// versions had to stay for now. Only root may purge what others own.
+    /// versions had to stay for now. Only an admin may purge what others own, and a host nothing.
     pub async fn purge(self, scope: PurgeScope, owner: Option<u32>, ended_by: Time) -> Result<u64> {
         let (client, shards) = (self.0, self.0.shared.routing.shards);
         let on = |shard: ShardId| async move {

@@ -7,6 +7,7 @@
 //! purges leave. `subtrees` walks directories, and `listing` answers users. See journal/quotas.md.
 
 mod admission;
+mod authority;
 mod collector;
 mod forecast;
 mod handover;
@@ -27,6 +28,7 @@ mod vetting;
 use std::sync::Arc;
 
 pub use admission::{Admission, QuotaNews, admit};
+pub use authority::authorize_limits;
 pub use readers::MAX_LAG;
 use tidewater_net::{Router, Task};
 use tidewater_protocol::{Call, GroupId, RpcError, ShardId};

@@ -14,6 +14,7 @@ use tidewater_protocol::quota::{PurgeCursor, PurgeHistory, PurgeKind, PurgeProgr
 use tidewater_protocol::{FsError, RpcError, ShardId, call};
 use tokio::time::{Instant, sleep};
 
+use super::authority::authorize_purge;
 use super::labelling::log;
 use super::{catch_up, vetting};
 use crate::node::{Node, authorize};
@@ -78,6 +79,7 @@ async fn purge(
 ) -> Result<Result<PurgeProgress, FsError>, RpcError> {
     let shard = call.shard;
     authorize(&context, &call.user)?;
+    authorize_purge(&context, &call)?;
     if !node.shards.contains(shard) {
         return Ok(Err(FsError::Invalid));
     } else if !call.user.is_root() && call.owner != Some(call.user.uid) {

@@ -23,6 +23,7 @@ pub async fn validate<'a>(
     request: &mut Mutate,
 ) -> Result<Result<Valid<'a>, FsError>, RpcError> {
     authorize(context, &request.user)?;
+    crate::quotas::authorize_limits(context, &request.user, &request.op)?;
     node.callers.count_write(&context.role, context.line.machine(), request);
     confine_reader(&context.role, request)?;
     take_key(context, &mut request.op)?;

@@ -345,6 +345,8 @@ impl Upload {
     /// Gives the parts' room back at once. As history they would keep an object's bytes beyond its own purge, uncounted.
     async fn purge(&self) -> S3Result<()> {
         let Some(dir) = self.directory(&self.path).await? else { return Ok(()) };
+        // A gateway with a `host` credential may not purge, and the parts must not take the room meanwhile.
+        self.stop_counting().await?;
         self.root.remove_all(&self.path).await.in_s3()?;
         self.purge_history(dir).await
     }

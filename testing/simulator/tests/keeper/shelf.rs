@@ -46,7 +46,7 @@ impl<'a> Shelf<'a> {
     pub async fn new(cluster: &'a Cluster) -> Result<Shelf<'a>, Violation> {
         let mut clients = Vec::new();
         for region in cluster.map().region_ids() {
-            clients.push(cluster.caller(region).await?.client);
+            clients.push(cluster.caller_as(region, tidewater_protocol::Role::Admin).await?.client);
         }
         for dir in 0..Shelf::DIRS {
             clients[0].make_dir(format!("/{dir}").as_str(), 0o777).await.map_err(violation)?;

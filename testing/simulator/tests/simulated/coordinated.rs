@@ -10,8 +10,8 @@ use tidewater_protocol::write::{
     Change, Detour, Mutate, NewContents, NewFile, Onto, Op, Removed, RequestId,
 };
 use tidewater_protocol::{
-    ClientId, DirId, FileId, FsError, GroupId, Inode, LeaseId, Name, Place, Resolved, ShardId,
-    Time, User, XattrChange,
+    ClientId, DirId, FileId, FsError, GroupId, Inode, LeaseId, Name, Place, Resolved, Role,
+    ShardId, Time, User, XattrChange,
 };
 use tidewater_simulator::cluster::{Cluster, Shape};
 use tidewater_simulator::sim::{Detail, World};
@@ -106,7 +106,8 @@ fn the_coordinator_decides_every_kind_of_operation_in_a_busy_directory() {
     for (seed, is_by_link) in (0..6).zip([false, true].into_iter().cycle()) {
         let report = World::run(seed, Detail::from_environment(), async |world| {
             let cluster = Cluster::found(world, Shape { sets: 2, ..Shape::default() }).await?;
-            let (caller, rival) = (cluster.caller(EAST).await?, cluster.caller(EAST).await?.client);
+            let (caller, rival) =
+                (cluster.caller_as(EAST, Role::Admin).await?, cluster.caller(EAST).await?.client);
             let (dir, client) = (caller.mkdir_on("/d", HOME).await?, &caller.client);
             client.symlink("/d", "/link").await.unwrap();
             let link =

@@ -196,7 +196,7 @@ fn forwarding_leaves_no_outcome_unknown_when_the_set_has_lost_its_majority() {
 #[test]
 fn quotas_and_snapshots_work_while_any_two_voters_have_lost_each_other() {
     check(0..3, Shape::default(), async |cluster| {
-        let caller = cluster.caller(EAST).await?;
+        let caller = cluster.caller_as(EAST, Role::Admin).await?;
         for shard in 0..4 {
             caller.mkdir_on(&format!("/{shard}"), ShardId(shard)).await?;
         }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidewater_check::{Depth, Problem, check};
 use tidewater_client::Quotas;
-use tidewater_protocol::ShardId;
 use tidewater_protocol::quota::QuotaChange;
+use tidewater_protocol::{Role, ShardId};
 use tidewater_simulator::cluster::{Cluster, Shape};
 use tidewater_simulator::sim::{Death, Detail, Route, Trouble, World};
 use tokio::time::sleep;
@@ -17,7 +17,11 @@ fn history_gives_way_even_if_vetting_it_outlasts_a_try_of_the_write() {
     let report = World::run(0, Detail::from_environment(), async |world| {
         let shape = Shape { limits: Default::default(), ..Shape::default() };
         let cluster = Cluster::found(world, shape).await?;
-        let client = cluster.caller(EAST).await?.client.with_timeout(Duration::from_secs(30));
+        let client = cluster
+            .caller_as(EAST, Role::Admin)
+            .await?
+            .client
+            .with_timeout(Duration::from_secs(30));
         client.make_dir("/q", 0o777).await.unwrap();
         let limit = QuotaChange::Set { bytes: Some(3000), files: None };
         Quotas::of(&client).change("/q", limit).await.unwrap();
