@@ -6,12 +6,10 @@ use std::path::Path;
 use anyhow::Result;
 use bytesize::ByteSize;
 use serde::{Serialize, Serializer};
+pub use tidewater_health::words::{count, percent, some_of};
 
 /// Prose is broken into lines of this many characters.
 const WIDTH: usize = 100;
-
-/// A longer list of names is cut short.
-const MAX_NAMED: usize = 5;
 
 /// The options of a command that shows sizes. It takes `-h` from help, as coreutils do.
 #[derive(clap::Args)]
@@ -112,24 +110,6 @@ impl ExactPath {
 
     pub fn bytes(&self) -> &[u8] {
         self.path_bytes.as_deref().unwrap_or(self.path.as_bytes())
-    }
-}
-
-/// `part` in hundredths of `whole`, rounded up.
-pub fn percent(part: u64, whole: u64) -> u64 {
-    (u128::from(part) * 100).div_ceil(whole.max(1).into()) as u64
-}
-
-/// As in "1 volume" and "2 volumes".
-pub fn count(number: usize, noun: &str) -> String {
-    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
-}
-
-/// The first few names, and how many more there are.
-pub fn some_of(names: &[String]) -> String {
-    match names.split_at(names.len().min(MAX_NAMED)) {
-        (all, []) => all.join(", "),
-        (first, rest) => format!("{} and {} more", first.join(", "), rest.len()),
     }
 }
 

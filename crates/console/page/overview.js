@@ -56,11 +56,15 @@ function verdict(id, question, { level, headline, findings }, otherwise) {
       level === "good" && el("p.dim", otherwise),
       el(
         "ul",
-        findings.slice(0, FINDINGS_SHOWN).map(({ level, text }) => el(`li.${level}`, el("span", text))),
+        findings.slice(0, FINDINGS_SHOWN).map(finding),
         hidden.length > 0 && el("li", { title: hidden.join("\n") }, `and ${hidden.length} more`),
       ),
     ),
   );
+}
+
+function finding({ level, text, advice }) {
+  return el(`li.${level}`, el("span", text, advice && el("div.dim", advice)));
 }
 
 function region(region) {

@@ -24,7 +24,7 @@ impl Overview {
         let regions: Vec<_> = status.map.region_ids().map(|id| Region::new(window, id)).collect();
         Overview {
             cluster: status.map.cluster.to_string(),
-            safety: verdict::safety(window, &regions),
+            safety: verdict::safety(&window.now.troubles),
             speed: verdict::speed(&window.now, &regions),
             regions,
             shards: traffic::shards(window),

@@ -22,16 +22,12 @@ pub struct Region {
     pub lag_ms: Option<u64>,
     pub is_lagging: bool,
     pub backlog_bytes: u64,
-    #[serde(skip)]
-    pub is_copying_overdue: bool,
     /// Its metadata nodes, in their replica sets.
     pub sets: Vec<Vec<Member>>,
     /// It is unknown while the registry does not answer, or none of the storage nodes does. From
     /// another region the registry takes that for a cut link, and says that all is well.
     pub storage: Option<RegionHealth>,
     pub disks: Vec<Disk>,
-    /// Its storage nodes that do not answer the console.
-    pub silent_nodes: Vec<String>,
     pub restored_bytes_per_second: f64,
     pub calls: Vec<Calls>,
 }
@@ -85,7 +81,6 @@ impl Region {
             lag_ms: status.lag(id).map(|lag| lag.as_millis() as u64),
             is_lagging: status.lag(id).is_some_and(|lag| lag > MAX_LAG),
             backlog_bytes: status.backlog_bytes(id),
-            is_copying_overdue: status.overdue_copy(id).is_some(),
             sets: status.map.sets(id).iter().map(members).collect(),
             storage: status.storage.get(index).filter(|_| is_heard).cloned(),
             disks: disks
@@ -93,7 +88,6 @@ impl Region {
                 .filter(|disk| !disk.is_unaccepted)
                 .map(|disk| Disk::new(now, disk))
                 .collect(),
-            silent_nodes: silent.iter().map(|(_, node)| node.name.clone()).collect(),
             restored_bytes_per_second: restored.sum(),
             calls: traffic::calls(window, id),
         }
@@ -131,7 +125,7 @@ impl Disk {
     }
 }
 
-pub fn mending(vitals: &NodeVitals) -> Mending {
+fn mending(vitals: &NodeVitals) -> Mending {
     match vitals.duties {
         RoleStats::Storage { mending, .. } => mending,
         RoleStats::Meta { .. } => Mending::default(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidewater_client::{Client, ClusterStatus, Result};
+use tidewater_health::{Health, Trouble, examine};
 use tidewater_protocol::registry::{DiskStatus, ListDisks};
 use tidewater_protocol::vitals::{NodeVitals, Vitals};
 use tidewater_protocol::{Call, GroupId, NodeId};
@@ -24,6 +25,7 @@ const WINDOW: Duration = Duration::from_secs(5);
 pub struct Sample {
     pub taken: Instant,
     pub status: ClusterStatus,
+    pub troubles: Vec<Trouble>,
     /// Without the nodes that did not answer.
     pub vitals: BTreeMap<NodeId, NodeVitals>,
     /// Those of all regions, or none if the registry did not answer.
@@ -67,12 +69,14 @@ impl Sampler {
         let disks = map.region_ids().map(|region| async move {
             client.call_replica(GroupId::Registry, &ListDisks(region)).await.unwrap_or_default()
         });
-        let (status, vitals, disks) =
-            tokio::join!(client.status(), join_all(vitals), join_all(disks));
+        let (health, vitals, disks) =
+            tokio::join!(examine(client), join_all(vitals), join_all(disks));
+        let Health { status, troubles } = health?;
         let vitals = vitals.into_iter().flatten().collect();
         Ok(Arc::new(Sample {
             taken: Instant::now(),
-            status: status?,
+            status,
+            troubles,
             vitals,
             disks: disks.concat(),
         }))

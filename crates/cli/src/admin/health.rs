@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use tidewater_client::ClusterStatus;
+use tidewater_health::{Health, Trouble, Verdict, examine};
 use tidewater_protocol::losses::Losses;
 use tidewater_protocol::registry::Heartbeat;
 use tidewater_protocol::volume::Geometry;
@@ -13,11 +14,10 @@ use tokio::time::{Instant, sleep};
 use super::{Cluster, POLL_PERIOD, node_named};
 use crate::exit::Exit;
 use crate::options::Options;
-use crate::status;
 
 /// Wait until any one node can be stopped: all answer, all have caught up, and nothing is left to repair
 ///
-/// After --timeout it says what is amiss, and exits with 75.
+/// It also waits for as long as `tidewater status` says FAILING. After --timeout it says what is amiss, and exits with 75.
 #[derive(Clone, clap::Args)]
 #[command(after_help = "Example:\n  ssh m1 systemctl restart tidewater-node@m1 && \
                         tidewater admin wait-healthy --timeout 10m")]
@@ -26,6 +26,9 @@ pub struct WaitHealthy {
     /// volumes must have been rebuilt
     #[arg(long, value_name = "NODE")]
     without: Vec<String>,
+    /// A kind of failure that you accept, by the section that `status` names for it, such as a-full-cluster or files-that-cannot-be-read
+    #[arg(long, value_name = "SECTION")]
+    despite: Vec<String>,
 }
 
 /// For each group, the last entry that any replica had applied when the wait began.
@@ -41,15 +44,17 @@ impl WaitHealthy {
         let (mut goals, mut all_answer_since) = (Goals::new(), None);
         loop {
             let asked = Instant::now();
-            let (status, mut absent) =
-                tokio::join!(status::ask(&cluster.client), cluster.roll_call());
+            let (status, mut absent) = tokio::join!(examine(&cluster.client), cluster.roll_call());
             absent.retain(|(name, answer)| answer.is_none() && !self.without.contains(name));
             all_answer_since =
                 all_answer_since.or(Some(Instant::now())).filter(|_| absent.is_empty());
             let mut troubles: Vec<_> =
                 absent.iter().map(|(name, _)| format!("{name} does not answer")).collect();
             match status {
-                Ok((status, _)) => troubles.extend(troubles_in(&status, &down, &mut goals)),
+                Ok(Health { status, troubles: found }) => {
+                    troubles.extend(troubles_in(&status, &down, &mut goals));
+                    troubles.extend(found.iter().filter_map(|it| self.failure(it)));
+                }
                 Err(error) => troubles.push(error.to_string()),
             }
             // Until its first heartbeat, the registry knows a restarted storage node as it was before.
@@ -63,6 +68,12 @@ impl WaitHealthy {
             }
             sleep(POLL_PERIOD / 5).await;
         }
+    }
+
+    /// The words for a `trouble` that makes `status` say FAILING, unless the operator accepts it.
+    fn failure(&self, Trouble { verdict, what, section, .. }: &Trouble) -> Option<String> {
+        let counts = *verdict == Verdict::Failing && !self.despite.iter().any(|it| it == section);
+        counts.then(|| format!("{what} See docs/operations.md#{section}"))
     }
 }
 

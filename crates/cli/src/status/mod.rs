@@ -1,25 +1,18 @@
 //! `status`.
 
-mod primary;
-mod racks;
-mod storage;
-mod troubles;
 mod upgrade;
 
 use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use futures::future::join_all;
 use serde::Serialize;
+use tidewater_client::ClusterStatus;
 use tidewater_client::upgrade::Servers;
-use tidewater_client::{Client, ClusterStatus};
+use tidewater_health::{Health, Trouble, Verdict, examine};
 use tidewater_protocol::node::MarkFound;
 use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId};
-use tokio::time::{Instant, sleep};
 
-use self::storage::Storage;
-use self::troubles::{Trouble, Verdict};
 use self::upgrade::Upgrade;
 use crate::options::Options;
 use crate::output::{self, count, or_dash};
@@ -101,52 +94,16 @@ impl Status {
         let client = options.reader_anywhere().await?;
         let map = client.map();
         let servers = Servers::new(&client, &map);
-        let (asked, releases) = tokio::join!(ask(&client), servers.releases());
-        let (status, storage) = asked?;
+        let (asked, releases) = tokio::join!(examine(&client), servers.releases());
+        let Health { status, troubles } = asked?;
         let upgrade = Upgrade::new(&client.map(), &releases);
-        let report = Report::new(&status, troubles::find(&status, &storage), upgrade);
+        let report = Report::new(&status, troubles, upgrade);
         if self.json {
             return output::json(&report);
         }
         report.print_verdict(map.nodes.len())?;
         if self.verbose { report.print_tables() } else { Ok(()) }
     }
-}
-
-/// A group that is being handed over has no leader for a few round trips, which is no failure. A guess.
-const HAND_OVER_TIME: Duration = Duration::from_secs(1);
-
-/// Nor is it one if a node hears of the new leader a little later, or if intents have waited for it. A guess.
-const SETTLING_TIME: Duration = Duration::from_secs(3);
-
-/// The cluster's status, with each region's storage nodes asked as well.
-pub async fn ask(client: &Client) -> tidewater_client::Result<(ClusterStatus, Vec<Storage>)> {
-    let began = Instant::now();
-    loop {
-        let (status, storage) = ask_once(client).await?;
-        let are_all_led = status.map.shards.groups().all(|group| status.leader(group).is_some());
-        if (are_all_led || began.elapsed() >= HAND_OVER_TIME)
-            && (!troubles::may_pass(&status) || began.elapsed() >= SETTLING_TIME)
-        {
-            return Ok((status, storage));
-        }
-        sleep(HAND_OVER_TIME / 10).await;
-    }
-}
-
-async fn ask_once(client: &Client) -> tidewater_client::Result<(ClusterStatus, Vec<Storage>)> {
-    let map = client.map();
-    let storage = join_all(map.region_ids().map(|region| Storage::ask(client, region)));
-    let (status, storage) = tokio::join!(client.status(), storage);
-    let mut status = status?;
-    for (region, storage) in map.region_ids().zip(&storage) {
-        // A region that cannot be reached from here at all may only be cut off.
-        let is_reached = status.nodes.keys().any(|id| status.map.nodes[id].region == region);
-        if let Some(health) = status.storage.get_mut(usize::from(region.0)).filter(|_| is_reached) {
-            storage.correct(health);
-        }
-    }
-    Ok((status, storage))
 }
 
 impl<'a> Report<'a> {

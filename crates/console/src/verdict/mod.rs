@@ -1,6 +1,6 @@
 //! The answers to "is my data safe?" and "what is slow?", in plain words.
 //!
-//! The limits are those of the alert rules, but nothing here waits to see whether a fault lasts.
+//! The first is that of `tidewater status`. The second goes by the limits of the alert rules, but does not wait to see whether a fault lasts.
 
 mod safety;
 mod speed;
@@ -23,7 +23,7 @@ pub struct Verdict {
 enum Level {
     /// Calls fail now.
     Down,
-    /// One more fault breaks a promise.
+    /// Calls are stuck.
     Risk,
     /// Somebody should look.
     Warn,
@@ -34,11 +34,13 @@ enum Level {
 struct Finding {
     level: Level,
     text: String,
+    /// What to do about it.
+    advice: Option<String>,
 }
 
 impl Level {
     fn says(self, text: String) -> Finding {
-        Finding { level: self, text }
+        Finding { level: self, text, advice: None }
     }
 }
 

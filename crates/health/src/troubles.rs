@@ -14,8 +14,7 @@ use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId, RegionState};
 
 use self::Verdict::{Degraded, Failing};
 use super::storage::Storage;
-use crate::output::{count, percent, some_of};
-use crate::times::in_words;
+use crate::words::{count, in_words, percent, some_of};
 
 /// A region is usually behind by less than half a second.
 const WORRYING_LAG: Duration = Duration::from_secs(3);
@@ -29,6 +28,7 @@ const FULL_PERCENT: u64 = 95;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Verdict {
+    /// Nothing is short.
     Ok,
     /// Calls are served, with less to spare than there should be.
     Degraded,
@@ -36,10 +36,14 @@ pub enum Verdict {
     Failing,
 }
 
+/// One finding.
 #[derive(Serialize)]
 pub struct Trouble {
+    /// How bad it is.
     pub verdict: Verdict,
+    /// What is wrong.
     pub what: String,
+    /// What to do about it.
     pub remedy: String,
     /// The part of docs/operations.md that says more.
     pub section: &'static str,

@@ -5,7 +5,7 @@ use tidewater_protocol::volume::RegionHealth;
 use tidewater_protocol::{ClusterMap, NodeId, RegionId};
 
 use super::troubles::{Trouble, Verdict};
-use crate::output::{count, some_of};
+use crate::words::{count, some_of};
 
 const SECTION: &str = "racks";
 
