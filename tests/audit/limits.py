@@ -156,7 +156,7 @@ def fill_a_cluster(record):
         files["/moved"], _ = files.pop("/f1"), files.pop("/f2")
         victim, *others = c.nodes(role="storage")
         c.kill(victim["name"]), shutil.rmtree(victim["data_dir"]), c.start(victim["name"])
-        rebuilt = c.attempt("admin", "wait-healthy", "--timeout", f"{PATIENCE}s")
+        rebuilt = c.attempt("admin", "wait-healthy", "--despite", "a-full-cluster", "--timeout", f"{PATIENCE}s")
         record.saw("repair-sticks-in-a-full-cluster", "O8", value=rebuilt.returncode, due=0, said=rebuilt.stderr.decode()[-300:])
         stopped = [node["name"] for node in others[:2]]
         c.kill(*stopped)

@@ -53,12 +53,13 @@ fn confine_reader(role: &Role, request: &mut Mutate) -> Result<(), RpcError> {
     })
 }
 
-/// Checks that a user's new file has an id of their own, and takes its key out so that it is never
+/// Checks that a user's or a host's new file has an id of their own, and takes its key out so that it is never
 /// logged. Under another's id a file would pass for that one, or keep it from being saved.
 fn take_key(context: &Context, op: &mut Op) -> Result<(), RpcError> {
     let (Op::Save { file, .. } | Op::Claim { file, .. }) = op else { return Ok(()) };
     let key = file.key.take();
-    permit(context.role.user().is_none() || key.is_some_and(|key| key.fits(file.id)))
+    let is_trusted = matches!(*context.role, Role::Meta(_) | Role::Admin);
+    permit(is_trusted || key.is_some_and(|key| key.fits(file.id)))
 }
 
 #[test]

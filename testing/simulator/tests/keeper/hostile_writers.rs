@@ -316,6 +316,25 @@ fn blocks_whose_id_names_no_shard_are_reaped() {
     });
 }
 
+/// The purge of the host's file would erase the other's blocks.
+#[test]
+fn a_host_cannot_save_under_the_id_of_another_file() {
+    check(0..1, shape(1, 3), async |shelf| {
+        let client = mallory(shelf).await?;
+        shelf.client(EAST).put("/kept", vec![7; 100_000]).await.map_err(violation)?;
+        let found = shelf.client(EAST).lookup("/kept").await.map_err(violation)?;
+        let tidewater_protocol::Entry::File(kept) = found.value.entry else { unreachable!() };
+        let file = NewFile::new(kept.id, NewContents::EMPTY);
+        let at = Place { dir: Resolved::handle(DirId::ROOT), name: Name::new("twin").unwrap() };
+        let request = RequestId { first_sent: client.now(), client: ClientId(1), sequence: 0 };
+        let save =
+            Mutate::new(request, MALLORY, Op::Save { at, file, onto: Onto::Replace, lock: None });
+        let saved = client.call_leader(client.map().shards.of(DirId::ROOT).into(), &save).await;
+        assert_eq!(saved, Err(tidewater_client::Error::Forbidden));
+        Ok(())
+    });
+}
+
 /// The old version waits for word from its replacement's home.
 #[test]
 fn a_short_file_whose_id_names_no_shard_does_not_keep_what_it_replaces_for_ever() {

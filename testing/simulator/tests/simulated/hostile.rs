@@ -46,8 +46,9 @@ fn a_span_that_cannot_exist_is_not_saved() {
             digest: Default::default(),
         }];
         let contents = NewContents::Stored(Layout { origin: EAST, crc: 0, spans });
-        let id = FileId::new(ShardId(0), client.now(), 1);
-        let file = NewFile::new(id, contents);
+        let key = client.new_key();
+        let id = FileId::new(ShardId(0), client.now(), key.id_part());
+        let file = NewFile { key: Some(key), ..NewFile::new(id, contents) };
         let at = Place { dir: Resolved::handle(DirId::ROOT), name: Name::new("f").unwrap() };
         let id = RequestId { first_sent: client.now(), client: ClientId(1), sequence: 1 };
         let op = Op::Save { at, file, onto: Onto::Nothing, lock: None };
