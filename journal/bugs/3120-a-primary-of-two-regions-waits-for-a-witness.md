@@ -8,4 +8,6 @@
 
 **How to avoid it.** Start the storage nodes. Without most of them no file of over 1 KiB could be saved anyway.
 
-**Test.** `a_power_cut_of_all_voters_needs_no_witness_with_two_regions_either` is the test of f470ff93, and is expected to fail.
+**Now a limit.** The refusal is true and loud. Since [3124](3124-a-rollback-that-no-witness-in-reach-remembers.md), voters that have lost power wait for half of their storage nodes with any number of regions, and for reads too.
+
+**Test.** `a_power_cut_of_all_voters_waits_for_half_of_the_storage_nodes` and `after_a_power_cut_with_no_witness_a_primary_of_two_regions_reads_and_can_go_alone` demand the wait, and each way out.

@@ -1,5 +1,7 @@
 # 885: after a reboot, metadata nodes could wait for half of their region's storage nodes
 
+**Since reversed** in the primary, by [3124](3124-a-rollback-that-no-witness-in-reach-remembers.md).
+
 **Fix.** No metadata node waits for a storage node any more. In the primary [no quorum of them is needed](../durable-mark.md), so a reboot beside a dead voter is [521](521-a-death-and-a-reboot.md),
 which five voters or `--trust-marks` end. A cut-off region asks those in reach, and waits for no quorum of them.
 

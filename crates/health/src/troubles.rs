@@ -390,7 +390,7 @@ impl Doctor<'_> {
                 "{name} cannot serve reads: its nodes do not know the tide mark, or have not reached it."
             );
             let remedy = format!(
-                "After a reboot that ends once they reach the primary, or all of their set and half of its region's storage nodes. If it lasts, see the page. Until then, use another region than {name}."
+                "After a reboot that ends once they reach the primary, or all of their set. If it lasts, see the page. Until then, use another region than {name}."
             );
             return self.note(Failing, "a-region-that-cannot-read", what, remedy);
         }

@@ -6,9 +6,9 @@ from rig import Cluster, given, promise, within
 
 with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 2, "--disk-size", "16MiB") as c:
     verdict = lambda: c.json("status")["verdict"]
-    for number in range(200):
-        if c.attempt("put", "-", f"/{number}", data=os.urandom(500_000)).returncode:
-            break
+    for size in (4_000_000, 500_000, 50_000):
+        while c.attempt("put", "--replace", "-", "/filler", data=os.urandom(size)).returncode == 0:
+            pass
     given(within(30, lambda: verdict() == "failing"), "the cluster is not full")
     done = c.attempt("admin", "wait-healthy", "--despite", "a-full-cluster", "--timeout", "60s")
     promise(done.returncode == 0, f"the failure cannot be accepted: {done}")

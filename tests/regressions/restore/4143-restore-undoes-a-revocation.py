@@ -19,5 +19,7 @@ with Cluster("--regions", 1, "--storage-nodes", 0, "--shards", 2) as c:
     for name in VOTERS:
         c.restore(name)
     c.start(*VOTERS)
-    given(within(60, lambda: c.attempt("ls", "/", "--timeout", "5s").returncode == 0), "the restored set does not serve")
+    given(
+        within(60, lambda: c.attempt("ls", "/", "--timeout", "5s").returncode == 0), "the restored set does not serve"
+    )
     promise(c.attempt("--cluster", stolen, "ls", "/").returncode != 0, "a revoked credential is served after a restore")
