@@ -25,7 +25,8 @@ PATTERNS = {
     "in step": (64 * MIB, False, [[(n * MIB, MIB) for n in range(64)]] * 4),
 }
 
-with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 2) as c:
+# A scrub would add its block of 4 MiB to what the nodes read.
+with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards", 2, "--scrub-period", "3650d") as c:
     data, path, nodes = os.urandom(64 * MIB), c.mount() / "f", c.nodes(role="storage")
     fetched = lambda: sum(int(Path(f"/proc/{it['pid']}/io").read_text().split()[1]) for it in nodes)
     c.run("put", "-", "/f", data=data)

@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Owed (R5): reading ahead fetches at most twice what a program reads. Instead short runs in a mapping fetch four times that."""
+"""Owed (R5): reading ahead fetches at most twice what a program reads.
+
+With the kernel's read-ahead, short runs in a mapping fetch 1.95 times that. So a single hedged read breaks the bound.
+"""
 
 import runpy
 import sys
