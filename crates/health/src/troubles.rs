@@ -14,8 +14,7 @@ use tidewater_protocol::{GroupId, NodeId, NodeKind, RegionId, RegionState};
 
 use self::Verdict::{Degraded, Failing};
 use super::storage::Storage;
-use crate::output::{count, percent, some_of};
-use crate::times::in_words;
+use crate::words::{count, in_words, percent, some_of};
 
 /// A region is usually behind by less than half a second.
 const WORRYING_LAG: Duration = Duration::from_secs(3);
@@ -29,6 +28,7 @@ const FULL_PERCENT: u64 = 95;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Verdict {
+    /// Nothing is short.
     Ok,
     /// Calls are served, with less to spare than there should be.
     Degraded,
@@ -36,10 +36,14 @@ pub enum Verdict {
     Failing,
 }
 
+/// One finding.
 #[derive(Serialize)]
 pub struct Trouble {
+    /// How bad it is.
     pub verdict: Verdict,
+    /// What is wrong.
     pub what: String,
+    /// What to do about it.
     pub remedy: String,
     /// The part of docs/operations.md that says more.
     pub section: &'static str,
@@ -316,7 +320,11 @@ impl Doctor<'_> {
             );
         }
         if absent.is_empty() {
-            return "After a reboot they must all hear from each other. If this lasts, look at the network between their nodes.".into();
+            return format!(
+                "After a reboot they must all hear from each other, and from half of the storage nodes of {}. Start those, and look at the network between them. If you cannot, and no machine was restored from an image, run `tidewater admin vouch {}`.",
+                self.name(self.status.map.primary),
+                waiting(&intact)
+            );
         }
         let why = match self.status.trust().is_on {
             true => "A mark was missing, old or not yet trusted when its node started.",
@@ -382,7 +390,7 @@ impl Doctor<'_> {
                 "{name} cannot serve reads: its nodes do not know the tide mark, or have not reached it."
             );
             let remedy = format!(
-                "After a reboot that ends once they reach the primary, or all of their set and half of its region's storage nodes. If it lasts, see the page. Until then, use another region than {name}."
+                "After a reboot that ends once they reach the primary, or all of their set. If it lasts, see the page. Until then, use another region than {name}."
             );
             return self.note(Failing, "a-region-that-cannot-read", what, remedy);
         }
