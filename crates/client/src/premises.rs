@@ -6,10 +6,8 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::codec::Since;
 use tidewater_protocol::read::Found;
-use tidewater_protocol::terms::{Condition, Terms};
-use tidewater_protocol::write::{Change, Detour, Op};
+use tidewater_protocol::write::{Change, Condition, Detour, DirCondition, Extras, Op};
 use tidewater_protocol::{
     DirId, FsError, LeaseId, Place, RpcError, Time, Timed, XattrChange, Xattrs,
 };
@@ -17,9 +15,9 @@ use tidewater_protocol::{
 use crate::path::Path;
 use crate::retry::Purpose;
 use crate::walk::Walk;
-use crate::{AsPath, Client, Error, Pause, Result};
+use crate::{AsPath, Client, Error, Pause, Result, WriteOptions, Writing};
 
-/// Something that a write relies on. See [`Client::provided`].
+/// Something that a write relies on. See [`WriteOptions::premises`].
 #[derive(Clone)]
 pub struct Premise(Term);
 
@@ -29,24 +27,24 @@ enum Term {
     Entry(Place, Time),
     /// The name that the write is to has been free since that time.
     FreeTarget(Time),
-    Condition(Condition),
+    Condition(DirCondition),
     OwnPause(LeaseId),
     Wanted(Arc<dyn Fn() -> bool + Send + Sync>),
     DirXattrs(Xattrs),
     DirChange(Change),
-    Interrupted(Since<1, Time>),
+    Interrupted(Time),
     FreeRoom,
 }
 
 impl Premise {
     /// The attributes of `dir` are as they were read at `time`. The write must remove it, or change an extended attribute.
     pub fn untouched(dir: DirId, time: Time) -> Premise {
-        Premise(Term::Condition(Condition::Untouched(dir, time)))
+        Premise(Term::Condition(DirCondition::Untouched(dir, time)))
     }
 
     /// The directory that the write removes has no quota.
     pub fn no_quota(dir: DirId) -> Premise {
-        Premise(Term::Condition(Condition::NoQuota(dir)))
+        Premise(Term::Condition(DirCondition::NoQuota(dir)))
     }
 
     /// The pause of the name is the writer's own, so the write does not wait for it.
@@ -92,13 +90,25 @@ impl Client {
         }
     }
 
-    /// A view whose writes take effect only if the `premises` hold. They say [`FsError::Outdated`] if one may not, and the
-    /// caller then reads again.
-    pub fn provided(&self, premises: impl IntoIterator<Item = Premise>) -> Client {
-        Client { premises: Some(Arc::new(Vec::from_iter(premises))), ..self.clone() }
+    /// Makes a directory with one extended attribute.
+    pub async fn make_dir_with(
+        &self,
+        path: impl AsPath,
+        mode: u16,
+        xattr: XattrChange,
+    ) -> Result<()> {
+        self.plain().make_dir_with(path, mode, xattr).await
     }
 
-    /// Makes a directory with one extended attribute.
+    /// Says that a process was killed while it removed what it had listed of `dir` at the time `listed`. Should `dir` be
+    /// removed later, its restore brings that back too.
+    pub async fn note_interrupted_removal(&self, dir: DirId, listed: Time) -> Result<Time> {
+        self.plain().and(Term::Interrupted(listed)).change(dir, Change::default()).await
+    }
+}
+
+#[allow(missing_docs, reason = "as in Client")]
+impl Writing<'_> {
     pub async fn make_dir_with(
         &self,
         path: impl AsPath,
@@ -107,37 +117,32 @@ impl Client {
     ) -> Result<()> {
         let mut xattrs = Xattrs::default();
         xattrs.apply(&xattr)?;
-        let all = self.terms().cloned().chain([Term::DirXattrs(xattrs)]);
-        let client = self.provided(all.map(Premise));
-        client.make_dir(path, mode).await.map(drop)
+        self.and(Term::DirXattrs(xattrs)).make_dir(path, mode).await.map(drop)
     }
 
-    /// Says that a process was killed while it removed what it had listed of `dir` at the time `listed`. Should `dir` be
-    /// removed later, its restore brings that back too.
-    pub async fn note_interrupted_removal(&self, dir: DirId, listed: Time) -> Result<Time> {
-        let listed = Since::in_base(listed);
-        self.provided([Premise(Term::Interrupted(listed))]).change(dir, Change::default()).await
+    /// Has its new directories get that owner, group and mode at once.
+    pub(crate) fn with_dir_change(&self, change: Change) -> Self {
+        self.and(Term::DirChange(change))
     }
 
-    /// A view whose new directories get that owner, group and mode at once.
-    pub(crate) fn with_dir_change(&self, change: Change) -> Client {
-        self.provided(self.terms().cloned().chain([Term::DirChange(change)]).map(Premise))
+    fn and(&self, term: Term) -> Self {
+        let mut more = self.clone();
+        more.options.premises.push(Premise(term));
+        more
     }
+}
 
-    fn terms(&self) -> impl Iterator<Item = &Term> {
-        self.premises().iter().map(|it| &it.0)
-    }
-
-    fn premises(&self) -> &[Premise] {
-        self.premises.as_deref().map_or(&[], Vec::as_slice)
-    }
-
+impl WriteOptions {
     pub(crate) fn spares_history(&self) -> bool {
-        self.terms().any(|it| matches!(it, Term::FreeRoom))
+        self.premises.iter().any(|it| matches!(it.0, Term::FreeRoom))
     }
 
     pub(crate) fn require_wanted(&self) -> Result<()> {
-        match self.terms().any(|it| matches!(it, Term::Wanted(is_wanted) if !is_wanted())) {
+        match self
+            .premises
+            .iter()
+            .any(|it| matches!(&it.0, Term::Wanted(is_wanted) if !is_wanted()))
+        {
             true => Err(Error::Refused(RpcError::Expired)),
             false => Ok(()),
         }
@@ -145,13 +150,14 @@ impl Client {
 }
 
 impl Walk<'_> {
-    /// Has `op` rely on the view's premises. Entries become detours, and the rest its terms.
+    /// Has `op` rely on the premises among its options. Entries become detours, and the rest `conditions` or extras.
     pub(crate) async fn rely_on_premises(
         &mut self,
         op: &Op,
-    ) -> Result<Option<Since<1, Box<Terms>>>> {
-        let (client, mut terms) = (self.client, Terms::default());
-        for Premise(term) in client.premises() {
+        conditions: &mut Vec<Condition>,
+    ) -> Result<Option<Box<Extras>>> {
+        let (options, mut extras) = (self.options, Extras::default());
+        for Premise(term) in &options.premises {
             match term.clone() {
                 Term::Entry(at, since) => {
                     // A shard tells of a changed entry as it does of a stale path.
@@ -166,17 +172,20 @@ impl Walk<'_> {
                 }
                 Term::FreeTarget(time) => {
                     let at = op.places().last().ok_or(FsError::Invalid)?;
-                    terms.conditions.push(Condition::Vacant(at.dir.id, at.name.clone(), time));
+                    conditions.push(Condition::Dir(DirCondition::Vacant(
+                        at.dir.id,
+                        at.name.clone(),
+                        time,
+                    )));
                 }
-                Term::Condition(condition) => terms.conditions.push(condition),
-                Term::OwnPause(id) => terms.pause = Some(id),
-                Term::DirXattrs(xattrs) => terms.dir_xattrs = xattrs,
-                Term::DirChange(it) => terms.dir_change = Some(Since::in_base(it)),
-                Term::Interrupted(after) => terms.interrupted_after = Some(after),
+                Term::Condition(condition) => conditions.push(Condition::Dir(condition)),
+                Term::OwnPause(id) => extras.pause = Some(id),
+                Term::DirXattrs(xattrs) => extras.dir_xattrs = xattrs,
+                Term::DirChange(it) => extras.dir_change = Some(it),
+                Term::Interrupted(after) => extras.interrupted_after = Some(after),
                 Term::Wanted(_) | Term::FreeRoom => {}
             }
         }
-        let terms = (terms != Terms::default()).then(|| Box::new(terms));
-        Ok(terms.map(Since::in_base))
+        Ok((extras != Extras::default()).then(|| Box::new(extras)))
     }
 }

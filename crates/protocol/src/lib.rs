@@ -54,7 +54,6 @@ pub mod relay;
 mod role;
 pub mod slice;
 pub mod snapshot;
-pub mod terms;
 mod time;
 pub mod transition;
 pub mod txn;
@@ -76,8 +75,9 @@ pub use date::{Date, DateOffset};
 pub use descent::Descent;
 pub use entries::Entries;
 pub use entry::{
-    Contents, Directory, Entry, File, Kind, Layout, MAX_EARLIER_BRANCHES, MAX_INLINE_BYTES,
-    MAX_REPEATED_SPANS, MAX_SPANS, MAX_SYMLINK_BYTES, Span, SpanDigest, Special, Stored, Times,
+    Contents, Directory, Entry, File, Kind, Layout, MAX_ALL_HOLE_BYTES, MAX_EARLIER_BRANCHES,
+    MAX_INLINE_BYTES, MAX_REPEATED_SPANS, MAX_SPANS, MAX_SYMLINK_BYTES, Span, SpanDigest, Special,
+    Stored, Times,
 };
 pub use epoch::PrimaryEpoch;
 pub use error::{FsError, RpcError};
