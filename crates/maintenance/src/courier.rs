@@ -14,14 +14,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_blocks::CodedSpan;
-use tidewater_client::contents::STALL_STEP;
+use tidewater_client::contents::{self, STALL_STEP};
 use tidewater_protocol::block::{BlockServiceError, FetchBlock, SpanId};
 use tidewater_protocol::fetch::{CopySpan, couriers};
 use tidewater_protocol::{HashMap, RegionId, RpcError};
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::arrivals::Arrivals;
+use crate::arrivals::{Arrivals, Ending};
 use crate::calls::Lane;
 use crate::gather::DISK_PATIENCE;
 use crate::holding::SpanPresence;
@@ -264,7 +264,11 @@ impl Maintenance {
                 return holding.is_whole();
             }
         }
-        self.courier.arrivals.watch(id, self.read_and_store(trip, id, sources, holding)).await
+        let reads = &contents::Progress::default();
+        self.courier
+            .arrivals
+            .watch(id, reads, self.read_and_store(trip, id, sources, holding, reads))
+            .await
     }
 
     async fn read_and_store(
@@ -273,14 +277,18 @@ impl Maintenance {
         id: SpanId,
         sources: Vec<RegionId>,
         holding: SpanPresence,
-    ) -> bool {
-        let span = self.read_for(trip, id, sources).await.map(Arc::new);
+        reads: &contents::Progress,
+    ) -> Ending {
+        let span = self.read_for(trip, id, sources, reads).await.map(Arc::new);
         trip.send_modify(|progress| progress.span = Some(span.clone()));
         match span {
-            Ok(span) => self.store(&span, holding).await,
+            Ok(span) => match self.store(&span, holding).await {
+                true => Ending::Arrived,
+                false => Ending::Unstored,
+            },
             Err(refusal) => {
                 tracing::debug!(?id, %refusal, "a span cannot be brought now");
-                false
+                Ending::Unread
             }
         }
     }
@@ -292,6 +300,7 @@ impl Maintenance {
         trip: &Trip,
         id: SpanId,
         sources: Vec<RegionId>,
+        reads: &contents::Progress,
     ) -> Result<CodedSpan, BlockServiceError> {
         let silent_holders = || -> BTreeSet<_> {
             let sites = sources.iter().filter_map(|&it| self.mirror.site(id.volume, it).ok());
@@ -309,11 +318,11 @@ impl Maintenance {
             };
             tokio::select! {
                 biased;
-                span = self.read_sources(trip, id, &sources, Lane::Background) => return span,
+                span = self.read_sources(trip, id, &sources, Lane::Background, reads) => return span,
                 () = reader_is_held_up => {}
             }
         }
-        self.read_sources(trip, id, &sources, Lane::Urgent).await
+        self.read_sources(trip, id, &sources, Lane::Urgent, reads).await
     }
 
     /// Reads a span from the first of `sources` that has it. The fault may be this node's own if disks
@@ -324,10 +333,11 @@ impl Maintenance {
         id: SpanId,
         sources: &[RegionId],
         lane: Lane,
+        reads: &contents::Progress,
     ) -> Result<CodedSpan, BlockServiceError> {
         let mut refusal = BlockServiceError::Missing;
         for &region in sources {
-            match self.gather_for(id, region, lane, until_urgent(trip)).await {
+            match self.gather_for(id, region, lane, until_urgent(trip), reads).await {
                 Ok(span) => return Ok(span),
                 Err(TaskError::TooFewBlocks)
                     if self.heard_holders(id, region) >= id.geometry.data() =>

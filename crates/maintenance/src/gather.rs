@@ -11,6 +11,7 @@ use futures::future::{join_all, pending};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewater_blocks::{CodedSpan, rebuild};
+use tidewater_client::contents::Progress;
 use tidewater_protocol::RegionId;
 use tidewater_protocol::block::{BlockServiceError, ReportDamage, SpanId};
 use tidewater_protocol::fetch::SHORT_SPAN_BYTES;
@@ -33,22 +34,24 @@ impl Maintenance {
         from: RegionId,
         lane: Lane,
     ) -> Result<CodedSpan, TaskError> {
-        self.gather_for(id, from, lane, pending()).await
+        self.gather_for(id, from, lane, pending(), &Progress::default()).await
     }
 
-    /// The same, but once `reader_waits`, another block is asked for whenever the reads stand still.
+    /// The same, but once `reader_waits`, another block is asked for whenever the reads stand still. The `watcher` is told when they move.
     pub async fn gather_for(
         &self,
         id: SpanId,
         from: RegionId,
         lane: Lane,
         reader_waits: impl Future<Output = ()>,
+        watcher: &Progress,
     ) -> Result<CodedSpan, TaskError> {
         let (geometry, site) = self.mirror.site(id.volume, from)?;
         if geometry != id.geometry {
             return Err(BlockServiceError::Invalid.into());
         }
-        let ((io, progress), reader_waits) = (&self.io(lane).watched(), reader_waits.shared());
+        let ((io, progress), reader_waits) = (self.io(lane).watched(), reader_waits.shared());
+        let (io, progress) = (&io.watched_by(watcher), &progress);
         let read = |(index, at)| async move {
             (index, at, self.read_through(io, at, id.block(index)).await)
         };

@@ -165,9 +165,14 @@ impl BlockIo {
 
     /// The same, and the progress of the calls that are made through it.
     pub fn watched(&self) -> (BlockIo, Progress) {
-        let (mut io, progress) = (self.clone(), Progress::default());
-        io.watchers.push(progress.clone());
-        (io, progress)
+        let progress = Progress::default();
+        (self.clone().watched_by(&progress), progress)
+    }
+
+    /// Tells `progress` too when the bytes of its calls move.
+    pub fn watched_by(mut self, progress: &Progress) -> BlockIo {
+        self.watchers.push(progress.clone());
+        self
     }
 
     /// How many calls it has made.

@@ -15,7 +15,13 @@ use tokio::time::{Instant, timeout_at};
 pub struct Progress(Arc<Mutex<Option<Instant>>>);
 
 impl Progress {
-    pub(super) fn note(&self, moved: Instant) {
+    /// Whether any bytes have been seen to move.
+    pub fn has_moved(&self) -> bool {
+        self.0.lock().is_some()
+    }
+
+    /// Notes that some have, at that instant.
+    pub fn note(&self, moved: Instant) {
         let mut last = self.0.lock();
         *last = Some(moved).max(*last);
     }
