@@ -10,6 +10,6 @@
 
 **Options that lost.** Fetching a short file whole at its open would need no node, but takes up to a mebibyte of memory for each open file. It was not built.
 
-**Cost.** Such an open takes one more round trip within the region, unless the file's bytes are in its entry. That holds with `--cache` too. Opens at the same moment share the call. It waits for at most 60 ms, so that a node which hangs does not hold up reads: a client that is stopped while its node is down still has only the retention period, as any stopped client has whose node stays down. That breaks M7, and is [3440](3440-a-stopped-reader-whose-node-is-dead-loses-its-file.md). The command line and the gateway read a short file at once, and say "retry" if it has gone, which P3 allows.
+**Cost.** Such an open takes one more round trip within the region, unless the file's bytes are in its entry. That holds with `--cache` too. Opens at the same moment share the call. It waits for at most 60 ms, so that a node which hangs does not hold up reads: a client that is stopped while its node is down still has only the retention period, as any stopped client has whose node stays down. That broke M7, and was [3440](3440-a-stopped-reader-whose-node-is-dead-loses-its-file.md), whose fix changed this wait. The command line and the gateway read a short file at once, and say "retry" if it has gone, which P3 allows.
 
 **Test.** `2841-reader-stopped-at-once-loses-a-short-file.py`.

@@ -6,6 +6,14 @@
 
 **Cause.** A client names its open files to one node, which pins them while the client is silent. Nobody else has that list.
 
-**Open, and nothing was built.** To name the files to a majority of nodes would mend it, at two more calls for each open, and with a change to how a restarted node learns that a list is outdated. To purge nothing while any node is down would let one dead machine fill the cluster.
+**Fix.** The list goes to a majority of one replica set (`client/src/open_files.rs`), so a holder is alive for as long as that set serves. The last holders are asked first, and then nodes that need no dial.
+While an open waits, a further node is asked after 30 ms without an answer. Each list has a higher serial than the last, and a node ignores a lower one. So the empty list that clears a former holder can be sent in the background, where a node that hangs holds up no open.
+An open waits up to 250 ms, where it waited 60: the second holder may need a dial.
 
-**Test.** `3440-stopped-reader-whose-node-is-dead-loses-its-file.py`, which is expected to fail.
+**Options that lost.** None was built. To purge nothing while any node is down would let one dead machine fill the cluster. To send the list to the whole set needs no choice of holders, but gives every node a connection from every client. A majority of any nodes of the region could be lost to one failure in each of two sets, which the cluster otherwise outlasts.
+
+**Cost.** With three voters, an open on a mount or in Python sends two calls side by side, where it sent one.
+
+**Left.** A client that is stopped before any majority could answer has only the retention period.
+
+**Test.** `3440-stopped-reader-whose-node-is-dead-loses-its-file.py`.

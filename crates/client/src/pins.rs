@@ -3,7 +3,7 @@
 //! A version is kept for the retention period after it was found, so most opens need nothing from the
 //! cluster. One that has lasted for a part of that period *pins* its file, and does so again for as long
 //! as it lasts. A pin ages as a removal does, so nothing has to be undone when a file is closed or its
-//! client dies. While the client is stopped or cut off, a node does that for it: see [`crate::open_files`].
+//! client dies. While the client is stopped or cut off, nodes do that for it: see [`crate::open_files`].
 //!
 //! A walk at one instant *holds* that instant by the same list.
 
@@ -18,7 +18,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
-use crate::open_files::List;
+use crate::open_files::{List, OPEN_PATIENCE};
 use crate::retry::deadline_after;
 
 /// How often a client with open files looks for pins that are due. It asks nobody for that. A guess
@@ -68,8 +68,8 @@ pub(crate) struct Pins {
     /// The opens that wait for the next list to be sent. Each goes on when its sender is dropped.
     openers: Mutex<Vec<oneshot::Sender<()>>>,
     has_opener: Notify,
-    /// Whether no node took the last one, so that they would wait in vain.
-    is_failing: AtomicBool,
+    /// How long they wait at most, once a list has been sent. It is zero if they would wait in vain.
+    patience: Mutex<Option<Duration>>,
     /// The files that were opened until then are in a list of lasting files that a node has taken.
     listed_until: Mutex<Option<Instant>>,
 }
@@ -97,13 +97,14 @@ impl Client {
         Pin(pin)
     }
 
-    /// Waits a moment for a node to hear of `pin`, so that it holds even if this client is stopped at once.
+    /// Waits a moment for a majority of nodes to hear of `pin`, so that it holds even if this client is stopped at once.
     pub async fn until_named(&self, pin: &Pin) {
         let (pins, (opener, named)) = (&self.shared.pins, oneshot::channel());
-        if !pin.0.is_urgent.swap(true, Relaxed) && !pins.is_failing.load(Relaxed) {
+        let patience = pins.patience.lock().unwrap_or(OPEN_PATIENCE);
+        if !pin.0.is_urgent.swap(true, Relaxed) && !patience.is_zero() {
             pins.openers.lock().push(opener);
             pins.has_opener.notify_one();
-            _ = timeout(crate::detector::FIRST_LOOK, named).await;
+            _ = timeout(patience, named).await;
         }
     }
 
@@ -179,12 +180,16 @@ impl Client {
 }
 
 impl Pins {
-    /// Waits for `pause`, or if it `is_prompt` for an open. Returns the opens that wait for this round.
-    pub async fn next_round(&self, pause: Duration, is_prompt: bool) -> Vec<oneshot::Sender<()>> {
-        self.is_failing.store(!is_prompt, Relaxed);
+    /// Waits for `pause`, or for an open unless those are to have no `patience`. Returns the opens that wait for this round.
+    pub async fn next_round(
+        &self,
+        pause: Duration,
+        patience: Duration,
+    ) -> Vec<oneshot::Sender<()>> {
+        *self.patience.lock() = Some(patience);
         tokio::select! {
             biased;
-            () = self.has_opener.notified(), if is_prompt => {}
+            () = self.has_opener.notified(), if !patience.is_zero() => {}
             () = sleep(pause) => {}
         }
         std::mem::take(&mut self.openers.lock())

@@ -337,7 +337,7 @@ pub struct NameOpenFiles {
     pub files: Vec<FileId>,
     /// The oldest instant that it is reading a tree at. History is not pruned past that, within bounds.
     pub instant: Option<Time>,
-    /// It rises when the client turns to another node, and so voids the lists that it has left elsewhere.
+    /// It rises with each list, and so voids those that the client has left elsewhere.
     #[serde(default, with = "crate::codec::Added::<6001>")]
     pub serial: u64,
 }

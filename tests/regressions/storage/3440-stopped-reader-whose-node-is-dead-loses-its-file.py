@@ -1,6 +1,6 @@
 """Owed (M7, H8): a reader keeps its open file, also while its mount is stopped and one metadata node is dead.
 
-Instead only one node has heard of the file. If that is the dead one, the file is purged and `read` gives EIO.
+Instead only one node had heard of the file. If that was the dead one, the file was purged and `read` gave EIO.
 
 With CONTROL=1 no node dies.
 """
@@ -12,7 +12,7 @@ import time
 
 from rig import Cluster, given, promise, within
 
-# Each mount chooses one of the three nodes.
+# Each mount chooses two of the three nodes.
 MOUNTS = 8
 RETENTION_SECONDS = 2
 

@@ -1,7 +1,7 @@
 //! Pinning the open files of a client that cannot do so itself.
 //!
-//! A client renews its own pins, but not while it is stopped or cut off. So it also names its open files to one
-//! node, which keeps that list, also through a restart (`stored`), and pins them for as long as the client is quiet. A process that ends has
+//! A client renews its own pins, but not while it is stopped or cut off. So it also names its open files to a majority
+//! of one set. Each keeps that list, also through a restart (`stored`), and pins them for as long as the client is quiet. A process that ends has
 //! its connection closed, and then its list is dropped: a killed reader keeps no room for longer than one that closed its file.
 
 mod stored;
@@ -88,6 +88,10 @@ impl List {
 
 impl Lists {
     fn replace(&mut self, key: (Uid, ClientId), list: List) -> Result<(), RpcError> {
+        // A client's calls can overtake each other.
+        if list.serial < self.serials.of(&key) {
+            return Ok(());
+        }
         self.serials.note(key, list.serial);
         if list.files.is_empty() && list.instant.is_none() {
             self.remove(key);
