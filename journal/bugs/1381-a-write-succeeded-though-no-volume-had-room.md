@@ -15,8 +15,13 @@ That is probably what seed 570007 met: all six such runs of 48 had over 1 MiB of
 
 **Left.** Room is reported twice a second, so a file that another has only just crowded out still fails at its close.
 
-**Open again.** The script failed in 4 of 43 runs on a busy machine, one of them with 7429db73. Each time the file of 1.6 MB was refused at its close. In the one run that we inspected, the mount had just saved the file of 2 MB, and the refusal came in 38 ms, so load was not the cause.
-By reading, a client keeps its sample of volumes for 30 s, with the room that each had before that client's own last save. It then tries a volume that no longer fits, and the blocks that it stores in vain use up the rest. A shorter life for a sample that has little room may mend it. Nothing was built.
-The script is unchanged, and is expected to fail now and then. So CI no longer enforces the mended part.
+**It came back.** The script failed in 4 of 43 runs on a busy machine. Each time the file of 1.6 MB was refused at its close, just after the mount had saved the file of 2 MB.
 
-**Test.** `1381-write-succeeds-though-no-volume-has-room.py` tries six lengths. It used to accept one refusal in 60 s.
+**A wrong guess.** We blamed the client's sample of volumes, which lives for 30 s. Near full it lives for 1 s.
+
+**The second cause.** A client that had asked a node for the exact room wrote half of the answer over that node's last post. A node posts again only when *its own* last post has become untrue.
+So the client believed in room that had gone, with no time limit, and after one timeout it believed in endless room.
+
+**The second fix.** An answer no longer replaces the post. Near full, that costs up to four more requests a second.
+
+**Tests.** `1381-write-succeeds-though-no-volume-has-room.py` tries six lengths. `1381-mount-believes-room-that-no-node-has-posted.py` stages the second cause without chance.

@@ -30,7 +30,7 @@ def is_still(c: Cluster) -> bool:
     """A mount cannot know of room that a move of blocks is about to take."""
     before = c.json("admin", "disks")
     time.sleep(3)
-    return c.json("admin", "disks") == before
+    return c.json("admin", "disks") == before and all(disk["state"] == "up" for disk in before)
 
 
 def fill_and_write(c: Cluster, filling: list[int]) -> None:
@@ -41,17 +41,21 @@ def fill_and_write(c: Cluster, filling: list[int]) -> None:
             break
     given(refusals == 4, "the cluster does not fill")
     ends = []
-    for size in SIZES:
+    # Blocks that move to emptier disks can make room for all six, and then they are tried again.
+    for number, size in enumerate(SIZES * 8):
+        if size == SIZES[0] and "ENOSPC" in ends:
+            break
         given(within(120, lambda: is_still(c)), "blocks go on moving")
         data = os.urandom(size)
-        ends.append(save(f"{mount}/careless-{size}", data))
+        ends.append(save(f"{mount}/careless-{number}", data))
         promise(ends[-1] in ("saved", "ENOSPC"), f"a file of {size} bytes was {ends[-1]}")
         if ends[-1] == "saved":
-            promise(c.attempt("cat", f"/careless-{size}").stdout == data, f"a file of {size} bytes only seemed saved")
+            promise(c.attempt("cat", f"/careless-{number}").stdout == data, f"a file of {size} bytes only seemed saved")
     given("ENOSPC" in ends, "every file had room")
 
 
-FLAGS = "--regions", 1, "--storage-nodes", 8, "--shards", 4, "--disk-size", "16MiB"
+# A node that a busy machine holds up must not be repaired: on full disks those moves never end.
+FLAGS = "--regions", 1, "--storage-nodes", 8, "--shards", 4, "--disk-size", "16MiB", "--repair-grace", "1h"
 with Cluster(*FLAGS) as even, Cluster(*FLAGS) as mixed, ThreadPoolExecutor() as pool:
     list(pool.map(fill_and_write, [even, mixed], [[2_000_000], [2_000_000, 300_000, 2_000_000, 20_000]]))
     print("ok")
