@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewater_fuzz::{Dice, Edit, on_cluster};
 use tidewater_net::Peers;
 use tidewater_protocol::block::{
-    BorrowBlock, ConfirmBlock, FetchBlock, ReadBlock, ReportDamage, ReportLeftover, TryReadBlock,
+    BorrowBlock, ConfirmBlock, FetchBlock, ReadBlock, ReportDamage, TryReadBlock,
     WriteBlock,
 };
 use tidewater_protocol::busiest::{GetAncestors, GetBusiest};
@@ -121,7 +121,7 @@ impl Attacker<'_> {
             Method::ReadBlock => self.call::<ReadBlock>(Storage).await,
             Method::TryReadBlock => self.call::<TryReadBlock>(Storage).await,
             Method::BorrowBlock => self.call::<BorrowBlock>(Storage).await,
-            Method::ReportLeftover => self.call::<ReportLeftover>(Storage).await,
+            Method::GiveUp => self.call::<tidewater_protocol::upkeep::GiveUp>(Meta).await,
             Method::FetchBlock => self.call::<FetchBlock>(Storage).await,
             Method::ReportDamage => self.call::<ReportDamage>(Storage).await,
             Method::RelayCopies => self.call::<RelayCopies>(Storage).await,

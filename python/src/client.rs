@@ -304,6 +304,9 @@ impl Client {
             Some(directory) => new.cache_on_disk(directory, self.cache_size).map(|_| new),
             None => Ok(new),
         });
+        if let Ok(new) = &new {
+            crate::exit::wait_for(py, new)?;
+        }
         Ok(new.map(|new| connected.get_or_init(|| new).without_links_in_last(self.plain_names)))
     }
 }

@@ -3,6 +3,7 @@
 
 mod client;
 mod errors;
+mod exit;
 mod info;
 mod past;
 mod process;
@@ -20,6 +21,11 @@ mod _native {
 
     #[pymodule_export]
     use crate::past::instant;
+
+    #[pymodule_init]
+    fn init(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        crate::exit::register(module)
+    }
 
     #[pyo3::pyfunction]
     fn umask() -> u16 {

@@ -12,10 +12,11 @@ use crate::output::{self, Sizes};
 ///
 /// SIZE and USED are of the disks that answer, and include parity and removed files that can still be
 /// restored. AVAIL is how much of large files still fits. Writers are refused at 95%: the rest is for repair.
+/// UNSAVED is the part of USED that large uploads take which are under way, or whose writers were killed.
 #[derive(clap::Args)]
 #[command(disable_help_flag = true, after_help = "Example:\n  tidewater df -h")]
 pub struct Df {
-    /// Print [{"region", "capacity_bytes", "used_bytes", "available_bytes"}]
+    /// Print [{"region", "capacity_bytes", "used_bytes", "available_bytes", "unsaved_bytes"}]
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -28,6 +29,7 @@ struct Space<'a> {
     capacity_bytes: u64,
     used_bytes: u64,
     available_bytes: u64,
+    unsaved_bytes: u64,
 }
 
 impl Df {
@@ -40,6 +42,7 @@ impl Df {
             capacity_bytes: health.capacity_bytes,
             used_bytes: health.used_bytes,
             available_bytes: health.available_bytes,
+            unsaved_bytes: health.unsaved_bytes,
         });
         if self.json {
             return output::json(&spaces.collect::<Vec<_>>());
@@ -48,8 +51,8 @@ impl Df {
             let [size, used, available] = [it.capacity_bytes, it.used_bytes, it.available_bytes]
                 .map(|it| self.sizes.show(it));
             let share = format!("{}%", output::percent(it.used_bytes, it.capacity_bytes));
-            [it.region.into(), size, used, available, share]
+            [it.region.into(), size, used, available, share, self.sizes.show(it.unsaved_bytes)]
         });
-        output::table(["REGION", "SIZE", "USED", "AVAIL", "USE%"], rows)
+        output::table(["REGION", "SIZE", "USED", "AVAIL", "USE%", "UNSAVED"], rows)
     }
 }

@@ -16,6 +16,9 @@ use crate::times::{When, duration};
 /// How long the first region has to answer before the others are tried too.
 const HEAD_START: Duration = Duration::from_secs(1);
 
+/// How long a command that an outage has ended waits to give back the room of its uploads. A guess: several trips to the primary.
+const PATIENCE_IN_OUTAGE: Duration = Duration::from_secs(1);
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Client options")]
 pub struct Options {
@@ -80,7 +83,13 @@ impl Options {
     /// Runs a command that may make several changes. After the first, it never says that it made none.
     pub async fn write(&self, command: impl AsyncFnOnce(&Client) -> Result<()>) -> Result<()> {
         let client = self.writer().await?.in_steps();
-        command(&client).await.map_err(|mut failure| {
+        let outcome = command(&client).await;
+        // After an outage has ended the command, its user is not kept waiting for as long again.
+        let failure = outcome.as_ref().err().and_then(|it| it.downcast_ref::<Error>());
+        let is_outage = failure.is_some_and(|it| !matches!(it, Error::FsError(..)));
+        let patience = if is_outage { PATIENCE_IN_OUTAGE } else { self.timeout };
+        client.discards().until_sent(patience.min(self.timeout)).await;
+        outcome.map_err(|mut failure| {
             let Some(error) = failure.downcast_mut::<Error>() else { return failure };
             let of_step = error.clone();
             *error = client.after_steps(of_step.clone());

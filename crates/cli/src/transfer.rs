@@ -37,6 +37,7 @@ pub async fn upload(
     writer: &mut Writer,
     bar: &ProgressBar,
 ) -> Result<()> {
+    writer.expect(size).await?;
     let mut capacity = size.min(CHUNK_BYTES as u64) as usize;
     loop {
         let chunk;

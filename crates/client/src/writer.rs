@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use bytes::Bytes;
 use tidewater_protocol::codec::Since;
@@ -41,7 +41,7 @@ const PROMPT_SAVES: usize = 4;
 /// A file of up to this length is published without a question about quotas, by a client whose last save had room.
 const UNASKED_BYTES: u64 = 2 << 20;
 
-/// A file that is being written. Dropping it saves nothing.
+/// A file that is being written. Dropping it saves nothing, and gives back the room of what it has stored.
 #[must_use = "a file is saved only by `close`"]
 pub struct Writer {
     client: Client,
@@ -417,6 +417,18 @@ impl Writer {
         self
     }
 
+    /// Fails if a file of `len` bytes is known not to fit in its quotas or in the region, so that none of it is stored in vain.
+    /// Nothing is reserved.
+    pub async fn expect(&mut self, len: u64) -> Result<()> {
+        if len <= UNASKED_BYTES {
+            return Ok(());
+        }
+        if let Some((dir, name)) = self.asks_quotas_of.clone() {
+            Box::pin(self.require_room(dir, name, Amount { bytes: len, files: 0 })).await?;
+        }
+        Box::pin(crate::outlook::require_room_in_region(&self.client, len)).await
+    }
+
     /// Appends `bytes`, which are stored in the background. After an error, or if the future is
     /// dropped, the file can no longer be saved. Pieces of 4 MiB are never copied.
     pub async fn write(&mut self, bytes: impl Into<Bytes>) -> Result<()> {
@@ -688,9 +700,8 @@ impl Writer {
         };
         let outcome = self.confirm_and_send(&mut contents, began).await;
         self.client.shared.rooms.note_save(contents.size().unwrap_or(0), &outcome);
-        match outcome {
-            Ok(_) => self.upload.whereabouts.report_leftovers(),
-            Err(_) => self.contents = Some(contents),
+        if outcome.is_err() {
+            self.contents = Some(contents);
         }
         outcome
     }
@@ -721,7 +732,12 @@ impl Writer {
             if let NewContents::Stored(layout) | NewContents::Patched(layout, _) = &mut *contents {
                 layout.spans = Box::pin(self.upload.confirm(since)).await?;
             }
+            // It stays so if this future is dropped.
+            let was_in_doubt = self.upload.tenure.may_be_saved.swap(true, SeqCst);
             let outcome = self.send(contents).await;
+            if !was_in_doubt && outcome.as_ref().is_err_and(|it| !it.may_have_applied()) {
+                self.upload.tenure.may_be_saved.store(false, SeqCst);
+            }
             if !outcome.is_no(FsError::SiteChanged) {
                 return outcome;
             }
@@ -747,7 +763,8 @@ impl Writer {
         let Writer { id, secret, mode, change, onto, opened, continues_overwrite, .. } = *self;
         loop {
             let (xattrs, contents) = (self.xattrs.clone(), contents.clone());
-            let epochs = self.upload.whereabouts.epochs();
+            let (epochs, abandoned) =
+                (self.upload.whereabouts.epochs(), self.upload.whereabouts.abandoned());
             let mut file = NewFile {
                 id,
                 key: Some(secret.key),
@@ -766,7 +783,7 @@ impl Writer {
                 moves: self.moves.clone(),
                 epochs,
                 is_streaming: None,
-                abandoned: None,
+                abandoned: (!abandoned.is_empty()).then(|| Since::in_base(abandoned)),
             };
             let place = match &mut source {
                 Some(source) => Box::pin(source.with_target(&mut walk, &mut file)).await,

@@ -244,13 +244,21 @@ impl Maintenance {
         nodes.max_by_key(|&node| claim(node, shard.0.into())) == Some(self.node)
     }
 
-    /// The spans of a chore's file.
+    /// The spans that a chore is about.
     pub fn spans_of(&self, chore: &ReplicationTask) -> Result<Vec<SpanId>, TaskError> {
         let id = |(number, &span): (usize, &Span)| {
             let volume = self.mirror.volume(span.volume).ok_or(TaskError::NoSite)?;
             Ok(SpanId::new(chore.file, number, span, volume.geometry))
         };
-        chore.layout.spans.iter().enumerate().map(id).collect()
+        let spans = chore.layout.spans.iter();
+        match &chore.abandoned {
+            None => spans.enumerate().map(id).collect(),
+            // Nobody has checked what the writer named. A volume that does not exist must not keep the chore queued.
+            Some(numbers) => {
+                let spans = numbers.iter().map(|&it| it as usize).zip(spans).flat_map(id);
+                Ok(spans.filter(|span| span.is_valid()).collect())
+            }
+        }
     }
 
     /// Copies every span that can be copied. Of those that cannot, it looks into one.

@@ -50,6 +50,7 @@ mod slices;
 mod sources;
 mod strays;
 mod tide;
+mod unsaved;
 mod volume_table;
 
 pub use heartbeats::Heartbeats;

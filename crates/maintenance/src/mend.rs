@@ -145,6 +145,7 @@ impl Maintenance {
         let work = async {
             let block = read.await?;
             self.on_disk(place.disk, move |disk| disk.replace(&block, Epoch::ANY)).await?;
+            self.storage.note_stored(place.disk, span.block(place.index));
             let mut mending = self.mending.lock();
             mending.restored_blocks += 1;
             mending.restored_bytes += span.block_bytes() as u64;

@@ -3,8 +3,8 @@
 //! | The block | The decision |
 //! |---|---|
 //! | belongs to a file that was purged | the purge, which left an erase chore; if that was dropped, a fence |
-//! | belongs to a file that was never saved | a fence, after which the file never can be |
-//! | belongs to a span that its writer wrote again elsewhere | the save, whose layout never changes |
+//! | belongs to a file that was never saved | a fence, after which the file never can be; its writer's leaves an erase chore |
+//! | belongs to a span that its writer wrote again elsewhere | the save, whose layout never changes, and which leaves an erase chore |
 //! | has an id that names no shard | the founding of the cluster, which fixed its shards |
 //!
 //! That a record was not found only ever leads to asking.
@@ -180,6 +180,12 @@ impl Maintenance {
             let (dead, are_decided) =
                 self.judge(self.old_or_purged(spans.collect()).await?).await?;
             are_all_decided &= are_decided;
+            if from == Time::ZERO {
+                // The count of unsaved blocks does not outlive a restart.
+                let young_from = self.client.now() - self.client.map().care.abandon_after;
+                let young = blocks.iter().filter(|block| block.span.file.born() >= young_from);
+                young.for_each(|&block| self.storage.unsaved().add(disk, block));
+            }
             blocks.retain(|block| dead.contains(&block.span));
             self.on_disk(disk, move |disk| disk.erase(&blocks)).await?;
         }

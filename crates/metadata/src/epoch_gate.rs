@@ -67,7 +67,7 @@ impl Gate for EpochGate {
             _ if context.epoch < self.epoch || self.is_of_lost_region(&context.role) => {
                 return Err(RpcError::NotHere);
             }
-            Mutate | Upkeep | SetMap if self.node.transition.is_deposed() => {
+            Mutate | Upkeep | GiveUp | SetMap if self.node.transition.is_deposed() => {
                 return Err(RpcError::PrimaryUnreachable);
             }
             _ => {}

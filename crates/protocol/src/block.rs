@@ -64,6 +64,11 @@ impl SpanId {
         SpanId { volume, file, number: number as u32, geometry, len, crc, digest }
     }
 
+    /// What a layout says of it, with its place there.
+    pub fn numbered(self) -> crate::NumberedSpan {
+        crate::NumberedSpan { number: self.number, span: self.span() }
+    }
+
     /// What a layout says of it.
     pub fn span(self) -> Span {
         Span { volume: self.volume, len: self.len, crc: self.crc, digest: self.digest }
@@ -276,19 +281,6 @@ pub struct ReportDamage {
     pub block: BlockId,
 }
 call!(ReportDamage => ());
-
-/// A notice from the writer of a file that is now saved: it may have left this block in a volume that it
-/// then gave up. The block is erased only if the file's home agrees.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReportLeftover {
-    /// Where.
-    pub disk: DiskId,
-    /// The block.
-    pub block: BlockId,
-    /// The key to its file. Asking about a file that is still open would fence it.
-    pub key: WriteKey,
-}
-call!(ReportLeftover => ());
 
 /// Makes a disk refuse, for good, writes to a volume under any earlier epoch. A listing that begins
 /// after the reply holds every block that the disk ever acknowledges under those.

@@ -233,6 +233,7 @@ methods! {
     // Background work: 40 to 59.
     40 Chores: Meta | Storage,
     41 Upkeep: Meta | Storage,
+    101 GiveUp: Writer,
     42 Fates: Admin | Storage,
     157 ListHeld: Meta | Storage,
     158 FindFenced: Meta | Storage,
@@ -282,7 +283,6 @@ methods! {
     86 ListBlocks: Meta | Storage,
     189 ListVolumes: Meta,
     87 EraseBlocks: Meta | Storage,
-    88 ReportLeftover: Writer,
     90 ConfirmBlock: Writer | Storage,
     91 TryReadBlock: Reader | Storage,
     92 BorrowBlock: Reader | Storage,

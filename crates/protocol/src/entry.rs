@@ -173,6 +173,22 @@ pub struct Span {
     pub digest: SpanDigest,
 }
 
+/// A span with its place among the spans of its file. With the file's id, that names its blocks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NumberedSpan {
+    /// The place.
+    pub number: u32,
+    /// The span.
+    pub span: Span,
+}
+
+impl NumberedSpan {
+    /// Whether a layout with these `spans` has it in its place.
+    pub fn is_in(self, spans: &[Span]) -> bool {
+        spans.get(self.number as usize) == Some(&self.span)
+    }
+}
+
 /// The BLAKE3 hash of a span's [`CrossChecksum`](crate::block::CrossChecksum), cut to 128 bits. With
 /// more, the layout of [`MAX_SPANS`] spans would not fit in a request.
 #[derive(

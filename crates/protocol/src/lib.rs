@@ -77,7 +77,8 @@ pub use descent::Descent;
 pub use entries::Entries;
 pub use entry::{
     Contents, Directory, Entry, File, Kind, Layout, MAX_EARLIER_BRANCHES, MAX_INLINE_BYTES,
-    MAX_REPEATED_SPANS, MAX_SPANS, MAX_SYMLINK_BYTES, Span, SpanDigest, Special, Stored, Times,
+    MAX_REPEATED_SPANS, MAX_SPANS, MAX_SYMLINK_BYTES, NumberedSpan, Span, SpanDigest, Special,
+    Stored, Times,
 };
 pub use epoch::PrimaryEpoch;
 pub use error::{FsError, RpcError};

@@ -102,6 +102,8 @@ pub struct DiskReport {
     pub used_bytes: u64,
     /// How much of what is used is in volumes of copies.
     pub copies_bytes: u64,
+    /// How much of it is in long blocks of files that have not been saved, and still can be.
+    pub unsaved_bytes: u64,
     /// How much writers may still add. The rest is kept for repair.
     pub room_bytes: u64,
     /// Whether it has compared its blocks with its peers' since it booted, or was rolled back.
@@ -127,6 +129,7 @@ impl DiskReport {
             capacity_bytes,
             used_bytes: 0,
             copies_bytes: 0,
+            unsaved_bytes: 0,
             room_bytes: capacity_bytes,
             checked: false,
             is_stalled: false,

@@ -254,4 +254,6 @@ pub enum Effect {
     PassDiscount(Removed, Since<1, Name>),
     /// A run that has been emptying the directory since that time was [interrupted](crate::read::Emptied::interrupted).
     Interrupt(DirId, Since<1, Time>),
+    /// Has that region erase spans of a file, none of which is in the record that another effect writes.
+    EraseAbandoned(FileId, crate::RegionId, Since<2, Vec<crate::NumberedSpan>>),
 }

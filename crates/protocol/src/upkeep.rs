@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FileId, Layout, RegionId, ShardId, Time, call};
+use crate::block::WriteKey;
+use crate::codec::Since;
+use crate::{FileId, Layout, NumberedSpan, RegionId, ShardId, Time, call};
 
 /// Something that a region must do about a file.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +29,9 @@ pub struct ReplicationTask {
     pub kind: ChoreKind,
     /// Where the file's blocks are.
     pub layout: Layout,
+    /// The number of each span of that layout, if those are not the file's, but ones that its writer gave up.
+    #[serde(default, with = "crate::codec::Added::<4200>")]
+    pub abandoned: Option<Since<2, Vec<u32>>>,
 }
 
 /// What to do about a file.
@@ -34,7 +39,7 @@ pub struct ReplicationTask {
 pub enum ChoreKind {
     /// It was saved in another region: copy it here.
     Copy,
-    /// It was purged: erase its blocks.
+    /// It was purged, or its writer gave up these spans: erase their blocks.
     Erase,
     /// A copy for which no region had enough blocks. It is still tried, since a disk may come back,
     /// but nobody waits for it.
@@ -119,6 +124,21 @@ pub struct Upkeep {
 }
 call!(Upkeep => Vec<FileId>);
 
+/// Tells a file's home that its writer will never save it. It is routed like an [`Upkeep`]. Unless the file has been saved,
+/// it is fenced, and the spans are erased. The reply says whether that is so.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GiveUp {
+    /// The file.
+    pub file: FileId,
+    /// The proof that it is the caller's.
+    pub key: WriteKey,
+    /// Where it was being written.
+    pub region: RegionId,
+    /// At most [`Task::MAX_ITEMS`] spans that may have blocks there.
+    pub spans: Vec<NumberedSpan>,
+}
+call!(GiveUp => bool);
+
 /// A change to a shard that no user sees.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Task {
@@ -137,6 +157,8 @@ pub enum Task {
     Pin(Vec<FileId>, std::time::Duration),
     /// A region may have lost blocks by this time. The chores that it has read so far must be done again.
     Suspect(RegionId, Time),
+    /// A [`GiveUp`] whose key has been checked.
+    GiveUp(FileId, RegionId, Since<2, Vec<NumberedSpan>>),
 }
 
 /// A report of chores that are done.
@@ -161,6 +183,7 @@ impl Task {
             Task::Done(_, Finished { chores, .. }) | Task::Lost(_, chores) => chores.len(),
             Task::Fence(files) | Task::Purge(files) | Task::Found(files) => files.len(),
             Task::Pin(files, _) => files.len(),
+            Task::GiveUp(.., spans) => spans.len(),
             Task::Suspect(..) => 0,
         }
     }

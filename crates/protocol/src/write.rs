@@ -17,7 +17,7 @@ use crate::terms::Terms;
 use crate::volume::Epoch;
 use crate::{
     Access, ClientId, DirId, Extent, FileId, FsError, GroupId, Inode, InodeNumber, Layout, LeaseId,
-    Name, Place, Resolved, ShardCount, Span, Special, Time, Timed, User, Version, VolumeId,
+    Name, NumberedSpan, Place, Resolved, ShardCount, Special, Time, Timed, User, Version, VolumeId,
     XattrChange, Xattrs, call,
 };
 
@@ -516,9 +516,9 @@ pub struct NewFile {
     /// Set if the bytes are the start of a stream that is still being written, so the file is [cut short](crate::File::cut_short).
     #[serde(default, with = "crate::codec::Added::<9000>")]
     pub is_streaming: Option<Since<2, ()>>,
-    /// The spans that its writer began in one volume and then stored in another, with their numbers. Their blocks can be erased.
+    /// The spans that its writer stored, wholly or in part, and then stored anew. The save has their blocks erased.
     #[serde(default, with = "crate::codec::Added::<9001>")]
-    pub abandoned: Option<Since<2, Vec<(u32, Span)>>>,
+    pub abandoned: Option<Since<2, Vec<NumberedSpan>>>,
 }
 
 /// The end of a move that goes with an append.

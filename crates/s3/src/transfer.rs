@@ -92,6 +92,9 @@ impl Transfers {
         mut verifier: Verifier,
         mut writer: Option<&mut Writer>,
     ) -> S3Result<(u64, Verifier)> {
+        if let Some((writer, len)) = writer.as_mut().zip(len) {
+            writer.expect(len).await.in_s3()?;
+        }
         let _room = self.admit(len.unwrap_or(u64::MAX)).await?;
         let (mut rest, mut received) = (Bytes::new(), 0);
         let capacity = len.map_or(PIECE_BYTES, |len| len.min(PIECE_BYTES as u64) as usize);

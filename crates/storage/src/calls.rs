@@ -9,8 +9,7 @@ use tidewater_blocks::{Block, Disk, cross_checksum};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::block::{
     BlockServiceError, ConfirmBlock, EnforceEpoch, EraseBlocks, ListBlocks, ListVolumes, Listing,
-    PAGE_BYTES, ReadBehindUsers, ReadBlock, ReplaceBlock, ReportDamage, ReportLeftover,
-    TryReadBlock, WriteBlock,
+    PAGE_BYTES, ReadBehindUsers, ReadBlock, ReplaceBlock, ReportDamage, TryReadBlock, WriteBlock,
 };
 use tidewater_protocol::node::{AskPast, Past};
 use tidewater_protocol::volume::{Epoch, Geometry};
@@ -46,7 +45,7 @@ fn urgency(context: &Context, of_a_user: Urgency) -> Urgency {
 impl Storage {
     /// A router that answers the calls about blocks. The keeper adds its own to it.
     pub fn router(self: &Arc<Self>) -> Router {
-        let (mut router, for_leftovers, for_damage) = (Router::new(), self.clone(), self.clone());
+        let (mut router, for_damage) = (Router::new(), self.clone());
         router
             .on(self, Storage::write)
             .on(self, |storage, context, ReplaceBlock(call)| {
@@ -67,7 +66,6 @@ impl Storage {
             .on(self, Storage::ask_witness)
             .on(self, Storage::tell_witness)
             .on(self, Storage::brief_witness)
-            .on_notice(move |_, report| for_leftovers.note_leftover(report))
             .on_notice(move |_, report| for_damage.take_report(report));
         router
     }
@@ -145,7 +143,10 @@ impl Storage {
             let how = if existing == Existing::Stays { Disk::write } else { Disk::replace };
             self.on_disk(disk, urgency, move |disk| how(disk, &check()?, epoch)).await
         };
-        self.leftovers.lock().handle_stored(disk, block);
+        self.note_stored(disk, block);
+        if urgency == Urgency::Write && stored.is_ok() {
+            self.unsaved().add(disk, block);
+        }
         Ok(stored)
     }
 
@@ -158,14 +159,6 @@ impl Storage {
     /// Takes a [`ReportDamage`].
     pub fn take_report(&self, ReportDamage { disk, block }: ReportDamage) {
         self.suspects.add(disk, block);
-    }
-
-    fn note_leftover(&self, ReportLeftover { disk, block, key }: ReportLeftover) {
-        if key.fits(block.span.file) && block.is_valid() {
-            let mut leftovers = self.leftovers.lock();
-            leftovers.handle_done(block);
-            leftovers.handle_stored(disk, block);
-        }
     }
 
     /// Answers [`TryReadBlock`].

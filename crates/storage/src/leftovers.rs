@@ -1,7 +1,7 @@
 //! Blocks that no chore will erase, and that should not have to wait for the sweep.
 //!
-//! A slow copy can land after its file was erased, and a writer that leaves a volume leaves blocks in
-//! it. Being here is no decision: it only has the keeper ask the file's home.
+//! A slow write, copy or repair can land after its block was erased.
+//! Being here is no decision: it only has the keeper ask the file's home.
 
 use std::collections::{BTreeSet, VecDeque};
 

@@ -12,11 +12,13 @@ mod leftovers;
 mod node;
 mod probes;
 mod suspects;
+mod unsaved;
 mod witness;
 
 pub use arm::disk_time;
 pub use node::{DiskConfig, StartError, Storage, Urgency};
 pub use tidewater_blocks::REVOKED_FILE;
+pub use unsaved::UnsavedBlocks;
 
 #[cfg(test)]
 tidewater_formats::test!();

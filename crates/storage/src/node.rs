@@ -27,6 +27,7 @@ use crate::crowds::Crowds;
 use crate::leftovers::Orphans;
 use crate::probes::Probes;
 use crate::suspects::Suspects;
+use crate::unsaved::UnsavedBlocks;
 
 /// How long work may wait for its turn and run. A disk that takes longer is as good as broken.
 pub(crate) const DISK_PATIENCE: Duration = Duration::from_secs(30);
@@ -109,6 +110,7 @@ pub struct Storage {
     admitting: Mutex<()>,
     pub(crate) suspects: Suspects,
     pub(crate) leftovers: Mutex<Orphans>,
+    unsaved: Mutex<UnsavedBlocks>,
     pub(crate) crowds: Mutex<Crowds>,
     /// What it can testify to beyond what its disks hold.
     pub(crate) briefed: Mutex<tidewater_protocol::witness::Testimony>,
@@ -139,6 +141,7 @@ impl Storage {
             admitting: Mutex::default(),
             suspects: Suspects::default(),
             leftovers: Mutex::default(),
+            unsaved: Mutex::default(),
             briefed: Mutex::default(),
             crowds: Mutex::default(),
             user_calls: 0.into(),
@@ -343,6 +346,16 @@ impl Storage {
     /// How often that has happened.
     pub fn damaged_blocks(&self) -> u64 {
         self.damaged_blocks.load(Relaxed)
+    }
+
+    /// The blocks whose files may not be saved.
+    pub fn unsaved(&self) -> parking_lot::MutexGuard<'_, UnsavedBlocks> {
+        self.unsaved.lock()
+    }
+
+    /// Follows every write of a block, which may have come just after the block's erasure.
+    pub fn note_stored(&self, disk: DiskId, block: BlockId) {
+        self.leftovers.lock().handle_stored(disk, block);
     }
 
     /// The blocks that have come to look left over since the last call. Their files are all closed.

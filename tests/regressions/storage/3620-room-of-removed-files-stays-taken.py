@@ -1,6 +1,6 @@
 """Owed: the room of removed files comes back once the retention period is over.
 
-Instead, rarely, some of it is still taken two minutes after three times the capacity has passed through two regions.
+Instead, rarely, some of it was still taken two minutes after three times the capacity has passed through two regions.
 
 With CONTROL=1 nothing passes through.
 """
@@ -19,7 +19,9 @@ def used(c: Cluster) -> int:
     for folder, _, names in (it for node in c.dir.glob("data/*-storage-*") for it in os.walk(node)):
         for name in names:
             with contextlib.suppress(FileNotFoundError):
-                total += os.path.getsize(f"{folder}/{name}")
+                # Erasure punches holes, and leaves a segment its length.
+                found = os.stat(f"{folder}/{name}")
+                total += min(found.st_size, found.st_blocks * 512)
     return total
 
 

@@ -79,6 +79,7 @@ struct Region<'a> {
     oldest_scrub_s: Option<u64>,
     disks: Option<u32>,
     used_bytes: Option<u64>,
+    unsaved_bytes: Option<u64>,
     capacity_bytes: Option<u64>,
 }
 
@@ -230,6 +231,7 @@ impl Region<'_> {
             oldest_scrub_s: storage.filter(|it| it.disks > 0).map(|it| it.scrub_age.as_secs()),
             disks: storage.map(|storage| storage.disks),
             used_bytes: storage.map(|storage| storage.used_bytes),
+            unsaved_bytes: storage.map(|storage| storage.unsaved_bytes),
             capacity_bytes: storage.map(|storage| storage.capacity_bytes),
         }
     }

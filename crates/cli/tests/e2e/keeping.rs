@@ -1,6 +1,7 @@
 //! Copying, repair and reaping on real disks. Their races are tried in the simulator.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
@@ -73,14 +74,14 @@ fn figure(cluster: &Cluster, region: &str, name: &str) -> Option<u64> {
     regions.iter().find(|it| it["name"] == region).unwrap()[name].as_u64()
 }
 
-/// The length of all files on all storage nodes. What `status` says is a heartbeat behind.
+/// The room that the files of all storage nodes take. Erasure punches holes, and leaves a segment its length. What `status` says is a heartbeat behind.
 fn used_bytes(cluster: &Cluster) -> u64 {
     let nodes = cluster.dev.nodes().into_iter().filter(|node| node.name.contains("storage"));
     let entries = nodes.flat_map(|node| WalkDir::new(node.data_dir)).flatten();
     entries
         .filter_map(|entry| entry.metadata().ok())
         .filter(|it| it.is_file())
-        .map(|it| it.len())
+        .map(|it| it.len().min(it.blocks() * 512))
         .sum()
 }
 

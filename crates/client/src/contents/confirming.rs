@@ -11,14 +11,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tidewater_protocol::block::{BlockId, BlockServiceError, ReportLeftover, SpanId, WriteKey};
+use tidewater_protocol::block::{BlockServiceError, SpanId};
 use tidewater_protocol::volume::{ChangedSites, DiskAt, Epoch, GetVolumes, Site};
-use tidewater_protocol::{GroupId, RpcError, Span, VolumeId};
+use tidewater_protocol::{GroupId, MAX_SPANS, NumberedSpan, RpcError, Span, VolumeId};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout_at};
 
 use super::placing::Placed;
 use super::span_write::straggler_patience;
+use super::tenure::Attempts;
 use super::{BlockError, STALL_STEP};
 use crate::retry::{Purpose, deadline_after};
 use crate::{Client, Error, Result};
@@ -30,10 +31,9 @@ const REWRITES_AT_ONCE: usize = 2;
 /// Where the spans of a file that is not yet saved are, as far as its writer knows.
 pub(crate) struct Whereabouts {
     client: Client,
-    key: WriteKey,
+    attempts: Attempts,
     spans: Vec<Sighting>,
     sites: BTreeMap<VolumeId, Site>,
-    left_behind: Vec<(DiskAt, BlockId)>,
 }
 
 /// The last time that a span was found on the disks of its site.
@@ -55,20 +55,15 @@ enum Look {
 }
 
 impl Whereabouts {
-    pub fn new(client: Client, key: WriteKey) -> Whereabouts {
-        let (spans, sites, left_behind) = Default::default();
-        Whereabouts { client, key, spans, sites, left_behind }
+    pub(super) fn new(client: Client, attempts: Attempts) -> Whereabouts {
+        Whereabouts { client, attempts, spans: Vec::new(), sites: BTreeMap::new() }
     }
 
     /// Notes the file's next span, or one that was stored anew.
-    pub(super) fn note(&mut self, Placed { span, site, at, left_behind }: Placed) {
+    pub(super) fn note(&mut self, Placed { span, site, at }: Placed) {
         let sighting = Sighting { span, written_to: site.disks.clone(), epoch: site.epoch, at };
-        self.left_behind.extend(left_behind);
         if let Some(old) = self.spans.get_mut(span.number as usize) {
-            let Sighting { span, written_to, .. } = std::mem::replace(old, sighting);
-            let holders = self.sites[&span.volume].holders();
-            let disks = written_to.into_iter().enumerate().chain(holders);
-            self.left_behind.extend(disks.map(|(index, at)| (at, span.block(index))));
+            *old = sighting;
         } else {
             assert_eq!(span.number as usize, self.spans.len(), "spans are noted in order");
             self.spans.push(sighting);
@@ -85,13 +80,12 @@ impl Whereabouts {
         self.spans.iter().map(|it| (it.span.volume, self.sites[&it.span.volume].epoch)).collect()
     }
 
-    /// Once the file is saved, tells the disks of the volumes that it gave up.
-    pub fn report_leftovers(&self) {
-        let map = self.client.map();
-        for &(DiskAt { node, disk }, block) in &self.left_behind {
-            let report = ReportLeftover { disk, block, key: self.key };
-            _ = self.client.shared.contents.io.peer(&map, node, 0).map(|peer| peer.notify(&report));
-        }
+    /// The spans that were stored, wholly or in part, and then stored anew.
+    pub fn abandoned(&self) -> Vec<NumberedSpan> {
+        let mut abandoned = self.attempts.other_than(&self.spans());
+        // The request has room for the longest layout. What does not fit beside this one is left to the sweep.
+        abandoned.truncate((MAX_SPANS - self.spans.len()) / 2);
+        abandoned
     }
 
     /// Learns which of the sites have changed.
@@ -137,9 +131,9 @@ impl Whereabouts {
                 _ => None,
             });
             let lacking: Vec<_> = lacking.collect();
-            let (client, key) = (&client, self.key);
+            let (client, attempts) = (&client, &self.attempts.clone());
             let mut rewrites = stream::iter(lacking)
-                .map(|(span, disks)| client.store_anew(span, key, disks))
+                .map(|(span, disks)| client.store_anew(span, attempts, disks))
                 .buffer_unordered(REWRITES_AT_ONCE);
             while let Some(placed) = rewrites.next().await {
                 let Some(placed) = placed.map_err(Error::before_write)? else { break };
@@ -254,7 +248,7 @@ impl Client {
     async fn store_anew(
         &self,
         span: SpanId,
-        key: WriteKey,
+        attempts: &Attempts,
         disks: Vec<DiskAt>,
     ) -> Result<Option<Placed>> {
         let (contents, len) = (&self.shared.contents, span.len as usize);
@@ -263,6 +257,6 @@ impl Client {
             return Ok(None);
         };
         tracing::debug!(?span, "a span of an open file is stored anew");
-        self.store_span((span.file, key), span.number, stretches, len).await.map(Some)
+        self.store_span(attempts, span.number, stretches, len).await.map(Some)
     }
 }

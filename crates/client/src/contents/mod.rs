@@ -24,6 +24,7 @@ mod stalls;
 mod stored_file;
 mod stretches;
 mod tail;
+mod tenure;
 mod unsaved_spans;
 mod upload;
 mod volumes;
@@ -45,6 +46,7 @@ pub use stalls::STALL_STEP;
 pub(crate) use stretches::append;
 pub use stretches::zeros;
 pub(crate) use tail::TailReader;
+pub use tenure::Discards;
 pub use unsaved_spans::UnsavedSpans;
 pub(crate) use upload::Upload;
 
@@ -58,6 +60,7 @@ pub(crate) struct Contents {
     volumes: volumes::Volumes,
     open: open_volumes::Open,
     uploading: Arc<Semaphore>,
+    discards: Discards,
     disk_cache: OnceLock<DiskCache>,
     pub prefetches: Arc<prefetch::Prefetches>,
 }
@@ -70,6 +73,7 @@ impl Contents {
             volumes: Default::default(),
             open: Default::default(),
             uploading: Arc::new(Semaphore::new(MAX_UPLOADING_BYTES)),
+            discards: Discards::new(),
             disk_cache: OnceLock::new(),
             prefetches: prefetch::Prefetches::new(),
         }

@@ -4,14 +4,15 @@ use std::future::pending;
 
 use bytes::Bytes;
 use tidewater_blocks::CodedSpan;
-use tidewater_protocol::block::{BlockId, SpanId, WriteKey};
+use tidewater_protocol::RpcError;
+use tidewater_protocol::block::SpanId;
 use tidewater_protocol::relay::Relayed;
-use tidewater_protocol::volume::{DiskAt, Site};
-use tidewater_protocol::{FileId, RpcError};
+use tidewater_protocol::volume::Site;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::open_volumes::Choice;
+use super::tenure::Attempts;
 use super::{BlockError, BlockIo, Unwritten};
 use crate::retry::{Purpose, deadline_after};
 use crate::{Client, Error, Result};
@@ -19,13 +20,12 @@ use crate::{Client, Error, Result};
 /// How many volumes a span tries without a pause in between.
 const PROMPT_TRIES: usize = 8;
 
-/// A span that is stored, and where blocks of it may be in the volumes that it tried first.
+/// A span that is stored.
 pub(super) struct Placed {
     pub span: SpanId,
     pub site: Site,
     /// When its last block was acknowledged.
     pub at: Instant,
-    pub left_behind: Vec<(DiskAt, BlockId)>,
 }
 
 /// How the attempt to store a span in one volume ended.
@@ -52,14 +52,14 @@ impl Client {
     /// Stores one span, in one volume after another until all of its blocks are acknowledged.
     pub(super) async fn store_span(
         &self,
-        (file, key): (FileId, WriteKey),
+        attempts: &Attempts,
         number: u32,
         stretches: Vec<Bytes>,
         len: usize,
     ) -> Result<Placed> {
         let (contents, deadline) = (&self.shared.contents, deadline_after(self.timeout));
         let (io, progress) = contents.io.watched();
-        let (mut io, mut left_behind) = (io.with_key(key), Vec::new());
+        let (mut io, file) = (io.with_key(attempts.key), attempts.file);
         io.patience.allow_for(self.shared.detector.queueing(Instant::now()));
         io.relay = Some(contents.relay.clone());
         // A span leaves a stalled node only once, or a cluster that is overloaded would get it again and again.
@@ -74,17 +74,17 @@ impl Client {
             let stretches = stretches.clone();
             let code = move || CodedSpan::new(volume, geometry, file, number, &stretches);
             let span = contents.io.compute(len, code).await.expect("the volume was chosen to fit");
+            attempts.note(span.id())?;
             let attempt = Box::pin(attempt(self, &io, &site, &span, may_leave));
             let unwritten = match progress.wait(deadline, self.timeout, attempt).await {
                 Some(Attempt::Stored) => {
-                    return Ok(Placed { span: span.id(), site, at: Instant::now(), left_behind });
+                    return Ok(Placed { span: span.id(), site, at: Instant::now() });
                 }
                 Some(Attempt::Failed(unwritten)) => Some(unwritten),
                 Some(Attempt::Left) => None,
                 None => return Err(self.out_of_time(RpcError::NoVolume)),
             };
             io.relay = None;
-            left_behind.extend(site.holders().map(|(index, at)| (at, span.id().block(index))));
             let Some(unwritten) = unwritten else {
                 may_leave = false;
                 continue;

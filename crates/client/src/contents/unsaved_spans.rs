@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -9,20 +10,28 @@ use tidewater_protocol::{FileId, FsError, Layout, RpcError};
 
 use super::download::{Download, mismatch};
 use super::stored_file::StoredFile;
+use super::tenure::Tenure;
 use crate::{Client, Error, Result};
 
 /// The spans that a [`Writer`](crate::Writer) has stored so far. Clones follow it, and outlive it. Unless the file is
-/// saved, the cluster erases them once they are older than its `abandon_after`.
-#[derive(Debug, Clone)]
+/// saved, the cluster erases them when the writer and the last clone are gone, or they are older than its `abandon_after`.
+#[derive(Clone)]
 pub struct UnsavedSpans {
     file: FileId,
     pub(super) layout: Arc<Mutex<Layout>>,
+    /// `None` if another process has stored them.
+    pub(super) tenure: Option<Arc<Tenure>>,
 }
 
 impl UnsavedSpans {
     /// Those that had this [`UnsavedSpans::file`] and [`UnsavedSpans::layout`], perhaps in another process.
     pub fn new(file: FileId, layout: Layout) -> UnsavedSpans {
-        UnsavedSpans { file, layout: Arc::new(Mutex::new(layout)) }
+        UnsavedSpans { file, layout: Arc::new(Mutex::new(layout)), tenure: None }
+    }
+
+    /// Says whether something refers to them that outlives this process. If so, only their age has them erased.
+    pub fn set_kept(&self, is_kept: bool) {
+        self.tenure.iter().for_each(|it| it.is_kept.store(is_kept, SeqCst));
     }
 
     /// The id that they are stored under.
@@ -55,6 +64,12 @@ impl UnsavedSpans {
             Err(Error::RetryLater(RpcError::Unreadable)) if is_old() => Err(FsError::Fenced.into()),
             read => read,
         }
+    }
+}
+
+impl std::fmt::Debug for UnsavedSpans {
+    fn fmt(&self, to: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        to.debug_tuple("UnsavedSpans").field(&self.file).finish()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 
 use super::confirming::Whereabouts;
 use super::placing::Placed;
+use super::tenure::Tenure;
 use super::{UnsavedSpans, append};
 use crate::{Client, Error, Result};
 
@@ -36,8 +38,7 @@ const SHORT_BYTES: usize = 64 << 10;
 /// The contents of a file that is being written.
 pub(crate) struct Upload {
     client: Client,
-    file: FileId,
-    key: WriteKey,
+    pub tenure: Arc<Tenure>,
     /// The next span: its stretches, and short ones after those that are being joined.
     stretches: Vec<Bytes>,
     joined: Bytes,
@@ -59,9 +60,11 @@ pub(crate) struct Upload {
 
 impl Upload {
     pub fn new(client: Client, file: FileId, key: WriteKey) -> Upload {
+        let tenure = Arc::new(Tenure::new(client.clone(), file, key));
+        let layout = Layout { origin: client.region(), crc: 0, spans: Vec::new() };
+        let mut stored = UnsavedSpans::new(file, layout);
+        stored.tenure = Some(tenure.clone());
         Upload {
-            file,
-            key,
             stretches: Vec::new(),
             joined: Bytes::new(),
             ends: Vec::new(),
@@ -69,11 +72,9 @@ impl Upload {
             digest: Digest::new(CrcAlgorithm::Crc32Iscsi),
             storing: VecDeque::new(),
             window: FIRST_WINDOW,
-            stored: UnsavedSpans::new(
-                file,
-                Layout { origin: client.region(), crc: 0, spans: Vec::new() },
-            ),
-            whereabouts: Whereabouts::new(client.clone(), key),
+            stored,
+            whereabouts: Whereabouts::new(client.clone(), tenure.attempts.clone()),
+            tenure,
             broken: None,
             client,
         }
@@ -229,11 +230,11 @@ impl Upload {
         let (len, crc) = (digest.get_amount() as usize, digest.finalize() as u32);
         self.record_finished()?;
         self.wait_for_all_but(self.window - 1).await?;
-        let (client, file) = (self.client.clone(), (self.file, self.key));
+        let (client, attempts) = (self.client.clone(), self.tenure.attempts.clone());
         let room = client.shared.contents.uploading.clone().acquire_many_owned(len as u32).await;
         self.storing.push_back(self.client.env().spawn_owned(async move {
             let (_room, began) = (room, Instant::now());
-            let placed = client.store_span(file, number as u32, stretches, len).await;
+            let placed = client.store_span(&attempts, number as u32, stretches, len).await;
             let placed = placed.map_err(Error::before_write)?;
             if placed.span.crc != crc {
                 let changed = RpcError::Malformed("bytes changed in the writer's memory".into());

@@ -35,6 +35,9 @@ pub struct NotedUpload {
     layout: Layout,
     from: u64,
     ranges: Vec<Range<u64>>,
+    /// If this mount has stored them. They are not given up while a note that names them is in memory.
+    #[serde(skip)]
+    spans: Option<UnsavedSpans>,
 }
 
 impl Lacking {
@@ -52,17 +55,23 @@ impl Lacking {
                 Some(upload) => upload.ranges.push(range),
                 None => {
                     let (file, layout) = (spans.file(), spans.layout());
-                    uploads.push(NotedUpload { file, layout, from, ranges: vec![range] });
+                    let (ranges, spans) = (vec![range], Some(spans));
+                    uploads.push(NotedUpload { file, layout, from, ranges, spans });
                 }
             }
         }
         Lacking { base: base.filter(|_| !of_base.is_empty()).map(|it| (it, of_base)), uploads }
     }
 
+    /// Says whether its note may outlive this mount, so that the uploads must too.
+    pub fn set_kept(&self, is_kept: bool) {
+        self.uploads.iter().flat_map(|it| &it.spans).for_each(|it| it.set_kept(is_kept));
+    }
+
     pub fn backings(&self) -> Backings {
         let of_base = self.base.iter().flat_map(|(_, ranges)| ranges);
         let mut all: Backings = of_base.map(|range| (range.clone(), Backing::Base)).collect();
-        for NotedUpload { file, layout, from, ranges } in &self.uploads {
+        for NotedUpload { file, layout, from, ranges, .. } in &self.uploads {
             let sent = Backing::Sent(*from, UnsavedSpans::new(*file, layout.clone()));
             all.extend(ranges.iter().map(|range| (range.clone(), sent.clone())));
         }

@@ -91,6 +91,7 @@ impl Draft {
         let kept = match self.place().filter(|_| self.is_pending(work)) {
             Some(place) => {
                 let note = self.note(work, place);
+                note.lacking.set_kept(true);
                 work.body.spool.keep_note(Arc::new(note), Outlives::APowerCut).await
             }
             None => work.body.spool.drop_note().await,

@@ -241,11 +241,12 @@ type Sealer = Box<dyn Fn(&Sums) -> Vec<u8> + Send + Sync>;
 
 impl Name {
     fn remove(&mut self) -> Option<Task<()>> {
-        let (path, file) = (self.path.clone(), self.file.take());
+        let (path, file, note) = (self.path.clone(), self.file.take(), self.sealed.take());
         let remove = move || {
             drop(std::fs::remove_file(path.with_extension(NOTE)));
             drop(std::fs::remove_file(path));
-            drop(file);
+            // The uploads that the note names are given up only once it is gone.
+            drop((file, note));
         };
         (!std::mem::replace(&mut self.is_left, true)).then(|| self.env.blocking(remove))
     }
@@ -741,7 +742,7 @@ impl Spool {
             _ => Ok(()),
         };
         self.room.run(remove).await?;
-        name.outlives = None;
+        (name.outlives, name.sealed) = (None, None);
         self.set_noted_len(0).await;
         self.punch_holes().await;
         Ok(())

@@ -33,6 +33,8 @@ const FORMAT: u8 = 1;
 
 /// For how long a mount that is ending waits for a first answer of the primary. A guess, above a failover.
 const LAST_CHANCE: Duration = Duration::from_secs(3);
+/// The same for giving back the room of what it has not saved. A guess: several trips to the primary.
+const LAST_DISCARDS: Duration = Duration::from_secs(1);
 const POLL_EVERY: Duration = Duration::from_millis(20);
 
 /// Whose the bytes in a file of the spool are, and where they belong.
@@ -55,7 +57,7 @@ pub struct Note {
     /// How many bytes of the spool follow those.
     len: u64,
     #[serde(default, with = "Required::<2501>")]
-    lacking: Lacking,
+    pub lacking: Lacking,
 }
 
 impl Note {
@@ -185,7 +187,7 @@ impl Desk {
         self.send_unfinished();
     }
 
-    /// Whether the cluster is likely to take it. The blocks of a save that fails take up room until they are swept.
+    /// Whether the cluster is likely to take it. A save that fails has uploaded its bytes in vain.
     /// This is asked again and again in an outage, so its errors are not logged.
     async fn require_welcome(&self, note: &Note) -> Result<()> {
         let (client, (dir, name)) = (self.client.as_user(note.user.clone()), &note.place);
@@ -226,7 +228,8 @@ impl Desk {
                 found => found?,
             }
         }
-        let mut stored = upload(&client, note, &body, 0).await;
+        let mut not_before = Time::ZERO;
+        let mut stored = upload(&client, note, &body, 0, &mut not_before).await;
         if body.kept > 0 && matches!(stored, Ok(false)) {
             let (path, from) = (&note.path, body.kept);
             tracing::warn!(
@@ -234,7 +237,7 @@ impl Desk {
                 from,
                 "an unfinished version lacks the saved bytes before an offset"
             );
-            stored = upload(&client, note, &body, from).await;
+            stored = upload(&client, note, &body, from, &mut not_before).await;
         }
         stored.map(drop)
     }
@@ -248,16 +251,26 @@ impl Desk {
             tokio::time::sleep(POLL_EVERY).await;
         }
         waiting.leave().await;
+        self.client.discards().until_sent(LAST_DISCARDS).await;
     }
 }
 
 /// Stores the bytes `from` that offset on. It returns false if the saved ones at the start are gone, or closed to the
 /// writer. If the cluster or the spool has lost any others, the version ends before those.
-async fn upload(client: &Client, note: &Note, body: &Body, from: u64) -> Result<bool> {
+///
+/// An upload that is not saved is fenced, so the next one with the note's key must be born later.
+async fn upload(
+    client: &Client,
+    note: &Note,
+    body: &Body,
+    from: u64,
+    not_before: &mut Time,
+) -> Result<bool> {
     let (dir, name) = &note.place;
     let mut writer = client
-        .writer_with((*dir, name), Onto::Unfinished, client.secret_with(note.key), Time::ZERO)
+        .writer_with((*dir, name), Onto::Unfinished, client.secret_with(note.key), *not_before)
         .await?;
+    *not_before = writer.id().born() + Duration::from_secs(1);
     writer.set_mode(note.mode).set_opened(note.opened);
     let size = note.spooled().end;
     let mut offset = from;

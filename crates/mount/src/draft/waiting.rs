@@ -112,6 +112,7 @@ impl Ticket {
     fn remove(&self) {
         drop(std::fs::remove_file(&self.bytes));
         drop(std::fs::remove_file(self.note_path()));
+        self.note.lacking.set_kept(false);
     }
 
     fn evict(&self, why: &str) {
@@ -136,6 +137,7 @@ impl Waiting {
     /// Has the bytes of `spool` wait, and outlive this process.
     pub async fn add(&self, spool: &mut Spool, note: Arc<Note>) -> io::Result<()> {
         let ticket = Ticket { bytes: spool.keep().await?, note, sums: spool.sums().clone().into() };
+        ticket.note.lacking.set_kept(true);
         let noted = move || match ticket.write_note(Outlives::TheMount) {
             Ok(()) => Ok(ticket),
             Err(error) => {

@@ -55,7 +55,9 @@ pub fn is_locked(
                 || holds(Lock::Name(version.dir, version.name.clone()))
         }
         Effect::HandOnDir(dir, ..) => holds(Lock::NewDirectory(*dir)),
-        Effect::Record(file, _) | Effect::Join(file, ..) => holds(Lock::Record(*file)),
+        Effect::Record(file, _) | Effect::EraseAbandoned(file, ..) | Effect::Join(file, ..) => {
+            holds(Lock::Record(*file))
+        }
         // The driver's outbox holds the lock of a new list.
         Effect::Links(id, _) => holds(Lock::Links(*id)) || is_link,
         // A tail is reached only through its file's entry, which another effect changes.

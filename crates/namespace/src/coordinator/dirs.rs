@@ -338,6 +338,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             | Effect::PassDiscount(..)
             | Effect::HandOn(..)
             | Effect::HandOnDir(..)
+            | Effect::EraseAbandoned(..)
             | Effect::Record(..) => {}
         }
     }

@@ -122,9 +122,10 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         Effect::Reclaim(removed)
         | Effect::PassDiscount(removed, _)
         | Effect::HandOn(removed, _) => Some(shards.of(removed.dir)),
-        Effect::Record(file, _) | Effect::BeginTail(file, ..) | Effect::Join(file, ..) => {
-            Some(file.home())
-        }
+        Effect::Record(file, _)
+        | Effect::EraseAbandoned(file, ..)
+        | Effect::BeginTail(file, ..)
+        | Effect::Join(file, ..) => Some(file.home()),
         Effect::Extend(tail, _) => Some(tail.id.home()),
         Effect::Lease(on, _) => Some(on.shard(shards)),
         Effect::Links(id, _) => Some(id.home()),

@@ -312,6 +312,7 @@ impl StorageView<'_> {
                 let report = heard.report.unwrap_or_else(|| self.report(disk));
                 health.capacity_bytes = health.capacity_bytes.saturating_add(report.capacity_bytes);
                 health.used_bytes = health.used_bytes.saturating_add(report.used_bytes);
+                health.unsaved_bytes = health.unsaved_bytes.saturating_add(report.unsaved_bytes);
                 room_bytes = report.room_bytes.saturating_add(room_bytes);
                 health.scrub_age = health.scrub_age.max(report.scrub_age);
             } else {

@@ -99,6 +99,10 @@ impl OpContext<'_> {
         }
         let mut effects = Vec::with_capacity(2);
         effects.extend(new.layout().map(|layout| Effect::Record(new.id, layout.clone())));
+        if let Some((layout, mut abandoned)) = new.layout().zip(new.abandoned.clone()) {
+            abandoned.retain(|it| !it.is_in(&layout.spans));
+            effects.push(Effect::EraseAbandoned(new.id, layout.origin, abandoned));
+        }
         Ok(effects)
     }
 

@@ -103,7 +103,8 @@ fn validate_file(file: &NewFile, map: &ClusterMap) -> Result<(), FsError> {
         }
         NewContents::Symlink(target) if target.contains(&0) => Err(FsError::Invalid),
         NewContents::Stored(layout) | NewContents::Patched(layout, _)
-            if layout.spans.len() > MAX_SPANS =>
+            if layout.spans.len() + file.abandoned.as_ref().map_or(0, |it| it.len())
+                > MAX_SPANS =>
         {
             Err(FsError::TooLarge)
         }

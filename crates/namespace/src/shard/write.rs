@@ -339,6 +339,10 @@ impl Shard {
                 heirs::add_for_dir(state, time, dir, heir, descent.map(|it| *it))
             }
             Effect::Record(file, layout) => self.files.record(state, time, file, layout),
+            Effect::EraseAbandoned(file, origin, spans) => {
+                self.files.erase_abandoned(state, time, (file, origin), spans);
+                Ok(())
+            }
             Effect::MakeDir(dir, parent, access) => {
                 dirs::make(state, time, offset, dir, parent, access);
                 usage::open_account(state, dir)

@@ -6,14 +6,16 @@ use std::time::Duration;
 use clap::ValueEnum;
 use futures::future::{join, join_all, try_join, try_join_all};
 use tidewater_client::contents::BlockIo;
-use tidewater_client::{Client, FsError, Listing, Onto};
+use tidewater_client::{Client, Error, FsError, Listing, Onto, Writer};
 use tidewater_consensus::memory::Image;
-use tidewater_protocol::block::SpanId;
+use tidewater_protocol::block::{EraseBlocks, ReportDamage, SpanId};
 use tidewater_protocol::registry::StoragePolicy;
-use tidewater_protocol::volume::GetVolumes;
+use tidewater_protocol::upkeep::{GiveUp, Task, Upkeep};
+use tidewater_protocol::volume::{DiskAt, GetVolumes};
 use tidewater_protocol::{
-    Contents, Entry, File, GroupId, Method, NodeId, NodeKind, RegionId, Role, Time,
+    Contents, Entry, File, GroupId, Method, NodeId, NodeKind, NumberedSpan, RegionId, Role, Time,
 };
+use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::Shape;
 use tidewater_simulator::faults::{Fault, Nemesis};
 use tidewater_simulator::sim::{Death, Route, Side, Trouble};
@@ -331,6 +333,155 @@ fn a_pruned_instant_is_a_definite_no_only_for_a_caller_that_named_it() {
         assert!(named.list_tree("/0").await.unwrap_err().is(FsError::Pruned));
         let next = east.next_page(&Listing { more: true, ..page }).await;
         assert_eq!(next.unwrap_err().exit_code(), 75);
+        Ok(())
+    });
+}
+
+/// A writer that has stored one span of three copies.
+async fn stored_upload(client: &Client, path: &str) -> Result<Writer, Violation> {
+    let mut writer = client.create(path).await.map_err(violation)?;
+    writer.write(vec![7; 5000]).await.map_err(violation)?;
+    writer.flush().await.map_err(violation)?;
+    Ok(writer)
+}
+
+#[test]
+fn an_upload_that_is_dropped_or_refused_does_not_wait_for_the_sweep() {
+    check(0..3, shape(2, 3), async |shelf| {
+        for region in [EAST, WEST] {
+            let client = shelf.client(region);
+            client.replace("/taken", "").await.map_err(violation)?;
+            let dropped = stored_upload(client, "/f").await?;
+            let refused = stored_upload(client, "/taken").await?;
+            assert_eq!(shelf.blocks(region).len(), 6);
+            drop(dropped);
+            assert!(refused.close().await.unwrap_err().is(FsError::Exists));
+            shelf.until("they are gone", || shelf.blocks(region).is_empty()).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn an_upload_is_given_up_after_an_outage_too() {
+    check(0..2, shape(2, 3), async |shelf| {
+        let writer = stored_upload(shelf.client(WEST), "/f").await?;
+        let cut = shelf.world.afflict(Route::around(Side::Region(WEST)), Trouble::Cut);
+        drop(writer);
+        pass_s(40).await;
+        shelf.world.mend(cut);
+        shelf.until("they are gone", || shelf.blocks(WEST).is_empty()).await
+    });
+}
+
+#[test]
+fn an_upload_stays_for_a_reader_of_its_spans_and_for_a_note() {
+    check(0..2, forgetful(3), async |shelf| {
+        let client = shelf.client(EAST);
+        let read = stored_upload(client, "/read").await?.spans();
+        stored_upload(client, "/noted").await?.spans().set_kept(true);
+        pass_s(20).await;
+        assert_eq!(shelf.blocks(EAST).len(), 6);
+        read.read(client, 0..5000, drop).await.map_err(violation)?;
+        drop(read);
+        pass_s(20).await;
+        assert_eq!(shelf.blocks(EAST).len(), 3);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_upload_stays_for_a_save_whose_outcome_is_unknown() {
+    check(0..2, forgetful(3), async |shelf| {
+        let caller = shelf.cluster.caller(EAST).await?;
+        let mut writer = stored_upload(&caller.client, "/f").await?;
+        let route = Route::around(Side::of([&caller.machine]));
+        shelf.world.afflict(route, Trouble::Censorship(Method::Mutate));
+        assert!(writer.save().await.unwrap_err().may_have_applied());
+        drop(writer);
+        pass_s(20).await;
+        assert_eq!(shelf.blocks(EAST).len(), 3);
+        Ok(())
+    });
+}
+
+#[test]
+fn only_its_writer_gives_a_file_up_and_only_one_of_that_and_its_save_wins() {
+    check(0..4, forgetful(3), async |shelf| {
+        let (client, mut saved) = (shelf.client(EAST), 0);
+        for number in 0..12 {
+            let (secret, path) = (client.new_secret(), format!("/{number}"));
+            let writer = client.writer_with(path.as_str(), Onto::Nothing, secret, Time::ZERO).await;
+            let mut writer = writer.map_err(violation)?;
+            writer.write(vec![7; 5000]).await.map_err(violation)?;
+            writer.finish().await.map_err(violation)?;
+            let spans = vec![NumberedSpan { number: 0, span: writer.spans().layout().spans[0] }];
+            let call = GiveUp { file: writer.id(), key: secret.key, region: EAST, spans };
+            let (home, forged) =
+                (call.file.home().into(), GiveUp { key: client.new_key(), ..call.clone() });
+            assert_eq!(client.call_leader(home, &forged).await, Err(Error::Forbidden));
+
+            let giving_up = async {
+                sleep(shelf.world.draw_ms(0..number * 5 + 1)).await;
+                client.call_leader(home, &call).await
+            };
+            let (closed, is_fenced) = join(writer.close(), giving_up).await;
+            assert_ne!(closed.is_ok(), is_fenced.map_err(violation)?, "{closed:?}");
+            pass_s(5).await;
+            if closed.is_ok() {
+                assert_eq!(client.get(path.as_str()).await.map_err(violation)?, vec![7; 5000]);
+                saved += 1;
+            }
+            shelf
+                .until("only saved files have blocks", || shelf.blocks(EAST).len() == 3 * saved)
+                .await?;
+        }
+        assert!((1..12).contains(&saved));
+        Ok(())
+    });
+}
+
+#[test]
+fn the_save_has_abandoned_spans_erased_even_if_its_writer_then_dies() {
+    check(0..2, forgetful(3), async |shelf| {
+        let caller = shelf.cluster.caller(EAST).await?;
+        let mut writer = stored_upload(&caller.client, "/f").await?;
+        // The first text is stored again at last, and must not go with the second.
+        for byte in [8, 9, 7] {
+            writer.rewrite_span(0, vec![vec![byte; 5000].into()]).await.map_err(violation)?;
+        }
+        writer.close().await.map_err(violation)?;
+        caller.machine.stop(Death::Kill);
+        pass_s(20).await;
+        assert_eq!(shelf.blocks(EAST).len(), 3);
+        assert_eq!(shelf.client(EAST).get("/f").await.map_err(violation)?, vec![7; 5000]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_block_that_is_mended_just_after_its_erasure_is_erased_again() {
+    // Neither a scrub nor the first sweep may erase the fenced span.
+    let care = StoragePolicy { scrub_period: Duration::from_hours(100_000), ..StoragePolicy::DEV };
+    check(0..2, Shape { care, ..forgetful(3) }, async |shelf| {
+        pass_s(10).await;
+        let keeper = shelf.cluster.caller_as(EAST, Role::Meta(NodeId(99))).await?.client;
+        let spans = stored_upload(&keeper, "/f").await?.spans();
+        let (file, span) = (spans.file(), spans.layout().spans[0]);
+        let fence = Upkeep { shard: file.home(), task: Task::Fence(vec![file]) };
+        keeper.call_leader(file.home().into(), &fence).await.map_err(violation)?;
+        let call = GetVolumes { region: EAST, around: span.volume };
+        let volumes = keeper.call_replica(GroupId::Registry, &call).await.map_err(violation)?;
+        let volume = volumes.iter().find(|volume| volume.id == span.volume).expect("it has one");
+        let block = SpanId::new(file, 0, span, volume.geometry).block(0);
+        let DiskAt { node, disk } = volume.sites[&EAST].disks[0];
+
+        // The erasure has reached one disk, which gets the block back from the others.
+        let holder = keeper.peers().node(node, &keeper.map().nodes[&node].address);
+        holder.call(&EraseBlocks { disk, blocks: vec![block] }).await.unwrap().unwrap();
+        holder.notify(&ReportDamage { disk, block });
+        pass_s(20).await;
+        assert_eq!(shelf.blocks(EAST).len(), 2);
         Ok(())
     });
 }

@@ -10,8 +10,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 use tidewater_kv::{KvError, State};
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::upkeep::{ChoreKind, Finished, ReplicationTask};
-use tidewater_protocol::{FileId, Layout, RegionId, Time};
+use tidewater_protocol::{FileId, Layout, NumberedSpan, RegionId, Time};
 
 use super::recent_chores::RecentChores;
 use super::{COUNTS, Files, SPANS_PER_COMMAND};
@@ -227,19 +228,46 @@ impl Files {
         layout: &Layout,
     ) -> u64 {
         let number = self.counts.next_chore;
-        let chore = ReplicationTask { number, since, file, kind, layout: layout.clone() };
+        let chore =
+            ReplicationTask { number, since, file, kind, layout: layout.clone(), abandoned: None };
+        self.queue_in(state, &chore, |region| kind == ChoreKind::Erase || region != layout.origin);
+        number
+    }
+
+    /// Has the `origin` of `file` erase `spans`. The file must be fenced, or have a record that has none of them.
+    pub(in crate::shard) fn erase_abandoned(
+        &mut self,
+        state: &mut dyn State,
+        since: Time,
+        (file, origin): (FileId, RegionId),
+        spans: Since<2, Vec<NumberedSpan>>,
+    ) {
+        let layout = Layout { origin, crc: 0, spans: spans.iter().map(|it| it.span).collect() };
+        let abandoned = Some(spans.map(|all| all.iter().map(|it| it.number).collect()));
+        let (number, kind) = (self.counts.next_chore, ChoreKind::Erase);
+        let chore = ReplicationTask { number, since, file, kind, layout, abandoned };
+        self.queue_in(state, &chore, |region| region == origin);
+    }
+
+    fn queue_in(
+        &mut self,
+        state: &mut dyn State,
+        chore: &ReplicationTask,
+        is_for: impl Fn(RegionId) -> bool,
+    ) {
+        let number = chore.number;
+        assert_eq!(number, self.counts.next_chore, "chores are queued in order");
         for region in self.all_regions() {
-            if !self.is_retired(region) && (kind == ChoreKind::Erase || region != layout.origin) {
-                CHORES.insert(state, &(region, number), &chore);
-                self.counts.backlog_bytes[usize::from(region.0)] += bytes_to_copy(&chore);
-                self.queues[usize::from(region.0)].recent.add(&chore);
+            if !self.is_retired(region) && is_for(region) {
+                CHORES.insert(state, &(region, number), chore);
+                self.counts.backlog_bytes[usize::from(region.0)] += bytes_to_copy(chore);
+                self.queues[usize::from(region.0)].recent.add(chore);
             } else {
                 self.queues[usize::from(region.0)].recent.skip(number);
             }
         }
         self.counts.next_chore += 1;
         COUNTS.put(state, &(), &self.counts);
-        number
     }
 
     pub(super) fn note_suspicion(&mut self, state: &mut dyn State, region: RegionId, time: Time) {

@@ -43,6 +43,10 @@ const FENCE_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 /// still open. It is the default of `abandon_after`, after which the sweep asks anyway.
 const MAY_BE_OPEN_FOR: Duration = Duration::from_hours(24);
 
+/// A writer cannot fence a file that is said to be born further in the future: that fence would never be dropped. A guess, far
+/// above the error of an honest client's clock.
+const MAX_POSTDATING: Duration = Duration::from_hours(24);
+
 const RECORDS: Table<FileId, Record> = Table::new(b'r');
 const FENCES: Table<FileId, ()> = Table::new(b'f');
 const COUNTS: Cell<Counts> = Table::new(b'C');
@@ -420,6 +424,14 @@ impl Files {
                 files.into_iter().try_for_each(|file| pins::renew(state, now, file, at_most))?
             }
             Task::Fence(files) => return self.fence(state, files, locks),
+            Task::GiveUp(file, ..) if file.born() > now + MAX_POSTDATING => {}
+            Task::GiveUp(file, origin, spans) => {
+                let fenced = self.fence(state, vec![file], locks)?;
+                if fenced == [file] {
+                    self.erase_abandoned(state, now, (file, origin), spans);
+                }
+                return Ok(fenced);
+            }
         }
         Ok(Vec::new())
     }
