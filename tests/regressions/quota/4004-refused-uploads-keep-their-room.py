@@ -31,7 +31,8 @@ FLAGS = "--regions", 1, "--storage-nodes", 6, "--disk-size", "64MiB", "--shards"
 with Cluster(*FLAGS) as c, gateway(c) as endpoint:
     c.run("mkdir", "/team"), c.run("chown", "2001:2001", "/team")
     c.run("quota", "set", "/team", "--bytes", "100MiB" if CONTROL else "40MiB")
-    s3, mount = connect(endpoint, c.json("s3", "key", "create", "--user", "2001:2001")), c.mount("east", "--spool", c.root)
+    s3 = connect(endpoint, c.json("s3", "key", "create", "--user", "2001:2001"))
+    mount = c.mount("east", "--spool", c.root)
 
     def used() -> int:
         """What the disks hold now. `df` is a heartbeat behind."""
@@ -74,5 +75,7 @@ with Cluster(*FLAGS) as c, gateway(c) as endpoint:
     for way in ways:
         given(way() == CONTROL, f"the upload {way.__name__} went the other way")
         c.attempt("rm", "/team/result", "/huge")
-        promise(within(40, lambda: used() <= at_first + 4), f"an upload {way.__name__} has left {used() - at_first} MiB")
+        promise(
+            within(40, lambda: used() <= at_first + 4), f"an upload {way.__name__} has left {used() - at_first} MiB"
+        )
     print("held")
