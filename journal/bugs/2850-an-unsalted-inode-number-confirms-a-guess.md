@@ -12,4 +12,15 @@
 - *Files that a client of 0.2.0 saves later.* The commit "Try salting the inodes of old clients' files in the first node (2850)" gave each such save a random salt, and the next commit undid it. We ran a real mount of 0.2.0 against it. That client works the inode out by itself, and is never told another. So its first `fsync` of a new file gave `ESTALE` and left the file empty, with or without `O_EXCL`. Without the salt the same steps passed. A shard that accepted both numbers would not help either: the old mount takes its locks by its own number, so they would exclude nobody who has looked the file up.
 - *Showing another number only to users who may not read the file* would give one file two inode numbers on root's mount, and change it at a `chmod`.
 
+**A second look, once no client of 0.2.0 could connect.** That ends the second kind, so no such file is made any more. For the stored ones we looked for a fix that needs no operator.
+
+*Why hiding the number cannot do.* Take a user who has listed a closed file before the upgrade, and so has a hash of its id. That user can work out the id at any later time, whatever the cluster shows from then on. With the id, the user's calls for the blocks are the same as a rightful reader's. So either the id must stop naming the bytes, or a reader must show something more.
+
+| Option | Why not |
+|---|---|
+| Show every old file's number under a key of the cluster | It leaves the user above. It also changes all inode numbers, which S3 keys and spools have stored |
+| Show another number only to those who may not read | Likewise, and a user still sees the true one on root's mount |
+| Demand a token beside the id of a file that was born before the upgrade | **This would end it**, and old clients no longer stand in its way. A lookup would give a MAC of the id under a new secret of the cluster, and `GetLayout`, every read of a block and every join would check it. That changes each path of reading, and hands a secret to all storage nodes. It was not built |
+| `check --rewrite`, on request | It leaves the leak open by default. And it could not truly say when it is done: an unsalted *record* lives on in links, copies, patched versions, history and snapshots, whose own inode numbers may be salted, and no row says which records had no salt. A linked file cannot be rewritten at all. `import` from a mount already gives a tree new ids, and [security.md](../../docs/security.md#files-from-before-the-salt) says so |
+
 **Test.** `crates/protocol/src/version.rs`.

@@ -8,6 +8,6 @@
 
 **Given up.** Three fixes have kept ever more of the list in a second place. Before `finalize` there is no such place: 0.2.0 must be able to take over, so nothing new may be stored. Nor can the list be worked out afterwards. Inline extents are on no storage disk, and blocks do not tell in which order a copy has its records. The bound of 1 MiB is what one log entry of the coordinator has left beside the longest request. A longer list would have to follow in further entries, and so not in the step that confirms the link.
 
-**How to avoid it.** Finalize an upgrade, and take a backup then.
+**How to avoid it.** Take a backup after the upgrade from 0.2.0.
 
-**Test.** `a_link_that_was_made_before_finalize_can_be_read` is expected to fail.
+**Test.** `a_link_whose_list_of_pieces_takes_over_a_mebibyte_can_be_read` is expected to fail.

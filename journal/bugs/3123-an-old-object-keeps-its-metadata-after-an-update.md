@@ -6,6 +6,8 @@
 
 **Given up.** Its entry is then a joined file with an inherited inode and digests of another version. So is that of a hard link whose other name has gone, which must keep the metadata. Three rules have been built. The fix of 2625 dropped the metadata of both, which was 2765. The fix of that kept it for both. The fix of 3481 hashes the bytes, and cannot go further: the ETag of an upload in parts depends on part sizes that nobody has kept, and to hash up to 5 GiB for each `HEAD` would outlast the clients' timeouts. A mark at the write would not do either, since 0.2.0 may have made that write.
 
-**How to avoid it.** Put the object again.
+**Fix.** The cluster goes by level 2 from its first start, where a shard empties the digests at every write. So no write after the upgrade can leave such an entry.
 
-**Test.** `nor_does_one_that_was_copied_onto_an_object_of_several_parts` is expected to fail.
+**What remains.** An object that was changed in that way before the upgrade keeps the metadata with which 0.2.0 served it. Put it again.
+
+**Test.** `nor_does_one_that_is_copied_onto_an_object_of_several_parts`. It failed while its cluster was at the first level.

@@ -6,6 +6,8 @@
 
 **Cause.** The note names the version that it follows by its id and its length, and both are the same again. A later append would have begun a branch, which shows the loss, but a file's first append begins none.
 
-**Given up.** The note and the file's entry have the same kind of contents as when nothing of this file was lost, and 0.2.0 has recorded nothing else by which to compare them. So a mount can only save both or refuse both. To refuse both would fail every sound stream of two parts that waits through an upgrade, in any cluster that has ever lost a write, which breaks M25 far more often. Notes of this release have the fork.
+**Two histories look the same.** The note and the file's entry are as they would be if nothing of this file had been lost, and 0.2.0 has recorded nothing else by which to compare them. So a mount can only save both or refuse both. At first we saved both, since sound streams would fail too.
 
-**Test.** `nor_is_it_if_its_first_append_is_lost_and_another_writes_as_much_at_that_offset`, which is expected to fail.
+**Fix.** Refuse both. In a cluster that has ever lost writes, a version without a fork follows no file that has been appended to. The stream's rest becomes an unfinished version, so no byte is lost. That deletes the two special cases of 2832. Logs are not concerned, and neither are notes of later releases, which have the fork.
+
+**Tests.** `nor_is_it_if_its_first_append_is_lost_and_another_writes_as_much_at_that_offset` was the expected failure. `a_stream_that_has_lost_nothing_goes_on_only_with_its_fork` now demands the refusal.

@@ -6,6 +6,12 @@
 
 **Cause.** At that level the past counts are kept only in memory. Once the count of the mark is forgotten the node waits for the mark, and Linux wants a file's attributes before it opens it.
 
-**Open, and nothing was built.** We kept the fix of 3111, since a wrong answer ranks above service, and `finalize` ends both. A larger bound would only move the limit. A mend must drop counts by the slowest region's mark, which a shard's state does not know. The same memory is lost at a restart, which 3111's page describes.
+**The worse half.** The same memory is lost at a restart. A replica then gave 1 for a file that had two names at the tide mark and has lost one since.
 
-**Tests.** `before_finalize_a_count_of_the_past_is_not_forgotten` and `nor_is_it_1_once_the_other_name_has_gone` are expected to fail. They lose the memory by a restart, and not by 1,024 changes. The tester's script needs the binary of 0.2.0, which CI does not have.
+**Fix.** No cluster runs at that level any more, so the counts in memory are gone. What remains is a region that reads, after the upgrade, at a mark from before it. A shard that is still at the first level now says "retry" for a list that it lacks, since the list may have ended after the mark. When the shard rises, it stores that time as the one up to which its counts are forgotten, as pruning does. A list that has not changed since the mark is counted as before.
+
+**Options that lost.** Logging an entry on every shard at the start, so that none stays at the first level, would not help a region that is away. Storing the time at the rise to level 1 too would have changed what entries do that ec2acdd3 has already applied.
+
+**What remains.** A cluster that ec2acdd3 has finalized has no such time. That matters only to a region whose mark has stood still from before that `finalize` until after this upgrade.
+
+**Tests.** `a_count_that_ended_at_the_first_level_is_unknown` and `nor_is_it_1_once_the_other_name_has_gone`, which was the expected failure. The first used to demand the count, which nothing stores.
