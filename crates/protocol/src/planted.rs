@@ -68,6 +68,8 @@ pub enum Bug {
     OverlookShares,
     /// An entry remembers only its last few branches, as in release 0.2.
     ForgetBranches,
+    /// A long list of pieces is not repeated, as if it took more than a log entry has room for.
+    NoRoomForLongJoin,
     /// A link is made with the bytes of a version that its source no longer has.
     LinkOutdatedVersion,
     /// A quota's label is spread with no regard to the directories that are being made.

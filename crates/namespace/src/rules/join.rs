@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_protocol::codec::{self, Since};
+use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::reconcile::{MAX_LONG_JOIN_BYTES, Piece};
 use tidewater_protocol::txn::{Effect, Fact, Lock, Question};
 use tidewater_protocol::write::{NewContents, NewFile, Op};
@@ -82,7 +83,9 @@ impl OpContext<'_> {
             && inline_bytes(extents) <= MAX_INLINE_BYTES as u64;
         let short = is_short.then(|| with_layouts(extents, &layouts, MAX_REPEATED_SPANS));
         let all = with_layouts(extents, &layouts, usize::MAX);
-        let is_long = short.as_ref() != Some(&all) && codec::size(&all) <= MAX_LONG_JOIN_BYTES;
+        let is_long = short.as_ref() != Some(&all)
+            && codec::size(&all) <= MAX_LONG_JOIN_BYTES
+            && !planted::is(Bug::NoRoomForLongJoin);
         effects.extend(is_long.then(|| Effect::KeepLongJoin(at.dir.id, level.map(|()| (id, all)))));
         let piece = |extent| Piece::of(level.map(|()| extent));
         let pieces = short.map(|it| level.map(|()| it.into_iter().map(piece).collect()));

@@ -1,5 +1,6 @@
 //! Links and copies that have more pieces than an entry repeats, after their home has come back from a backup.
 
+use tidewater_protocol::planted::{Bug, plant};
 use tidewater_simulator::cluster::Shape;
 
 use crate::appending::append;
@@ -138,16 +139,17 @@ fn what_stays_unreadable_is_counted_until_it_is_purged() {
 fn a_link_whose_list_of_pieces_takes_over_a_mebibyte_can_be_read() {
     run(0..1, shape(), async |shelf| {
         let (east, backup) = (shelf.client(EAST), prepare(shelf, FIRST).await);
-        for _ in 0..1100 {
-            append(shelf, EAST, "/home/f", &[7; 1000]).await;
-        }
+        let text = write_log(shelf, "/home/f").await;
+        // That takes tens of thousands of spans.
+        plant(Some(Bug::NoRoomForLongJoin));
         east.link("/home/f", "/away/f").await.unwrap();
         shelf.cluster.until_at_rest().await?;
+        plant(None);
         restore(shelf.cluster, backup).await;
         pass_s(20).await;
         let read = east.get("/away/f").await;
         assert_eq!(east.status().await.unwrap().broken_files(), u64::from(read.is_err()));
-        assert!(read.expect("bug 3122") == vec![7; 1100 * 1000]);
+        assert!(read.expect("bug 3122") == text);
         Ok(())
     });
 }
