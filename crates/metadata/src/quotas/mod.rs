@@ -9,6 +9,7 @@
 
 mod admission;
 mod arrivals;
+mod authority;
 mod collector;
 mod forecast;
 mod handover;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 
 pub use admission::{Admission, QuotaNews, admit};
 pub use arrivals::Arrival;
+pub use authority::authorize_limits;
 pub use readers::MAX_LAG;
 use tidewater_net::{Router, Task};
 use tidewater_protocol::{Call, GroupId, RpcError, ShardId};
