@@ -10,7 +10,8 @@ use crate::block::WriteKey;
 use crate::link::LinkSource;
 use crate::volume::Epoch;
 use crate::{
-    Access, Extent, FileId, Inode, InodeNumber, Layout, Place, Span, Special, VolumeId, Xattrs,
+    Access, Extent, FileId, Inode, InodeNumber, Layout, NumberedSpan, Place, Special, VolumeId,
+    Xattrs,
 };
 
 /// A file, or bytes for a file, about to be saved.
@@ -53,8 +54,8 @@ pub struct NewFile {
     pub epochs: BTreeMap<VolumeId, Epoch>,
     /// Whether the bytes are the start of a stream that is still being written, so the file is [cut short](crate::File::cut_short).
     pub is_streaming: bool,
-    /// The spans that its writer began in one volume and then stored in another, with their numbers. Their blocks can be erased.
-    pub abandoned: Vec<(u32, Span)>,
+    /// The spans that its writer stored, wholly or in part, and then stored anew. The save has their blocks erased.
+    pub abandoned: Vec<NumberedSpan>,
 }
 
 /// The end of a move that goes with an append.
