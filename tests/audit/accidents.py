@@ -174,6 +174,7 @@ def trespass(n):
     expired, stolen = issue("host", "--valid-for", "1s"), issue("host")
     refused("X2", "read-only-writes", issue("read-only:0:0"), "mkdir", f"/trespass-{now()}")
     refused("X3", "host-changes-the-cluster", stolen, "admin", "set", "--scrub-period", "4m")
+    refused("X3", "host-purges-history", stolen, "quota", "purge", "/", "--all-users")
     if n.admin("revoke", stolen):
         refused("X7", "revoked-credential-served", stolen, "ls", "/")
         region = n.random.choice(REGIONS)

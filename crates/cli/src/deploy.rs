@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use tidewater_deploy::{Deployment, Hosts, write_toml};
+use tidewater_net::ConfigError;
 use tidewater_protocol::Role;
 
 use crate::exit::Exit;
@@ -39,7 +40,7 @@ impl Init {
     pub fn run(self) -> Result<()> {
         let deployment = Deployment::at(&self.dir);
         let hosts = Hosts::load(&self.hosts)?;
-        hosts.require_mark_dirs()?;
+        hosts.require_mark_dirs().map_err(|it| ConfigError::file(&self.hosts, it))?;
         let map = deployment.found(&hosts, |_| {})?;
         if map.sets(map.primary).iter().any(|set| set.len() < AMPLE_VOTERS) {
             eprintln!(

@@ -50,11 +50,13 @@ fn the_directory_of_another_cluster_or_node_is_refused_and_left_alone() {
     cluster.put("/file", "kept");
     cluster.ok("dev down tw");
     let hosts = "[[regions]]\nname = 'far'\nnodes = [
-        { name = 'meta', address = '127.0.0.1:0', data_dir = '../../tw/data/east-meta-1', mark_dir = 'marks' },
-        { name = 'storage', address = 'localhost:0', disks = [
+        { name = 'meta', address = 'META', data_dir = '../../tw/data/east-meta-1', mark_dir = 'marks' },
+        { name = 'storage', address = 'STORAGE', disks = [
             { path = '../../tw/data/east-storage-1/disk-1', size = '1GiB' },
         ] },
     ]";
+    let hosts = hosts.replace("META", &cluster.node("east-meta-1").address);
+    let hosts = hosts.replace("STORAGE", &cluster.node("east-storage-1").address);
     fs::write(cluster.local("hosts.toml"), hosts).unwrap();
     cluster.ok("init hosts.toml other");
     cluster.fails("init hosts.toml other", 2, "holds a cluster already");
