@@ -28,7 +28,7 @@ use crate::{Client, Error, Result, Writing};
 /// that the next holder reads. A guess, far above a commit's time and the skew between leaders.
 const MARGIN: Duration = Duration::from_secs(5);
 
-/// Stands for a lock or claim in [`Client::guarded_by`]. It does not keep the lease.
+/// Stands for a lock or claim in [`WriteOptions::guards`](crate::WriteOptions::guards). It does not keep the lease.
 #[derive(Clone)]
 pub struct Guard(Arc<Tenure>);
 
@@ -59,7 +59,7 @@ impl Guard {
         self.0.until.lock().1 == Time::MAX
     }
 
-    /// Whether a renewal has found the lease gone. [`Client::require_guards`] then tells whether it was lost.
+    /// Whether a renewal has found the lease gone. [`Writing::require_guards`] then tells whether it was lost.
     pub fn may_be_lost(&self) -> bool {
         self.0.is_missing.load(Relaxed) && !self.is_lifted()
     }
