@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use bytes::Bytes;
 use tidewater_protocol::lease::Lease;
@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use crate::contents::{UnsavedSpans, Upload};
 use crate::error::IsNo;
 use crate::foresight::Prospect;
+use crate::implied::Begun;
 use crate::link::SourceWalk;
 use crate::patch::{Base, Part, Patch};
 use crate::path::Path;
@@ -40,13 +41,13 @@ const PROMPT_SAVES: usize = 4;
 /// A file of up to this length is published without a question about quotas, by a client whose last save had room.
 const UNASKED_BYTES: u64 = 2 << 20;
 
-/// A file that is being written. Dropping it saves nothing.
+/// A file that is being written. Dropping it saves nothing, and gives back the room of what it has stored.
 #[must_use = "a file is saved only by `close`"]
 pub struct Writer {
     client: Client,
     options: WriteOptions,
     id: FileId,
-    begun: Time,
+    begun: Begun,
     secret: FileSecret,
     path: Path,
     mode: u16,
@@ -107,7 +108,7 @@ impl Client {
             client: self.clone(),
             options: WriteOptions::default(),
             id: file.id,
-            begun: file.id.born(),
+            begun: Begun::at(file.id.born()),
             secret: FileSecret { key: file.key?, salt: file.salt },
             path: Path::new((at.dir.id, &at.name)).ok()?,
             mode: file.mode,
@@ -228,7 +229,7 @@ impl Writing<'_> {
             client: self.client.clone(),
             options: self.options.clone(),
             id,
-            begun: id.born().max(self.client.seen()),
+            begun: Begun::at(id.born().max(self.client.seen())),
             secret,
             path,
             mode: DEFAULT_MODE,
@@ -315,9 +316,24 @@ impl Writer {
         self.id
     }
 
-    /// When it was begun. Unlike its id's birth, that is never before anything that the client had seen by then.
-    pub fn begun(&self) -> Time {
-        self.begun
+    /// When and where it was begun.
+    pub fn begun(&self) -> &Begun {
+        &self.begun
+    }
+
+    /// For a file that may stay open for longer than the retention period: notes which directories above it an S3 delete
+    /// may prune, so that [`Writer::close`] can make them again.
+    pub async fn note_implied_parents(&mut self) -> Result<()> {
+        self.begun.note_implied(&self.client, &self.path).await
+    }
+
+    /// The CRC32C of its bytes, once it is [finished](Writer::finish), unless it shares another file's.
+    pub fn crc32c(&self) -> Option<u32> {
+        match self.contents.as_ref()? {
+            NewContents::Inline { crc, .. } => Some(*crc),
+            NewContents::Stored(layout) => Some(layout.crc),
+            _ => None,
+        }
     }
 
     /// What the save expects of the name.
@@ -461,6 +477,18 @@ impl Writer {
     pub fn set_change(&mut self, change: Change) -> &mut Writer {
         self.change = change;
         self
+    }
+
+    /// Fails if a file of `len` bytes is known not to fit in its quotas or in the region, so that none of it is stored in vain.
+    /// Nothing is reserved.
+    pub async fn expect(&mut self, len: u64) -> Result<()> {
+        if len <= UNASKED_BYTES {
+            return Ok(());
+        }
+        if let Some((dir, name)) = self.asks_quotas_of.clone() {
+            Box::pin(self.require_room(dir, name, Amount { bytes: len, files: 0 })).await?;
+        }
+        Box::pin(crate::outlook::require_room_in_region(&self.client, len)).await
     }
 
     /// Appends `bytes`, which are stored in the background. After an error, or if the future is
@@ -616,7 +644,7 @@ impl Writer {
                 let path = (self.path.base, self.path.prefix(self.path.end() - 1));
                 reprieve.missed(&self.client, path).await;
                 let writing = self.client.with(self.options.clone());
-                Ok(implied::remake_parents_by(&writing, path, self.begun).await.is_ok())
+                Ok(implied::remake_parents_by(&writing, path, &self.begun).await.is_ok())
             }
             FsError::Outdated if self.onto == Onto::Append(None) => self.store_at_new_home().await,
             _ => Ok(false),
@@ -735,9 +763,8 @@ impl Writer {
         };
         let outcome = self.confirm_and_send(&mut contents, began).await;
         self.client.shared.rooms.note_save(contents.size().unwrap_or(0), &outcome);
-        match outcome {
-            Ok(_) => self.upload.whereabouts.report_leftovers(),
-            Err(_) => self.contents = Some(contents),
+        if outcome.is_err() {
+            self.contents = Some(contents);
         }
         outcome
     }
@@ -768,7 +795,12 @@ impl Writer {
             if let NewContents::Stored(layout) | NewContents::Patched(layout, _) = &mut *contents {
                 layout.spans = Box::pin(self.upload.confirm(since)).await?;
             }
+            // It stays so if this future is dropped.
+            let was_in_doubt = self.upload.tenure.may_be_saved.swap(true, SeqCst);
             let outcome = self.send(contents).await;
+            if !was_in_doubt && outcome.as_ref().is_err_and(|it| !it.may_have_applied()) {
+                self.upload.tenure.may_be_saved.store(false, SeqCst);
+            }
             if !outcome.is_no(FsError::SiteChanged) {
                 return outcome;
             }
@@ -814,7 +846,7 @@ impl Writer {
                 moves: self.moves.clone(),
                 epochs,
                 is_streaming: false,
-                abandoned: Vec::new(),
+                abandoned: self.upload.whereabouts.abandoned(),
             };
             let place = match &mut source {
                 Some(source) => Box::pin(source.with_target(&mut walk, &mut file)).await,
