@@ -31,6 +31,8 @@ So each condition has one of three stages, and one function is called for each. 
 
 One answer differs, for requests that no client of ours makes. A request may now have three conditions besides those of its paths, where it could have two about directories and a lock.
 
+The first version had [a fault](bugs/4100-short-conditions-swell-a-request.md): a condition of one byte broke the bound on the memory that a call takes.
+
 **Options.** `Client::with(WriteOptions)` gives a `Writing`, which has the writes and no reads.
 
 | Option | Why not |

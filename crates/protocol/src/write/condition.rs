@@ -1,6 +1,9 @@
 //! What a client has read, and its write must find still true: optimistic concurrency control.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::lease::Lease;
 use crate::{DirId, InodeNumber, Name, Place, Resolved, Time};
@@ -42,6 +45,35 @@ impl Condition {
             _ => None,
         }
     }
+}
+
+/// Decodes a request's conditions, unless many of them are no detours. A call is charged for twenty times its length,
+/// and such a condition can take a hundred times its one byte.
+pub(super) fn decode_list<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Condition>, D::Error> {
+    /// Far more than a valid request has.
+    const MAX_SHORT: usize = 16;
+
+    struct List;
+    impl<'de> Visitor<'de> for List {
+        type Value = Vec<Condition>;
+
+        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+            write!(f, "at most {MAX_SHORT} conditions besides detours")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Vec<Condition>, A::Error> {
+            let (mut all, mut short) = (Vec::new(), 0);
+            while let Some(condition) = items.next_element::<Condition>()? {
+                short += usize::from(condition.detour().is_none());
+                if short > MAX_SHORT {
+                    return Err(Error::invalid_length(short, &self));
+                }
+                all.push(condition);
+            }
+            Ok(all)
+        }
+    }
+    from.deserialize_seq(List)
 }
 
 /// Something that a path relied on, other than the directories above its end.

@@ -23,6 +23,7 @@ pub struct Mutate {
     /// What for.
     pub op: Op,
     /// What must be true for it to take effect.
+    #[serde(deserialize_with = "super::condition::decode_list")]
     pub conditions: Vec<Condition>,
     /// The latest time at which the operation may take effect. After that its outcome is
     /// [`TooLate`](crate::FsError::TooLate), so a request that was held up on its way cannot undo what was written since.
@@ -113,3 +114,23 @@ pub struct Extras {
 /// What all attempts at one call have in common, even those that another client makes under another [`RequestId`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Receipt(pub [u8; 16]);
+
+#[test]
+fn many_short_conditions_do_not_swell_a_request_in_memory() {
+    use crate::codec::{decode_message, encode_message};
+
+    let op = Op::CheckPath { dir: Resolved::handle(crate::DirId::ROOT) };
+    let example = Mutate::new(tidewater_formats::example(), User::ROOT, op);
+    let climb = Condition::Path(Detour::Climb(Resolved::handle(crate::DirId::ROOT)));
+    for (condition, count, is_decoded) in [
+        (Condition::NotSymlink, 3, true),
+        (Condition::NotSymlink, 1000, false),
+        (Condition::LastRemoved(Time::ZERO), 1000, false),
+        (climb, 1000, true),
+    ] {
+        let request = Mutate { conditions: vec![condition; count], ..example.clone() };
+        let bytes = encode_message(&request);
+        assert_eq!(decode_message::<Mutate>(&bytes).is_ok(), is_decoded);
+        assert!(!is_decoded || size_of_val(&request.conditions[..]) < 20 * bytes.len());
+    }
+}
