@@ -8,6 +8,6 @@
 
 **Left: bug 730.** A user who may open a FIFO one way needs the real inode, and can open that the other way by `/proc/self/fd`.
 
-**Test.** `405-private-socket-and-fifo-open-to-all.py`; `pipes_and_sockets_have_permissions`. `2214-readable-fifo-is-opened-again-to-write.py` shows 730.
+**Test.** `405-private-socket-and-fifo-open-to-all.py`; `pipes_and_sockets_have_permissions`. 730 has since been [mended as 4221](2214-a-mount-is-not-asked-for-some-rights.md).
 
 **Cost.** Another user's FIFO that may be opened only one way gives `EACCES` to calls that the mount cannot make out, such as `openat2`.

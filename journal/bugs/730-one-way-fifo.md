@@ -1,6 +1,6 @@
 # 730: a FIFO that a user may open one way can be reopened the other way
 
-This is **not fixed**. It is a stated limit, in [limits.md](../../docs/limits.md).
+This was left open at first, and later [mended as 4221](2214-a-mount-is-not-asked-for-some-rights.md) by refusing the first open.
 
 **Showed.** A user who may only read a FIFO of mode 644 reopens it to write through `/proc/self/fd`.
 
