@@ -43,11 +43,21 @@ That of 2419 once could not tell, since too little had been copied in its two se
 
 That of 112 failed twice. It mounts an empty `/dev/shm` for its node, and those two runs had the cluster or the binary there. It now keeps the node's messages.
 
+## The scripts of 3302, 1822 and 3182
+
+Those had causes of their own: [4260](4260-get-r-blocked-the-runtime-on-a-slow-disk.md), [4261](4261-a-slow-move-into-a-quota-was-confirmed-uncounted.md) and [4262](4262-a-test-of-read-ahead-counted-the-scrub.md).
+
+## The scripts of 523 and 524
+
+Each gives a voter a set time to take in about a million files. At a load of 150 to 200 on 32 cores both ran out of it, in memory too, so the disk is not the cause.
+The voter of 524 was still writing. That of 523 was up, and had not been restarted. Their limits are unchanged, and each now reserves six cores from the runner. That does not help against others' load.
+
 ## Not explained
 
 Each of these failed only at a load average of about 300 on 32 cores.
 
 - `a_drain_waits_until_the_last_copies…` and `two_rotten_disks_are_survived…`, once each. The runs were stopped before they printed why.
-- The scripts of 523 and 524 ran out of time. That of 524 did so at a load of over 100 too.
+- A writer of `racing_replacements_never_mix` got `ESTALE`, probably by [3420](3420-a-new-mounts-first-release-was-overtaken.md). Since that fix its workload has run 432 times at a load of 200, and 1,578 times in a shorter form with four in ten of the mounts' threads at the lowest priority.
+  That was on over 900 new pairs of mounts, and no call failed. By reading, a lookup still does not wait for a thread that sleeps in a page fault with a release in hand.
 
 Both scripts of 125 held at a load of about 200, and are unchanged. [Their page](125-saved-onto-disks-that-were-given-up.md) says how they can fail on a starved machine.
