@@ -152,6 +152,8 @@ def fill_a_cluster(record):
                 within(60, is_still)
             record.saw("write-succeeds-in-a-full-cluster", "M11", end=done.stdout.strip(), flags=flags)
         compare()
+        verdicts = [c.json("status")["verdict"], c.attempt("admin", "wait-healthy", "--timeout", "3s").returncode, c.json("status")["verdict"]]
+        record.saw("healthy-while-failing", "T4", value=verdicts)
         goes_on("mv", "/f1", "/moved"), goes_on("rm", "/f2")
         files["/moved"], _ = files.pop("/f1"), files.pop("/f2")
         victim, *others = c.nodes(role="storage")
