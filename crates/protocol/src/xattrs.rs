@@ -1,5 +1,9 @@
 //! Extended attributes. They are part of a file's entry or a directory's attributes, so they move,
 //! lag and are restored with it.
+//!
+//! Some describe the bytes and not the file: they are *bound* to the contents. One attribute, the *binding*, names those
+//! bytes and the attributes that came with them, and a save of other bytes ends it. The shards know only that rule. Which
+//! names take part is fixed here by stored data and old logs: they are those of the S3 gateway.
 
 use std::collections::BTreeMap;
 
@@ -84,6 +88,35 @@ impl Xattrs {
         let tags = names.map(|it| s3_tag(&it)).take(MAX_XATTR_BYTES.checked_sub(bare)? / 3);
         let tags = Vec::from_iter(tags);
         Some([start.as_bytes(), TAGS.as_bytes(), tags.as_flattened(), end.as_bytes()].concat())
+    }
+
+    /// The value of the binding, which is empty once it has ended.
+    pub fn binding(&self) -> Option<Bytes> {
+        self.get(DIGESTS_XATTR.as_bytes())
+    }
+
+    /// Notes that the bound attributes describe other bytes than the file's.
+    pub fn end_binding(&mut self) -> Result<(), FsError> {
+        self.apply(&XattrChange {
+            name: DIGESTS_XATTR.into(),
+            value: Some(Bytes::new()),
+            expect: None,
+        })
+    }
+
+    /// These, with the binding and the bound attributes of `other` in place of their own.
+    pub fn with_bound_of(&self, other: &Xattrs) -> Result<Xattrs, FsError> {
+        let mut merged = Xattrs::default();
+        for (from, is_bound) in [(self, false), (other, true)] {
+            for name in from.names().filter(|it| is_s3_xattr(it) == is_bound) {
+                merged.apply_to_file(&XattrChange {
+                    value: from.get(&name),
+                    name,
+                    expect: None,
+                })?;
+            }
+        }
+        Ok(merged)
     }
 
     /// The names, in order.

@@ -14,9 +14,8 @@ use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Effect, Fact};
 use tidewater_protocol::write::{AccessChanges, Change, NewContents, NewFile, Onto, Opened};
 use tidewater_protocol::{
-    Access, Branch, Contents, DIGESTS_XATTR, Entry, Extent, File, FileId, FsError, Inode,
-    InodeNumber, Kind, MAX_EARLIER_BRANCHES, MAX_REPEATED_SPANS, Place, Special, Stored, Tail,
-    Time, Times, XattrChange, Xattrs, is_s3_xattr,
+    Access, Branch, Contents, Entry, Extent, File, FileId, FsError, Inode, InodeNumber, Kind,
+    MAX_EARLIER_BRANCHES, MAX_REPEATED_SPANS, Place, Special, Stored, Tail, Time, Times, Xattrs,
 };
 
 use super::{OpContext, OpPlan, put, times_at};
@@ -68,13 +67,13 @@ impl OpContext<'_> {
             file.cut_short.take_if(|_| file.is_overwrite && !onto.appends());
         }
         if let Some(xattrs) = &new.xattrs {
-            file.xattrs = match new.only_s3_xattrs {
-                true => with_s3_xattrs_of(xattrs, &file.xattrs)?,
+            file.xattrs = match new.only_bound_xattrs {
+                true => file.xattrs.with_bound_of(xattrs)?,
                 false => xattrs.clone(),
             };
         }
         if let Some(old) = old.filter(|_| self.level > Level::FIRST) {
-            outdate_digests(old, new, &mut file)?;
+            end_binding(old, new, &mut file)?;
         }
         let (dir, name) = (at.dir.id, at.name.clone());
         effects.extend(match old {
@@ -359,35 +358,19 @@ impl OpContext<'_> {
     }
 }
 
-/// The gateway's attributes among the `new`, with all others of the `old`.
-fn with_s3_xattrs_of(new: &Xattrs, old: &Xattrs) -> Result<Xattrs, FsError> {
-    let mut merged = Xattrs::default();
-    for (from, is_s3) in [(old, false), (new, true)] {
-        for name in from.names().filter(|it| is_s3_xattr(it) == is_s3) {
-            merged.apply_to_file(&XattrChange { value: from.get(&name), name, expect: None })?;
-        }
-    }
-    Ok(merged)
-}
-
-/// Empties the digests that `file` has taken over from the `old` version, whose bytes they describe.
-fn outdate_digests(old: &File, new: &NewFile, file: &mut File) -> Result<(), FsError> {
-    let digests = |file: &File| file.xattrs.get(DIGESTS_XATTR.as_bytes());
+/// Ends the binding that `file` has taken over from the `old` version: its [bound](Xattrs::binding) attributes describe other bytes.
+fn end_binding(old: &File, new: &NewFile, file: &mut File) -> Result<(), FsError> {
     // As by a second `cp -a` of one original, or a restore of the same version.
     let is_same_again =
         new.xattrs.is_some() && (old.times.mtime_ns == file.times.mtime_ns || new.has_own_xattrs);
-    if digests(file).is_none()
-        || digests(file) != digests(old)
+    if file.xattrs.binding().is_none()
+        || file.xattrs.binding() != old.xattrs.binding()
         || is_same_again
-        // `tar` sets them before it writes. Those of an empty object name its length, and so count for no other.
+        // `tar` sets the binding before it writes. Whoever reads it checks the length and the CRC that it names.
         || old.size() == 0
         || old.version() == file.version()
     {
         return Ok(());
     }
-    file.xattrs.apply(&XattrChange {
-        name: DIGESTS_XATTR.into(),
-        value: Some(Bytes::new()),
-        expect: None,
-    })
+    file.xattrs.end_binding()
 }

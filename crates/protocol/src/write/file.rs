@@ -28,10 +28,10 @@ pub struct NewFile {
     pub change: Change,
     /// All its extended attributes, unless they are to stay as they were.
     pub xattrs: Option<Xattrs>,
-    /// Whether those `xattrs` were read together with these very bytes, so that the S3 digests among them are not outdated.
+    /// Whether those `xattrs` were read together with these very bytes, so that their [binding](Xattrs::binding) stands.
     pub has_own_xattrs: bool,
-    /// Whether only the [gateway's](crate::is_s3_xattr) among `xattrs` are meant. The file keeps the others that it has.
-    pub only_s3_xattrs: bool,
+    /// Whether only the [bound](Xattrs::with_bound_of) among `xattrs` are meant. The file keeps the others that it has.
+    pub only_bound_xattrs: bool,
     /// The file that its writer meant it for, if the save may find another under the name.
     pub opened: Option<Opened>,
     /// Whether it goes on with a version by which the same writer overwrote the file.
@@ -171,7 +171,7 @@ impl NewFile {
             opened,
             continues_overwrite,
             has_own_xattrs: false,
-            only_s3_xattrs: false,
+            only_bound_xattrs: false,
             remembers_branch: false,
             contents,
             sources: Vec::new(),

@@ -153,7 +153,7 @@ struct NewFile {
     #[serde(default, with = "Added::<6801>")]
     has_own_xattrs: Option<Since<1, ()>>,
     #[serde(default, with = "Added::<7005>")]
-    only_s3_xattrs: Option<Since<1, ()>>,
+    only_bound_xattrs: Option<Since<1, ()>>,
     opened: Option<Opened>,
     continues_overwrite: bool,
     #[serde(default, with = "Added::<166>")]
@@ -266,7 +266,7 @@ impl NewFile {
             change: self.change,
             xattrs: self.xattrs,
             has_own_xattrs: self.has_own_xattrs.is_some(),
-            only_s3_xattrs: self.only_s3_xattrs.is_some(),
+            only_bound_xattrs: self.only_bound_xattrs.is_some(),
             opened: self.opened,
             continues_overwrite: self.continues_overwrite,
             remembers_branch: self.remembers_branch,
