@@ -29,6 +29,7 @@ use tidewater_protocol::relay::{RelayCopies, RelayRead};
 use tidewater_protocol::slice::{GetSlice, IsSliceReplicated, ReadSlice, ReportSliceDamage};
 use tidewater_protocol::snapshot::manifest::ReadSnapshot;
 use tidewater_protocol::snapshot::{AwaitSnapshot, FindSnapshot, ListSnapshots};
+use tidewater_protocol::receipts::FindReceipt;
 use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::upgrade::GetRelease;
 use tidewater_protocol::upkeep::{AreReplicated, LookForLost};
@@ -86,6 +87,7 @@ impl Attacker<'_> {
             Method::StatDir => self.call::<StatDir>(Meta).await,
             Method::List => self.call::<List>(Meta).await,
             Method::ListRemoved => self.call::<ListRemoved>(Meta).await,
+            Method::FindReceipt => self.call::<FindReceipt>(Meta).await,
             Method::ListUnfinished => self.call::<ListUnfinished>(Meta).await,
             Method::FindSnapshot => self.call::<FindSnapshot>(Meta).await,
             Method::ListSnapshots => self.call::<ListSnapshots>(Meta).await,

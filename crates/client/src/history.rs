@@ -4,8 +4,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tidewater_protocol::read::{Found, ListRemoved, Listed};
+use tidewater_protocol::receipts::FindReceipt;
 use tidewater_protocol::unfinished::ListUnfinished;
-use tidewater_protocol::write::Removed;
+use tidewater_protocol::write::{Receipt, Removed};
 use tidewater_protocol::{Date, DirId, Entry, FsError, Name, Resolved, Time, Timed};
 
 use crate::path::{Ending, Path};
@@ -245,22 +246,36 @@ impl<'a> History<'a> {
 }
 
 impl Client {
-    /// What has been removed or replaced at a `name` of `dir` after `time`, and when, even if it has been purged since.
-    /// `with_moved` adds what was moved away. Nothing if the user may not list `dir`.
-    pub async fn departures(
+    /// When the user `uid` first changed a `name` of `dir`, or else its own attributes, by a write with that receipt.
+    pub async fn find_receipt(
         &self,
-        (dir, name): (DirId, &Name),
-        time: Time,
-        with_moved: bool,
-    ) -> Result<Vec<(Time, Listed)>> {
+        dir: DirId,
+        name: Option<&Name>,
+        uid: u32,
+        receipt: Receipt,
+    ) -> Result<Option<Time>> {
+        let path = Path::new(dir)?;
+        let walk = Walk::new(self, &path, Purpose::Read);
+        let call = FindReceipt {
+            scope: walk.scope(Resolved::handle(dir)),
+            name: name.cloned(),
+            uid,
+            receipt,
+        };
+        Ok(walk.ask(&call.scope, &call).await?.value.0)
+    }
+
+    /// What has been removed, replaced or moved away from a `name` of `dir`, and when, even if it has been purged since.
+    /// Nothing if the user may not list `dir`.
+    pub async fn departures(&self, (dir, name): (DirId, &Name)) -> Result<Vec<(Time, Listed)>> {
         let path = Path::new((dir, name))?;
         let walk = Walk::new(self, &path, Purpose::Read);
         let call = ListRemoved {
             scope: walk.scope(Resolved::handle(dir)),
             only: Some(name.clone()),
-            after: Some((name.clone(), time)),
+            after: None,
             with_purged: true,
-            with_moved,
+            with_moved: true,
         };
         let page = unless_no(walk.all_pages(call).await)?;
         Ok(page.into_iter().flat_map(|it| it.value.entries).map(|it| (it.0, it.3)).collect())

@@ -27,7 +27,7 @@ pub struct WriteOptions {
     pub recorder: Option<Recorder>,
     /// Whether a removal is meant to empty its directory. A restore of that goes by it.
     pub bulk: Option<Bulk>,
-    /// The caller's name for its call, which the history keeps.
+    /// The caller's name for its call, which a retry can [find](Client::find_receipt) if the write has changed anything.
     pub receipt: Option<Receipt>,
     /// What a restore writes a copy of.
     pub copy_of: Option<Box<Original>>,

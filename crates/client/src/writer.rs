@@ -10,7 +10,7 @@ use tidewater_protocol::quota::Amount;
 use tidewater_protocol::read::Found;
 use tidewater_protocol::slice::SliceKey;
 use tidewater_protocol::write::{
-    Change, Condition, Made, MoveTo, Mutate, NewContents, NewFile, Onto, Op, Opened,
+    Change, Condition, Made, MoveTo, Mutate, NewContents, NewFile, Onto, Op, Opened, Receipt,
 };
 use tidewater_protocol::{
     DirId, Entry, FileId, FsError, MAX_INLINE_BYTES, MAX_SYMLINK_BYTES, Name, Place, Resolved,
@@ -55,7 +55,7 @@ pub struct Writer {
     change: Change,
     xattrs: Option<Xattrs>,
     has_own_xattrs: bool,
-    only_s3_xattrs: bool,
+    only_bound_xattrs: bool,
     opened: Option<Opened>,
     continues_overwrite: bool,
     lock: Option<Box<Lease>>,
@@ -116,7 +116,7 @@ impl Client {
             change: file.change,
             xattrs: file.xattrs,
             has_own_xattrs: file.has_own_xattrs,
-            only_s3_xattrs: file.only_s3_xattrs,
+            only_bound_xattrs: file.only_bound_xattrs,
             opened: file.opened,
             continues_overwrite: file.continues_overwrite,
             lock: request.conditions.iter().find_map(Condition::lease).cloned().map(Box::new),
@@ -237,7 +237,7 @@ impl Writing<'_> {
             change: Change::default(),
             xattrs: None,
             has_own_xattrs: false,
-            only_s3_xattrs: false,
+            only_bound_xattrs: false,
             opened: None,
             continues_overwrite: onto == Onto::Nothing,
             lock: None,
@@ -428,7 +428,7 @@ impl Writer {
 
     /// Has the file keep its extended attributes other than the gateway's.
     pub fn keep_other_xattrs(&mut self) {
-        self.only_s3_xattrs = true;
+        self.only_bound_xattrs = true;
     }
 
     /// Sets all the extended attributes, in the same step as the save.
@@ -470,6 +470,12 @@ impl Writer {
     /// Has it saved only if the `premises` hold. See [`WriteOptions::premises`].
     pub fn set_premises(&mut self, premises: impl IntoIterator<Item = Premise>) -> &mut Writer {
         self.options.premises = Vec::from_iter(premises);
+        self
+    }
+
+    /// Has the save leave a [receipt](WriteOptions::receipt).
+    pub fn set_receipt(&mut self, receipt: Option<Receipt>) -> &mut Writer {
+        self.options.receipt = receipt;
         self
     }
 
@@ -820,7 +826,7 @@ impl Writer {
                 change,
                 xattrs,
                 has_own_xattrs: self.has_own_xattrs,
-                only_s3_xattrs: self.only_s3_xattrs,
+                only_bound_xattrs: self.only_bound_xattrs,
                 opened,
                 continues_overwrite,
                 remembers_branch: onto.appends(),

@@ -14,6 +14,7 @@ use tidewater_protocol::heirs::{Heir, Original};
 use tidewater_protocol::read::{
     Answer, Found, List, ListRemoved, Listed, Locate, Lookup, Page, StatDir, When, Whereabouts,
 };
+use tidewater_protocol::receipts::FindReceipt;
 use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::write::{Condition, Mutate, Op, Removed};
 use tidewater_protocol::{
@@ -96,6 +97,9 @@ impl PastRead for ListRemoved {
         true
     }
 }
+
+/// A receipt tells its own user of that user's own write.
+impl PastRead for FindReceipt {}
 
 impl PastRead for ListUnfinished {
     fn is_of_the_past(&self) -> bool {

@@ -71,6 +71,15 @@ impl Key for FileId {
     }
 }
 
+impl Key for tidewater_protocol::write::Receipt {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        bytes.extend(self.0);
+    }
+    fn read(bytes: &mut Bytes) -> Option<Self> {
+        take(bytes).map(Self)
+    }
+}
+
 /// The rest of a key, as it is stored.
 impl Key for Bytes {
     fn write(&self, bytes: &mut Vec<u8>) {

@@ -136,6 +136,7 @@ methods! {
     115 GetTailAt: Reader,
     116 Pin: Reader,
     170 ListUnfinished: Reader,
+    171 FindReceipt: Reader,
     192 NameOpenFiles: Reader,
     218 GetOutlook: Reader,
     176 AwaitChange: Reader,

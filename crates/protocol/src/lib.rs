@@ -48,6 +48,7 @@ pub mod planted;
 pub mod quota;
 pub mod rack;
 pub mod read;
+pub mod receipts;
 pub mod reconcile;
 pub mod registry;
 pub mod relay;

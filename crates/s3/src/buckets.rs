@@ -11,6 +11,7 @@ use crate::directories;
 use crate::error::InS3;
 use crate::object::timestamp;
 use crate::race::Race;
+use crate::retries;
 use crate::session::{Session, owner};
 
 /// How many buckets' attributes are read at a time. A guess.
@@ -22,13 +23,17 @@ pub async fn create(session: &Session, bucket: &str) -> S3Result<()> {
         return Err(s3_error!(InvalidBucketName));
     }
     let (client, path) = (&session.client, format!("/{bucket}"));
-    let mut race = Race::new(session);
+    let (address, mut race) = (Address::of_bucket(bucket)?, Race::new(session));
     let made = loop {
         session.catch_up().await?;
         let (None, still_free) = client.observe(&path).await.in_s3()? else {
             break Err(FsError::Exists.into());
         };
-        match session.provided([still_free]).make_dir(&path, 0o777 & !session.umask).await {
+        if retries::has_applied(session, &address).await? {
+            return Ok(());
+        }
+        match session.writing(&address, [still_free]).make_dir(&path, 0o777 & !session.umask).await
+        {
             Err(error) if error.is(FsError::Outdated) => race.lost().await?,
             made => break made,
         }
@@ -51,12 +56,14 @@ pub async fn delete(session: &Session, bucket: &str) -> S3Result<()> {
     let mut race = Race::new(session);
     session.catch_up().await?;
     loop {
+        let (found, same) = session.client.observe(address.entry_path()).await.in_s3()?;
+        if retries::has_applied(session, &address).await? {
+            return Ok(());
+        }
+        found.ok_or_else(|| s3_error!(NoSuchBucket))?;
         session.require_bucket(&address).await?;
-        let (Some(_), same) = session.client.observe(address.entry_path()).await.in_s3()? else {
-            return Err(s3_error!(NoSuchBucket));
-        };
         directories::prune_below(&session.client, address.entry_path()).await;
-        match session.provided([same]).remove_dir(address.path()).await {
+        match session.writing(&address, [same]).remove_dir(address.path()).await {
             Err(error) if error.is(FsError::Outdated) => race.lost().await?,
             Err(error) if error.is(FsError::NotEmpty) => return Err(s3_error!(BucketNotEmpty)),
             removed => return removed.if_found()?.map(drop).ok_or_else(|| s3_error!(NoSuchBucket)),

@@ -93,20 +93,16 @@ async fn remove_named(
 async fn remove(session: &Session, address: &Address) -> S3Result<bool> {
     let (client, path) = (&session.client, address.path());
     if address.is_directory() {
-        if session.is_retry {
-            session.catch_up().await?;
-            if Object::find(client, address).await?.is_some() {
-                retries::check_nothing_removed(session, address).await?;
-            }
-        }
         return directories::delete(session, address).await;
     }
     let (mut race, mut has_caught_up) = (Race::new(session), false);
     loop {
         let (found, unchanged) = client.observe(path).await.in_s3()?;
         if found.and_then(|found| Object::of_file(client, found)).is_some() {
-            retries::check_nothing_removed(session, address).await?;
-            match session.provided(race.premises(unchanged)).remove(path).await {
+            if retries::has_applied(session, address).await? {
+                return Ok(true);
+            }
+            match session.writing(address, race.premises(unchanged)).remove(path).await {
                 Err(error) if error.is(FsError::Outdated) || error.is(FsError::IsDirectory) => {
                     race.lost_at(session, path).await?
                 }

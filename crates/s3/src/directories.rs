@@ -20,6 +20,7 @@ use crate::address::Address;
 use crate::error::{InS3, conflict, translate};
 use crate::object::Object;
 use crate::race::Race;
+use crate::retries;
 use crate::session::Session;
 
 const WAS_PUT: &str = "object";
@@ -62,13 +63,22 @@ impl Seen {
         Ok(client.list_page(self.id, None).await?.entries.is_empty())
     }
 
-    async fn set_mark(&self, session: &Session, mark: Option<String>) -> Result<(), Error> {
+    async fn set_mark(
+        &self,
+        session: &Session,
+        address: &Address,
+        mark: Option<String>,
+    ) -> Result<(), Error> {
         let change = XattrChange {
             name: MARK.into(),
             value: mark.map(Into::into),
             expect: Some(self.is_marked()),
         };
-        session.provided(self.premises.clone()).change_xattr(self.id, None, change).await.map(drop)
+        session
+            .writing(address, self.premises.clone())
+            .change_xattr(self.id, None, change)
+            .await
+            .map(drop)
     }
 }
 
@@ -162,7 +172,13 @@ async fn put_with(
 ) -> S3Result<()> {
     let mut race = Race::new(session);
     loop {
-        match put_once(session, address.entry_path(), exclusive).await {
+        let put = match look(&session.client, address.entry_path()).await {
+            _ if retries::has_applied(session, address).await? => return Ok(()),
+            Ok(Found::Free(still_free)) => make(session, address, still_free).await.map(|()| true),
+            Ok(Found::Directory(seen)) => put_onto(session, address, &seen, exclusive).await,
+            Err(error) => Err(error),
+        };
+        match put {
             Ok(true) => return Ok(()),
             Ok(false) => return Err(s3_error!(PreconditionFailed)),
             Err(error) if error.is(FsError::NotFound) => {
@@ -178,18 +194,35 @@ async fn put_with(
     }
 }
 
-/// Returns false if it is `exclusive`, and the object is there.
-async fn put_once(session: &Session, path: &str, exclusive: bool) -> Result<bool, Error> {
-    let client = &session.client;
+/// What a put of `KEY/` finds at its path.
+enum Found {
+    /// Nothing, with the premise that this stays so.
+    Free(Premise),
+    Directory(Box<Seen>),
+}
+
+async fn look(client: &Client, path: &str) -> Result<Found, Error> {
     if let (None, still_free) = client.observe(path).await? {
-        let (mode, mark) = (
-            0o777 & !session.umask,
-            XattrChange { name: MARK.into(), value: Some(WAS_PUT.into()), expect: None },
-        );
-        return session.provided([still_free]).make_dir_with(path, mode, mark).await.map(|()| true);
+        return Ok(Found::Free(still_free));
     }
     client.catch_up().await?;
-    let seen = Seen::at(client, path).await?;
+    Ok(Found::Directory(Seen::at(client, path).await?.into()))
+}
+
+async fn make(session: &Session, address: &Address, still_free: Premise) -> Result<(), Error> {
+    let mark = XattrChange { name: MARK.into(), value: Some(WAS_PUT.into()), expect: None };
+    let (path, mode) = (address.entry_path(), 0o777 & !session.umask);
+    session.writing(address, [still_free]).make_dir_with(path, mode, mark).await
+}
+
+/// Returns false if it is `exclusive`, and the object is there.
+async fn put_onto(
+    session: &Session,
+    address: &Address,
+    seen: &Seen,
+    exclusive: bool,
+) -> Result<bool, Error> {
+    let client = &session.client;
     if exclusive && object_if(client, seen.id, seen.is_empty(client)).await?.is_some() {
         return Ok(false);
     } else if was_put(&seen.xattrs) {
@@ -197,7 +230,7 @@ async fn put_once(session: &Session, path: &str, exclusive: bool) -> Result<bool
         return Ok(!exclusive);
     }
     let mark = if seen.is_marked() { WAS_PUT } else { WAS_PUT_ONTO };
-    seen.set_mark(session, Some(mark.into())).await.map(|()| true)
+    seen.set_mark(session, address, Some(mark.into())).await.map(|()| true)
 }
 
 /// Deletes the object `KEY/`, and returns whether the directory was there. The objects below it stay, and imply it from then on.
@@ -205,25 +238,29 @@ pub async fn delete(session: &Session, address: &Address) -> S3Result<bool> {
     let mut race = Race::new(session);
     session.catch_up().await?;
     loop {
-        match delete_once(session, address.entry_path()).await {
+        let deleted = match Seen::at(&session.client, address.entry_path()).await {
+            Ok(seen) if is_only_implied(&seen.xattrs, seen.access) => {
+                prune(&session.client, address.entry_path()).await.map(drop)
+            }
+            Ok(_) if retries::has_applied(session, address).await? => Ok(()),
+            Ok(seen) => delete_once(session, address, &seen).await,
+            Err(error) => Err(error),
+        };
+        match deleted {
             Err(error) if is_overtaken(&error) => race.lost().await?,
             deleted => return Ok(deleted.if_found()?.is_some()),
         }
     }
 }
 
-async fn delete_once(session: &Session, path: &str) -> Result<(), Error> {
-    let client = &session.client;
-    let seen = Seen::at(client, path).await?;
-    if is_only_implied(&seen.xattrs, seen.access) {
-        return prune(client, path).await.map(drop);
-    }
-    match session.provided(seen.premises.clone()).remove_dir(path).await {
+async fn delete_once(session: &Session, address: &Address, seen: &Seen) -> Result<(), Error> {
+    let (client, path) = (&session.client, address.entry_path());
+    match session.writing(address, seen.premises.clone()).remove_dir(path).await {
         Err(error) if error.is(FsError::NotEmpty) => {
             if has_mark(&seen.xattrs, WAS_PUT_ONTO) {
-                seen.set_mark(session, None).await?;
+                seen.set_mark(session, address, None).await?;
             } else if has_mark(&seen.xattrs, WAS_PUT) {
-                seen.set_mark(session, Some(implied::mark(seen.access))).await?;
+                seen.set_mark(session, address, Some(implied::mark(seen.access))).await?;
                 // Its last object may have gone meanwhile.
                 _ = prune(client, path).await;
             }

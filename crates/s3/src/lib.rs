@@ -37,7 +37,6 @@ mod panics;
 mod pauses;
 mod put;
 mod race;
-mod recent;
 mod retries;
 mod saving;
 mod screen;

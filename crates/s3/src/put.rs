@@ -19,7 +19,7 @@ use crate::directories;
 use crate::error::{InS3, unsupported};
 use crate::object::{Conditions, EMPTY_ETAG, Object};
 use crate::race::Race;
-use crate::retries;
+use crate::retries::{self, EarlierTry};
 use crate::saving::{Expected, Saving};
 use crate::session::Session;
 use crate::transfer::{object_bytes, request_body};
@@ -52,17 +52,18 @@ async fn or_earlier_try(
         Err(error) if session.is_retry && error.status_code().is_some_and(is_no) => error,
         saved => return saved,
     };
-    if !address.is_directory() {
-        return retries::earlier_object(session, address)
+    earlier_answer(session, address).await?.ok_or(refusal)
+}
+
+/// The answer to an earlier try that has taken effect.
+async fn earlier_answer(session: &Session, address: &Address) -> S3Result<Option<Saved>> {
+    if address.is_directory() {
+        return Ok(retries::has_applied(session, address)
             .await?
-            .map(|it| (it.etag, it.checksum))
-            .ok_or(refusal);
+            .then(|| (EMPTY_ETAG.into(), None)));
     }
-    // A directory does not say who has put it.
-    match *refusal.code() == S3ErrorCode::PreconditionFailed {
-        true => Err(s3_error!(InternalError, "The object is there, perhaps from an earlier try.")),
-        false => Err(refusal),
-    }
+    let object = retries::earlier_object(session, address, session.receipt(address)).await?;
+    Ok(object.map(|it| (it.etag, it.checksum)))
 }
 
 async fn save_body(
@@ -83,23 +84,21 @@ async fn save_body(
         let (size, verifier) =
             session.transfers.receive(body, len, verifier, Some(&mut saving.writer)).await?;
         let (etag, checksum) = verifier.finish()?;
-        if retries::earlier_object(session, address).await?.is_some_and(|it| it.etag == etag) {
-            return Ok((etag, checksum));
-        }
         let mut digests = saving.digests(size, etag, checksum);
         digests.invocation.clone_from(&session.invocation);
         saving.finish(&attributes, &digests).await?;
         let mut race = Race::new(session);
-        while !save_once(session, &mut saving, &digests, &race).await? {
+        while !save_once(session, address, &mut saving, &digests, &race).await? {
             race.lost_at(session, address.path()).await?;
         }
         Ok((digests.etag, digests.checksum))
     }
 }
 
-/// One try, unless an earlier try of the same call has saved the object.
+/// One try, unless an earlier try of the same call has saved these bytes.
 async fn save_once(
     session: &Session,
+    address: &Address,
     saving: &mut Saving<'_>,
     digests: &Digests,
     race: &Race,
@@ -108,7 +107,14 @@ async fn save_once(
     if seen.object.as_ref().is_some_and(|it| it.is_saved_by(session) && it.etag == digests.etag) {
         return Ok(true);
     }
-    saving.save(&seen, race).await
+    match EarlierTry::find(session, address, session.receipt(address)).await? {
+        Some(earlier)
+            if earlier.object(session).await?.is_none_or(|it| it.etag == digests.etag) =>
+        {
+            Ok(true)
+        }
+        _ => saving.save(&seen, race).await,
+    }
 }
 
 async fn put_directory(session: &Session, address: &Address, expected: Expected) -> S3Result<()> {
@@ -164,9 +170,6 @@ async fn save_copy(
         _ => None,
     };
     let from = address_of(&input.copy_source)?;
-    if let Some(own) = retries::earlier_object(session, address).await? {
-        return Ok((own.etag, own.checksum));
-    }
     loop {
         let (source, unchanged) = open_source(session, &from, &conditions).await?;
         if from == *address && replaced.is_none() {
@@ -187,7 +190,13 @@ async fn save_copy(
             None => source.attributes(session).await?,
         };
         saving.finish(&attributes, &digests).await?;
-        if save_once(session, &mut saving, &digests, &race).await? {
+        let seen = saving.look().await?;
+        // The source may have changed since an earlier try has copied it.
+        if let Some(own) = seen.object.as_ref().filter(|it| it.is_saved_by(session)) {
+            return Ok((own.etag.clone(), own.checksum.clone()));
+        } else if let Some(answer) = earlier_answer(session, address).await? {
+            return Ok(answer);
+        } else if saving.save(&seen, &race).await? {
             return Ok((digests.etag, digests.checksum));
         }
         race.lost_copy(session, from.path(), address.path()).await?;

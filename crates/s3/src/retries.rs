@@ -1,14 +1,32 @@
-//! Knowing an SDK's retry of a call whose earlier try has succeeded. An object keeps the id of the call that saved it.
-//! A retry that cannot tell changes nothing, and says that the outcome is unknown.
+//! Knowing an SDK's retry of a call whose earlier try has succeeded.
+//!
+//! Each write leaves a [receipt](tidewater_protocol::receipts) with its directory. A retry looks for that in every directory
+//! that has had its key's path, and does so after it has read the key: an earlier try that lands later makes the premise
+//! of its write false. A retry that cannot tell changes nothing, and says that the outcome is unknown.
 
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
 use hyper::header::HeaderValue;
+use s3s::crypto::{Checksum as _, Sha256};
 use s3s::{S3Error, S3Result, s3_error};
+use tidewater_client::{Client, DirId, Error, Listed, Name, Result, Time, User};
+use tidewater_protocol::write::Receipt;
 
 use crate::address::Address;
 use crate::error::InS3;
 use crate::object::Object;
-use crate::recent::Recent;
 use crate::session::Session;
+
+/// With a shorter retention period, the receipt of an earlier try may have gone. A guess: an SDK waits a minute for each answer.
+const SHORTEST_RETENTION: Duration = Duration::from_mins(10);
+
+/// The most directories of one path that are searched. A guess: each is a read or two.
+const MAX_SEARCHED: usize = 1024;
+
+/// How many of those are read at once. A guess.
+const PARALLEL_READS: usize = 16;
 
 /// The header is like `attempt=2; max=3`.
 pub fn is_later_attempt(header: &HeaderValue) -> bool {
@@ -16,39 +34,142 @@ pub fn is_later_attempt(header: &HeaderValue) -> bool {
     fields.any(|it| it.trim().strip_prefix("attempt=").is_some_and(|number| number != "1"))
 }
 
-/// What an earlier try has saved at `address`, though it may have been replaced, removed or moved since.
-pub async fn earlier_object(session: &Session, address: &Address) -> S3Result<Option<Object>> {
-    if !session.is_retry || address.is_directory() {
-        return Ok(None);
-    }
-    session.catch_up().await?;
-    recent_object(session, address, |it| it.is_saved_by(session)).await
+/// The receipt for what the `call`, or the upload of that id, does at `address`.
+pub fn receipt(call: &str, address: &Address) -> Receipt {
+    let named = [call, "\0", address.path()].concat();
+    Receipt(*Sha256::checksum(named.as_bytes()).first_chunk().expect("a hash is longer than that"))
 }
 
-/// The wanted object, if the key holds it or has lately held it.
-pub async fn recent_object(
+/// Where and when an earlier try has taken effect.
+pub struct EarlierTry {
+    dir: DirId,
+    name: Name,
+    time: Time,
+}
+
+impl EarlierTry {
+    /// The earlier try that has left `receipt`, if the request is a retry and there was one.
+    pub async fn find(
+        session: &Session,
+        address: &Address,
+        receipt: Option<Receipt>,
+    ) -> S3Result<Option<EarlierTry>> {
+        if !session.is_retry {
+            return Ok(None);
+        }
+        let receipt = receipt.ok_or_else(unknown)?;
+        session.catch_up().await?;
+        // The user may be unable to list those directories, or to reach them by now.
+        let root = session.client.as_user(User::ROOT);
+        let has_gaps = root.map().retention < SHORTEST_RETENTION;
+        let mut search = Search { root, dirs: vec![DirId::ROOT], has_gaps };
+        match search.run(address, session.client.user().uid, receipt).await.in_s3()? {
+            None if search.has_gaps => Err(unknown()),
+            found => Ok(found),
+        }
+    }
+
+    /// The object that it has saved, unless that has been purged.
+    pub async fn object(&self, session: &Session) -> S3Result<Option<Object>> {
+        let then = session.client.as_user(User::ROOT).at(self.time);
+        let found = unless_no(then.lookup((self.dir, &self.name)).await).in_s3()?;
+        Ok(found.and_then(|it| Object::of_file(&session.client, it)))
+    }
+}
+
+/// What an earlier try has saved at `address`, though it may have been replaced, removed or moved since.
+pub async fn earlier_object(
     session: &Session,
     address: &Address,
-    is_wanted: impl Fn(&Object) -> bool,
+    receipt: Option<Receipt>,
 ) -> S3Result<Option<Object>> {
-    let client = &session.client;
-    let mut recent = Recent::of(client, address).await.in_s3()?;
-    let files = recent.files().await.in_s3()?;
-    match files.into_iter().filter_map(|it| Object::of_file(client, it)).find(is_wanted) {
-        None if recent.has_gaps => Err(unknown()),
-        found => Ok(found),
+    match EarlierTry::find(session, address, receipt).await? {
+        Some(earlier) => earlier.object(session).await?.ok_or_else(unknown).map(Some),
+        None => Ok(None),
     }
 }
 
-/// For a delete that has seen an object at `address`. A removal does not say who made it, so any recent one may be an earlier try's.
-pub async fn check_nothing_removed(session: &Session, address: &Address) -> S3Result<()> {
-    if !session.is_retry {
-        return Ok(());
+/// Whether an earlier try of the session's call has changed `address`.
+pub async fn has_applied(session: &Session, address: &Address) -> S3Result<bool> {
+    Ok(EarlierTry::find(session, address, session.receipt(address)).await?.is_some())
+}
+
+struct Search {
+    root: Client,
+    /// The directories that have, or have had, the path so far.
+    dirs: Vec<DirId>,
+    has_gaps: bool,
+}
+
+impl Search {
+    async fn run(
+        &mut self,
+        address: &Address,
+        uid: u32,
+        receipt: Receipt,
+    ) -> Result<Option<EarlierTry>> {
+        let names = address.entry_path().split('/').skip(1).map(Name::new);
+        let mut names = names.collect::<Result<Vec<_>, _>>()?;
+        let name = names.pop().expect("a path begins with its bucket");
+        for above in &names {
+            self.descend(above).await?;
+        }
+        let mut found = self.ask(Some(&name), uid, receipt).await?;
+        // The put or delete of `dir/` may have changed only its mark.
+        if found.is_none() && address.is_directory() {
+            self.descend(&name).await?;
+            found = self.ask(None, uid, receipt).await?;
+        }
+        Ok(found.map(|(dir, time)| EarlierTry { dir, name, time }))
     }
-    let recent = Recent::of(&session.client, address).await.in_s3()?;
-    match recent.may_have_lost(address.is_directory()).await.in_s3()? {
-        true => Err(unknown()),
-        false => Ok(()),
+
+    async fn descend(&mut self, name: &Name) -> Result<()> {
+        let root = &self.root;
+        // The present is read first, so what leaves meanwhile is found by one of the two reads.
+        let read = |dir: DirId| async move {
+            let present = unless_no(root.lookup((dir, name)).await)?;
+            let mut all = root.departures((dir, name)).await?;
+            all.extend(present.map(|it| (Time::MAX, Listed::from(&it.value))));
+            Ok::<_, Error>(all)
+        };
+        let reads = stream::iter(std::mem::take(&mut self.dirs)).map(read).buffered(PARALLEL_READS);
+        let mut all: Vec<_> = reads.try_concat().await?;
+        all.sort_by_key(|(until, _)| Reverse(*until));
+        for (_, listed) in all {
+            match listed {
+                Listed::Directory(dir) if self.dirs.contains(&dir) => {}
+                Listed::Directory(dir) if self.dirs.len() < MAX_SEARCHED => self.dirs.push(dir),
+                Listed::Directory(_) => self.has_gaps = true,
+                Listed::File(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn ask(
+        &self,
+        name: Option<&Name>,
+        uid: u32,
+        receipt: Receipt,
+    ) -> Result<Option<(DirId, Time)>> {
+        let ask = |dir: DirId| async move {
+            let applied = unless_no(self.root.find_receipt(dir, name, uid, receipt).await)?;
+            Ok::<_, Error>(applied.flatten().map(|time| (dir, time)))
+        };
+        let mut answers = stream::iter(self.dirs.clone()).map(ask).buffered(PARALLEL_READS);
+        while let Some(answer) = answers.try_next().await? {
+            if answer.is_some() {
+                return Ok(answer);
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn unless_no<T>(answer: Result<T>) -> Result<Option<T>> {
+    match answer {
+        Err(Error::FsError(..)) => Ok(None),
+        answer => answer.map(Some),
     }
 }
 

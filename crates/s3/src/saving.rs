@@ -85,7 +85,7 @@ impl<'a> Saving<'a> {
         };
         writer.set_path(address.path()).in_s3()?.set_mode(0o666 & at_most & !session.umask);
         // With `If-Match` too, a put replaces the file whole, so a mount's truncating save may replace it in turn.
-        writer.set_continues_overwrite(true);
+        writer.set_continues_overwrite(true).set_receipt(session.receipt(address));
         let saving = Saving {
             session,
             address,

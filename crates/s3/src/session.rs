@@ -4,11 +4,13 @@ use s3s::dto::Owner;
 use s3s::{S3Error, S3Result, s3_error};
 use tidewater_client::{Client, DirId, Premise, WriteOptions, Writing};
 use tidewater_protocol::Entry;
+use tidewater_protocol::write::Receipt;
 
 use crate::address::Address;
 use crate::caller::Caller;
 use crate::error::InS3;
 use crate::pauses::SourcePauses;
+use crate::retries;
 use crate::transfer::Transfers;
 use crate::uploads::Uploads;
 
@@ -33,9 +35,19 @@ impl Session {
         premises.into_iter().chain([Premise::wanted(move || caller.is_waiting())]).collect()
     }
 
-    /// For a write that relies on those.
-    pub fn provided(&self, premises: impl IntoIterator<Item = Premise>) -> Writing<'_> {
-        self.client.with(WriteOptions::provided(self.while_awaited(premises)))
+    /// For the write that its call makes at `address`, which relies on those.
+    pub fn writing(
+        &self,
+        address: &Address,
+        premises: impl IntoIterator<Item = Premise>,
+    ) -> Writing<'_> {
+        let (premises, receipt) = (self.while_awaited(premises), self.receipt(address));
+        self.client.with(WriteOptions { premises, receipt, ..WriteOptions::default() })
+    }
+
+    /// What its call leaves with a write at `address`, for a retry to find.
+    pub fn receipt(&self, address: &Address) -> Option<Receipt> {
+        self.invocation.as_ref().map(|call| retries::receipt(call, address))
     }
 
     pub async fn require_bucket(&self, address: &Address) -> S3Result<DirId> {

@@ -1,11 +1,10 @@
-"""Owed (P4): a retry whose first try never arrived takes effect, and one that cannot tell changes nothing.
+"""Owed (P4): a retry whose first try never arrived takes effect, and one whose first try did changes nothing.
 
 It guards the fixes of 3521 and 3522, which could refuse too much, and tries their other cases.
 """
 
 import os
 
-from botocore.exceptions import ClientError
 from rig import Cluster, promise
 from s3_rig import balancer, connect, gateway
 
@@ -30,13 +29,6 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
         if any(it["Key"] == name for it in listed) != wanted:
             broken.append(f"{case}: {name} is {'missing' if wanted else 'there'}")
 
-    def unknown(call, case: str) -> None:
-        try:
-            call()
-            broken.append(f"{case}: it claims to know")
-        except ClientError as error:
-            broken.extend([] if error.response["Error"]["Code"] == "InternalError" else [f"{case}: {error}"])
-
     put(late, "new/key"), put(late, "new/key", b"y"), delete(late, "new/key"), delete(late, "new/key")
     expect("new/key", False, "a delete after overwrites")
     put(late, "new/key")
@@ -54,11 +46,11 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
     for name in ["pruned/lock", "marker/"]:
         put(s3, name, b"")
         losses.append(lambda name=name: put(s3, name, b""))
-        unknown(lambda name=name: delete(lossy, name), f"a delete of {name}")
+        delete(lossy, name)
         expect(name, True, "a delete whose key was made again")
     losses.append(lambda: put(s3, "pruned/lock"))
     answer = lossy.delete_objects(Bucket="data", Delete={"Objects": [{"Key": "pruned/lock"}, {"Key": "job"}]})
     codes = [it["Code"] for it in answer.get("Errors", [])]
-    broken += [] if codes == ["InternalError"] else [f"a batch ends in {codes}"]
+    broken += [] if not codes and len(answer["Deleted"]) == 2 else [f"a batch ends in {codes}"]
     expect("pruned/lock", True, "a batch"), expect("job", False, "a batch")
     promise(not broken, "; ".join(broken))

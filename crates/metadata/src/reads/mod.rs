@@ -20,6 +20,7 @@ use tidewater_protocol::lease::{LastKnownLock, Ranges};
 use tidewater_protocol::read::{
     Answer, GetExtents, GetLayout, GetTailAt, List, Lookup, StatDir, When,
 };
+use tidewater_protocol::receipts::FindReceipt;
 use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::{Extent, FsError, Layout, Role, RpcError, ShardId, Tail, Time};
 use tokio::time::{Instant, timeout_at};
@@ -52,6 +53,7 @@ pub fn routes(node: &Arc<Node>, router: &mut Router) {
         .on(node, Node::query_by_id::<List>)
         .on(node, Node::list_removed)
         .on(node, async |node, context, call: ListUnfinished| node.query(&context, &call).await)
+        .on(node, async |node, context, call: FindReceipt| node.query(&context, &call).await)
         .on(node, Node::locate)
         .on(node, Node::get_layout)
         .on(node, Node::get_extents)

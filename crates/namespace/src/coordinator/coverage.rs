@@ -58,6 +58,8 @@ pub fn is_locked(
         Effect::Record(file, _) | Effect::Join(file, ..) => holds(Lock::Record(*file)),
         // The driver's outbox holds the lock of a new list.
         Effect::Links(id, _) => holds(Lock::Links(*id)) || is_link,
+        // A read of a receipt waits for the lock of the effect that it is for.
+        Effect::KeepReceipt(..) => true,
         // A tail is reached only through its file's entry, which another effect changes.
         Effect::Extend(..) | Effect::BeginTail(..) | Effect::KeepLongJoin(..) => true,
     };

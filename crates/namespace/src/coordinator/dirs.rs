@@ -335,6 +335,7 @@ pub fn carry_out(state: &mut dyn State, time: Time, effects: &[Effect]) -> Resul
             | Effect::FirstXattrs(..)
             | Effect::Reclaim(_)
             | Effect::Interrupt(..)
+            | Effect::KeepReceipt(..)
             | Effect::PassDiscount(..)
             | Effect::HandOn(..)
             | Effect::HandOnDir(..)

@@ -116,6 +116,7 @@ pub fn shard_of_effect(shards: ShardCount, effect: &Effect) -> Option<ShardId> {
         | Effect::Label(dir, _)
         | Effect::SetQuota(dir, _)
         | Effect::Interrupt(dir, _)
+        | Effect::KeepReceipt(dir, _)
         | Effect::HandOnDir(dir, ..)
         | Effect::ChangeDir(dir, ..)
         | Effect::RemoveDir(dir, _) => Some(shards.of(*dir)),

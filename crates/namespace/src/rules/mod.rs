@@ -73,6 +73,7 @@ impl OpContext<'_> {
         effects.extend(self.take_over(&effects));
         if !effects.is_empty() {
             self.require_grant()?;
+            effects.extend(self.receipt());
         }
         let made = match self.op {
             Op::MakeDir { .. } => self.new_dir.map(Made::Directory),
@@ -91,6 +92,20 @@ impl OpContext<'_> {
             _ => None,
         };
         Ok(Plan { effects, made })
+    }
+
+    /// Only an operation on one name, or on a directory's extended attributes, leaves its receipt.
+    fn receipt(&self) -> Option<Effect> {
+        let receipt = Since::new(self.level, (self.user.uid, self.write.receipt?)).ok()?;
+        let dir = match self.op {
+            Op::Save { at, .. }
+            | Op::Remove { at }
+            | Op::MakeDir { at, .. }
+            | Op::RemoveDir { at, .. } => &at.dir,
+            Op::ChangeDirXattr { dir, .. } => dir,
+            _ => return None,
+        };
+        Some(Effect::KeepReceipt(dir.id, receipt))
     }
 
     fn ruling(&self) -> OpPlan {

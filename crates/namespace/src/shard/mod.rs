@@ -29,6 +29,7 @@ mod long_joins;
 mod position;
 mod queries;
 mod read;
+mod receipts;
 mod reconcile;
 mod sharing;
 pub mod snapshots;
@@ -354,6 +355,7 @@ impl Shard {
             || self.files.any_pin_ended_by(state, time)?
             || Parts::first_released_by(state, time)?.is_some()
             || link_counts::any_ended_by(state, time)?
+            || receipts::any_left_by(state, time)?
             || catalog::any_deleted_by(state, time)?
             || unfinished::any_stored_by(state, Space::Inline, time)?
             || unfinished::any_stored_by(state, Space::Blocks, time)?)
@@ -412,6 +414,7 @@ impl Shard {
         self.parts.prune(state, &mut self.files, now, until)?;
         catalog::prune(state, until)?;
         link_counts::prune(state, until)?;
+        receipts::prune(state, until)?;
         for space in [Space::Inline, Space::Blocks] {
             unfinished::prune(state, &mut self.files, now, space, until)?;
         }

@@ -13,7 +13,8 @@ use tidewater_protocol::write::{Mutation, Op, Removed, RequestId};
 use tidewater_protocol::{Date, DateOffset, DirId, Entry, FsError, Time, Timed, TxnId, codec};
 
 use super::{
-    Output, Shard, conditions, dirs, heirs, history, links, long_joins, tails, unfinished, usage,
+    Output, Shard, conditions, dirs, heirs, history, links, long_joins, receipts, tails,
+    unfinished, usage,
 };
 use crate::coordinator::shard_of_lock;
 use crate::rules::{self, OpContext, Plan};
@@ -331,6 +332,7 @@ impl Shard {
                 usage::pass_discount(state, time, restored, name.into_inner())
             }
             Effect::Interrupt(dir, after) => history::note_interrupted(state, dir, after, time),
+            Effect::KeepReceipt(dir, receipt) => receipts::add(state, time, dir, receipt),
             Effect::HandOn(version, heir) => heirs::add(state, time, version, heir),
             Effect::HandOnDir(dir, heir, descent) => {
                 heirs::add_for_dir(state, time, dir, heir, descent.map(|it| *it))

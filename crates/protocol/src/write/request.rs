@@ -33,7 +33,7 @@ pub struct Mutate {
     pub bulk: Option<Bulk>,
     /// What else it does in the same step.
     pub extras: Option<Box<Extras>>,
-    /// The caller's name for its call, to be kept with the version that the operation ends.
+    /// The caller's name for its call, to be [kept](crate::receipts) with its directory.
     pub receipt: Option<Receipt>,
     /// What it restores a copy of. The file that is saved, or the directory whose permissions are set, becomes its heir.
     pub copy_of: Option<Box<Original>>,

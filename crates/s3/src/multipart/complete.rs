@@ -13,6 +13,7 @@ use crate::address::Address;
 use crate::checksum::{Checksum, etag_of_parts};
 use crate::object::Object;
 use crate::race::Race;
+use crate::retries;
 use crate::saving::{Expected, Saving};
 use crate::session::Session;
 use crate::uploads::{Manifest, Upload};
@@ -36,9 +37,12 @@ pub async fn complete(
         // A repeat that finds the upload ended finds what it made.
         Err(error) => {
             let is_own = |it: &Object| it.upload.as_ref() == Some(id);
-            let made = match session.is_retry {
-                true => crate::retries::recent_object(session, &address, is_own).await?,
-                false => Object::find(&session.client, &address).await?.filter(is_own),
+            let made = match Object::find(&session.client, &address).await?.filter(is_own) {
+                None => {
+                    retries::earlier_object(session, &address, Some(retries::receipt(id, &address)))
+                        .await?
+                }
+                made => made,
             };
             digests_of(made.ok_or(error)?)
         }
@@ -88,6 +92,7 @@ async fn save(
     let mut saving =
         Saving::begin(session, address, expected, source_mode, vec![upload.still_open().await?])
             .await?;
+    saving.writer.set_receipt(Some(retries::receipt(&upload.id, address)));
     saving.join(&upload.excerpts(&parts).await?).await?;
     let mut digests = saving.digests(size, etag, checksum);
     digests.upload = Some(upload.id.clone());
