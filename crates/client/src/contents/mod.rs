@@ -25,6 +25,7 @@ mod stalls;
 mod stored_file;
 mod stretches;
 mod tail;
+mod tenure;
 mod unsaved_spans;
 mod upload;
 mod volumes;
@@ -46,6 +47,7 @@ pub use stalls::STALL_STEP;
 pub(crate) use stretches::append;
 pub use stretches::zeros;
 pub(crate) use tail::TailReader;
+pub use tenure::Discards;
 pub use unsaved_spans::UnsavedSpans;
 pub(crate) use upload::Upload;
 
@@ -59,6 +61,7 @@ pub(crate) struct Contents {
     volumes: volumes::Volumes,
     open: open_volumes::Open,
     uploading: Arc<Semaphore>,
+    discards: Discards,
     disk_cache: OnceLock<DiskCache>,
     pub prefetches: Arc<prefetch::Prefetches>,
 }
@@ -71,6 +74,7 @@ impl Contents {
             volumes: Default::default(),
             open: Default::default(),
             uploading: Arc::new(Semaphore::new(MAX_UPLOADING_BYTES)),
+            discards: Discards::new(),
             disk_cache: OnceLock::new(),
             prefetches: prefetch::Prefetches::new(),
         }
