@@ -254,8 +254,8 @@ pub enum Effect {
     PassDiscount(Removed, Since<1, Name>),
     /// A run that has been emptying the directory since that time was [interrupted](crate::read::Emptied::interrupted).
     Interrupt(DirId, Since<1, Time>),
-    /// Keeps the [receipt](crate::receipts) of that user's write with the directory.
-    KeepReceipt(DirId, Since<2, (u32, crate::write::Receipt)>),
     /// Has that region erase spans of a file, none of which is in the record that another effect writes.
     EraseAbandoned(FileId, crate::RegionId, Since<2, Vec<crate::NumberedSpan>>),
+    /// Keeps the [receipt](crate::receipts) of that user's write with the directory.
+    KeepReceipt(DirId, Since<2, (u32, crate::write::Receipt)>),
 }
