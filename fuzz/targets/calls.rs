@@ -28,7 +28,7 @@ use tidewater_protocol::read::{
 use tidewater_protocol::relay::{RelayCopies, RelayRead};
 use tidewater_protocol::slice::{GetSlice, IsSliceReplicated, ReadSlice, ReportSliceDamage};
 use tidewater_protocol::snapshot::manifest::ReadSnapshot;
-use tidewater_protocol::snapshot::{AwaitSnapshot, FindSnapshot, ListSnapshots};
+use tidewater_protocol::snapshot::{AwaitSnapshot, FindSnapshot, GetCatalogChange, ListSnapshots};
 use tidewater_protocol::unfinished::ListUnfinished;
 use tidewater_protocol::upgrade::GetRelease;
 use tidewater_protocol::upkeep::{AreReplicated, LookForLost};
@@ -88,6 +88,7 @@ impl Attacker<'_> {
             Method::ListRemoved => self.call::<ListRemoved>(Meta).await,
             Method::ListUnfinished => self.call::<ListUnfinished>(Meta).await,
             Method::FindSnapshot => self.call::<FindSnapshot>(Meta).await,
+            Method::GetCatalogChange => self.call::<GetCatalogChange>(Meta).await,
             Method::ListSnapshots => self.call::<ListSnapshots>(Meta).await,
             Method::ReadSnapshot => self.call::<ReadSnapshot>(Meta).await,
             Method::AwaitSnapshot => self.call::<AwaitSnapshot>(Meta).await,

@@ -206,6 +206,7 @@ methods! {
     240 UpdateCatalog: Meta,
     241 AreIdsUnused: Meta,
     242 FindUnheld: Admin,
+    243 GetCatalogChange: Reader,
     197 RecountUsage: Admin,
 
     // The time, from any metadata node.

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::read::Found;
 use tidewater_protocol::snapshot::manifest::{Position, Stretch};
 use tidewater_protocol::snapshot::{Snapshot, Totals};
-use tidewater_protocol::{DirId, HashMap, Name, SnapshotId, Time};
+use tidewater_protocol::{Date, DirId, HashMap, Name, SnapshotId, Time};
 use tokio::time::Instant;
 
 /// About 300,000 entries. Memory is taken only as it is needed. A guess.
@@ -40,6 +40,8 @@ pub(crate) struct SnapshotCache {
 struct Names {
     /// Each with when it was asked for.
     found: HashMap<Name, (Arc<Snapshot>, Instant)>,
+    /// The last change of the catalog, and when that was asked for.
+    change: Option<((Time, Date), Instant)>,
     /// What was asked for by then is not kept.
     forgotten: Option<Instant>,
     /// A time at which no live entry had the name `/.snapshots`. None can get it later.
@@ -85,6 +87,20 @@ impl SnapshotCache {
         }
         if Some(asked) > names.forgotten {
             names.found.insert(snapshot.name.clone(), (snapshot.clone(), asked));
+        }
+    }
+
+    /// The last change of the catalog, unless it is time to ask again.
+    pub fn last_change(&self) -> Option<(Time, Date)> {
+        let (change, asked) = self.names.lock().change?;
+        (asked.elapsed() < NAME_KEPT_FOR).then_some(change)
+    }
+
+    /// Takes that in from the answer to a request that was sent at the time `asked`.
+    pub fn note_change(&self, change: (Time, Date), asked: Instant) {
+        let mut names = self.names.lock();
+        if Some(asked) > names.forgotten {
+            names.change = Some((change, asked));
         }
     }
 

@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::read::{Found, List, Listed, Lookup};
+use tidewater_protocol::read::{Found, List, Listed, Lookup, When};
 use tidewater_protocol::snapshot::manifest::{Position, ReadSnapshot, Stretch};
-use tidewater_protocol::snapshot::{CATALOG, FindSnapshot, Snapshot};
+use tidewater_protocol::snapshot::{CATALOG, FindSnapshot, GetCatalogChange, Snapshot};
 use tidewater_protocol::{
     Access, Date, DirId, Directory, Entry, FsError, GroupId, Name, Place, RpcError, Time, Timed,
     Times, Xattrs, codec,
@@ -77,14 +77,17 @@ impl<'a> SnapshotWalk<'a> {
 
     pub async fn stat_dir(self, dir: DirId) -> Result<Timed<Directory>> {
         let value = match dir {
-            DirId::SNAPSHOTS => Directory {
-                access: Access { mode: 0o555, uid: 0, gid: 0 },
-                times: Times { mtime_ns: 0, atime_ns: None },
-                changed: Time::ZERO,
-                ctime: Date::default(),
-                subdirectories: None,
-                xattrs: Xattrs::default(),
-            },
+            DirId::SNAPSHOTS => {
+                let (changed, ctime) = Box::pin(self.last_change()).await?;
+                Directory {
+                    access: Access { mode: 0o555, uid: 0, gid: 0 },
+                    times: Times { mtime_ns: ctime.0, atime_ns: None },
+                    changed,
+                    ctime,
+                    subdirectories: None,
+                    xattrs: Xattrs::default(),
+                }
+            }
             _ => self.stretch(dir, &Position::START, 0).await?.directory.clone(),
         };
         Ok(Timed { time: self.time(), value })
@@ -123,6 +126,20 @@ impl<'a> SnapshotWalk<'a> {
             }
             () => Ok(snapshot),
         }
+    }
+
+    /// When a snapshot last came or went, so that a program that goes by the mtime of `/.snapshots` lists it again.
+    async fn last_change(self) -> Result<(Time, Date)> {
+        if let Some(change) = self.cache.last_change().filter(|(time, _)| *time <= self.time()) {
+            return Ok(change);
+        }
+        let (when, asked) = (self.client.when(), Instant::now());
+        let time = self.walk.send(CATALOG.into(), &GetCatalogChange(when)).await?;
+        let change = (time, self.client.calendar().await?.date_of(time));
+        if matches!(when, When::Latest { .. }) {
+            self.cache.note_change(change, asked);
+        }
+        Ok(change)
     }
 
     /// The entry that has had the name `/.snapshots` since an earlier release, if there is one.

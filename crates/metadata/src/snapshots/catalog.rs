@@ -9,7 +9,7 @@ use tidewater_namespace::shard::snapshots::catalog::{self, Cataloged};
 use tidewater_net::{Context, Router};
 use tidewater_protocol::read::{Answer, When};
 use tidewater_protocol::snapshot::{
-    AwaitSnapshot, CATALOG, FindSnapshot, ListSnapshots, Snapshot, SnapshotPage,
+    AwaitSnapshot, CATALOG, FindSnapshot, GetCatalogChange, ListSnapshots, Snapshot, SnapshotPage,
 };
 use tidewater_protocol::{FsError, RpcError, SnapshotId, Time, Timed, call};
 
@@ -27,6 +27,10 @@ call!(GetSnapshot => Option<Snapshot>);
 
 pub fn routes(node: &Arc<Node>, router: &mut Router) {
     router.on(node, find).on(node, list).on(node, await_build);
+    router.on(node, async |node: Arc<Node>, _, GetCatalogChange(when)| {
+        let view = View::of(&node, when).await?;
+        Ok(node.read(CATALOG, |_, state, _| Builds::load(state))?.changed.min(view.time))
+    });
     router.on(node, async |node: Arc<Node>, _, GetSnapshot(id, seen)| {
         let view = View::of(&node, When::Latest { seen }).await?;
         let found = node.read(CATALOG, |_, state, _| catalog::by_id(state, id))?;

@@ -98,7 +98,13 @@ impl Tree {
             stat.access = snapshot.ancestors.folded_into(stat.access).unwrap_or(stat.access);
         }
         let is_gated = ino == ROOT && self.gate.is_some();
-        let lifetimes = if is_gated { Lifetimes::default() } else { FOR_GOOD };
+        let lifetimes = match () {
+            () if is_gated => Lifetimes::default(),
+            () if stat.id == Id::Directory(DirId::SNAPSHOTS) => {
+                Lifetimes { attributes: Duration::ZERO, ..FOR_GOOD }
+            }
+            () => FOR_GOOD,
+        };
         Ok(Attributes { lifetimes, ..self.shown(ino, stat) })
     }
 

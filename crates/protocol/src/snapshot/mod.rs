@@ -244,6 +244,11 @@ pub struct ListSnapshots {
 }
 call!(ListSnapshots => Timed<SnapshotPage>);
 
+/// Asks a replica of the [`CATALOG`] for a time since which no snapshot has come or gone.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetCatalogChange(pub When);
+call!(GetCatalogChange => Time);
+
 /// The reply to [`ListSnapshots`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotPage {
