@@ -15,3 +15,5 @@
 The refusal is true, and the flag loses nothing that a survivor has.
 
 **Test.** `a_promotion_finds_a_cut_after_a_snapshot_has_overtaken_the_other_groups` is expected to fail. It used to assert the refusal before the promise, so that no fix could have passed it.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

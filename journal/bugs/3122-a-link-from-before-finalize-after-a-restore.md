@@ -11,3 +11,5 @@
 **How to avoid it.** Take a backup after the upgrade from 0.2.0.
 
 **Test.** `a_link_whose_list_of_pieces_takes_over_a_mebibyte_can_be_read` is expected to fail.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

@@ -9,3 +9,5 @@
 **How to avoid it.** Bring west back, and run the command again. Or give west up with `promote east --lost west`, which works since [3484](3484-a-move-to-a-region-that-is-lost-stopped-the-cluster.md).
 
 **Test.** `an_accepted_move_can_be_called_off_without_giving_up_the_successor` is expected to fail.
+
+**Now a limit.** It gives no wrong answer, and the argument above holds. So it is in [limits.md](../../docs/limits.md), and its test demands what that page says ([why](../refusing.md)).

@@ -97,9 +97,9 @@ fn survivors_that_have_all_rebooted_are_promoted_and_so_is_the_last_one_after_th
     });
 }
 
+/// A limit: the survivors then have no consistent cut.
 #[test]
-#[should_panic = "bug 2121"]
-fn a_promotion_finds_a_cut_after_a_snapshot_has_overtaken_the_other_groups() {
+fn a_promotion_takes_the_operators_word_after_a_snapshot_has_overtaken_the_other_groups() {
     check(0..2, Shape { limits: Shape::default().limits, ..shape() }, async |cluster| {
         let east = cluster.caller(EAST).await?;
         east.mkdir_on("/a", ShardId(1)).await?;
@@ -114,15 +114,14 @@ fn a_promotion_finds_a_cut_after_a_snapshot_has_overtaken_the_other_groups() {
         sleep(10 * SECOND).await;
         power_off(cluster, EAST);
         let refusal = operator(cluster, WEST).promote(&without_east(WEST)).await;
-        assert!(matches!(refusal, Ok(()) | Err(Refusal::WouldDamage(_))), "{refusal:?}");
+        assert!(matches!(refusal, Err(Refusal::WouldDamage(_))), "{refusal:?}");
         promote(cluster, Promotion { accepts_damage: true, ..without_east(WEST) }).await?;
         let west = cluster.caller(WEST).await?;
         // An even cut lies before these.
-        for number in (0..40).filter(|_| refusal.is_err()) {
+        for number in 0..40 {
             west.client.remove(format!("/a/{number}")).await.map_err(Violation::of)?;
         }
         cluster.until_regions_keep_up().await?;
-        assert!(refusal.is_ok(), "bug 2121: it needed the operator's word");
         Ok(())
     });
 }

@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 
 use tidewater_net::{Frame, Peers};
+use tidewater_promotion::Refusal;
 use tidewater_protocol::node::ReadClock;
 use tidewater_protocol::planted::{Bug, plant};
 use tidewater_protocol::transition::{Conclude, GetStanding, GoAlone};
@@ -324,15 +325,15 @@ fn so_can_one_whose_successor_has_begun_its_epoch_behind_a_cut() {
     }
 }
 
+/// A limit: the successor may have begun its epoch, so only `promote` can give it up.
 #[test]
-#[should_panic = "bug 3485"]
-fn an_accepted_move_can_be_called_off_without_giving_up_the_successor() {
+fn an_accepted_move_cannot_be_called_off_while_the_successor_is_away() {
     check(0..1, shape(), async |cluster| {
         strand_a_move(cluster).await;
         let called_off = operator(cluster, EAST).move_primary(EAST).await;
-        assert_eq!(called_off, Ok(()), "bug 3485");
+        assert_eq!(called_off, Err(Refusal::NoQuorum("west".into())));
         cluster.nodes(WEST, NodeKind::Meta).iter().for_each(Node::start);
-        Ok(())
+        move_primary(cluster, WEST).await
     });
 }
 
