@@ -21,6 +21,9 @@ const WORRYING_LAG: Duration = Duration::from_secs(3);
 
 const NEARLY_FULL_PERCENT: u64 = 85;
 
+/// The advice for a full region names its unsaved uploads if they take this much of it. A guess.
+const UNSAVED_PERCENT: u64 = 1;
+
 /// The rest is kept for repair. A large file is refused a little before every disk is at this.
 const FULL_PERCENT: u64 = 95;
 
@@ -597,7 +600,13 @@ impl Doctor<'_> {
     fn room(&mut self, region: RegionId, storage: &Storage) {
         let Some(health) = self.status.storage.get(usize::from(region.0)) else { return };
         let (name, used) = (self.name(region), percent(health.used_bytes, health.capacity_bytes));
-        let remedy = "Add disks or storage nodes, or remove files. Removed files keep their room until the retention period has passed.";
+        let mut remedy = "Add disks or storage nodes, or remove files. Removed files keep their room until the retention period has passed.".to_owned();
+        if percent(health.unsaved_bytes, health.capacity_bytes) >= UNSAVED_PERCENT {
+            remedy += &format!(
+                " Uploads that are not saved take {}. Those of killed writers go after `abandon_after`, which `tidewater admin set` can shorten.",
+                ByteSize(health.unsaved_bytes)
+            );
+        }
         let machines = self.status.map.nodes_in(region, NodeKind::Storage).count();
         if storage.is_full || used >= FULL_PERCENT {
             let what =
