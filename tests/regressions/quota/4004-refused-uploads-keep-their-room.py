@@ -61,6 +61,8 @@ with Cluster(*FLAGS) as c, gateway(c) as endpoint:
             try:
                 for start in range(0, len(BODY), 1 << 20):
                     file.write(BODY[start : start + (1 << 20)])
+                    if start == 32 << 20:
+                        given(within(60, lambda: used() > at_first + 16), "the mount uploads nothing")
             finally:
                 # Otherwise what it has written is kept, as an unfinished version.
                 os.unlink(file.name)
