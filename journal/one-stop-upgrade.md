@@ -19,7 +19,7 @@ We now let the cluster stop once. The question was how it gets from level 0 or 1
 `finalize` exists to prove that every server knows a level. Here the TLS handshake proves it: whatever speaks wire 9 knows level 2. So there is nothing to wait for.
 `ClusterMap::in_force` raises the map, clients and storage nodes get theirs from a metadata node, and `Since::in_base` cannot fail. Groups log the level with their next command, as they always did.
 
-The registry's leader still logs a map of level 2, since a few changes are allowed only if they differ from the stored map in one field. It uses the next version and no term, so it cannot outrank a map that a restored registry has lost.
+The registry's leader still logs a map of level 2, since a few changes are allowed only if they differ from the stored map in one field. That map also keeps the time of the upgrade, for [2850](bugs/2850-an-unsalted-inode-number-confirms-a-guess.md). It uses the next version and no term, so it cannot outrank a map that a restored registry has lost.
 
 ## What it costs
 

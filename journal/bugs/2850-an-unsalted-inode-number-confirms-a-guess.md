@@ -21,6 +21,9 @@
 | Show every old file's number under a key of the cluster | It leaves the user above. It also changes all inode numbers, which S3 keys and spools have stored |
 | Show another number only to those who may not read | Likewise, and a user still sees the true one on root's mount |
 | Demand a token beside the id of a file that was born before the upgrade | **This would end it**, and old clients no longer stand in its way. A lookup would give a MAC of the id under a new secret of the cluster, and `GetLayout`, every read of a block and every join would check it. That changes each path of reading, and hands a secret to all storage nodes. It was not built |
-| `check --rewrite`, on request | It leaves the leak open by default. And it could not truly say when it is done: an unsalted *record* lives on in links, copies, patched versions, history and snapshots, whose own inode numbers may be salted, and no row says which records had no salt. A linked file cannot be rewritten at all. `import` from a mount already gives a tree new ids, and [security.md](../../docs/security.md#files-from-before-the-salt) says so |
+| Rewrite all such files by itself | That would store much of a cluster twice, unasked, and fill quotas |
+
+**What was built** is `check --old-ids`, with `--rewrite`. It leaves the leak open by default, so the bug stays open. Judging a file by its inode number would give a false all-clear, since an unsalted record lives on in copies and patched versions. So the map keeps the time of the upgrade, and every id that was born before it counts. So does every slice of another record, whose id a client is not told.
+It leaves links, which cannot be changed in place, and S3 objects, since those of 0.2.0 would lose their metadata. It does not count what only history or snapshots hold. `closed_files_with_old_ids_are_named_and_get_new_ones_on_request` tests it on the cluster of 06cc586.
 
 **Test.** `crates/protocol/src/version.rs`.

@@ -38,6 +38,12 @@ pub struct Check {
     /// It also takes the notes on the tree, about 50 bytes for each file in each region. Without it they go to $TMPDIR, or else to /var/tmp.
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
+    /// Instead, name the closed files whose bytes have ids from before the upgrade from 0.2, which can be guessed
+    #[arg(long, conflicts_with_all = ["contents", "tree_only", "state", "json"])]
+    old_ids: bool,
+    /// Store the bytes of those files again under new ids, and name the files that are left
+    #[arg(long, requires = "old_ids")]
+    rewrite: bool,
     /// Print one JSON value
     #[arg(long)]
     json: bool,
@@ -70,6 +76,9 @@ struct Region<'a> {
 
 impl Check {
     pub async fn run(self, options: &Options) -> Result<()> {
+        if self.old_ids {
+            return crate::old_ids::run(&options.reader().await?, self.rewrite).await;
+        }
         let file = &options.cluster_file()?;
         let regions = match options.region() {
             Some(name) => vec![file.region(Some(name))?],

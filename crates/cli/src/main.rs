@@ -27,6 +27,7 @@ mod mount;
 mod mount_helper;
 mod mount_metrics;
 mod node;
+mod old_ids;
 mod options;
 mod output;
 mod paths;

@@ -135,6 +135,7 @@ impl Hosts {
             primary: Default::default(),
             epoch: Default::default(),
             level: Level::NEWEST,
+            upgraded_at: None,
         };
         for (index, region) in self.regions.iter().enumerate() {
             let meta = map.nodes_in(RegionId(index as u8), NodeKind::Meta).map(|(id, _)| id);

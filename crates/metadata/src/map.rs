@@ -7,9 +7,11 @@ use futures::future::{join, join_all};
 use tidewater_consensus::Placement;
 use tidewater_namespace::registry;
 use tidewater_net::Peer;
-use tidewater_protocol::format::Level;
+use tidewater_protocol::codec::Since;
 use tidewater_protocol::node::{ConfirmMap, Hello};
-use tidewater_protocol::{ClusterMap, GroupId, NodeId, NodeKind, RegionState, RpcError, codec};
+use tidewater_protocol::{
+    ClusterMap, GroupId, NodeId, NodeKind, RegionState, RpcError, Time, codec,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
@@ -73,14 +75,18 @@ impl Node {
         }
     }
 
-    /// After the upgrade that stops the cluster, the registry's leader logs the level that all nodes already go by.
+    /// After the upgrade that stops the cluster, the registry's leader logs the level that all nodes already go by, and when.
     /// Unlike an operator's change, that outranks no map which a restored registry has lost.
     async fn log_base_level(&self) {
         let map = self.map();
         let leads = self.host.seats().borrow().get(&GroupId::Registry).is_some_and(|it| it.leading);
-        let is_due = |own: &ClusterMap| own.level < Level::BASE && own.version == map.version;
-        if leads && self.read(TheRegistry, |it, _, _| Ok(is_due(it.map()))) == Ok(true) {
-            let next = ClusterMap { version: map.version + 1, ..(*map).clone() };
+        let is_due = map.upgraded_at.is_some_and(|it| *it == Time::MAX);
+        if is_due
+            && leads
+            && self.read(TheRegistry, |it, _, _| Ok(it.map().version)) == Ok(map.version)
+        {
+            let upgraded_at = Some(Since::in_base(self.now()));
+            let next = ClusterMap { version: map.version + 1, upgraded_at, ..(*map).clone() };
             let command = registry::Command::SetMap(next);
             drop(timeout(POLL_PERIOD, self.propose(TheRegistry, &command)).await);
         }

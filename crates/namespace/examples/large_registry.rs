@@ -76,6 +76,7 @@ impl World {
             primary: Default::default(),
             epoch: Default::default(),
             level: Default::default(),
+            upgraded_at: None,
         };
         let heartbeat = |node| {
             let empty = |number| DiskReport::empty(DiskId(claim(node, number)), DISK_BYTES);

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::Added;
+use crate::codec::{Added, Since};
 use crate::format::{Level, TooOld};
 use crate::rack::check_rack;
 use crate::registry::StoragePolicy;
-use crate::{ClusterId, GroupId, NodeId, PrimaryEpoch, RegionId, Role, Serial, ShardCount};
+use crate::{ClusterId, GroupId, NodeId, PrimaryEpoch, RegionId, Role, Serial, ShardCount, Time};
 
 /// The shape of a cluster. The registry keeps it; everyone else caches it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +40,9 @@ pub struct ClusterMap {
     /// What the cluster may store. Beyond [`Level::BASE`] only `admin finalize` raises it, and nothing lowers it.
     #[serde(default, with = "Added::<4300>")]
     pub level: Level,
+    /// When it rose to level 2, unless it was founded there. It is [`Time::MAX`] until the registry has logged that.
+    #[serde(default, with = "Added::<4302>")]
+    pub upgraded_at: Option<Since<2, Time>>,
 }
 
 /// One region.
@@ -157,7 +160,14 @@ impl ClusterMap {
 
     /// The map as a node goes by it, and passes it on. One that an earlier release has stored may have too low a level.
     pub fn in_force(self) -> ClusterMap {
-        ClusterMap { level: self.level.max(Level::BASE), ..self }
+        match self.level < Level::BASE {
+            true => ClusterMap {
+                level: Level::BASE,
+                upgraded_at: Some(Since::in_base(Time::MAX)),
+                ..self
+            },
+            false => self,
+        }
     }
 
     /// Takes `region` out for good, with all its nodes.

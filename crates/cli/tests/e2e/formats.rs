@@ -1,5 +1,6 @@
 //! The stopped clusters in `formats/clusters`, which releases wrote. Those of metadata 13 are the first's (commit 06cc586).
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
@@ -8,7 +9,9 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
+use tidewater_client::{Part, XattrChange};
 use tidewater_formats::directory;
+use tidewater_protocol::Entry;
 use tidewater_protocol::format::{DISK_FORMAT, Level, METADATA_FORMAT, WIRE};
 
 use crate::harness::{Cluster, PATIENCE, command, eventually, noise, run};
@@ -62,6 +65,65 @@ fn the_sample_cluster_starts_and_has_all_its_files() {
     assert_eq!(cluster.json("quota list")[0]["bytes"], cluster.json("du -s /")[0]["bytes"]);
     cluster.fails("ln -s over /stored/quota", 1, "quota exceeded");
     cluster.ok("check");
+}
+
+#[test]
+fn closed_files_with_old_ids_are_named_and_get_new_ones_on_request() {
+    let _reserved = reserve(ONE_REGION);
+    let cluster = Cluster::resume(|into| unpack(ONE_REGION, into));
+    let client = cluster.client("east");
+    // An id tells only the second of its birth.
+    eventually("a second has passed since the upgrade", || {
+        let now = cluster.block_on(client.sync()).unwrap();
+        _ = cluster.block_on(client.refresh_map());
+        client.map().upgraded_at.is_some_and(|it| now.since(*it) > Duration::from_secs(2))
+    });
+    let old = ["/stored/2500000", "/stored/5000", "/copy", "/sparse"];
+    cluster.ok("cp /logged/200000 /copy");
+    cluster.ok("ln /logged/5000 /link");
+    cluster.put("/new", noise(1, 5000));
+    let make_sparse = async {
+        let (base, mut writer) = (client.lookup(old[0]).await?, client.create(old[3]).await?);
+        let Entry::File(file) = &base.value.entry else { unreachable!() };
+        writer.set_home(file.id.home())?;
+        let parts = [(0..2_500_000, Part::Kept), (2_500_000..20_000_000, Part::Hole)];
+        assert_eq!(writer.patch(Some(&base), &parts).await?, []);
+        writer.close().await?;
+        client.chown(old[1], Some(7), Some(8)).await?;
+        let (name, value) = ("user.a".into(), Some("b".into()));
+        client.change_xattr(old[1], None, XattrChange { name, value, expect: None }).await
+    };
+    cluster.block_on(make_sparse).unwrap();
+    cluster.ok(&format!("chmod 640 {} /link /new /stored/100", old.join(" ")));
+
+    let named = |options: &str| {
+        let said = run(cluster.command(&format!("check --old-ids{options}")), &[]);
+        assert_eq!(said.code, Some(1), "{}", said.stderr);
+        let lines = String::from_utf8(said.stdout).unwrap();
+        BTreeSet::from_iter(lines.lines().filter_map(|it| Some(it.split_once(": ")?.0.to_owned())))
+    };
+    let look = |path: &str| match cluster.block_on(client.lookup(path)).unwrap().value.entry {
+        Entry::File(it) => (it.id, (it.inode(), it.access, it.times, it.xattrs, cluster.get(path))),
+        Entry::Directory(_) => unreachable!(),
+    };
+    let (links, before) = (["/link", "/logged/5000"].map(String::from), old.map(look));
+    assert_eq!(named(""), old.map(String::from).into_iter().chain(links.clone()).collect());
+    assert_eq!([named(" --rewrite"), named("")], [(); 2].map(|()| BTreeSet::from(links.clone())));
+    for ((id, kept), (new_id, now)) in before.into_iter().zip(old.map(look)) {
+        assert!(id != new_id && kept == now);
+    }
+    let Entry::File(sparse) = cluster.block_on(client.lookup(old[3])).unwrap().value.entry else {
+        unreachable!()
+    };
+    let stored = cluster.block_on(client.layout(sparse.id, client.seen())).unwrap();
+    assert_eq!(stored.size(), 2_500_000);
+    cluster.ok("check --contents");
+}
+
+#[test]
+fn a_new_cluster_has_no_old_ids() {
+    let cluster = Cluster::up("--regions 1 --meta-nodes 1 --storage-nodes 0 --shards 4");
+    assert!(cluster.ok("check --old-ids --rewrite").starts_with("No file has old ids"));
 }
 
 #[test]

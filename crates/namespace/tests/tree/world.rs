@@ -108,6 +108,7 @@ impl World {
             primary: Default::default(),
             epoch: Default::default(),
             level: Default::default(),
+            upgraded_at: None,
         };
         let (shards, coordinator, leader, entries, leaps, rows_read) = Default::default();
         let mut world = World { map, shards, coordinator, leader, entries, leaps, rows_read };

@@ -128,6 +128,7 @@ impl Shape {
             primary: Default::default(),
             epoch: Default::default(),
             level: Level::NEWEST,
+            upgraded_at: None,
         };
         for region in map.region_ids() {
             let is_primary = region == RegionId::FIRST;

@@ -99,6 +99,7 @@ impl Rack {
             primary: Default::default(),
             epoch: Default::default(),
             level: Default::default(),
+            upgraded_at: None,
         };
         let (mut shelves, mut disks) = (Vec::new(), Vec::new());
         for node in (1..=geometry.width() as u32).map(NodeId) {

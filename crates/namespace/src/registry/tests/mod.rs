@@ -57,6 +57,7 @@ impl World {
             primary: Default::default(),
             epoch: Default::default(),
             level: Default::default(),
+            upgraded_at: None,
         };
         let (state, catalog, census, nodes, unheard, now) = Default::default();
         let racks = Racks::new(&map);
