@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use bytes::Bytes;
 use tidewater_protocol::lease::Lease;
@@ -41,7 +41,7 @@ const PROMPT_SAVES: usize = 4;
 /// A file of up to this length is published without a question about quotas, by a client whose last save had room.
 const UNASKED_BYTES: u64 = 2 << 20;
 
-/// A file that is being written. Dropping it saves nothing.
+/// A file that is being written. Dropping it saves nothing, and gives back the room of what it has stored.
 #[must_use = "a file is saved only by `close`"]
 pub struct Writer {
     client: Client,
@@ -479,6 +479,18 @@ impl Writer {
         self
     }
 
+    /// Fails if a file of `len` bytes is known not to fit in its quotas or in the region, so that none of it is stored in vain.
+    /// Nothing is reserved.
+    pub async fn expect(&mut self, len: u64) -> Result<()> {
+        if len <= UNASKED_BYTES {
+            return Ok(());
+        }
+        if let Some((dir, name)) = self.asks_quotas_of.clone() {
+            Box::pin(self.require_room(dir, name, Amount { bytes: len, files: 0 })).await?;
+        }
+        Box::pin(crate::outlook::require_room_in_region(&self.client, len)).await
+    }
+
     /// Appends `bytes`, which are stored in the background. After an error, or if the future is
     /// dropped, the file can no longer be saved. Pieces of 4 MiB are never copied.
     pub async fn write(&mut self, bytes: impl Into<Bytes>) -> Result<()> {
@@ -751,9 +763,8 @@ impl Writer {
         };
         let outcome = self.confirm_and_send(&mut contents, began).await;
         self.client.shared.rooms.note_save(contents.size().unwrap_or(0), &outcome);
-        match outcome {
-            Ok(_) => self.upload.whereabouts.report_leftovers(),
-            Err(_) => self.contents = Some(contents),
+        if outcome.is_err() {
+            self.contents = Some(contents);
         }
         outcome
     }
@@ -784,7 +795,12 @@ impl Writer {
             if let NewContents::Stored(layout) | NewContents::Patched(layout, _) = &mut *contents {
                 layout.spans = Box::pin(self.upload.confirm(since)).await?;
             }
+            // It stays so if this future is dropped.
+            let was_in_doubt = self.upload.tenure.may_be_saved.swap(true, SeqCst);
             let outcome = self.send(contents).await;
+            if !was_in_doubt && outcome.as_ref().is_err_and(|it| !it.may_have_applied()) {
+                self.upload.tenure.may_be_saved.store(false, SeqCst);
+            }
             if !outcome.is_no(FsError::SiteChanged) {
                 return outcome;
             }
@@ -830,7 +846,7 @@ impl Writer {
                 moves: self.moves.clone(),
                 epochs,
                 is_streaming: false,
-                abandoned: Vec::new(),
+                abandoned: self.upload.whereabouts.abandoned(),
             };
             let place = match &mut source {
                 Some(source) => Box::pin(source.with_target(&mut walk, &mut file)).await,
