@@ -47,6 +47,11 @@ That of 112 failed twice. It mounts an empty `/dev/shm` for its node, and those 
 
 Those had causes of their own: [4260](4260-get-r-blocked-the-runtime-on-a-slow-disk.md), [4261](4261-a-slow-move-into-a-quota-was-confirmed-uncounted.md) and [4262](4262-a-test-of-read-ahead-counted-the-scrub.md).
 
+## The script of 1012
+
+Its `rmtree` once gave `ENOENT` in the west, and changed nothing. The east publishes by `mv d published; mkdir d`, and on a busy machine the west can have the first step without the second.
+`rmtree` begins with an `lstat`, which is a read, so that answer is right (P7). Half a second between the two steps showed it. The test was wrong, and now takes that answer from those first two calls alone, as it does `ESTALE`.
+
 ## The scripts of 523 and 524
 
 Each gives a voter a set time to take in about a million files. At a load of 150 to 200 on 32 cores both ran out of it, in memory too, so the disk is not the cause.

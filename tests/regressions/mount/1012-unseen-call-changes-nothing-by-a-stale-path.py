@@ -35,9 +35,15 @@ CASES = [
     (STAGED, PUBLISHED, "os.chmod('d/f', 0o444)"),
     (STAGED, PUBLISHED, "Path('d/f').write_text('new')"),
     (STAGED, PUBLISHED, "Path('d/g').write_text('new')"),
-    (STAGED, PUBLISHED, "shutil.rmtree('d')"),
+    (STAGED, PUBLISHED, "shutil.rmtree('d', onerror=fail_removal)"),
     (STAGED, PUBLISHED, "os._exit(os.system('rm -r d') and errno.ESTALE)"),
 ]
+
+
+def fail_removal(step: Callable, path: str, failure: tuple) -> None:
+    """`rmtree` first only reads its top. A region that has heard of the move, and not yet of the `mkdir`, has no such name."""
+    is_between = step in (os.lstat, os.open) and path == "d" and failure[1].errno == errno.ENOENT
+    raise OSError(errno.ESTALE, "it was moved") if is_between else failure[1]
 
 
 def outcome(top: Path, user: int, call: str, before: Callable[[], None] = lambda: None) -> str:
