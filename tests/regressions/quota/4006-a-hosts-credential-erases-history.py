@@ -26,8 +26,11 @@ with Cluster("--regions", 2, "--storage-nodes", 3, "--shards", 4, "--retention",
                 ("remove", "/limited"),
             ):
                 done = c.attempt("--cluster", file, "quota", *words, region=region)
-                is_refused = done.returncode == 1 and b"credential does not allow" in done.stderr
-                promise(is_refused, f"as {role} in {region}: {done}")
+                # After a try that got no answer, the client cannot know that it was refused too.
+                is_refused = done.returncode in (1, 74) and b"credential does not allow" in done.stderr
+                promise(is_refused, f"as {role} in {region}, {words} exits with {done.returncode}: {done.stderr}")
+    limits = [(it["path"], it["max_bytes"]) for it in c.json("quota", "list")]
+    promise(limits == [("/limited", 10**9)], f"the quotas have changed: {limits}")
     c.run("restore", "/data/prices")
     promise(c.run("cat", "/data/prices") == prices, "the removed file is not whole")
 
