@@ -10,7 +10,7 @@ use tidewater_protocol::quota::PurgeScope;
 
 use crate::heirs::save;
 use crate::quotas::{limit, says, user};
-use crate::{EAST, pass_s, run, shape};
+use crate::{EAST, pass_s, run_as_admin, shape};
 
 /// The bytes of each file below `/d`, and nothing for each directory.
 async fn held(client: &Client) -> BTreeMap<String, Option<Bytes>> {
@@ -74,7 +74,7 @@ async fn change_at_random(client: &Client, step: usize) {
 
 #[test]
 fn after_random_changes_a_directory_comes_back_as_it_was_at_each_instant() {
-    run(0..6, shape(1, 3), async |shelf| {
+    run_as_admin(0..6, shape(1, 3), async |shelf| {
         let (client, mut instants) = (&user(shelf, EAST, 1).await, Vec::new());
         client.make_dir_all("/d/x/z", 0o755).await.unwrap();
         for step in 0..80 {
@@ -96,7 +96,7 @@ fn after_random_changes_a_directory_comes_back_as_it_was_at_each_instant() {
 
 #[test]
 fn later_attributes_do_not_come_back_unless_they_close() {
-    run(0..1, shape(1, 3), async |shelf| {
+    run_as_admin(0..1, shape(1, 3), async |shelf| {
         let client = &user(shelf, EAST, 1).await;
         client.make_dir("/d", 0o755).await.unwrap();
         save(client, "/d/f", Onto::Nothing, "text").await;
@@ -114,7 +114,7 @@ fn later_attributes_do_not_come_back_unless_they_close() {
 
 #[test]
 fn all_that_was_purged_or_moved_out_is_named_and_nothing_takes_its_place() {
-    run(0..1, shape(1, 3), async |shelf| {
+    run_as_admin(0..1, shape(1, 3), async |shelf| {
         limit(shelf.client(EAST), "/q", 1 << 20, 100).await;
         let client = &user(shelf, EAST, 1).await;
         client.make_dir_all("/d/sub/left", 0o755).await.unwrap();
@@ -142,7 +142,7 @@ fn all_that_was_purged_or_moved_out_is_named_and_nothing_takes_its_place() {
 
 #[test]
 fn an_older_version_does_not_stand_in_for_a_purged_one() {
-    run(0..1, shape(1, 3), async |shelf| {
+    run_as_admin(0..1, shape(1, 3), async |shelf| {
         let root = shelf.client(EAST);
         limit(root, "/d", 1 << 20, 100).await;
         let (alice, bob) = (&user(shelf, EAST, 1).await, &user(shelf, EAST, 2).await);
@@ -163,7 +163,7 @@ fn an_older_version_does_not_stand_in_for_a_purged_one() {
 
 #[test]
 fn a_directory_that_is_left_out_is_named_with_a_time_at_which_it_was_whole() {
-    run(0..1, shape(1, 3), async |shelf| {
+    run_as_admin(0..1, shape(1, 3), async |shelf| {
         let client = shelf.client(EAST);
         client.make_dir_all("/d/old", 0o755).await.unwrap();
         save(client, "/d/old/f", Onto::Nothing, "text").await;
@@ -179,7 +179,7 @@ fn a_directory_that_is_left_out_is_named_with_a_time_at_which_it_was_whole() {
 
 #[test]
 fn what_an_earlier_run_on_a_mount_may_have_taken_is_named_as_a_difference() {
-    run(0..1, shape(1, 3), async |shelf| {
+    run_as_admin(0..1, shape(1, 3), async |shelf| {
         let client = shelf.client(EAST);
         client.make_dir_all("/d/sub", 0o755).await.unwrap();
         for path in ["/d/kept", "/d/single", "/d/sub/listed"] {

@@ -51,7 +51,7 @@ mod unfinished;
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
-use tidewater_protocol::RegionId;
+use tidewater_protocol::{RegionId, Role};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Shape};
 use tidewater_simulator::sim::{Detail, World};
@@ -79,10 +79,24 @@ fn check(seeds: Range<u64>, shape: Shape, scenario: impl AsyncFn(&Shelf) -> Outc
 
 /// The same, for a scenario that judges by itself what is left.
 fn run(seeds: Range<u64>, shape: Shape, scenario: impl AsyncFn(&Shelf) -> Outcome + Sync) {
+    run_as(Role::Host, seeds, shape, scenario);
+}
+
+/// The same, for one that sets quotas or purges, which a host may not.
+fn run_as_admin(seeds: Range<u64>, shape: Shape, scenario: impl AsyncFn(&Shelf) -> Outcome + Sync) {
+    run_as(Role::Admin, seeds, shape, scenario);
+}
+
+fn run_as(
+    role: Role,
+    seeds: Range<u64>,
+    shape: Shape,
+    scenario: impl AsyncFn(&Shelf) -> Outcome + Sync,
+) {
     let run = |seed| {
         World::run(seed, Detail::from_environment(), async |world| {
             let cluster = Cluster::found(world, shape.clone()).await?;
-            scenario(&Shelf::new(&cluster).await?).await
+            scenario(&Shelf::new(&cluster, &role).await?).await
         })
     };
     sweep(seeds, cores(), run, |seed, mut report| {

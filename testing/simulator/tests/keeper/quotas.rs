@@ -18,7 +18,7 @@ use tidewater_simulator::sim::Death;
 
 use crate::shelf::violation;
 use crate::snapshots::{fails_with, forgetful, until_no_block_is_left};
-use crate::{EAST, Outcome, Shelf, WEST, pass_s, run, shape};
+use crate::{EAST, Outcome, Shelf, WEST, pass_s, run_as_admin, shape};
 
 pub type Result<T = ()> = tidewater_client::Result<T>;
 
@@ -80,7 +80,7 @@ pub fn refused<T>(result: Result<T>) {
 
 /// Runs a scenario whose files are not the shelf's. After it, `check` must find nothing wrong.
 pub fn check(seeds: Range<u64>, shape: Shape, scenario: impl AsyncFn(&Shelf) -> Outcome + Sync) {
-    run(seeds, shape, async |shelf| {
+    run_as_admin(seeds, shape, async |shelf| {
         scenario(shelf).await?;
         for region in shelf.cluster.map().region_ids() {
             shelf.until_copied(region).await.and(shelf.until_sound(region).await)?;

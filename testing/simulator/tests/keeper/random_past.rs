@@ -16,7 +16,7 @@ use tidewater_protocol::quota::PurgeScope;
 use tidewater_protocol::{DirId, FileId, InodeNumber};
 
 use crate::quotas::{Result, limit, usage, user};
-use crate::{EAST, run, shape};
+use crate::{EAST, run_as_admin, shape};
 
 const DIRS: [&str; 5] = ["/q/x", "/q/y", "/q/x/z", "/q/y/z", "/q"];
 const STEPS: usize = 100;
@@ -422,7 +422,7 @@ impl Model<'_> {
 
 #[test]
 fn the_past_is_that_of_a_model_at_every_instant() {
-    run(0..4, shape(1, 3), async |shelf| {
+    run_as_admin(0..4, shape(1, 3), async |shelf| {
         let (root, client) = (shelf.client(EAST), user(shelf, EAST, 1).await);
         let (tree, ended, purged, instants, snapshots) = Default::default();
         let mut model = Model {

@@ -10,7 +10,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tidewater_check::Depth;
 use tidewater_client::Client;
-use tidewater_protocol::{NodeKind, RegionId};
+use tidewater_protocol::{NodeKind, RegionId, Role};
 use tidewater_simulator::check::Violation;
 use tidewater_simulator::cluster::{Cluster, Node, PATIENCE};
 use tidewater_simulator::sim::{Death, Files, World};
@@ -43,10 +43,11 @@ impl<'a> Shelf<'a> {
     /// The directories that files go into. They are on several shards.
     pub const DIRS: u64 = 4;
 
-    pub async fn new(cluster: &'a Cluster) -> Result<Shelf<'a>, Violation> {
+    /// Its clients have this `role`.
+    pub async fn new(cluster: &'a Cluster, role: &Role) -> Result<Shelf<'a>, Violation> {
         let mut clients = Vec::new();
         for region in cluster.map().region_ids() {
-            clients.push(cluster.caller_as(region, tidewater_protocol::Role::Admin).await?.client);
+            clients.push(cluster.caller_as(region, role.clone()).await?.client);
         }
         for dir in 0..Shelf::DIRS {
             clients[0].make_dir(format!("/{dir}").as_str(), 0o777).await.map_err(violation)?;
@@ -180,7 +181,7 @@ impl<'a> Shelf<'a> {
 
     /// Waits until `check` finds nothing wrong in `region`. It mends nothing, as reading would.
     pub async fn until_sound(&self, region: RegionId) -> Outcome {
-        let admin = self.cluster.caller_as(region, tidewater_protocol::Role::Admin).await?.client;
+        let admin = self.cluster.caller_as(region, Role::Admin).await?.client;
         let is_sound = async || {
             let found = tidewater_check::check(&admin, Depth::Contents).await;
             if found.as_ref().is_ok_and(|findings| findings.problems.is_empty()) {
