@@ -37,7 +37,7 @@ with Cluster("--regions", 1, "--storage-nodes", 4, "--shards", 8) as c, contextl
     undo.callback(subprocess.run, ["fsfreeze", "--unfreeze", spool], stderr=subprocess.DEVNULL)
     run("fsfreeze", "--freeze", spool)
     writer.stdin.write(b"\n")
-    within(20, lambda: writer.poll() is not None)
+    promise(not within(20, lambda: writer.poll() is not None), "the writer went on without its spool")
     run("fsfreeze", "--unfreeze", spool)
     promise(within(60, lambda: writer.poll() is not None), "the writer has no answer, though the disk works again")
     promise(writer.returncode == 0, f"the writer failed: {writer.stderr.read().decode()}")
