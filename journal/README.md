@@ -12,6 +12,13 @@ Commit `c15dc10` holds work on snapshots, caches, datagrams and read replicas. I
 - [starting-design](starting-design.md): what we took on trust, from a written design, TernFS and reported figures
 - [names](names.md): plain names for the crates and types, which earlier entries do not use
 
+## Mending and clearing
+
+- [refusing](refusing.md): why the count of open bugs did not fall, and the rule that ranks the promises
+- [one-stop-upgrade](one-stop-upgrade.md): one stop, and no code for old programs
+- [one-write-request](one-write-request.md): a request and a log entry, one list of conditions, explicit options, five stages
+- [giving-up-an-upload](giving-up-an-upload.md): how a refused upload gives its room back
+
 ## Metadata
 
 - [multi-raft-host](multi-raft-host.md): heartbeats, elections, reads and snapshots for 258 groups in one process
