@@ -136,6 +136,7 @@ methods! {
     115 GetTailAt: Reader,
     116 Pin: Reader,
     170 ListUnfinished: Reader,
+    171 FindReceipt: Reader,
     192 NameOpenFiles: Reader,
     218 GetOutlook: Reader,
     176 AwaitChange: Reader,
@@ -206,6 +207,7 @@ methods! {
     240 UpdateCatalog: Meta,
     241 AreIdsUnused: Meta,
     242 FindUnheld: Admin,
+    243 GetCatalogChange: Reader,
     197 RecountUsage: Admin,
 
     // The time, from any metadata node.

@@ -256,4 +256,6 @@ pub enum Effect {
     Interrupt(DirId, Since<1, Time>),
     /// Has that region erase spans of a file, none of which is in the record that another effect writes.
     EraseAbandoned(FileId, crate::RegionId, Since<2, Vec<crate::NumberedSpan>>),
+    /// Keeps the [receipt](crate::receipts) of that user's write with the directory.
+    KeepReceipt(DirId, Since<2, (u32, crate::write::Receipt)>),
 }
