@@ -27,6 +27,11 @@ The registry's leader still logs a map of level 2, since a few changes are allow
 - A node outside the primary that is cut off from its set turns a read away after its poll's 500 ms. With the lease that was at once. We measured no speeds.
 - No test can run a cluster at level 0. Two that needed such data now plant the behaviour of 0.2 (`OverlookShares`, `ForgetBranches`). The rules of level 0 stay in `namespace`, for old logs, and are tested there and by the sample clusters.
 
+## A wrong step
+
+Without the lease, `status` must poll the set to say whether a node serves reads. At first it polled before it waited for a mark, and so said no at once for a node that was about to have one.
+The simulator's clusters then counted as founded before the other regions had any entry, and two tests failed: an empty region was cut off, and rightly said "retry". It now waits first.
+
 ## The sample of ec2acdd3
 
 Its spool has 16 streams. We paused one replica set of the mount's region, so that the primary applied eight of their requests and no answer came back. A new mount must save each line once.
