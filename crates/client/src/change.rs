@@ -1,6 +1,6 @@
 //! Changing the owner, the permissions and the times of a file or directory.
 
-use tidewater_protocol::write::{Change, Condition, Op};
+use tidewater_protocol::write::{Change, Condition, Op, StreamEnd};
 use tidewater_protocol::{FsError, InodeNumber, Place, Resolved, Time, Version};
 
 use crate::path::Path;
@@ -44,12 +44,17 @@ impl Client {
         self.plain().change_file(path, inode, change).await
     }
 
-    /// Keeps the file at `path` from being moved or linked, since the rest of its `version` will never be saved. A file that
-    /// has been overwritten since stays as it is.
-    pub async fn mark_cut_short(&self, path: impl AsPath, version: Version) -> Result<Time> {
-        let cut_short = Some(version.id);
+    /// Says how the stream has ended that has left `version` at `path`, and so whether the file can be moved or linked. A file
+    /// that has been overwritten since stays as it is.
+    pub async fn end_stream(
+        &self,
+        path: impl AsPath,
+        version: Version,
+        end: StreamEnd,
+    ) -> Result<Time> {
+        let stream_end = Some((version.id, end));
         let (only, change) = (Some(Condition::SameFile(version.inode.number())), Change::default());
-        let op = |at| Op::ChangeFile { at, change, cut_short };
+        let op = |at| Op::ChangeFile { at, change, stream_end };
         self.plain().write_file_at(&Path::new(path)?, FsError::IsDirectory, only, op).await
     }
 }
@@ -66,7 +71,7 @@ impl Writing<'_> {
         inode: InodeNumber,
         change: Change,
     ) -> Result<Time> {
-        let op = |at| Op::ChangeFile { at, change, cut_short: None };
+        let op = |at| Op::ChangeFile { at, change, stream_end: None };
         let only = Some(Condition::SameFile(inode));
         self.write_file_at(&Path::new(path)?, FsError::IsDirectory, only, op).await
     }
@@ -75,7 +80,7 @@ impl Writing<'_> {
         let of_dir = |dir| Op::ChangeDir { dir, change };
         // Tied to the file that was seen, the change of one that is often replaced could be overtaken at every try.
         let condition = (!matches!(last_link, LastLink::Keep)).then_some(Condition::NotSymlink);
-        let of_file = |at| (Op::ChangeFile { at, change, cut_short: None }, condition.clone());
+        let of_file = |at| (Op::ChangeFile { at, change, stream_end: None }, condition.clone());
         self.change_either(path, last_link, of_dir, of_file).await
     }
 

@@ -14,6 +14,7 @@ use crate::error::IsNo;
 use crate::path::Path;
 use crate::read::{LastLink, Reached};
 use crate::retry::deadline_after;
+use crate::stream_wait::StreamWait;
 use crate::walk::Walk;
 use crate::{AsPath, Client, Error, Excerpt, Pause, Result, Writing};
 
@@ -68,7 +69,7 @@ impl Writing<'_> {
     ) -> Result<Time> {
         let (named, from, deadline) =
             (&from, Path::new(&from)?, deadline_after(self.client.timeout));
-        let mut source = find_source(self, &from, only).await?;
+        let (mut source, mut wait) = (find_source(self, &from, only).await?, StreamWait::default());
         loop {
             let (file, mut writer) = (source.file()?, self.create(&to).await?);
             writer.set_link_of(from.clone(), file.version());
@@ -82,6 +83,10 @@ impl Writing<'_> {
                 _ => writer.join(std::slice::from_ref(&source)).await,
             };
             let linked = ready(joined).and_then(|()| writer.close()).await.map(|saved| saved.time);
+            if wait.tries_again(&linked).await {
+                source = find_source(self, &from, only).await?;
+                continue;
+            }
             let is_purged =
                 linked.is_no(FsError::Fenced) || linked == Err(Error::Refused(RpcError::Purged));
             if !linked.is_no(FsError::Outdated) && !is_purged {

@@ -94,6 +94,9 @@ impl Walk<'_> {
         let restores_newest =
             matches!(condition, Some(Condition::LastRemoved(_))) && self.may_starve();
         let mut conditions = Vec::from_iter(condition);
+        if matches!(op, Op::Move { .. } | Op::Save { .. }) {
+            conditions.extend(options.own_stream.map(Condition::OwnStream));
+        }
         let extras = match options.premises.is_empty() {
             false => Box::pin(self.rely_on_premises(&op, &mut conditions)).await?,
             true => None,

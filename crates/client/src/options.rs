@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use tidewater_protocol::FileId;
 use tidewater_protocol::heirs::Original;
 use tidewater_protocol::quota::Sources;
 use tidewater_protocol::write::{Bulk, Receipt};
@@ -33,6 +34,8 @@ pub struct WriteOptions {
     pub copy_of: Option<Box<Original>>,
     /// The versions that the restore reads from. None of them gives way to a save of its copy.
     pub sources: Option<Arc<Sources>>,
+    /// The veiled id of a stream that the caller is writing, and may therefore move or link.
+    pub own_stream: Option<FileId>,
 }
 
 pub(crate) static NO_OPTIONS: WriteOptions = WriteOptions {
@@ -44,6 +47,7 @@ pub(crate) static NO_OPTIONS: WriteOptions = WriteOptions {
     receipt: None,
     copy_of: None,
     sources: None,
+    own_stream: None,
 };
 
 impl WriteOptions {
@@ -92,6 +96,12 @@ impl Writing<'_> {
     /// Has it rely on the way that its caller has walked. See [`WriteOptions::hops`].
     pub fn after_hops(mut self, hops: &Arc<[Hop]>) -> Self {
         self.options.hops = (!hops.is_empty()).then(|| hops.clone());
+        self
+    }
+
+    /// See [`WriteOptions::own_stream`].
+    pub fn with_own_stream(mut self, id: Option<FileId>) -> Self {
+        self.options.own_stream = id;
         self
     }
 

@@ -7,6 +7,7 @@ use tidewater_protocol::write::Op;
 use tidewater_protocol::{FsError, Time};
 
 use crate::path::{Ending, Path};
+use crate::stream_wait::StreamWait;
 use crate::walk::Walk;
 use crate::{AsPath, Client, Error, Result, Writing};
 
@@ -33,6 +34,16 @@ impl Writing<'_> {
     }
 
     async fn move_entry(&self, from: &Path, to: &Path, replace: bool) -> Result<Time> {
+        let mut wait = StreamWait::default();
+        loop {
+            let moved = self.move_once(from, to, replace).await;
+            if !wait.tries_again(&moved).await {
+                return moved;
+            }
+        }
+    }
+
+    async fn move_once(&self, from: &Path, to: &Path, replace: bool) -> Result<Time> {
         let (mut source, mut target) = (self.walk_to_write(from)?, self.walk_to_write(to)?);
         // A move to another directory is likely to need the coordinator anyway. And in the primary
         // a shard takes a second round trip to confirm a lookup, where the coordinator answers at

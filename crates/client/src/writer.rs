@@ -57,6 +57,7 @@ pub struct Writer {
     only_s3_xattrs: bool,
     opened: Option<Opened>,
     continues_overwrite: bool,
+    is_streaming: bool,
     lock: Option<Box<Lease>>,
     upload: Upload,
     patch: Option<Patch>,
@@ -118,6 +119,7 @@ impl Client {
             only_s3_xattrs: file.only_s3_xattrs,
             opened: file.opened,
             continues_overwrite: file.continues_overwrite,
+            is_streaming: file.is_streaming,
             lock: request.conditions.iter().find_map(Condition::lease).cloned().map(Box::new),
             upload: Upload::new(self.clone(), file.id, file.key?),
             patch: None,
@@ -239,6 +241,7 @@ impl Writing<'_> {
             only_s3_xattrs: false,
             opened: None,
             continues_overwrite: onto == Onto::Nothing,
+            is_streaming: false,
             lock: None,
             upload: Upload::new(self.client.clone(), id, secret.key),
             patch: None,
@@ -367,6 +370,12 @@ impl Writer {
     /// is created whole counts as such unless this says otherwise.
     pub fn set_continues_overwrite(&mut self, continues: bool) -> &mut Writer {
         self.continues_overwrite = continues;
+        self
+    }
+
+    /// Says that more bytes may follow, so that nobody moves or links the file before [`Client::end_stream`].
+    pub fn set_streaming(&mut self, is_streaming: bool) -> &mut Writer {
+        self.is_streaming = is_streaming;
         self
     }
 
@@ -813,7 +822,7 @@ impl Writer {
                 link_of: None,
                 moves: self.moves.clone(),
                 epochs,
-                is_streaming: false,
+                is_streaming: self.is_streaming,
                 abandoned: Vec::new(),
             };
             let place = match &mut source {

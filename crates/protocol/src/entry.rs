@@ -107,7 +107,8 @@ pub struct File {
     pub is_overwrite: bool,
     /// How long it was when it was last moved, if it has only been appended to since. Otherwise 0.
     pub moved_size: u64,
-    /// Set if it has only the start of a stream whose rest could not be saved. It cannot be moved or linked until it is overwritten.
+    /// Set if it may have only the start of a stream: that is still open, or its rest could not be saved. Only its writer can
+    /// move or link it, until the stream has [ended](crate::write::StreamEnd) whole or the file is overwritten.
     #[serde(default, with = "Added::<6202>")]
     pub cut_short: Option<crate::codec::Since<1, ()>>,
     /// When its contents were saved, if their id is [born](FileId::born) later. A writer's clock is ahead after an outage.

@@ -100,6 +100,10 @@ pub enum FsError {
     CrossesQuota,
     #[error("that version has been purged to make room")]
     Purged,
+    #[error(
+        "operation not permitted: the file is an output that is still open, or that was cut short. It can be copied"
+    )]
+    CutShort,
 }
 
 /// Why a call got no answer.

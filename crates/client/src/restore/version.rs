@@ -124,7 +124,7 @@ impl Client {
         let mode = Some(now.access.mode & then.access.mode).filter(|&it| it != now.access.mode);
         let change =
             Change { mode, mtime: Some(SetTime::To(then.times.mtime_ns)), ..Change::default() };
-        let change = |at| Op::ChangeFile { at, change, cut_short: None };
+        let change = |at| Op::ChangeFile { at, change, stream_end: None };
         self.plain()
             .write_file_at(
                 &Path::new(path)?,

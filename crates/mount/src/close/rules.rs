@@ -54,6 +54,8 @@ struct Open {
     was_flushed: bool,
     /// Whether it has been seen to have a descriptor since its latest flush.
     is_flush_due: bool,
+    /// Whether it was a stream until it was locked.
+    was_output: bool,
     /// Whether it is known to have had a shared mapping that can write.
     is_mapped: bool,
     /// Whether any of the unsaved changes may have come through a mapping of it.
@@ -173,6 +175,7 @@ impl Rules {
             has_unflushed_changes,
             was_flushed,
             is_flush_due: false,
+            was_output: false,
             is_mapped: false,
             has_mapped_changes: false,
             is_behind: false,
@@ -184,6 +187,7 @@ impl Rules {
     /// A lock has been asked for through the open file.
     pub fn locked(&mut self, handle: Handle) {
         if let Some(open) = self.opens.get_mut(&handle).filter(|it| !it.appends) {
+            open.was_output |= open.kind == Kind::Stream;
             open.kind = Kind::NeverStream;
         }
     }
@@ -438,6 +442,16 @@ impl Rules {
     /// Whether that is so, or a stream is open.
     pub fn has_stream(&self) -> bool {
         self.has_streamed || self.opens.values().any(|it| it.kind == Kind::Stream)
+    }
+
+    /// Whether a stream that does not append is open.
+    pub fn has_output(&self) -> bool {
+        self.opens.values().any(|it| it.kind == Kind::Stream && !it.appends)
+    }
+
+    /// Whether the kernel has released every such stream, also those that have been locked since.
+    pub fn has_released_outputs(&self) -> bool {
+        !self.has_output() && !self.opens.values().any(|it| it.was_output)
     }
 
     pub fn is_unfinished(&self) -> bool {

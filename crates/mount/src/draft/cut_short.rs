@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tidewater_client::{Client, Error, Version};
 use tidewater_protocol::RpcError;
+use tidewater_protocol::write::StreamEnd;
 
 use super::table::Loss;
 use super::{Draft, Work};
@@ -50,7 +51,7 @@ impl Draft {
 
 async fn mark(client: Client, place: Place, prefix: Version) {
     while let Err(Error::Refused(why) | Error::OutcomeUnknown(why)) =
-        client.mark_cut_short(&place, prefix).await
+        client.end_stream(&place, prefix, StreamEnd::CutShort).await
         && !matches!(why, RpcError::NotFinalized { .. })
     {
         tokio::time::sleep(RETRY_AFTER).await;

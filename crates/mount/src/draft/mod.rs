@@ -5,7 +5,7 @@
 //!
 //! `outline` is what is known of it and `body` its bytes, of which `spool` and `held` keep those that are local, `sums` checks them, and `backing` finds the others.
 //! `save` and `upload` make it the next version, and `merge` has it give way to other writers.
-//! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `cut_short` and `prefixes` keep a part of one from being published.
+//! `reading`, `following`, `names`, `resize`, `attributes` and `locking` are the calls that do not write bytes. `pending` is what outages do to a stream, and `output`, `endings`, `cut_short` and `prefixes` keep a part of one from being published.
 //! `mapping` takes the pages of its shared mappings, and `over_quota` moves a log with the lines that wait for room. `fate` is what errors do to it, and `foresight` fails the writes that could not be saved beside the `demands` of other drafts. `occupancy` keeps the directory of a new file. `unfinished` and `waiting` take the bytes that end up unsaved, by `insurance` also those of a killed mount.
 
 mod attributes;
@@ -14,6 +14,7 @@ mod body;
 mod bystanders;
 mod cut_short;
 mod demands;
+mod endings;
 mod fate;
 mod following;
 mod foresight;
@@ -26,6 +27,7 @@ mod merge;
 mod names;
 mod occupancy;
 mod outline;
+mod output;
 mod over_quota;
 mod pending;
 mod prefixes;
@@ -59,6 +61,7 @@ pub use locking::lives_elsewhere;
 use long_write::LongWrites;
 pub use names::{Frozen, Taken};
 pub use outline::{Origin, Outline};
+use output::Output;
 use parking_lot::Mutex;
 use reading::Readers;
 use resize::Undo;
@@ -116,6 +119,7 @@ struct Work {
     /// The lookups that the next save has to check, of opens in an outage whose mappings have changed it.
     unchecked: BTreeMap<Handle, Steps>,
     fate: Fate,
+    output: Output,
     demand: Demand,
     /// Whether it got its note as a private file.
     has_private_note: bool,
@@ -211,6 +215,7 @@ impl Draft {
             demand: Demand::new(desk.demands.clone(), ino, outline.client.user().uid),
             unchecked: BTreeMap::new(),
             guards: Guards::default(),
+            output: Output::default(),
             fate,
             route: None,
             is_outdated,
@@ -323,6 +328,7 @@ impl Draft {
         if flags & libc::O_TRUNC != 0 {
             outline.emptied(caller);
             work.fate.note_whole();
+            work.output.begin_anew();
             work.demand.clear();
             work.is_outdated = false;
             work.body.reset(None);

@@ -21,7 +21,7 @@ use super::route::Route;
 use super::save::{Attempt, Unsettled};
 use super::spool::{Outlives, Spool};
 use super::sums::{Sums, unseal};
-use super::{Base, Desk, Draft, Origin, Outline, Work};
+use super::{Base, Desk, Draft, Origin, Outline, Output, Work};
 use crate::caller::Caller;
 use crate::error::Error;
 use crate::inodes::Place;
@@ -65,6 +65,12 @@ struct Note<Request = Mutate> {
     /// Whether it is no stream, and so becomes an unfinished version.
     #[serde(default, with = "Required::<6204>")]
     is_private: bool,
+    /// Whether it is an output that the kernel has yet to release. If the mount ends now, the rest never comes.
+    #[serde(default, with = "Added::<4162>")]
+    is_open_output: bool,
+    /// Whether the cluster may have its file as cut short.
+    #[serde(default, with = "Added::<4163>")]
+    is_marked_output: bool,
 }
 
 impl Note {
@@ -239,6 +245,7 @@ impl Draft {
 
     fn note(&self, work: &Work, place: Place) -> Note {
         let (is_log, is_private) = (self.is_log(), self.is_insured(work));
+        let is_open_output = self.may_lack_output(work);
         let outline = self.outline.lock();
         let in_doubt = work.unsettled.as_ref().and_then(|Unsettled { writer, attempt }| {
             Some((writer.in_doubt()?.clone(), outline.being_saved?, attempt.from..attempt.size))
@@ -262,6 +269,8 @@ impl Draft {
                 .map(|others| others.into_iter().map(|it| (it.dir, it.name)).collect()),
             is_output: !is_log,
             is_private,
+            is_open_output,
+            is_marked_output: work.output.is_marked(),
             route: work.route.clone(),
             lacking: work.body.lacking(),
         }
@@ -323,6 +332,8 @@ impl Desk {
             outline.stat.size = note.spooled.end;
             work.body.take_up(spool, note.spooled.end, &note.lacking);
             (work.unsettled, work.route) = (unsettled, note.route);
+            work.output =
+                Output::taken_up(note.is_open_output, note.is_marked_output, outline.version());
             work.body.spool.adopt();
             work.fate.note_save(Err(Error(if note.is_private {
                 libc::ENOTCONN

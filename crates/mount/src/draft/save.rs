@@ -156,12 +156,16 @@ impl Draft {
     pub async fn note_release(&self, handle: Handle) {
         self.readers.lock().forget(handle);
         self.writers.lock().note_killed_mappers();
+        let was_output = !self.writers.lock().rules.has_released_outputs();
         let decision = self.writers.lock().rules.released(handle);
         if decision == Decision::Save {
             let mut work = self.work.lock().await;
             if work.fate.last_failure().is_none() {
                 let _ = self.act_on(decision, &mut work).await;
             }
+        }
+        if was_output {
+            self.unmark_if_whole(&mut *self.work.lock().await).await;
         }
     }
 
@@ -270,6 +274,7 @@ impl Draft {
             };
             let pause = carrying.pause.take();
             let ready = self.get_ready(work, &mut sending.writer, &place).await;
+            sending.writer.set_streaming(self.marks_next_save(work));
             sending.writer.set_guards(self.guards(work, onto));
             let (attempt, fence) = {
                 let mut outline = self.outline.lock();
@@ -419,6 +424,7 @@ impl Draft {
             self.desk.prefixes.write_unwritten().await;
         }
         work.has_saved = true;
+        work.output.note_saved(version);
         self.desk.stats.count_save(size - from);
         self.desk.note_saved(&place, matches!(onto, Onto::Append(_)));
         self.desk.locks.note_saved(Timed { time, value: version });
@@ -482,6 +488,7 @@ impl Draft {
         if work.fate.last_failure().is_none() {
             let _ = self.act_on(decision, work).await;
         }
+        self.unmark_if_whole(work).await;
         if !self.is_pending(work) {
             return self.finish(work, is_in_use).await;
         }
@@ -490,6 +497,7 @@ impl Draft {
     }
 
     pub(super) async fn finish_if_left(&self, work: &mut Work) {
+        self.unmark_if_whole(work).await;
         if self.outline.lock().is_left && !self.is_pending(work) {
             self.finish(work, true).await;
         }

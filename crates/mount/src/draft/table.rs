@@ -12,6 +12,7 @@ use tidewater_protocol::{Entry, File};
 use tokio::runtime::Handle as Runtime;
 
 use super::demands::Demands;
+use super::endings::Endings;
 use super::occupancy::Occupancies;
 use super::prefixes::Prefixes;
 use super::spool::KEEP_FOR;
@@ -48,6 +49,7 @@ pub struct Desk {
     pub(super) nameless: Mutex<Vec<Weak<Draft>>>,
     outdated: Mutex<HashMap<Place, Outdated>>,
     pub prefixes: Arc<Prefixes>,
+    pub endings: Arc<Endings>,
     pub inodes: Mutex<Inodes>,
     pub changes: Arc<Changes>,
     pub ctimes: Ctimes,
@@ -98,6 +100,7 @@ impl Desk {
         let (changes, stats) = (Arc::new(Changes::new()), Arc::new(Counters::default()));
         Desk {
             forecast: Forecast::new(&client),
+            endings: Endings::new(client.clone(), room.directory.clone()).into(),
             prefixes: Prefixes::new(client.clone(), room.directory.clone()).into(),
             client,
             drafts: Mutex::default(),
@@ -336,7 +339,7 @@ impl Desk {
         };
         let drafts = [&self.drafts, &self.failed].map(|table| table.lock().all()).concat();
         join_all(drafts.into_iter().map(end)).await;
-        self.leave_unfinished().await;
+        futures::join!(self.leave_unfinished(), self.endings.leave());
         self.prefixes.write_unwritten().await;
         self.occupancies.leave_all().await;
     }

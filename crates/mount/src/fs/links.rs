@@ -54,6 +54,8 @@ impl Linking<'_> {
         }
         fs.desk.require_not_outdated(&from).await?;
         fs.desk.prefixes.require_whole(&from).await?;
+        fs.desk.endings.finish(&from).await;
+        let linker = caller.on_path().with_own_stream(drafts.iter().find_map(|it| it.own_stream()));
         let own = fs.inode(ino)?.attributes(ino).stat;
         // A call that names the file is for whatever has that name. The kernel would look only once more, and could be
         // overtaken again. It does insist on the kind that it has found.
@@ -65,7 +67,7 @@ impl Linking<'_> {
             Some(it.inode().number()) == own.inode()
                 || (by_name && (own.kind, it.contents.kind()) == (Kind::File, Kind::File))
         };
-        let time = match caller.on_path().link_file(&from, &is_wanted, &to).await {
+        let time = match linker.link_file(&from, &is_wanted, &to).await {
             // The name may hold another file by now.
             Err(error) if error.is(FsError::NotFound) => return Err(Error::WALK_AGAIN),
             linked => linked?,

@@ -5,7 +5,7 @@ use tidewater_protocol::lease::Leased;
 use tidewater_protocol::planted::{self, Bug};
 use tidewater_protocol::txn::{Fact, Lock, Question};
 use tidewater_protocol::write::{Condition, Detour, DirCondition, Onto, Op};
-use tidewater_protocol::{Entry, FsError, Kind};
+use tidewater_protocol::{Entry, File, FsError, Kind};
 
 use super::OpContext;
 
@@ -28,6 +28,7 @@ impl Stage {
         match condition {
             Condition::Path(_) | Condition::LastRemoved(_) => Stage::Path,
             Condition::Holds(_) | Condition::NotSymlink | Condition::SameFile(_) => Stage::Target,
+            Condition::OwnStream(_) => Stage::Last,
             Condition::Dir(_) => Stage::Last,
         }
     }
@@ -35,13 +36,14 @@ impl Stage {
 
 /// Whether `op` can have these conditions. Those that take no lock of their own must be about something that `op` locks.
 pub(super) fn are_valid(conditions: &[Condition], op: &Op) -> bool {
-    use Condition::{Dir, Holds, LastRemoved, NotSymlink, Path, SameFile};
+    use Condition::{Dir, Holds, LastRemoved, NotSymlink, OwnStream, Path, SameFile};
     use DirCondition::{NoQuota, Untouched, Vacant};
     let fits = |condition: &Condition| match (condition, op) {
         (Path(_), _)
         | (LastRemoved(_), Op::Restore { .. })
         | (NotSymlink, Op::ChangeFile { .. })
         | (SameFile(_), Op::ChangeFile { .. } | Op::ChangeFileXattr { .. })
+        | (OwnStream(_), Op::Move { .. } | Op::Save { .. })
         | (Dir(Untouched(..) | NoQuota(_)), Op::RemoveDir { .. }) => true,
         (Holds(lease), Op::Save { onto, .. }) => {
             matches!(lease.on, Leased::File(_)) && *onto != Onto::Unfinished
@@ -94,6 +96,13 @@ impl OpContext<'_> {
                 FsError::NotFound,
             ),
             Condition::Dir(_) => unless_reported(FsError::Outdated),
+            Condition::OwnStream(_) => Ok(()),
         })
+    }
+
+    /// Keeps the start of a stream from being published under another name, by anyone but its writer.
+    pub(super) fn require_whole(&self, file: &File) -> Result<(), FsError> {
+        let is_own = || self.write.conditions.contains(&Condition::OwnStream(file.id.veiled()));
+        if file.cut_short.is_none() || is_own() { Ok(()) } else { Err(FsError::CutShort) }
     }
 }

@@ -38,9 +38,10 @@ impl OpContext<'_> {
         self.may_put_file(at, false)?;
         let old = match entry {
             // A link keeps the file from being changed, which is for its owner to decide.
-            Entry::File(old) if old.access.is_owned_by(self.user) && old.cut_short.is_none() => old,
+            Entry::File(old) if old.access.is_owned_by(self.user) => old,
             _ => return Err(FsError::NotPermitted),
         };
+        self.require_whole(old)?;
         let mut effects = self.record(new)?;
         let file = self.with_joined(at, self.new_file(at, new)?, new, &mut effects);
         let is_same = old.version() == source.version

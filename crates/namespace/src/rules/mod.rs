@@ -20,7 +20,7 @@ use tidewater_protocol::permissions::{
     changed_access, changed_times, check_sticky, check_xattr_change, of_new_dir,
 };
 use tidewater_protocol::txn::{Effect, Fact};
-use tidewater_protocol::write::{Change, Extras, Made, MoveTo, Mutation, Op};
+use tidewater_protocol::write::{Change, Extras, Made, MoveTo, Mutation, Op, StreamEnd};
 use tidewater_protocol::{
     Access, Date, DirId, Entry, File, FileId, FsError, Kind, Place, Time, Times, User, XattrChange,
 };
@@ -121,7 +121,9 @@ impl OpContext<'_> {
             Op::MakeDir { at, mode } => self.make_dir(at, *mode),
             Op::RemoveDir { at, emptied_after } => self.remove_dir(at, *emptied_after),
             Op::Move { from, to, replace, .. } => self.move_entry(from, to, *replace),
-            Op::ChangeFile { at, cut_short: Some(id), .. } => self.cut_short(at, *id),
+            Op::ChangeFile { at, stream_end: Some((id, end)), .. } => {
+                self.end_stream(at, *id, *end)
+            }
             Op::ChangeFile { at, change, .. } => self.change_file(at, change),
             Op::ChangeDir { dir, change } => self.change_dir(dir.id, change),
             Op::Restore { from, to, replace, .. } => self.restore(from, to, *replace),
@@ -190,9 +192,7 @@ impl OpContext<'_> {
             Entry::File(file) => {
                 self.may_remove_file(from, entry)?;
                 self.may_put_file(to, replace)?;
-                if file.cut_short.is_some() {
-                    return Err(FsError::NotPermitted);
-                }
+                self.require_whole(file)?;
                 Vec::new()
             }
         };
@@ -243,14 +243,16 @@ impl OpContext<'_> {
         Ok(vec![Effect::Amend(at.dir.id, at.name.clone(), Entry::File(file))])
     }
 
-    fn cut_short(&self, at: &Place, id: FileId) -> OpPlan {
+    fn end_stream(&self, at: &Place, id: FileId, end: StreamEnd) -> OpPlan {
         let file = self.file(at)?;
         self.may_write(file)?;
         let is_overwritten = file.id.veiled() != id.veiled() && file.is_overwrite;
-        if is_overwritten || file.contents.kind() != Kind::File {
+        let is_whole_already = end == StreamEnd::Whole && file.cut_short.is_none();
+        if is_overwritten || is_whole_already || file.contents.kind() != Kind::File {
             return Ok(Vec::new());
         }
-        let file = File { cut_short: Since::new(self.level, ()).ok(), ..file.clone() };
+        let cut_short = Since::new(self.level, ()).ok().filter(|_| end == StreamEnd::CutShort);
+        let file = File { cut_short, ..file.clone() };
         Ok(vec![Effect::Amend(at.dir.id, at.name.clone(), Entry::File(file))])
     }
 

@@ -67,6 +67,9 @@ impl OpContext<'_> {
             file.is_overwrite = onto.overwrites() || new.continues_overwrite;
             file.cut_short.take_if(|_| file.is_overwrite && !onto.appends());
         }
+        if new.is_streaming {
+            file.cut_short = tidewater_protocol::codec::Since::new(self.level, ()).ok();
+        }
         if let Some(xattrs) = &new.xattrs {
             file.xattrs = match new.only_s3_xattrs {
                 true => with_s3_xattrs_of(xattrs, &file.xattrs)?,

@@ -191,7 +191,15 @@ fn swap(
         (Some(_), Some(Entry::File(new)), Ending::Removed) => Some(new.id),
         _ => None,
     };
-    let ctime = offset.date_of(time);
+    // The end of a stream comes after its close, when `tar` may be reading the file, and would report a change.
+    let ends_stream = |old: &&Found| match (&old.entry, &entry) {
+        (Entry::File(old), Some(Entry::File(new))) => {
+            old.cut_short.is_some()
+                && *new == tidewater_protocol::File { cut_short: None, ..old.clone() }
+        }
+        _ => false,
+    };
+    let ctime = old.as_ref().filter(ends_stream).map_or(offset.date_of(time), |it| it.ctime);
     match entry.map(|entry| Found { since: time, ctime, entry }) {
         Some(new) if old.is_none() => ENTRIES.insert(state, &key, &new),
         Some(new) => ENTRIES.put(state, &key, &new),

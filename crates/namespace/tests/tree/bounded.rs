@@ -35,7 +35,7 @@ fn list_removed(dir: DirId) -> ListRemoved {
 
 fn chmod(entry: &str) -> Op {
     let change = Change { mode: Some(0o600), ..Change::default() };
-    Op::ChangeFile { at: at(A, entry), change, cut_short: None }
+    Op::ChangeFile { at: at(A, entry), change, stream_end: None }
 }
 
 /// Saves and removes `/a/0`, `/a/1` and so on, one every `period`.

@@ -15,7 +15,7 @@ fn shards_and_the_coordinator_find_the_same_error_first() {
     let lost = || Condition::Holds(Lease { on: Leased::File(Inode::of(file(1))), id: LeaseId(1) });
     let vacant = || Condition::Dir(DirCondition::Vacant(A, name("f"), Time::ZERO));
     let same = |number| Condition::SameFile(Inode::of(file(number)).number());
-    let touch = |at| Op::ChangeFile { at, change: Change::default(), cut_short: None };
+    let touch = |at| Op::ChangeFile { at, change: Change::default(), stream_end: None };
     let put =
         |onto| Op::Save { at: at(A, "f"), file: NewFile::new(file(3), NewContents::EMPTY), onto };
     let (root, other) = (|| User::ROOT, || User { uid: 7, gid: 7, ..User::ROOT });

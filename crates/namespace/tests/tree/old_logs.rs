@@ -23,7 +23,7 @@ fn an_old_write_keeps_its_condition_and_its_repeat_gets_its_outcome() {
         [(0, 1, Ok(None)), (0, 2, Err(FsError::NotFound)), (8, 1, Ok(None))]
     {
         let (only, change) = (Some(Inode::of(file(number)).number()), Change::default());
-        let request = world.request(Op::ChangeFile { at: at(A, "f"), change, cut_short: None });
+        let request = world.request(Op::ChangeFile { at: at(A, "f"), change, stream_end: None });
         let op = codec::encode(&(CHANGE_FILE, at(A, "f"), only, change));
         let entry = codec::decode(&[vec![variant], old_bytes(&request, &op)].concat()).unwrap();
         let shard::Output::Outcome(Ok(outcome)) = world.on_shard(0, entry) else { panic!() };

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::lease::Lease;
-use crate::{DirId, InodeNumber, Name, Place, Resolved, Time};
+use crate::{DirId, FileId, InodeNumber, Name, Place, Resolved, Time};
 
 /// Something that must be true when an operation is decided. If it is not, nothing changes, and the outcome is the
 /// error that is named here.
@@ -22,6 +22,9 @@ pub enum Condition {
     SameFile(InodeNumber),
     /// [`Outdated`](crate::FsError::Outdated), if the operation would otherwise succeed.
     Dir(DirCondition),
+    /// If the file that is moved or linked is [cut short](crate::File::cut_short), it has this veiled id: the caller is still
+    /// writing it. Without this condition no such file is moved or linked. [`CutShort`](crate::FsError::CutShort).
+    OwnStream(FileId),
 }
 
 impl Condition {

@@ -232,7 +232,8 @@ impl Op {
             Op::ChangeFile { at, only, change, unless_symlink, cut_short } => {
                 conditions.extend(unless_symlink.map(|_| Condition::NotSymlink));
                 conditions.extend(only.map(Condition::SameFile));
-                New::ChangeFile { at, change, cut_short: cut_short.map(Since::into_inner) }
+                let stream_end = cut_short.map(|id| (id.into_inner(), super::StreamEnd::CutShort));
+                New::ChangeFile { at, change, stream_end }
             }
             Op::ChangeDir { dir, change } => New::ChangeDir { dir, change },
             Op::Restore { from, to, replace, last_as_of } => {

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use self::condition::{Condition, Detour, DirCondition};
 pub use self::file::{AccessChanges, MoveTo, NewContents, NewFile, Opened};
 pub use self::mutation::{Advice, Mutation};
-pub use self::op::{Onto, Op};
+pub use self::op::{Onto, Op, StreamEnd};
 pub use self::request::{Extras, Mutate, Receipt};
 use crate::{ClientId, DirId, FsError, Name, Time, Timed, Version};
 

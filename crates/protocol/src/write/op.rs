@@ -30,9 +30,9 @@ pub enum Op {
     ChangeFile {
         at: Place,
         change: Change,
-        /// A stream has failed for good on the version with this veiled id. The file is marked as
-        /// [cut short](crate::File::cut_short), unless it has been overwritten since.
-        cut_short: Option<FileId>,
+        /// A stream has ended on the version with this veiled id. That decides whether the file is
+        /// [cut short](crate::File::cut_short), unless it has been overwritten since. Nothing else changes.
+        stream_end: Option<(FileId, StreamEnd)>,
     },
     /// Changes a directory's attributes.
     ChangeDir { dir: Resolved, change: Change },
@@ -63,6 +63,15 @@ pub enum Op {
     Snapshot(SnapshotOp),
     /// Sets or removes a directory's quota.
     SetQuota { dir: Resolved, change: QuotaChange },
+}
+
+/// How a stream has ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StreamEnd {
+    /// Some of its bytes will never be saved.
+    CutShort,
+    /// Its last descriptor has been closed, and all its bytes are saved.
+    Whole,
 }
 
 /// What a save expects of its name, and what becomes of the file that is there.

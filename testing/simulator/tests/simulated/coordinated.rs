@@ -56,7 +56,7 @@ impl Sender<'_> {
         let on_name = |entry| Lease { on: Leased::Name(id, name(entry)), id: LeaseId(1) };
 
         self.send(Op::Save { at: at("f"), file: file(), onto: Onto::Nothing }).await;
-        self.send(Op::ChangeFile { at: at("f"), change, cut_short: None }).await;
+        self.send(Op::ChangeFile { at: at("f"), change, stream_end: None }).await;
         self.send(Op::ChangeFileXattr { at: at("f"), change: xattr() }).await;
         self.send(Op::Pause { at: at("f"), id: LeaseId(1), for_link: false }).await;
         self.send(Op::Release(on_name("f"))).await;
