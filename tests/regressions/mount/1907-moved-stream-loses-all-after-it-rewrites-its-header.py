@@ -1,6 +1,6 @@
 """M3, and semantics.md "Streams and logs": "A stream follows its file when that is moved."
 
-`job > out` writes a header and a body, and fills in the header at the end. Another mount renames the file meanwhile, and
+A job writes a header and a body, and fills in the header at the end. Another mount renames the file meanwhile, and
 nobody else writes to it. The job exits with 0, and the file lacks both its header and its last part.
 
 CONTROL=1: the job does not go back to its header.
@@ -23,10 +23,13 @@ if not os.environ.get("CONTROL"):
 
 with Cluster("--regions", 1, "--storage-nodes", 4, "--shards", 16) as c:
     here, there = c.mount(), c.mount()
+    # Another client cannot move a stream that has created or emptied its file.
+    c.run("put", "-", "/out")
     job = subprocess.Popen(
-        ["sh", "-c", '"$0" -c "$1" > "$2"', sys.executable, JOB, here / "out"], stdin=subprocess.PIPE
+        [sys.executable, "-c", JOB], stdin=subprocess.PIPE, stdout=(out := os.open(here / "out", os.O_WRONLY))
     )
-    given(within(20, lambda: (there / "out").exists()), "the stream was not saved as it grew")
+    os.close(out)
+    given(within(20, lambda: (there / "out").read_bytes()), "the stream was not saved as it grew")
     os.rename(there / "out", there / "moved")
     job.communicate(b"\n")
     given(job.returncode == 0, "the job failed")

@@ -14,9 +14,11 @@ CONTROL = os.environ.get("CONTROL") == "1"
 with Cluster("--regions", 1, "--storage-nodes", 4, "--shards", 16) as c:
     m, jobs = c.mount(), {}
     c.run("mkdir", "/scratch", "/results")
-    for name, redirection in ("out", ">"), ("log", ">>"):
+    # Another client cannot move a stream that has created or emptied its file.
+    c.run("put", "-", "/scratch/out")
+    for name, redirection in ("out", "| dd conv=notrunc bs=64 status=none of="), ("log", ">> "):
         jobs[name] = subprocess.Popen(
-            ["sh", "-c", f'(echo one; read go; echo two) {redirection} "$0"', m / "scratch" / name],
+            ["sh", "-c", f'(echo one; read go; echo two) {redirection}"$0"', m / "scratch" / name],
             stdin=subprocess.PIPE,
         )
         given(

@@ -14,9 +14,11 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 with Cluster("--regions", 1, "--storage-nodes", 4, "--shards", 16, "--retention", "5s") as c:
     m, jobs = c.mount(), {}
-    for name, redirection in ("out", ">"), ("log", ">>"):
+    # Another client cannot move a stream that has created or emptied its file.
+    c.run("put", "-", "/out")
+    for name, redirection in ("out", "| dd conv=notrunc bs=64 status=none of="), ("log", ">> "):
         jobs[name] = subprocess.Popen(
-            ["sh", "-c", f'(echo one; read go; echo two) {redirection} "$0"', m / name], stdin=subprocess.PIPE
+            ["sh", "-c", f'(echo one; read go; echo two) {redirection}"$0"', m / name], stdin=subprocess.PIPE
         )
         given(within(15, lambda: c.attempt("cat", f"/{name}").stdout == b"one\n"), "the first line was not saved")
         if not CONTROL:

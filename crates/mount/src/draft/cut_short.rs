@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use tidewater_client::{Client, Error, Version};
-use tidewater_protocol::RpcError;
 use tidewater_protocol::write::StreamEnd;
 
 use super::table::Loss;
@@ -50,9 +49,8 @@ impl Draft {
 }
 
 async fn mark(client: Client, place: Place, prefix: Version) {
-    while let Err(Error::Refused(why) | Error::OutcomeUnknown(why)) =
+    while let Err(Error::Refused(_) | Error::OutcomeUnknown(_)) =
         client.end_stream(&place, prefix, StreamEnd::CutShort).await
-        && !matches!(why, RpcError::NotFinalized { .. })
     {
         tokio::time::sleep(RETRY_AFTER).await;
     }

@@ -97,6 +97,8 @@ impl Note {
             route: old.route,
             lacking: old.lacking,
             is_private: old.is_private,
+            is_open_output: false,
+            is_marked_output: false,
         }
     }
 

@@ -11,6 +11,7 @@ mod lost_writes;
 mod old_logs;
 mod reaping;
 mod reconciling;
+mod streams;
 mod transactions;
 mod usage;
 mod world;

@@ -441,7 +441,9 @@ fn a_stream_that_has_failed_takes_no_writes_and_is_not_renamed() {
 fn a_stream_follows_its_file_when_another_machine_moves_it() {
     Machine::new().python(
         r#"
-        job = subprocess.Popen(["sh", "-c", "exec cat > a/out"], stdin=subprocess.PIPE, bufsize=0)
+        # Another client cannot move a stream that has created or emptied its file.
+        os.mknod("a/out")
+        job = subprocess.Popen(["dd", "of=a/out", "conv=notrunc", "bs=64k", "status=none"], stdin=subprocess.PIPE, bufsize=0)
         job.stdin.write(b"1"), eventually(lambda: holds("b/out", b"1"))
         os.mkdir("b/old"), os.rename("b/out", "b/old/out"), job.communicate(b"2" * 5000)
         assert job.returncode == 0 and read("b/old/out") == b"1" + b"2" * 5000 and not exists("b/out")
