@@ -1,9 +1,8 @@
 //! The mark of a stream that may have more to come.
 
-use tidewater_protocol::format::Level;
-use tidewater_protocol::read::When;
-use tidewater_protocol::write::{Change, Condition, NewContents, NewFile, Onto, Op, StreamEnd};
 use tidewater_protocol::FsError;
+use tidewater_protocol::format::Level;
+use tidewater_protocol::write::{Change, Condition, NewContents, NewFile, Onto, Op, StreamEnd};
 
 use crate::world::*;
 
@@ -35,7 +34,8 @@ fn only_its_writer_moves_a_stream_until_that_has_ended_whole() {
     world.run_if(f_to_g(), own(2)).unwrap();
     assert_eq!(world.run(mv(at(A, "g"), at(A, "h"))), Err(FsError::CutShort));
 
-    let ctime = |world: &World| world.read(&lookup(at(A, "g"), When::LATEST)).unwrap().unwrap().ctime;
+    let ctime =
+        |world: &World| world.read(&lookup(at(A, "g"), LATEST)).unwrap().unwrap().ctime;
     let before = ctime(&world);
     world.run(end("g", 2)).unwrap();
     assert_eq!(ctime(&world), before);
