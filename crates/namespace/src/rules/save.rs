@@ -102,6 +102,11 @@ impl OpContext<'_> {
         }
         let mut effects = Vec::with_capacity(2);
         effects.extend(new.layout().map(|layout| Effect::Record(new.id, layout.clone())));
+        if let Some(layout) = new.layout().filter(|_| !new.abandoned.is_empty()) {
+            let abandoned = new.abandoned.iter().copied().filter(|it| !it.is_in(&layout.spans));
+            let abandoned = Since::in_base(abandoned.collect());
+            effects.push(Effect::EraseAbandoned(new.id, layout.origin, abandoned));
+        }
         Ok(effects)
     }
 
