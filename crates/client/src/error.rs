@@ -97,7 +97,7 @@ fn errno_of(no: FsError) -> i32 {
         FsError::NotEmpty | FsError::Occupied(_) => libc::ENOTEMPTY,
         FsError::IntoItself | FsError::BadName | FsError::Invalid => libc::EINVAL,
         FsError::AccessDenied => libc::EACCES,
-        FsError::NotPermitted | FsError::Linked | FsError::CutShort => libc::EPERM,
+        FsError::NotPermitted | FsError::Linked | FsError::CutShort(_) => libc::EPERM,
         FsError::TooManyLinks => libc::EMLINK,
         FsError::NameTooLong => libc::ENAMETOOLONG,
         FsError::SymlinkLoop => libc::ELOOP,

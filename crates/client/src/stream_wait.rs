@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_protocol::{FsError, Time};
 use tokio::time::{Instant, sleep};
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// Above a write from the farthest region and a change of leader. A mount's rename holds the kernel's locks meanwhile.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -21,7 +21,7 @@ pub(crate) struct StreamWait(Option<Instant>);
 impl StreamWait {
     /// Whether to try again after that `outcome`. If so, it has paused.
     pub async fn tries_again(&mut self, outcome: &Result<Time>) -> bool {
-        if !outcome.as_ref().is_err_and(|it| it.is(FsError::CutShort)) {
+        if !matches!(outcome, Err(Error::FsError(FsError::CutShort(_), _))) {
             return false;
         }
         let waited = self.0.get_or_insert_with(Instant::now).elapsed();

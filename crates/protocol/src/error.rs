@@ -103,7 +103,7 @@ pub enum FsError {
     #[error(
         "operation not permitted: the file is an output that is still open, or that was cut short. It can be copied"
     )]
-    CutShort,
+    CutShort(crate::codec::Since<2, ()>),
 }
 
 /// Why a call got no answer.

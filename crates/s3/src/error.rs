@@ -30,7 +30,7 @@ impl<T> InS3<T> for Result<T, Error> {
 pub fn translate(error: Error) -> S3Error {
     let code = match error {
         Error::FsError(no, _) => match no {
-            FsError::AccessDenied | FsError::NotPermitted | FsError::Linked | FsError::CutShort => {
+            FsError::AccessDenied | FsError::NotPermitted | FsError::Linked | FsError::CutShort(_) => {
                 S3ErrorCode::AccessDenied
             }
             FsError::IsDirectory => return conflict("The key is the name of a directory."),

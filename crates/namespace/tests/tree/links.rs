@@ -30,7 +30,7 @@ fn link(world: &World, from: Place, to: Place) -> Op {
 fn chmod(at: Place) -> Op {
     Op::ChangeFile {
         at,
-        cut_short: None,
+        stream_end: None,
         change: Change { mode: Some(0o600), ..Change::default() },
     }
 }

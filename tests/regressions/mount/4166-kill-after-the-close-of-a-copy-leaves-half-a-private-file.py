@@ -1,0 +1,22 @@
+"""Owed (M2): a writer that does not finish never leaves half of a private file under the name.
+
+Instead, it does if the writer closes a copy of its descriptor, and is killed later.
+"""
+
+import subprocess
+import sys
+
+from rig import Cluster, given, promise
+
+WRITER = """
+import os, signal
+file = os.open("f", os.O_WRONLY | os.O_TRUNC)
+os.write(file, b"half")
+os.close(os.dup(file)), os.write(file, b" and more")
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 2) as c:
+    ((mount := c.mount()) / "f").write_text("old")
+    given(subprocess.run([sys.executable, "-c", WRITER], cwd=mount).returncode == -9, "the writer ended otherwise")
+    promise((left := c.run("cat", "/f")) == b"old", f"the file holds {left}")
