@@ -59,3 +59,5 @@ The prototype corrupted SQLite (`synchronous=OFF`, a second connection closed, t
 | In `close.rs` and `lifetime.rs`, a killed redirection leaves the last version | it leaves its output, and a private file the last version |
 | Two tests of `exec` that looked after a kill | one that looks while the program runs, and after the kill |
 | The corpus's Python that `dup2`s its own file onto its output, keeps the original and is killed | it closes the original. The other way is in `336-what-a-kill-leaves.py`, and leaves an unfinished version |
+
+Direct descriptors have since been refused: see [4001](bugs/4001-a-direct-descriptors-close-came-before-the-save.md).

@@ -13,3 +13,5 @@
 **Cost.** The mapping's part of 1935 stays open.
 
 **Test.** `2921-mapping-is-lost-if-its-writer-dies-after-munmap.py`.
+
+**Reversed** by [4161](4161-a-killed-mapper-without-a-descriptor-left-half-a-file.md). The test now also accepts an unfinished version from a writer that is killed.

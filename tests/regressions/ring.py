@@ -1,6 +1,6 @@
 """For the scripts that write through an io_uring."""
 import ctypes, mmap, os, struct
-from rig import given, promise, within
+from rig import given
 
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -47,21 +47,3 @@ class Files(Ring):
 
     def close(self, number=0):
         given(self.call(self.CLOSE, slot=number + 1) == 0, "the close failed")
-
-
-def killed_after(work, setup_flags=0):
-    """Has a child do `work` with its own `Files`, and then be killed."""
-    if (child := os.fork()) == 0:
-        try:
-            work(files := Files(setup_flags))
-            os.kill(os.getpid(), 9)
-        finally:
-            os._exit(3)
-    given(os.waitpid(child, 0)[1] == 9, "the writer failed")
-
-
-def left_of(cluster, mount, name):
-    """What a file that was `old` holds, once the mount has saved it or given it up."""
-    is_dropped = lambda: any("not saved" in line and f'/{name}"' in line for line in open(f"{mount}.log"))
-    promise(within(30, lambda: is_dropped() or cluster.run("cat", f"/{name}") != b"old"), f"one that {name} was neither saved nor given up")
-    return cluster.run("cat", f"/{name}")

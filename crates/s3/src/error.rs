@@ -30,9 +30,10 @@ impl<T> InS3<T> for Result<T, Error> {
 pub fn translate(error: Error) -> S3Error {
     let code = match error {
         Error::FsError(no, _) => match no {
-            FsError::AccessDenied | FsError::NotPermitted | FsError::Linked | FsError::CutShort(_) => {
-                S3ErrorCode::AccessDenied
-            }
+            FsError::AccessDenied
+            | FsError::NotPermitted
+            | FsError::Linked
+            | FsError::CutShort(_) => S3ErrorCode::AccessDenied,
             FsError::IsDirectory => return conflict("The key is the name of a directory."),
             FsError::NotDirectory => return conflict("A prefix of the key is the name of a file."),
             FsError::TooLarge => S3ErrorCode::EntityTooLarge,

@@ -36,8 +36,7 @@ fn only_its_writer_moves_a_stream_until_that_has_ended_whole() {
     world.run_if(f_to_g(), own(2)).unwrap();
     assert_eq!(world.run(mv(at(A, "g"), at(A, "h"))), refused);
 
-    let ctime =
-        |world: &World| world.read(&lookup(at(A, "g"), LATEST)).unwrap().unwrap().ctime;
+    let ctime = |world: &World| world.read(&lookup(at(A, "g"), LATEST)).unwrap().unwrap().ctime;
     let before = ctime(&world);
     world.run(end("g", 2)).unwrap();
     assert_eq!(ctime(&world), before);
