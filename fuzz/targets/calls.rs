@@ -8,8 +8,7 @@ use std::time::Duration;
 use tidewater_fuzz::{Dice, Edit, on_cluster};
 use tidewater_net::Peers;
 use tidewater_protocol::block::{
-    BorrowBlock, ConfirmBlock, FetchBlock, ReadBlock, ReportDamage, TryReadBlock,
-    WriteBlock,
+    BorrowBlock, ConfirmBlock, FetchBlock, ReadBlock, ReportDamage, TryReadBlock, WriteBlock,
 };
 use tidewater_protocol::busiest::{GetAncestors, GetBusiest};
 use tidewater_protocol::by_path::ByPath;
@@ -25,6 +24,7 @@ use tidewater_protocol::read::{
     AwaitChange, GetExtents, GetLayout, GetTailAt, List, ListRemoved, Locate, Lookup,
     NameOpenFiles, Pin, Resolve, StatDir,
 };
+use tidewater_protocol::receipts::FindReceipt;
 use tidewater_protocol::relay::{RelayCopies, RelayRead};
 use tidewater_protocol::slice::{GetSlice, IsSliceReplicated, ReadSlice, ReportSliceDamage};
 use tidewater_protocol::snapshot::manifest::ReadSnapshot;
@@ -86,6 +86,7 @@ impl Attacker<'_> {
             Method::StatDir => self.call::<StatDir>(Meta).await,
             Method::List => self.call::<List>(Meta).await,
             Method::ListRemoved => self.call::<ListRemoved>(Meta).await,
+            Method::FindReceipt => self.call::<FindReceipt>(Meta).await,
             Method::ListUnfinished => self.call::<ListUnfinished>(Meta).await,
             Method::FindSnapshot => self.call::<FindSnapshot>(Meta).await,
             Method::GetCatalogChange => self.call::<GetCatalogChange>(Meta).await,
