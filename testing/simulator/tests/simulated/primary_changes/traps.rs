@@ -57,6 +57,19 @@ fn a_move_of_which_the_survivors_have_half_is_undone() {
 #[test]
 fn what_the_third_region_has_acknowledged_is_kept() {
     check_and_catch((Bug::IgnoreRegionAhead, "stat /northern"), 0..2, shape(), async |cluster| {
+        // A region that is cut off before its replicas are proven would not serve at all, and so could hide nothing.
+        let shards = cluster.map().shards;
+        let unproven = || "a replica is unproven".to_owned();
+        cluster
+            .until(|it| {
+                shards
+                    .groups()
+                    .flat_map(|group| it.replicas(group))
+                    .all(|it| it.proven)
+                    .then_some(())
+                    .ok_or_else(unproven)
+            })
+            .await?;
         cluster.world.afflict(Route::between(Side::Region(EAST), Side::Region(WEST)), Trouble::Cut);
         cluster.caller(NORTH).await?.must("mkdir /northern").await?;
         power_off(cluster, EAST);
