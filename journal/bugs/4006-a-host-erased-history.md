@@ -25,4 +25,4 @@ A `user` credential for root is treated as a host, since it can `chown` any file
 
 **Cost.** A user on a compute node needs a `user` credential for `quota purge`. A gateway with a `host` credential leaves an upload's parts for the retention period. So that they take no quota meanwhile, an upload that ends now stops counting first, which is one more write in a cluster with quotas.
 
-**Tests.** `tests/regressions/quota/4006-*.py`, and `a_host_cannot_save_under_the_id_of_another_file`.
+**Tests.** `tests/regressions/{quota,s3}/4006-*.py`, and `a_host_cannot_save_under_the_id_of_another_file`.
