@@ -31,9 +31,11 @@ impl Copying {
 
     /// Whether to give up. Before that, it asks the storage nodes.
     pub async fn has_stalled(&mut self, client: &Client) -> bool {
-        if self.progressed.elapsed() <= self.patience {
-            return false;
-        }
+        self.progressed.elapsed() > self.patience && !self.goes_on(client).await
+    }
+
+    /// Whether the storage nodes have lately made progress.
+    pub async fn goes_on(&mut self, client: &Client) -> bool {
         let (map, call, mut asks) = (client.map(), LastCopied(self.born_by), Vec::new());
         for &region in &self.regions {
             asks.extend(
@@ -43,9 +45,9 @@ impl Copying {
         let ago = join_all(asks).await.into_iter().flatten().flatten().min();
         let recent = ago.filter(|&ago| ago < self.patience);
         let Some(progressed) = recent.and_then(|ago| Instant::now().checked_sub(ago)) else {
-            return true;
+            return false;
         };
         (self.progressed, self.patience) = (progressed, self.patience.max(LONGEST_REST));
-        false
+        true
     }
 }

@@ -133,7 +133,17 @@ impl Client {
     ///
     /// It does not wait for a file that no region has any more: see [`ClusterStatus::lost_files`].
     pub async fn sync_contents(&self) -> Result<Time> {
-        let (began, time) = (Instant::now(), self.sync().await?);
+        let began = Instant::now();
+        // On a full link the copying itself holds up the tree.
+        let mut copying = Copying::new(vec![self.region()], self.now(), self.timeout);
+        let time = loop {
+            match self.sync().await {
+                Err(Error::RetryLater(_)) if copying.goes_on(self).await => {
+                    sleep(POLL_INTERVAL).await
+                }
+                synced => break synced?,
+            }
+        };
         let mut goals: Goals = self.map().shards.all().map(|id| (id, None)).collect();
         let mut may_be_back = true;
         loop {

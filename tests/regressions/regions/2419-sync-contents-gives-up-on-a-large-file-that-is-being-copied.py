@@ -56,7 +56,6 @@ with Cluster("--regions", 2, "--storage-nodes", 6, "--shards", 4, "--rtt", 150, 
             thread.start()
         c.dev("heal")
         given(within(SLOWED_SECONDS + 60, lambda: stored() > 10), "the copying does not begin")
-        c.run("sync", region="west")
         deadline = time.monotonic() + SLOWED_SECONDS + 120
         while True:
             began = time.monotonic()
