@@ -54,8 +54,7 @@ def fill_and_write(c: Cluster, filling: list[int]) -> None:
     given("ENOSPC" in ends, "every file had room")
 
 
-# A node that a busy machine holds up must not be repaired: on full disks those moves never end.
-FLAGS = "--regions", 1, "--storage-nodes", 8, "--shards", 4, "--disk-size", "16MiB", "--repair-grace", "1h"
+FLAGS = "--regions", 1, "--storage-nodes", 8, "--shards", 4, "--disk-size", "16MiB"
 with Cluster(*FLAGS) as even, Cluster(*FLAGS) as mixed, ThreadPoolExecutor() as pool:
     list(pool.map(fill_and_write, [even, mixed], [[2_000_000], [2_000_000, 300_000, 2_000_000, 20_000]]))
     print("ok")
