@@ -22,4 +22,4 @@ A retry reads the key, and then asks each directory that has had the key's path,
 **What remains.** A retry that comes after the retention period applies again. One gets 500 if the retention is under ten minutes, or if a prefix of its key has been made and pruned over 1,024 times within the retention, where the old search looked back only ten minutes.
 A client that sends no `amz-sdk-request` header makes a new call each time, as far as the gateway can tell.
 
-**Tests.** Both scripts of 3601. That of 3600 now demands success where it demanded 500.
+**Tests.** Both scripts of 3601. That of 3600 now demands success where it demanded 500. The audit's judge of retries (`attempts.py`) took every answered delete, or put of `dir/`, to apply. It raised three alarms at retries that had found their receipts, and now demands that each call applies once.

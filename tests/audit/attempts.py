@@ -34,6 +34,8 @@ def outcomes(state: State, attempt: Attempt) -> Iterator[Outcome]:
     call, op, key, argument = attempt[:4]
     data, saver = state.get(key, (None, None))
     keys = sorted(name for name, held in state.items() if isinstance(held, tuple))
+    # An unanswered attempt that changes something leaves a receipt, so no other attempt of its call changes anything.
+    receipt = {f"call {call}": "applied"} if attempt.status is None else {}
     match op:
         case "get":
             yield 404 if data is None else 200, data, state
@@ -41,8 +43,10 @@ def outcomes(state: State, attempt: Attempt) -> Iterator[Outcome]:
             yield 200, keys, state
         case "list top":
             yield 200, sorted({"".join(name.partition("/")[:2]) for name in keys}), state
+        case "delete" if data is None or f"call {call}" in state:
+            yield 204, None, state
         case "delete":
-            yield 204, None, {name: held for name, held in state.items() if name != key}
+            yield 204, None, {name: held for name, held in state.items() if name != key} | receipt
         case "put" | "create" | "copy" if f"call {call}" in state:
             yield 200, None, state
         case "copy" if argument not in state:
@@ -51,10 +55,10 @@ def outcomes(state: State, attempt: Attempt) -> Iterator[Outcome]:
             yield 200, None, state
         case "create" if data is not None:
             yield 412, None, state
+        case "put" if key.endswith("/") and data is not None:
+            yield 200, None, state
         case "put" | "create" | "copy":
-            # A retry knows what an unanswered attempt has saved, even once that is gone. A directory has no such mark.
-            mark = {f"call {call}": "saved"} if attempt.status is None and not key.endswith("/") else {}
-            yield 200, None, state | mark | {key: (state[argument][0] if op == "copy" else argument, call)}
+            yield 200, None, state | receipt | {key: (state[argument][0] if op == "copy" else argument, call)}
         case "complete" if argument not in state:
             yield 200, None, state | {key: (argument, argument), argument: "completed"}
         case "complete":
@@ -97,6 +101,16 @@ CASES = {
         [OLD, at(2, "delete", "a", None), at(2.1, "delete", "a", 204), NEW],
         [at(9, "get", "a", 404)],
         GETS["new"],
+    ),
+    "a retry deletes a second object": (
+        [OLD, at(2, "delete", "a", None, t1=8), at(3, "get", "a", 404), NEW, at(7, "delete", "a", 204, call=2)],
+        [at(9, "get", "a", 404)],
+        GETS["new"],
+    ),
+    "a retry puts a directory again": (
+        [at(2, "put", "d/", None, t1=8), at(3, "get", "d/", value=""), at(4, "delete", "d/", 204)],
+        [at(7, "put", "d/", call=2), at(9, "get", "d/", value="")],
+        [at(7, "put", "d/", call=2), at(9, "get", "d/", 404)],
     ),
     "two creates win": ([OLD], *([at(2, "create", "a", it, "new")] for it in (200, 412))),
     "two copies swap their objects": (
