@@ -58,6 +58,7 @@ pub struct Writer {
     only_bound_xattrs: bool,
     opened: Option<Opened>,
     continues_overwrite: bool,
+    is_streaming: bool,
     lock: Option<Box<Lease>>,
     upload: Upload,
     patch: Option<Patch>,
@@ -119,6 +120,7 @@ impl Client {
             only_bound_xattrs: file.only_bound_xattrs,
             opened: file.opened,
             continues_overwrite: file.continues_overwrite,
+            is_streaming: file.is_streaming,
             lock: request.conditions.iter().find_map(Condition::lease).cloned().map(Box::new),
             upload: Upload::new(self.clone(), file.id, file.key?),
             patch: None,
@@ -240,6 +242,7 @@ impl Writing<'_> {
             only_bound_xattrs: false,
             opened: None,
             continues_overwrite: onto == Onto::Nothing,
+            is_streaming: false,
             lock: None,
             upload: Upload::new(self.client.clone(), id, secret.key),
             patch: None,
@@ -383,6 +386,12 @@ impl Writer {
     /// is created whole counts as such unless this says otherwise.
     pub fn set_continues_overwrite(&mut self, continues: bool) -> &mut Writer {
         self.continues_overwrite = continues;
+        self
+    }
+
+    /// Says that more bytes may follow, so that nobody moves or links the file before [`Client::end_stream`].
+    pub fn set_streaming(&mut self, is_streaming: bool) -> &mut Writer {
+        self.is_streaming = is_streaming;
         self
     }
 
@@ -851,7 +860,7 @@ impl Writer {
                 link_of: None,
                 moves: self.moves.clone(),
                 epochs,
-                is_streaming: false,
+                is_streaming: self.is_streaming,
                 abandoned: self.upload.whereabouts.abandoned(),
             };
             let place = match &mut source {
