@@ -59,4 +59,4 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 6, "--disk-si
         os.write(descriptor, b"line"), os.close(descriptor)
         promise(c.run("cat", f"/{name}") == b"line", f"{name} has changed")
 
-    promise((used := int(c.run("df").split()[7])) < 120 * MIB, f"{used // MIB} MiB are taken")
+    promise((used := c.json("df")[0]["used_bytes"]) < 120 * MIB, f"{used // MIB} MiB are taken")
