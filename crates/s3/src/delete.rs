@@ -7,7 +7,7 @@ use s3s::dto::{
     self, Delete, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsOutput, DeletedObject,
     ObjectIdentifier,
 };
-use s3s::{S3Result, s3_error};
+use s3s::{S3Error, S3Result, s3_error};
 use tidewater_client::FsError;
 
 use crate::address::Address;
@@ -30,10 +30,14 @@ pub async fn one(session: &Session, input: DeleteObjectInput) -> S3Result<Delete
         return Err(unsupported("conditional deletes"));
     }
     let address = Address::new(&input.bucket, &input.key)?;
-    match remove(session, &address).await? {
-        true => directories::prune_parents(&session.client, &address).await,
-        false => _ = session.require_bucket(&address).await?,
-    }
+    let removing = async {
+        match remove(session, &address).await? {
+            true => directories::prune_parents(&session.client, &address).await,
+            false => _ = session.require_bucket(&address).await?,
+        }
+        Ok(())
+    };
+    or_earlier_try(session, &address, removing.await).await?;
     Ok(DeleteObjectOutput::default())
 }
 
@@ -86,7 +90,21 @@ async fn remove_named(
         return Err(s3_error!(NoSuchVersion));
     }
     let address = Address::new(bucket, &object.key)?;
-    remove(session, &address).await.map(|_| address)
+    let removed = remove(session, &address).await.map(drop);
+    or_earlier_try(session, &address, removed).await.map(|()| address)
+}
+
+/// A retry may be refused for what has changed since its earlier try succeeded.
+async fn or_earlier_try(
+    session: &Session,
+    address: &Address,
+    removed: S3Result<()>,
+) -> S3Result<()> {
+    let is_no = |error: &S3Error| error.status_code().is_some_and(|it| it.is_client_error());
+    match removed {
+        Err(error) if is_no(&error) && retries::has_applied(session, address).await? => Ok(()),
+        removed => removed,
+    }
 }
 
 /// Returns whether there was something at the key.

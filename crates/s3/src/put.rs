@@ -108,11 +108,7 @@ async fn save_once(
         return Ok(true);
     }
     match EarlierTry::find(session, address, session.receipt(address)).await? {
-        Some(earlier)
-            if earlier.object(session).await?.is_none_or(|it| it.etag == digests.etag) =>
-        {
-            Ok(true)
-        }
+        Some(earlier) if !earlier.has_saved_other(session, &digests.etag).await? => Ok(true),
         _ => saving.save(&seen, race).await,
     }
 }

@@ -69,11 +69,17 @@ impl EarlierTry {
         }
     }
 
-    /// The object that it has saved, unless that has been purged.
-    pub async fn object(&self, session: &Session) -> S3Result<Option<Object>> {
-        let then = session.client.as_user(User::ROOT).at(self.time);
+    /// The object that it has saved, as `viewer` sees it, unless that has been purged.
+    async fn object(&self, viewer: &Client) -> S3Result<Option<Object>> {
+        let then = viewer.as_user(User::ROOT).at(self.time);
         let found = unless_no(then.lookup((self.dir, &self.name)).await).in_s3()?;
-        Ok(found.and_then(|it| Object::of_file(&session.client, it)))
+        Ok(found.and_then(|it| Object::of_file(viewer, it)))
+    }
+
+    /// Whether it is known to have saved an object with another ETag. A user who may not read that is not shown the true one.
+    pub async fn has_saved_other(&self, session: &Session, etag: &str) -> S3Result<bool> {
+        let object = self.object(&session.client.as_user(User::ROOT)).await?;
+        Ok(object.is_some_and(|it| it.etag != etag))
     }
 }
 
@@ -84,7 +90,7 @@ pub async fn earlier_object(
     receipt: Option<Receipt>,
 ) -> S3Result<Option<Object>> {
     match EarlierTry::find(session, address, receipt).await? {
-        Some(earlier) => earlier.object(session).await?.ok_or_else(unknown).map(Some),
+        Some(earlier) => earlier.object(&session.client).await?.ok_or_else(unknown).map(Some),
         None => Ok(None),
     }
 }

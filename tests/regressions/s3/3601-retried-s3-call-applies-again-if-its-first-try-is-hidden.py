@@ -55,6 +55,9 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards"
     expect("bare", status, 200, b"1")
     broken += ["a put has saved twice"] if len(c.json("history", "/data/bare")) != 1 else []
 
+    put("drop/closed")
+    expect("drop/closed", retried(lossy.delete_object, "drop/closed", lambda: (data / "drop").chmod(0o700)), 204, None)
+
     expect("made/", retried(lossy.put_object, "made/", lambda: delete("made/")), 200, None)
     expect("only/", retried(lossy.put_object, "only/", lambda: None, IfNoneMatch="*"), 200, b"")
     lossy.put_object(Bucket="data", Key="full/object")
