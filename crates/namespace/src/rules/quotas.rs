@@ -3,6 +3,7 @@
 //! No shard knows how full a quota is. So the leader works the charge out beforehand, reserves that much, and logs its
 //! *grant* with the request. The rules work it out again from the facts of the decision, and refuse what is not covered.
 
+use tidewater_protocol::format::Level;
 use tidewater_protocol::heirs::Restoring;
 use tidewater_protocol::quota::{Amount, Charge, QuotaChange};
 use tidewater_protocol::txn::{Effect, Fact, Lock};
@@ -82,11 +83,13 @@ pub fn charge(op: &Op, restoring: Option<&Restoring>, facts: &[Fact]) -> Option<
         _ => return None,
     };
     let of = |quota: DirId| match source {
-        Some((dir, less)) if quotas_of(facts, dir).is_some_and(|it| it.contains(&quota)) => less,
-        _ => gain,
+        Some((dir, less)) if quotas_of(facts, dir).is_some_and(|it| it.contains(&quota)) => {
+            (less != nothing).then_some((quota, less))
+        }
+        // A directory that replaces an empty one adds no name, but brings all that is below it.
+        _ => (gain != nothing || subtree.is_some()).then_some((quota, gain)),
     };
-    let amounts: Vec<_> =
-        quotas.iter().map(|&quota| (quota, of(quota))).filter(|it| it.1 != nothing).collect();
+    let amounts: Vec<_> = quotas.iter().copied().filter_map(of).collect();
     (!amounts.is_empty()).then_some(Charge { amounts, subtree })
 }
 
@@ -133,7 +136,12 @@ impl OpContext<'_> {
     pub(super) fn require_grant(&self) -> Result<(), FsError> {
         let is_covered =
             |needed| self.write.grant.as_deref().is_some_and(|grant| grant.covers(&needed));
-        let may_go_on = charge(self.op, self.restoring(), self.facts).is_none_or(is_covered);
+        // Earlier releases logged no grant for a directory that replaced another, and their entries must replay as they ran.
+        let is_due = |needed: &Charge| {
+            self.level >= Level::BASE || needed.amounts.iter().any(|it| it.1 != Amount::default())
+        };
+        let needed = charge(self.op, self.restoring(), self.facts).filter(is_due);
+        let may_go_on = needed.is_none_or(is_covered);
         may_go_on.then_some(()).ok_or(FsError::QuotaExceeded)
     }
 
