@@ -47,7 +47,7 @@ with Cluster(
         c.restore(node)
     c.start(*second_set)
     given(within(30, lambda: c.attempt("admin", "vouch", "--accept-loss", *second_set).returncode == 0), "cannot vouch")
-    c.run("admin", "wait-healthy", "--timeout", "60s")
+    c.run("admin", "wait-healthy", "--despite", "files-that-cannot-be-read", "--timeout", "60s")
     time.sleep(8)
 
     read = lambda path: c.attempt("cat", "--timeout", "5s", path)

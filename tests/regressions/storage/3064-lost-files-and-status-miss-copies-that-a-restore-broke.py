@@ -45,7 +45,7 @@ with Cluster("--regions", 1, "--storage-nodes", 3, "--shards", 4, "--meta-nodes"
         within(40, lambda: any("reconciling has ended" in it.read_text() for it in (c.dir / "logs").iterdir())),
         "no pass",
     )
-    c.run("admin", "wait-healthy")
+    c.run("admin", "wait-healthy", "--despite", "files-that-cannot-be-read")
     unread = [it for it in paths if c.attempt("cat", it, "--timeout", "10s").stdout != text]
     given(unread or os.environ.get("CONTROL") == "1", "every file can be read, so there is nothing to name")
     named, verdict = sorted(it["path"] for it in c.json("admin", "lost-files")), c.json("status")["verdict"]
