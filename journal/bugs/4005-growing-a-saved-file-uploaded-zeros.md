@@ -5,7 +5,7 @@
 **Cause.** A save that only grew a file was an extension, which cannot hold a hole. `ftruncate` and `fallocate` asked for no room. And the forecast took the extension of an empty file for a rewrite, whose holes are free.
 
 **Fix.** Once a draft has grown by 4 MiB of holes it is saved as a rewrite, which shares the old spans and stores no hole. A growth asks for room and quota as a write does, and one of over 1 TiB gives `EFBIG`.
-A refused growth leaves the file sound, unlike a refused write, since programs go on without the space that they could not reserve.
+At first a refused growth left the file sound, which was wrong ([4400](4400-a-refused-growth-published-a-short-file.md)).
 
 **Option that lost.** Only asking for room refuses a sparse file that would take none.
 

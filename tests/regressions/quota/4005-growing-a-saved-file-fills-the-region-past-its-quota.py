@@ -46,7 +46,7 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 6, "--disk-si
                 ]
             promise(found == [start + bytes(9), b"middle\0", b"\0end"], f"{path.name} has other bytes")
 
-    # The file stays as it was, and can be written. A log stores its zeros, so it needs room for them.
+    # The file stays as it was, and can be written, in a quota by a new open (4400). A log stores its zeros, so it needs room for them.
     for name, flags, size, owed in (
         ("team/f", 0, 50 << 30, errno.EDQUOT),
         ("huge", 0, 2 << 40, errno.EFBIG),
@@ -56,6 +56,10 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 6, "--disk-si
         descriptor = os.open(mount / name, os.O_WRONLY | flags)
         for how in "truncate", "fallocate":
             promise((got := refusal(GROWTHS[how], descriptor, size)) == owed, f"{how} of {name} gave {got}")
+        if owed == errno.EDQUOT:
+            promise(refusal(GROWTHS["write"], descriptor, 1) == owed, "a short write passed for the end of the trouble")
+            os.close(descriptor)
+            descriptor = os.open(mount / name, os.O_WRONLY | os.O_TRUNC)
         os.write(descriptor, b"line"), os.close(descriptor)
         promise(c.run("cat", f"/{name}") == b"line", f"{name} has changed")
 

@@ -8,6 +8,8 @@
 //! | A private file | is not saved until a write has succeeded | keeps its bytes for the next `fsync` or close |
 //! | A log | lacks that line | waits out an outage, a lack of room or a link. Anything else ends it |
 //! | Another stream | ends | waits out an outage. Anything else ends it |
+//!
+//! A refused growth counts as a refused write: `cp` makes the last hole of a sparse file with `ftruncate`.
 
 use std::time::Instant;
 
@@ -41,6 +43,8 @@ pub struct RefusedWrite {
     /// The room that it needed. Later writes need as much, or a short one would pass for the trouble's end.
     pub room_bytes: u64,
     pub quota_bytes: u64,
+    /// Whether only growths have been refused. A later growth makes up for those, but would put zeros for a write's bytes.
+    pub is_growth: bool,
 }
 
 impl Fate {
@@ -88,7 +92,7 @@ impl Draft {
     pub(super) fn refuse_write(&self, work: &mut Work, error: Error) -> Error {
         let (room_bytes, quota_bytes) =
             work.fate.refused_write().map_or((0, 0), |it| (it.room_bytes, it.quota_bytes));
-        self.note_refused(work, RefusedWrite { error, room_bytes, quota_bytes })
+        self.note_refused(work, RefusedWrite { error, room_bytes, quota_bytes, is_growth: false })
     }
 
     /// The same for a write that has not reached the draft.

@@ -68,10 +68,7 @@ impl Draft {
         let Some(place) = self.place() else { return Ok(()) };
         let (is_stream, earlier) =
             (self.writers.lock().rules.has_streamed(), work.fate.refused_write());
-        let room_bytes =
-            self.bytes_to_store(work, offset, len).max(earlier.map_or(0, |it| it.room_bytes));
-        let mut charge = self.charge(work, offset, len);
-        charge.bytes = charge.bytes.max(earlier.map_or(0, |it| it.quota_bytes));
+        let (room_bytes, charge) = self.needs(work, offset, len);
         let forecast = &self.desk.forecast;
         let mut outcome = match is_stream || forecast.require_primary(place.dir).await.is_ok() {
             true => self.require_room(&mut work.demand, room_bytes, charge).await,
@@ -90,15 +87,34 @@ impl Draft {
         self.note_forecast(work, outcome, room_bytes, charge)
     }
 
-    /// The same before it grows to `size` by a hole. A refusal leaves the draft sound, since no byte is missing from it.
+    /// The same before it grows to `size` by a hole.
     pub(super) async fn foresee_growth(&self, work: &mut Work, size: u64) -> Result<()> {
         if self.place().is_none() {
             return Ok(());
-        } else if size - self.size() > MAX_ALL_HOLE_BYTES {
-            return Err(FsError::TooLarge.into());
         }
-        let (room_bytes, charge) = (self.bytes_to_store(work, size, 0), self.charge(work, size, 0));
-        self.require_room(&mut work.demand, room_bytes, charge).await
+        let (room_bytes, charge) = self.needs(work, size, 0);
+        let outcome = match size - self.size() > MAX_ALL_HOLE_BYTES {
+            true => Err(FsError::TooLarge.into()),
+            false => self.require_room(&mut work.demand, room_bytes, charge).await,
+        };
+        let is_growth = work.fate.refused_write().is_none_or(|it| it.is_growth);
+        let refused =
+            |error| RefusedWrite { error, room_bytes, quota_bytes: charge.bytes, is_growth };
+        outcome.map_err(|error| self.note_refused(work, refused(error)))?;
+        if is_growth {
+            work.fate.note_whole();
+        }
+        Ok(())
+    }
+
+    /// The room and the quota that a write needs, which are no less than those of a refused one before it.
+    fn needs(&self, work: &Work, offset: u64, len: u64) -> (u64, Amount) {
+        let earlier = work.fate.refused_write();
+        let room_bytes =
+            self.bytes_to_store(work, offset, len).max(earlier.map_or(0, |it| it.room_bytes));
+        let mut charge = self.charge(work, offset, len);
+        charge.bytes = charge.bytes.max(earlier.map_or(0, |it| it.quota_bytes));
+        (room_bytes, charge)
     }
 
     /// The same before it becomes a copy of `size` shared bytes. Those take no room, but count against quotas.
@@ -115,7 +131,8 @@ impl Draft {
         room_bytes: u64,
         charge: Amount,
     ) -> Result<()> {
-        let refused = |error| RefusedWrite { error, room_bytes, quota_bytes: charge.bytes };
+        let refused =
+            |error| RefusedWrite { error, room_bytes, quota_bytes: charge.bytes, is_growth: false };
         outcome.map_err(|error| self.note_refused(work, refused(error)))?;
         work.fate.note_whole();
         Ok(())
