@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use super::Pid;
 use super::readers::ReaderPool;
-use super::real::{MAX_DESCRIPTORS, number, read_text};
+use super::real::{number, read_text};
 
 /// A ring shows its state only while it is not locked, and its submitter may be waiting for this mount. So threads of
 /// their own look. How many there may be, how long one tries, and how often. Guesses.
@@ -17,11 +17,16 @@ const LOOK_EVERY: Duration = Duration::from_micros(200);
 /// [`Processes::may_open_directly`](super::Processes::may_open_directly).
 pub(super) async fn may_have_table(worker: Pid) -> bool {
     let look = move || {
-        let entries = read_dir(format!("/proc/{worker}/fd")).ok()?.take(MAX_DESCRIPTORS).flatten();
+        // Any descriptor may be the ring with the table, so only time bounds the search.
+        let began = Instant::now();
+        let entries = read_dir(format!("/proc/{worker}/fd")).ok()?.flatten();
+        let entries = entries.take_while(|_| began.elapsed() < PATIENCE);
         let is_ring = |link: &Path| link == Path::new("anon_inode:[io_uring]");
         let rings = entries.filter(|it| read_link(it.path()).is_ok_and(|it| is_ring(&it)));
         let info = |it: std::fs::DirEntry| Path::new("fdinfo").join(it.file_name());
-        rings.filter_map(|it| has_table(&format!("/proc/{worker}/{}", info(it).display()))).max()
+        let tables =
+            rings.filter_map(|it| has_table(&format!("/proc/{worker}/{}", info(it).display())));
+        tables.max().filter(|_| began.elapsed() < PATIENCE)
     };
     READERS.read(PATIENCE, look).await.unwrap_or(true)
 }
