@@ -77,7 +77,9 @@ pub fn charge(op: &Op, restoring: Option<&Restoring>, facts: &[Fact]) -> Option<
                 }
             }
             shared -= kept_share(op, restoring, facts);
-            (Amount { bytes, files }, Some((from.dir, Amount { bytes: shared, files })))
+            let is_spared = facts.iter().any(|it| matches!(it, Fact::Spared(_)));
+            let uncounted = if is_spared { bytes } else { shared };
+            (Amount { bytes, files }, Some((from.dir, Amount { bytes: uncounted, files })))
         }
         _ => return None,
     };
