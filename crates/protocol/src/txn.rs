@@ -161,8 +161,6 @@ pub enum Fact {
     Layouts(crate::codec::Since<1, Vec<(FileId, Layout)>>),
     /// A file that is moved or restored was joined from these extents.
     LongJoin(Since<1, LongJoin>),
-    /// The [restorable](Fact::Restorable) file counts against no quota, so its restore needs room for all of it.
-    Spared(Since<2, ()>),
 }
 
 /// A shard's word that it holds an intent. A prepare gets none if its locks are taken, if the reply is full, or if a

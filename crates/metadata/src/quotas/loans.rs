@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::ledger::{Answer, Book, LOOK_PERIOD, Ledger, PATIENCE, ReserveRoom, Target};
 use super::planning::{Plan, SURVEY_LIFE, Survey};
-use super::sparing::give_way;
+use super::purging;
 
 /// How long a purge that fails is tried again, and how often. Meanwhile its quota takes no more bytes. Guesses.
 pub const PURGE_PATIENCE: Duration = Duration::from_mins(1);
@@ -316,7 +316,7 @@ impl Ledger {
             return Ok(is_final);
         }
         let files: BTreeSet<_> = owed.iter().map(|it| it.file).collect();
-        if give_way(&self.node, owed).await? < files.len() {
+        if purging::purge_all(&self.node, owed).await? < files.len() {
             return Err(RpcError::Behind);
         }
         debts.iter_mut().for_each(|it| it.versions.retain(|it| !files.contains(&it.file)));
@@ -365,7 +365,7 @@ impl Ledger {
             _ if self.book()?.loans.hold_up(&call) => Err(RpcError::Behind),
             Ok(debts) => {
                 let versions = debts.into_iter().flat_map(|it| it.versions).collect();
-                give_way(&self.node, versions).await.map(|_| true)
+                purging::purge_all(&self.node, versions).await.map(|_| true)
             }
             Err(Plan::NoRoom) => Ok(false),
             Err(_) => Err(RpcError::Behind),

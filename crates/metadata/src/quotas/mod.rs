@@ -5,7 +5,7 @@
 //! its `loans` have that purged once the write has taken effect. `vetting` says what may be purged, and asks about
 //! `readers`. Each shard's leader does the `labelling` of directories and the `purging`, and is the `collector` of what
 //! purges leave. `subtrees` walks directories, `arrivals` waits for those that are moved in, and `listing` answers users.
-//! `sparing` keeps old files from being erased by a write. See journal/quotas.md.
+//! See journal/quotas.md.
 
 mod admission;
 mod arrivals;
@@ -22,7 +22,6 @@ mod ownership;
 mod planning;
 mod purging;
 mod readers;
-mod sparing;
 mod subtrees;
 mod sums;
 mod vetting;

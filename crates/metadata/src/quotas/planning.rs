@@ -12,7 +12,6 @@ use super::ask;
 use super::ledger::{ReserveRoom, Target};
 use super::purging::ListHistory;
 use super::readers::OPEN_IS_KNOWN;
-use super::sparing::is_spared;
 use super::vetting::{self, Finding, readers_known_at};
 use crate::node::Node;
 
@@ -134,10 +133,7 @@ impl Survey {
             let at_most = finding.last_before.and_then(|id| write.bytes_onto.get(&id.veiled()));
             let bytes = at_most.map_or(candidate.bytes, |&it| it.min(candidate.bytes));
             let candidate = Candidate { bytes, ..candidate.clone() };
-            // A replacement that is spared can still be restored, so the version before it must wait for its copy.
-            let is_erased = |it: &Candidate| !is_spared(node, it);
-            let goes_too = |id| chosen.iter().any(|it| it.file == id && is_erased(it));
-            let waits_for = finding.waits_for.filter(|&id| !goes_too(id));
+            let waits_for = finding.waits_for.filter(|&id| chosen.iter().all(|it| it.file != id));
             if !is_closed {
                 patience = patience.max(CLOSE_PATIENCE);
             } else if finding.is_needed {
@@ -148,8 +144,7 @@ impl Survey {
             } else {
                 let mut next = Some(candidate);
                 while let Some(it) = next.take_if(|_| lacking > 0) {
-                    lacking = lacking.saturating_sub(it.bytes);
-                    next = waiting.remove(&it.file).filter(|_| is_erased(&it));
+                    (lacking, next) = (lacking.saturating_sub(it.bytes), waiting.remove(&it.file));
                     chosen.extend((it.bytes > 0 || next.is_some()).then_some(it));
                 }
             }
@@ -181,10 +176,7 @@ impl Survey {
             let pages = try_join_all(self.cursors.clone().into_iter().map(list)).await?;
             self.cursors.clear();
             for (page, next) in pages {
-                let is_of_use = |it: &Candidate| it.bytes > 0 || !is_spared(node, it);
-                found.extend(
-                    page.into_iter().filter(|it| !known.contains(&it.file) && is_of_use(it)),
-                );
+                found.extend(page.into_iter().filter(|it| !known.contains(&it.file)));
                 self.cursors.extend(next);
             }
         }

@@ -77,9 +77,7 @@ pub fn charge(op: &Op, restoring: Option<&Restoring>, facts: &[Fact]) -> Option<
                 }
             }
             shared -= kept_share(op, restoring, facts);
-            let is_spared = facts.iter().any(|it| matches!(it, Fact::Spared(_)));
-            let uncounted = if is_spared { bytes } else { shared };
-            (Amount { bytes, files }, Some((from.dir, Amount { bytes: uncounted, files })))
+            (Amount { bytes, files }, Some((from.dir, Amount { bytes: shared, files })))
         }
         _ => return None,
     };

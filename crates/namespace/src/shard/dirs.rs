@@ -206,15 +206,8 @@ fn swap(
         None => ENTRIES.delete(state, &key),
     }
     let Some(old) = old else { return Ok(None) };
-    let past = Past {
-        found: old.clone(),
-        ending,
-        replaced_by,
-        bulk: None,
-        shared_bytes,
-        heirs: None,
-        spared: None,
-    };
+    let past =
+        Past { found: old.clone(), ending, replaced_by, bulk: None, shared_bytes, heirs: None };
     history::add_entry(state, dir, time, key.1, past)?;
     Ok(Some(old.entry))
 }

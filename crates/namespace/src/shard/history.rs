@@ -66,9 +66,6 @@ pub struct Past {
     /// Where its file went on, unless that was by a move, or by a restore of this very version under its name.
     #[serde(default, with = "tidewater_protocol::codec::Added::<5503>")]
     pub heirs: Option<Since<1, Vec<Heir>>>,
-    /// Set if it has given way to a write without being purged. It then counts against no quota.
-    #[serde(default, with = "tidewater_protocol::codec::Added::<4141>")]
-    pub spared: Option<Since<2, ()>>,
 }
 
 impl Past {
@@ -405,16 +402,6 @@ pub fn set_shared(
     past: Past,
 ) -> Result<(), KvError> {
     let (old, past) = (Item::of_past(&past), Past { shared_bytes, ..past });
-    update(state, version, &past);
-    let row = (Counted::History, &key(version));
-    usage::note(state, version.dir, row, Some(old), Some(Item::of_past(&past)))
-}
-
-/// Has a version stop counting, unless it has been restored or purged.
-pub fn spare(state: &mut dyn State, version: &Removed) -> Result<(), KvError> {
-    let past = get(state, version)?.filter(|it| it.ending == Ending::Removed);
-    let Some(past) = past else { return Ok(()) };
-    let (old, past) = (Item::of_past(&past), Past { spared: Some(Since::in_base(())), ..past });
     update(state, version, &past);
     let row = (Counted::History, &key(version));
     usage::note(state, version.dir, row, Some(old), Some(Item::of_past(&past)))

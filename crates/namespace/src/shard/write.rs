@@ -258,10 +258,8 @@ impl Shard {
                 facts.extend(self.leases.claim(*dir, name));
             }
             if let Lock::Removed(removed) = lock {
-                facts.extend(history::get(state, removed)?.and_then(|past| match past.spared {
-                    Some(spared) => Some(Fact::Spared(spared)),
-                    None => (past.shared_bytes > 0).then_some(Fact::SharedBytes(past.shared_bytes)),
-                }));
+                let shared = history::get(state, removed)?.map_or(0, |past| past.shared_bytes);
+                facts.extend((shared > 0).then_some(Fact::SharedBytes(shared)));
             }
             if let Lock::Name(dir, _) | Lock::Directory(dir) | Lock::Removed(Removed { dir, .. }) =
                 *lock

@@ -43,7 +43,6 @@ mod shelf;
 mod snapshot_races;
 mod snapshot_restores;
 mod snapshots;
-mod sparing;
 mod spinning;
 mod stale_answers;
 mod stalls;

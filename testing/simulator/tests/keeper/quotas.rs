@@ -58,7 +58,7 @@ pub async fn usage(client: &Client, path: &str) -> Usage {
     counted(client).await.into_iter().find(|it| path_of(it) == path).unwrap().usage
 }
 
-pub async fn save(client: &Client, path: &str, onto: Onto, len: u64) -> Result {
+async fn save(client: &Client, path: &str, onto: Onto, len: u64) -> Result {
     let mut writer = client.writer_with(path, onto, client.new_secret(), Time::ZERO).await?;
     writer.write(vec![7; len as usize]).await?;
     writer.close().await.map(drop)

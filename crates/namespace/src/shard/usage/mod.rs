@@ -93,8 +93,6 @@ pub enum UsageStep {
     OpenLoan(u64, Since<1, LoanTerms>),
     /// It has been repaid, or was not given.
     CloseLoan(Since<1, u64>),
-    /// These versions stop counting, but can still be restored.
-    Spare(Since<2, Vec<Removed>>),
 }
 
 /// What one row adds to the sums, and for which owner.
@@ -120,8 +118,7 @@ impl Item {
     pub fn of_past(past: &Past) -> Item {
         match &past.found.entry {
             Entry::File(file) if past.ending == Ending::Removed => {
-                let uncounted = if past.spared.is_some() { file.size() } else { past.shared_bytes };
-                Item::in_history(file, uncounted, past.replaced_by.is_none())
+                Item::in_history(file, past.shared_bytes, past.replaced_by.is_none())
             }
             _ => Item::default(),
         }
@@ -131,9 +128,9 @@ impl Item {
         Item::in_history(file, 0, true)
     }
 
-    fn in_history(file: &File, uncounted_bytes: u64, is_expendable: bool) -> Item {
+    fn in_history(file: &File, shared_bytes: u64, is_expendable: bool) -> Item {
         let usage = Usage {
-            history_bytes: file.size().saturating_sub(uncounted_bytes),
+            history_bytes: file.size().saturating_sub(shared_bytes),
             expendable_versions: is_expendable.into(),
             ..Usage::default()
         };
@@ -255,9 +252,6 @@ impl Shard {
             UsageStep::Leave(leaving) => self.leave_quota(state, leaving.into_inner())?,
             UsageStep::OpenLoan(id, terms) => loans::open(state, id, &terms),
             UsageStep::CloseLoan(id) => loans::close(state, id.into_inner()),
-            UsageStep::Spare(versions) => {
-                versions.iter().try_for_each(|it| super::history::spare(state, it))?;
-            }
             UsageStep::PurgeUnfinished(versions) => {
                 for version in versions {
                     super::unfinished::purge(state, &mut self.files, now, version)?;
