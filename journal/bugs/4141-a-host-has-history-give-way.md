@@ -4,13 +4,42 @@
 
 **Showed.** A host moves another user's file below a quota, takes it over, removes it, and fills the quota. The removed version gives way, and cannot be restored.
 
-**Why it is open.** A mount sends those very calls when a user moves a file in, removes it and writes another, and W4 promises that user the room. The server sees one credential and one uid in both cases.
-To refuse the one is to end W4 for every mount, so that a job which rewrites a checkpoint stops until the retention has passed. Sparing what was moved in lately would break the usual publish, which writes elsewhere and moves.
-It would also leave all history that was always below a quota exposed. And no row says when a file entered a quota, only when it last moved.
+**Why it is open.** A mount sends those very calls when a user moves a file in, removes it and writes another, and W4 promises that user the room. The server sees one credential and one uid in both cases, so it must treat both alike.
+With this credential, then, no design has all three of these: a job rewrites a file for ever; its quota bounds the disk that it takes; every version lasts for the retention period.
+The first makes versions without limit, and the second has room for only some. A design can only choose which are erased.
 
-**What would end it.** Neither was built. One is a proof of each user's identity that the host cannot forge, as Kerberos gives NFS. The other is that history which gives way to a host's write only stops counting, and stays restorable
-until its retention ends. A quota would then no longer bound the room that a mount's rewrites take, which is what [giving way](../quotas.md) is for.
+| Option | Against |
+|---|---|
+| Refuse a host's write the room of history | A job on a mount that rewrites a checkpoint stops until the retention has passed |
+| History that gives way to a host only stops counting | A mount's loop of rewrites fills the cluster, which [quotas](../quotas.md) are there to prevent |
+| The same, until storage is short | One job keeps the cluster at that mark, and a host that fills the disks erases everything again |
+| The same, only for what was saved outside any quota | It needs a mark on every file, and leaves every team's own directory exposed |
+| The same, only for what had lived for the retention period | Built, and taken out: see below |
+| A proof of each user's identity that a host cannot forge, as Kerberos gives NFS | It alone would end the bug, for users who have no job on that host. It needs a credential for each user on each mount |
 
-**How to avoid it.** A snapshot keeps its files until the retention period after its deletion. A cluster with no limit on bytes is not exposed.
+## Sparing old versions
+
+Commit 29944cb4 has it, and the next takes it out. A version whose contents were older than the retention period when it ended is *spared*: it stops counting, and stays restorable. Its restore needs room in the quota, and `quota purge` still erases it.
+The age is that of the contents' id, which no move, `chown` or append changes. The rule does not ask who writes, since a host could hand a file to an honest user whose next write would purge it.
+
+Every version that is spared now existed at one instant, a retention period ago. So by reasoning, not measurement, a quota's files take at most twice its limit on the disks. With a 24th of the retention as the age, that would be 25 times.
+
+**Why it was taken out.**
+
+- Files younger than the retention period can still be erased, so the bug would stay open.
+- An honest user's old file leaves the disks when its retention ends, and not seconds after it gives way, as documented.
+- A file is as old as its first bytes. A user who keeps many empty files for that long can grow and remove each, and all are spared, beyond twice the limit.
+- It adds a log step, a fact and a field of a row, and came too late for a full test.
+
+**How far it was tested.** Its three simulator tests pass. In one, a host moves a file of 60 kB into a quota of 100 kB, takes it over, appends, removes it and writes 300 kB, and the file is restored whole.
+Of 56 other keeper tests near quotas, 54 passed. The other two failed while setting a quota, which their planted-bug runs did with a `host` credential.
+The new tests were not run without the change, no script was run, and the formats were not pinned.
+
+**Wrong guess.** We meant to store "spared" as a version that shares all its bytes with the next, which needs no new field. But a restore in place hands that discount to the version that it replaces,
+so a loop of rewrites and restores would have kept any number of young versions uncounted.
+
+## Meanwhile
+
+A snapshot keeps its files until the retention period after its deletion. A cluster with no limit on bytes is not exposed.
 
 **Test.** `tests/regressions/quota/4141-*.py` is expected to fail.
