@@ -55,7 +55,7 @@ Its `rmtree` once gave `ENOENT` in the west, and changed nothing. The east publi
 ## The scripts of 523 and 524
 
 Each gives a voter a set time to take in about a million files. At a load of 150 to 200 on 32 cores both ran out of it, in memory too, so the disk is not the cause.
-The voter of 524 was still writing. That of 523 was up, and had not been restarted. Their limits are unchanged, and each now reserves six cores from the runner. That does not help against others' load.
+The voter of 524 was still writing. That of 523 was up, and had not been restarted. Their limits are unchanged, and each now reserves six cores from the runner. In a run of all scripts, at a load of about 100, they then passed in 203 and 144 s. That does not help against others' load: at 160 and more, 524 failed in three runs of three and 523 in two.
 
 ## Not explained
 
