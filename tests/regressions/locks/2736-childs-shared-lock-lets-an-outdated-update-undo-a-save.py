@@ -25,5 +25,7 @@ with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 3, "--shards"
             os.pwrite(file, b"%d" % (count + 1), 0), os.close(file)
         except OSError as error:
             given(error.errno == errno.ESTALE, f"the save gave {error}")
+        else:
+            promise(False, "the save of an outdated update has succeeded")
         saved = c.run("cat", f"/{name}")
         promise(saved == b"7", f"a writer that had read 1 has saved over another's 7: the file has {saved}")
