@@ -126,7 +126,7 @@ impl Endings {
                 once_safe();
             };
             if is_slow {
-                futures::join!(sending, noting);
+                futures::future::join(sending, noting).await;
                 let at = path.clone();
                 drop(env.blocking(move || std::fs::remove_file(at)).await);
             } else {

@@ -339,7 +339,7 @@ impl Desk {
         };
         let drafts = [&self.drafts, &self.failed].map(|table| table.lock().all()).concat();
         join_all(drafts.into_iter().map(end)).await;
-        futures::join!(self.leave_unfinished(), self.endings.leave());
+        futures::future::join(self.leave_unfinished(), self.endings.leave()).await;
         self.prefixes.write_unwritten().await;
         self.occupancies.leave_all().await;
     }
