@@ -38,7 +38,7 @@ pub fn fails_with(
         plant(Some(bug));
         World::run(seed, Detail::from_environment(), async |world| {
             let cluster = Cluster::found(world, shape.clone()).await?;
-            scenario(&Shelf::new(&cluster, &tidewater_protocol::Role::Host).await?).await
+            scenario(&Shelf::new(&cluster, &tidewater_protocol::Role::Admin).await?).await
         })
     };
     sweep(0..4, cores(), run, |seed, report| {
