@@ -1,0 +1,28 @@
+"""Owed (W9; quotas.md: "A quota limits the bytes and the files below a directory, for every writer"): a tree that does not fit
+cannot be moved in.
+
+Instead, if it takes the place of an empty directory, it is not measured at all. Nor does the move wait until it is counted.
+
+With CONTROL=1 the name is free.
+"""
+
+import os
+
+from rig import Cluster, given, promise, within
+
+CONTROL = os.environ.get("CONTROL") == "1"
+LIMIT = 1000
+
+with Cluster("--regions", 1, "--meta-nodes", 1, "--storage-nodes", 0, "--shards", 4) as c:
+    c.run("mkdir", "/team", "/data"), c.run("quota", "set", "/team", "--bytes", LIMIT)
+    for n in range(10):
+        c.run("put", "-", f"/data/{n}", data=b"x" * 500)
+    if not CONTROL:
+        c.run("mkdir", "/team/data")
+    moved = c.attempt("mv", "/data", "/team/")
+    given(moved.returncode == 0 or b"quota" in moved.stderr, moved.stderr.decode())
+    given(within(30, lambda: not c.json("quota", "list")[0]["counting"]), "it is still counting")
+    promise(
+        moved.returncode != 0, f"5,000 bytes were moved into a quota of {LIMIT}:\n{c.run('quota', 'list').decode()}"
+    )
+    print("held")
